@@ -1,0 +1,1 @@
+//! Weir's `catalog` crate.

@@ -1,0 +1,1 @@
+//! Weir's `local-s3` crate.
