@@ -1,1 +1,28 @@
-//! Weir's `local-s3` crate.
+//! The local bucket: real S3 over HTTP on a local disk, with faults that can be switched on.
+//!
+//! A request passes through `front` (faults, and the `/_weir/*` controls), then `s3s` (signatures
+//! and XML), `operations` (what S3 means by each call) and `store` (files).
+//!
+//! Invariant: an object is visible whole or not at all, and is on disk before its PUT is answered.
+
+mod checksums;
+mod download;
+mod faults;
+mod front;
+mod listing;
+mod operations;
+mod server;
+mod staging;
+mod stats;
+mod store;
+
+pub use faults::{Faults, Latency};
+pub use server::{Args, LocalS3, run};
+pub use stats::Stats;
+
+/// The default access key.
+pub const ACCESS_KEY: &str = "weir";
+/// The default secret key. It is no secret: listen on loopback, or choose another.
+pub const SECRET_KEY: &str = "weir-local";
+/// The bucket that exists from the start.
+pub const BUCKET: &str = "weir";

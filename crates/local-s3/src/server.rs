@@ -1,0 +1,169 @@
+//! Starts and stops the local bucket, as a process of its own or inside a test.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use s3s::auth::SimpleAuth;
+use s3s::service::S3ServiceBuilder;
+use tokio::net::TcpListener;
+use tokio::runtime::{self, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::faults::{Faults, Injector};
+use crate::front::Front;
+use crate::operations::Operations;
+use crate::stats::Stats;
+use crate::store::Store;
+use crate::{ACCESS_KEY, SECRET_KEY};
+
+/// The local bucket shares its cores with brokers, whose acknowledgements matter more.
+const NICENESS: i32 = 5;
+const NETWORK_THREADS: usize = 4;
+
+/// Serves a directory as an S3 endpoint.
+#[derive(Debug, Clone, clap::Args)]
+#[group(id = "local-s3")]
+pub struct Args {
+    /// Where objects are kept, each as the file DIR/BUCKET/KEY
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The address to serve on
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:9000")]
+    pub listen: String,
+    /// The access key that requests must be signed with
+    #[arg(long, default_value = ACCESS_KEY)]
+    pub access_key: String,
+    /// The secret key that requests must be signed with
+    #[arg(long, default_value = SECRET_KEY)]
+    pub secret_key: String,
+    #[command(flatten, next_help_heading = "Faults (PUT /_weir/faults replaces them)")]
+    pub faults: Faults,
+}
+
+impl Args {
+    /// A free loopback port, the default credentials and no faults.
+    pub fn new(dir: impl Into<PathBuf>) -> Self {
+        Self {
+            dir: dir.into(),
+            listen: "127.0.0.1:0".into(),
+            access_key: ACCESS_KEY.into(),
+            secret_key: SECRET_KEY.into(),
+            faults: Faults::default(),
+        }
+    }
+}
+
+/// Serves until SIGTERM or Ctrl-C. Call it outside any async runtime.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    // Threads inherit this, so it comes before any is started.
+    if let Err(error) = rustix::process::nice(NICENESS) {
+        eprintln!("the local bucket runs at normal priority, as it could not lower it: {error}");
+    }
+    runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let dir = args.dir.clone();
+        let server = LocalS3::start_with(args)?;
+        println!("serving {} as S3 at {}", dir.display(), server.url());
+        tokio::select! {
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+        }
+    })
+}
+
+/// A local bucket on threads of its own, so that sync and async tests alike can use it.
+/// Dropping it stops it.
+pub struct LocalS3 {
+    address: SocketAddr,
+    front: Arc<Front>,
+    runtime: Option<Runtime>,
+}
+
+impl LocalS3 {
+    /// Starts on a free loopback port, with the default credentials and no faults.
+    pub fn start(dir: impl Into<PathBuf>) -> anyhow::Result<Self> {
+        Self::start_with(Args::new(dir))
+    }
+
+    pub fn start_with(args: Args) -> anyhow::Result<Self> {
+        let injector = Arc::new(Injector::default());
+        injector.replace(args.faults)?;
+        let store = Arc::new(Store::open(&args.dir).with_context(|| {
+            format!("cannot keep objects in {}; choose another --dir", args.dir.display())
+        })?);
+        let listener = std::net::TcpListener::bind(&args.listen).with_context(|| {
+            format!("cannot listen on {}; choose another --listen", args.listen)
+        })?;
+        listener.set_nonblocking(true)?;
+        let address = listener.local_addr()?;
+
+        let mut s3 = S3ServiceBuilder::new(Operations::new(store.clone(), injector.clone()));
+        s3.set_auth(SimpleAuth::from_single(args.access_key, args.secret_key));
+        let front = Arc::new(Front { s3: s3.build(), store, injector });
+
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(NETWORK_THREADS)
+            .thread_name("local-s3")
+            .enable_all()
+            .build()?;
+        let listener = {
+            let _inside = runtime.enter();
+            TcpListener::from_std(listener)?
+        };
+        runtime.spawn(accept(listener, front.clone()));
+        Ok(Self { address, front, runtime: Some(runtime) })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The endpoint to give an S3 client, which must use path-style requests.
+    pub fn url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    pub fn set_faults(&self, faults: Faults) -> anyhow::Result<()> {
+        self.front.injector.replace(faults)
+    }
+
+    pub fn stats(&self) -> std::io::Result<Stats> {
+        self.front.store.stats()
+    }
+}
+
+impl Drop for LocalS3 {
+    fn drop(&mut self) {
+        // A plain drop would block, which panics inside an async test.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+async fn accept(listener: TcpListener, front: Arc<Front>) {
+    loop {
+        let socket = match listener.accept().await {
+            Ok((socket, _)) => socket,
+            Err(error) => {
+                eprintln!("the local bucket cannot accept a connection; check ulimit -n: {error}");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+        };
+        let front = front.clone();
+        tokio::spawn(async move {
+            // A broken connection is the client's to report and retry.
+            let _ = socket.set_nodelay(true);
+            let service = service_fn(|request| front.answer(request));
+            let _ = http1::Builder::new().serve_connection(TokioIo::new(socket), service).await;
+        });
+    }
+}
