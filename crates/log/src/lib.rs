@@ -1,1 +1,5 @@
-//! Weir's `log` crate.
+//! What a broker's replicas keep on its disk.
+
+mod change;
+
+pub use change::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Standing, Vote};

@@ -1,1 +1,25 @@
-//! Weir's `records` crate.
+//! The vocabulary that every other crate shares: ids, offsets, time and record batches.
+//!
+//! Nothing here does I/O, reads a clock or knows about Raft, Kafka's requests or the bucket.
+
+mod batch;
+mod builder;
+mod compression;
+pub mod encoding;
+mod ids;
+mod record;
+mod time;
+mod validation;
+
+pub use batch::{Batch, BatchView, Sequence, batches, stamp};
+pub use builder::BatchBuilder;
+pub use compression::Compression;
+pub use ids::*;
+pub use record::RecordTime;
+pub use time::{Moment, Now, Timestamp};
+pub use validation::{BadBatch, BatchRules};
+
+/// The checksum of record batches, and of everything that Weir itself stores or sends.
+pub fn crc32c(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}

@@ -1,0 +1,90 @@
+//! What a replica asks of the disk, and what it finds there at start.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_records::{BrokerId, LogIndex, Position, Term};
+
+/// One change to one replica's log. Changes become durable in the order in which they were made.
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// Consecutive entries. They replace whatever the log held from the first one's index on.
+    Append(Vec<Entry>),
+    Vote(Vote),
+    /// A hint, so that a restart can apply this far without a leader. It may be lost.
+    Commit(LogIndex),
+    /// Drops the entries that the checkpoint covers, and keeps the later ones.
+    Truncate(Checkpoint),
+    /// Replaces the whole log, or starts one.
+    Reset(Checkpoint),
+    /// The replica has rejoined or was just seeded: its log is whole, and it gets a mark.
+    Prove,
+    /// The replica has found damage: it loses its mark, and its log is not whole until `Prove`.
+    Doubt,
+    /// This broker no longer holds the replica.
+    Remove,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub position: Position,
+    pub kind: EntryKind,
+    pub data: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    /// For the state machine. A new leader's first entry is an empty one of these.
+    Command,
+    Membership,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub term: Term,
+    pub voted_for: Option<BrokerId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub voters: BTreeSet<BrokerId>,
+    pub learners: BTreeSet<BrokerId>,
+}
+
+/// Stands in for every entry up to and including `position`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub position: Position,
+    pub membership: Membership,
+    /// The state machine, encoded.
+    pub state: Bytes,
+}
+
+/// One replica's log as the disk holds it at start.
+#[derive(Clone, Debug)]
+pub struct Recovered {
+    pub standing: Standing,
+    pub vote: Vote,
+    /// Between the checkpoint and `last`.
+    pub commit: LogIndex,
+    pub checkpoint: Checkpoint,
+    /// The first entry of each term after the checkpoint.
+    pub term_starts: Vec<Position>,
+    /// The membership entries after the checkpoint.
+    pub membership_entries: Vec<Entry>,
+    /// The last entry that can be read, or the checkpoint's position.
+    pub last: Position,
+}
+
+/// How far a replica may trust what it found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// The mark proves that the disk holds every vote and entry that the replica acknowledged.
+    Current,
+    /// Nothing is wrong with the log, but no mark says that it is not an old copy.
+    Unproven,
+    /// The log is known to lack something: it is damaged, behind its mark, or was still being
+    /// refilled. What is reported is the intact part.
+    Incomplete,
+}

@@ -1,0 +1,151 @@
+//! Kafka's record batch, format v2: the unit that Weir stores and serves.
+//!
+//! A batch is kept as its producer sent it. Only its base offset and leader epoch are stamped,
+//! and the batch's own checksum covers neither.
+
+use bytes::Bytes;
+
+use crate::{Offset, ProducerId, Term, Timestamp, crc32c};
+
+/// Where each field of the header starts.
+pub(crate) mod at {
+    pub const BASE_OFFSET: usize = 0;
+    pub const LENGTH: usize = 8;
+    pub const LEADER_EPOCH: usize = 12;
+    pub const MAGIC: usize = 16;
+    pub const CRC: usize = 17;
+    pub const ATTRIBUTES: usize = 21;
+    pub const LAST_OFFSET_DELTA: usize = 23;
+    pub const BASE_TIMESTAMP: usize = 27;
+    pub const MAX_TIMESTAMP: usize = 35;
+    pub const PRODUCER_ID: usize = 43;
+    pub const PRODUCER_EPOCH: usize = 51;
+    pub const BASE_SEQUENCE: usize = 53;
+    pub const RECORD_COUNT: usize = 57;
+    pub const RECORDS: usize = 61;
+}
+
+/// The bits of the attributes field.
+pub(crate) mod attribute {
+    pub const COMPRESSION: u16 = 0b111;
+    pub const LOG_APPEND_TIME: u16 = 1 << 3;
+    pub const TRANSACTIONAL: u16 = 1 << 4;
+    pub const CONTROL: u16 = 1 << 5;
+}
+
+/// A batch that has passed [`Batch::validate`], so that every consumer can read it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch(pub(crate) Bytes);
+
+impl Batch {
+    pub fn view(&self) -> BatchView<'_> {
+        BatchView(&self.0)
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+}
+
+/// An idempotent producer's claim about where a batch belongs in what it sends to a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sequence {
+    pub producer: ProducerId,
+    pub epoch: i16,
+    pub first: i32,
+}
+
+/// Reads the header of one whole batch in place.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchView<'a>(&'a [u8]);
+
+impl<'a> BatchView<'a> {
+    /// The batch at the front of `bytes`, if all of it is there.
+    #[inline]
+    pub fn first_of(bytes: &'a [u8]) -> Option<Self> {
+        let header = Self(bytes.get(..at::RECORDS)?);
+        let size = at::LEADER_EPOCH + u32::from_be_bytes(header.field(at::LENGTH)) as usize;
+        bytes.get(..size).filter(|_| size >= at::RECORDS).map(Self)
+    }
+
+    #[inline]
+    pub fn bytes(self) -> &'a [u8] {
+        self.0
+    }
+
+    #[inline]
+    pub fn base_offset(self) -> Offset {
+        Offset(u64::from_be_bytes(self.field(at::BASE_OFFSET)))
+    }
+
+    /// The offset after this batch's last record.
+    #[inline]
+    pub fn end_offset(self) -> Offset {
+        Offset(self.base_offset().0.saturating_add(self.record_count().into()))
+    }
+
+    #[inline]
+    pub fn record_count(self) -> u32 {
+        u32::from_be_bytes(self.field(at::RECORD_COUNT))
+    }
+
+    /// The term in which the batch was appended.
+    pub fn leader_epoch(self) -> Term {
+        Term(u32::from_be_bytes(self.field(at::LEADER_EPOCH)).into())
+    }
+
+    #[inline]
+    pub fn max_timestamp(self) -> Timestamp {
+        Timestamp(i64::from_be_bytes(self.field(at::MAX_TIMESTAMP)))
+    }
+
+    /// `None` unless the producer is idempotent.
+    #[inline]
+    pub fn sequence(self) -> Option<Sequence> {
+        let producer = u64::try_from(i64::from_be_bytes(self.field(at::PRODUCER_ID))).ok()?;
+        Some(Sequence {
+            producer: ProducerId(producer),
+            epoch: i16::from_be_bytes(self.field(at::PRODUCER_EPOCH)),
+            first: i32::from_be_bytes(self.field(at::BASE_SEQUENCE)),
+        })
+    }
+
+    pub fn checksum_holds(self) -> bool {
+        u32::from_be_bytes(self.field(at::CRC)) == crc32c(&self.0[at::ATTRIBUTES..])
+    }
+
+    pub(crate) fn attributes(self) -> u16 {
+        u16::from_be_bytes(self.field(at::ATTRIBUTES))
+    }
+
+    #[inline]
+    pub(crate) fn field<const N: usize>(self, at: usize) -> [u8; N] {
+        self.0[at..at + N].try_into().expect("the slice has N bytes")
+    }
+}
+
+/// Walks over batches that lie end to end, and stops at the first that is not whole.
+pub fn batches(mut bytes: &[u8]) -> impl Iterator<Item = BatchView<'_>> {
+    std::iter::from_fn(move || {
+        let batch = BatchView::first_of(bytes)?;
+        bytes = &bytes[batch.0.len()..];
+        Some(batch)
+    })
+}
+
+/// Gives the batch at the front of `batch` its place in a partition.
+#[inline]
+pub fn stamp(batch: &mut [u8], base: Offset, term: Term) {
+    put(batch, at::BASE_OFFSET, base.0.to_be_bytes());
+    put(batch, at::LEADER_EPOCH, (term.0 as u32).to_be_bytes());
+}
+
+#[inline]
+pub(crate) fn put<const N: usize>(batch: &mut [u8], at: usize, field: [u8; N]) {
+    batch[at..at + N].copy_from_slice(&field);
+}
+
+pub(crate) fn renew_checksum(batch: &mut [u8]) {
+    let crc = crc32c(&batch[at::ATTRIBUTES..]);
+    put(batch, at::CRC, crc.to_be_bytes());
+}

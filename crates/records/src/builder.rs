@@ -1,0 +1,71 @@
+//! Writes batches as a producer would, for tests and the simulator.
+
+use crate::batch::{at, put, renew_checksum};
+use crate::{Batch, Compression, Sequence, Timestamp};
+
+#[derive(Clone, Debug, Default)]
+pub struct BatchBuilder {
+    compression: Compression,
+    sequence: Option<Sequence>,
+    times: Vec<Timestamp>,
+    records: Vec<u8>,
+}
+
+impl BatchBuilder {
+    pub fn compression(self, compression: Compression) -> Self {
+        Self { compression, ..self }
+    }
+
+    pub fn sequence(self, sequence: Sequence) -> Self {
+        Self { sequence: Some(sequence), ..self }
+    }
+
+    /// Adds a record with no key and no headers.
+    pub fn record(mut self, time: Timestamp, value: &[u8]) -> Self {
+        let mut record = vec![0];
+        put_varint(&mut record, time.0 - self.times.first().unwrap_or(&time).0);
+        put_varint(&mut record, self.times.len() as i64);
+        put_varint(&mut record, -1);
+        put_varint(&mut record, value.len() as i64);
+        record.extend(value);
+        put_varint(&mut record, 0);
+
+        put_varint(&mut self.records, record.len() as i64);
+        self.records.extend(record);
+        self.times.push(time);
+        self
+    }
+
+    /// Panics if no record was added.
+    pub fn build(self) -> Batch {
+        let newest = self.times.iter().max().expect("a batch has at least one record");
+        let count = self.times.len() as u32;
+        let (producer, epoch, first) =
+            self.sequence.map_or((-1, -1, -1), |s| (s.producer.0 as i64, s.epoch, s.first));
+
+        let mut batch = vec![0; at::RECORDS];
+        batch.extend(self.compression.deflate(&self.records).expect("writing to memory"));
+        let length = (batch.len() - at::LEADER_EPOCH) as u32;
+        put(&mut batch, at::LENGTH, length.to_be_bytes());
+        put(&mut batch, at::MAGIC, [2]);
+        put(&mut batch, at::ATTRIBUTES, (self.compression as u16).to_be_bytes());
+        put(&mut batch, at::LAST_OFFSET_DELTA, (count - 1).to_be_bytes());
+        put(&mut batch, at::BASE_TIMESTAMP, self.times[0].0.to_be_bytes());
+        put(&mut batch, at::MAX_TIMESTAMP, newest.0.to_be_bytes());
+        put(&mut batch, at::PRODUCER_ID, producer.to_be_bytes());
+        put(&mut batch, at::PRODUCER_EPOCH, epoch.to_be_bytes());
+        put(&mut batch, at::BASE_SEQUENCE, first.to_be_bytes());
+        put(&mut batch, at::RECORD_COUNT, count.to_be_bytes());
+        renew_checksum(&mut batch);
+        Batch(batch.into())
+    }
+}
+
+fn put_varint(out: &mut Vec<u8>, value: i64) {
+    let mut zigzag = ((value << 1) ^ (value >> 63)) as u64;
+    while zigzag >= 0x80 {
+        out.push(zigzag as u8 | 0x80);
+        zigzag >>= 7;
+    }
+    out.push(zigzag as u8);
+}

@@ -1,0 +1,100 @@
+//! The four codecs that producers use. Batches are inflated only to look inside them.
+//!
+//! Invariant: no input makes a decoder produce much more than `INFLATED_LIMIT`.
+
+use std::borrow::Cow;
+use std::io::{Read, Write};
+
+use crate::BadBatch;
+
+/// Consumers must inflate whatever is accepted, so this protects them as well as the broker.
+const INFLATED_LIMIT: usize = 64 << 20;
+
+/// The Java client wraps snappy blocks in a frame of its own: this, then two version numbers.
+const JAVA_SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
+const JAVA_SNAPPY_HEADER: usize = JAVA_SNAPPY_MAGIC.len() + 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Compression {
+    #[default]
+    None = 0,
+    Gzip = 1,
+    Snappy = 2,
+    Lz4 = 3,
+    Zstd = 4,
+}
+
+impl Compression {
+    pub const ALL: [Self; 5] = [Self::None, Self::Gzip, Self::Snappy, Self::Lz4, Self::Zstd];
+
+    pub(crate) fn inflate(self, packed: &[u8]) -> Result<Cow<'_, [u8]>, BadBatch> {
+        let inflated = match self {
+            Self::None => return Ok(Cow::Borrowed(packed)),
+            Self::Gzip => read_capped(flate2::bufread::MultiGzDecoder::new(packed)),
+            Self::Snappy => inflate_snappy(packed),
+            Self::Lz4 => read_capped(lz4_flex::frame::FrameDecoder::new(packed)),
+            Self::Zstd => read_capped(zstd::Decoder::with_buffer(packed).map_err(unreadable)?),
+        };
+        inflated.map(Cow::Owned)
+    }
+
+    pub(crate) fn deflate(self, plain: &[u8]) -> std::io::Result<Vec<u8>> {
+        match self {
+            Self::None => Ok(plain.to_vec()),
+            Self::Gzip => {
+                let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+                encoder.write_all(plain)?;
+                encoder.finish()
+            }
+            Self::Snappy => Ok(snap::raw::Encoder::new().compress_vec(plain)?),
+            Self::Lz4 => {
+                let mut encoder = lz4_flex::frame::FrameEncoder::new(Vec::new());
+                encoder.write_all(plain)?;
+                Ok(encoder.finish()?)
+            }
+            Self::Zstd => zstd::encode_all(plain, 0),
+        }
+    }
+}
+
+fn read_capped(decoder: impl Read) -> Result<Vec<u8>, BadBatch> {
+    let mut inflated = Vec::new();
+    decoder.take(INFLATED_LIMIT as u64 + 1).read_to_end(&mut inflated).map_err(unreadable)?;
+    if inflated.len() > INFLATED_LIMIT {
+        return Err(BadBatch::InflatesTooFar);
+    }
+    Ok(inflated)
+}
+
+fn inflate_snappy(packed: &[u8]) -> Result<Vec<u8>, BadBatch> {
+    let mut inflated = Vec::new();
+    if !packed.starts_with(JAVA_SNAPPY_MAGIC) {
+        append_snappy_block(packed, &mut inflated)?;
+        return Ok(inflated);
+    }
+    let mut rest = packed.get(JAVA_SNAPPY_HEADER..).ok_or(BadBatch::Unreadable)?;
+    while !rest.is_empty() {
+        let (size, after) = rest.split_first_chunk().ok_or(BadBatch::Unreadable)?;
+        let size = u32::from_be_bytes(*size) as usize;
+        let (block, after) = after.split_at_checked(size).ok_or(BadBatch::Unreadable)?;
+        append_snappy_block(block, &mut inflated)?;
+        rest = after;
+    }
+    Ok(inflated)
+}
+
+fn append_snappy_block(block: &[u8], inflated: &mut Vec<u8>) -> Result<(), BadBatch> {
+    // A block states its own size, and a few bytes can claim 4 GiB: check before allocating.
+    let start = inflated.len();
+    let end = start + snap::raw::decompress_len(block).map_err(unreadable)?;
+    if end > INFLATED_LIMIT {
+        return Err(BadBatch::InflatesTooFar);
+    }
+    inflated.resize(end, 0);
+    snap::raw::Decoder::new().decompress(block, &mut inflated[start..]).map_err(unreadable)?;
+    Ok(())
+}
+
+fn unreadable<E>(_: E) -> BadBatch {
+    BadBatch::Unreadable
+}

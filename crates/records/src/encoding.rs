@@ -1,0 +1,33 @@
+//! How Weir's own structures become bytes: a format version, then `postcard`.
+//!
+//! The version comes first so that an older broker refuses a newer format by name, instead of
+//! misreading it. Whoever stores or sends the bytes adds the checksum.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const FORMAT: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Undecodable {
+    #[error("written in format {0}, but this Weir reads format {FORMAT}; upgrade it")]
+    NewerFormat(u8),
+    #[error("malformed")]
+    Malformed,
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    postcard::to_extend(value, vec![FORMAT]).expect("plain data always encodes").into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Undecodable> {
+    match bytes.split_first() {
+        Some((&FORMAT, body)) => match postcard::take_from_bytes(body) {
+            Ok((value, [])) => Ok(value),
+            _ => Err(Undecodable::Malformed),
+        },
+        Some((&format, _)) if format > FORMAT => Err(Undecodable::NewerFormat(format)),
+        _ => Err(Undecodable::Malformed),
+    }
+}

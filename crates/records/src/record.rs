@@ -1,0 +1,100 @@
+//! The records inside a batch. Weir opens a batch only to validate it and to search it by time.
+
+use crate::batch::{at, attribute};
+use crate::{BadBatch, BatchView, Compression, Offset, Timestamp};
+
+/// The answer to a search by time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordTime {
+    pub offset: Offset,
+    pub timestamp: Timestamp,
+}
+
+impl BatchView<'_> {
+    /// The first record at or after offset `from` whose timestamp is at least `time`.
+    pub fn find_time(self, from: Offset, time: Timestamp) -> Option<RecordTime> {
+        if self.max_timestamp() < time || self.end_offset() <= from {
+            return None;
+        }
+        let broker_set_the_time = self.attributes() & attribute::LOG_APPEND_TIME != 0;
+        let mut found = None;
+        self.walk(|delta, own_time| {
+            let offset = self.base_offset() + delta.into();
+            let timestamp = if broker_set_the_time { self.max_timestamp() } else { own_time };
+            if found.is_none() && offset >= from && timestamp >= time {
+                found = Some(RecordTime { offset, timestamp });
+            }
+        })
+        .ok()?;
+        found
+    }
+
+    /// Shows `visit` each record's offset delta and timestamp. Fails unless the batch holds exactly
+    /// the well-formed, densely numbered records that its header counts.
+    pub(crate) fn walk(self, mut visit: impl FnMut(u32, Timestamp)) -> Result<(), BadBatch> {
+        let codec = usize::from(self.attributes() & attribute::COMPRESSION);
+        let compression = Compression::ALL.get(codec).ok_or(BadBatch::UnknownCompression)?;
+        let records = compression.inflate(&self.bytes()[at::RECORDS..])?;
+        let base_time = i64::from_be_bytes(self.field(at::BASE_TIMESTAMP));
+
+        let mut fields = Fields(&records);
+        for delta in 0..self.record_count() {
+            let time_delta = fields.record(delta).ok_or(BadBatch::LiesAboutRecords)?;
+            visit(delta, Timestamp(base_time.wrapping_add(time_delta)));
+        }
+        fields.0.is_empty().then_some(()).ok_or(BadBatch::LiesAboutRecords)
+    }
+}
+
+/// The bytes that are left to read. Every method gives `None` for malformed input.
+struct Fields<'a>(&'a [u8]);
+
+impl<'a> Fields<'a> {
+    /// Reads a whole record, and returns its timestamp delta.
+    fn record(&mut self, offset_delta: u32) -> Option<i64> {
+        let size = self.int()?;
+        let mut record = Fields(self.take(size)?);
+        let _attributes = record.take(1)?;
+        let time_delta = record.varint(10)?;
+        if i64::from(record.int()?) != i64::from(offset_delta) {
+            return None;
+        }
+        let _key = record.nullable()?;
+        let _value = record.nullable()?;
+        for _ in 0..u32::try_from(record.int()?).ok()? {
+            let name_size = record.int()?;
+            record.take(name_size)?;
+            record.nullable()?;
+        }
+        record.0.is_empty().then_some(time_delta)
+    }
+
+    fn nullable(&mut self) -> Option<&'a [u8]> {
+        match self.int()? {
+            -1 => Some(&[]),
+            size => self.take(size),
+        }
+    }
+
+    fn take(&mut self, size: i32) -> Option<&'a [u8]> {
+        self.0.split_off(..usize::try_from(size).ok()?)
+    }
+
+    /// Java consumers throw on a 32-bit varint of more than five bytes, whatever its value.
+    fn int(&mut self) -> Option<i32> {
+        self.varint(5)?.try_into().ok()
+    }
+
+    #[inline]
+    fn varint(&mut self, max_bytes: u32) -> Option<i64> {
+        let mut zigzag = 0u64;
+        for place in 0..max_bytes {
+            let byte = *self.0.split_off_first()?;
+            zigzag |= u64::from(byte & 0x7f) << (7 * place);
+            if byte < 0x80 {
+                return Some((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64));
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,175 @@
+//! Decides whether a producer's bytes may become a batch.
+//!
+//! One unreadable batch would stop every consumer of its partition for as long as it is retained,
+//! so each is read to its last byte, compressed or not, before it is accepted.
+
+use bytes::Bytes;
+
+use crate::batch::{at, attribute, put, renew_checksum};
+use crate::{Batch, BatchView, Timestamp};
+
+/// What a topic asks of its batches.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchRules {
+    pub max_bytes: usize,
+    /// The broker's clock, for a topic whose records carry that instead of the producer's.
+    pub append_time: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadBatch {
+    #[error("the batch is larger than the topic's max.message.bytes")]
+    TooLarge,
+    #[error("the batch inflates to more than 64 MiB")]
+    InflatesTooFar,
+    #[error("only message format v2 is supported")]
+    OldFormat,
+    #[error("each partition of a produce request must carry exactly one whole batch")]
+    NotOneBatch,
+    #[error("the batch does not match its checksum")]
+    WrongChecksum,
+    #[error("the batch names an unknown compression codec")]
+    UnknownCompression,
+    #[error("the batch cannot be decompressed")]
+    Unreadable,
+    #[error("the batch does not hold the records that its header describes")]
+    LiesAboutRecords,
+    #[error("the batch has a producer id, but a negative epoch or sequence number")]
+    NegativeSequence,
+    #[error("Weir does not support transactions")]
+    Transactional,
+}
+
+impl Batch {
+    pub fn validate(bytes: Bytes, rules: BatchRules) -> Result<Self, BadBatch> {
+        if bytes.len() > rules.max_bytes {
+            return Err(BadBatch::TooLarge);
+        }
+        if bytes.get(at::MAGIC).is_some_and(|&magic| magic != 2) {
+            return Err(BadBatch::OldFormat);
+        }
+        let whole = |batch: &BatchView| batch.bytes().len() == bytes.len();
+        let batch = BatchView::first_of(&bytes).filter(whole).ok_or(BadBatch::NotOneBatch)?;
+        check_header(batch)?;
+
+        let mut newest = Timestamp::MIN;
+        batch.walk(|_, timestamp| newest = newest.max(timestamp))?;
+
+        let own_time = batch.attributes() & !attribute::LOG_APPEND_TIME;
+        let timing = match rules.append_time {
+            Some(now) => (own_time | attribute::LOG_APPEND_TIME, now),
+            None => (own_time, newest),
+        };
+        if timing == (batch.attributes(), batch.max_timestamp()) {
+            return Ok(Self(bytes));
+        }
+        // Some clients leave the header's highest timestamp unset. Like Kafka we correct it, because
+        // retention and searches by time look no deeper.
+        let mut corrected = bytes.to_vec();
+        put(&mut corrected, at::ATTRIBUTES, timing.0.to_be_bytes());
+        put(&mut corrected, at::MAX_TIMESTAMP, timing.1.0.to_be_bytes());
+        renew_checksum(&mut corrected);
+        Ok(Self(corrected.into()))
+    }
+}
+
+fn check_header(batch: BatchView) -> Result<(), BadBatch> {
+    let last_delta = i32::from_be_bytes(batch.field(at::LAST_OFFSET_DELTA));
+    if !batch.checksum_holds() {
+        Err(BadBatch::WrongChecksum)
+    } else if batch.attributes() & (attribute::TRANSACTIONAL | attribute::CONTROL) != 0 {
+        Err(BadBatch::Transactional)
+    } else if last_delta < 0 || last_delta as u32 + 1 != batch.record_count() {
+        Err(BadBatch::LiesAboutRecords)
+    } else if batch.sequence().is_some_and(|sequence| sequence.epoch < 0 || sequence.first < 0) {
+        Err(BadBatch::NegativeSequence)
+    } else {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BatchBuilder, Compression, Offset, stamp};
+
+    const RULES: BatchRules = BatchRules { max_bytes: 1 << 20, append_time: None };
+
+    fn scans(compression: Compression) -> Vec<u8> {
+        let builder = BatchBuilder::default().compression(compression);
+        let builder = builder.record(Timestamp(20), b"a").record(Timestamp(50), b"b");
+        builder.record(Timestamp(30), b"c").build().bytes().to_vec()
+    }
+
+    fn validate_forged(mut bytes: Vec<u8>) -> Result<Batch, BadBatch> {
+        let length = (bytes.len() - at::LEADER_EPOCH) as u32;
+        put(&mut bytes, at::LENGTH, length.to_be_bytes());
+        renew_checksum(&mut bytes);
+        Batch::validate(bytes.into(), RULES)
+    }
+
+    #[test]
+    fn every_codec_is_stored_as_sent_and_searched_to_the_exact_record() {
+        for compression in Compression::ALL {
+            let mut sent = scans(compression);
+            assert_eq!(Batch::validate(sent.clone().into(), RULES).unwrap().bytes(), &sent);
+
+            stamp(&mut sent, Offset(100), Default::default());
+            let batch = BatchView::first_of(&sent).unwrap();
+            let find = |from, time| batch.find_time(Offset(from), Timestamp(time));
+            assert_eq!(find(0, 25).unwrap().offset, Offset(101));
+            assert_eq!(find(102, 25).unwrap().timestamp, Timestamp(30));
+            assert_eq!(find(0, 51), None);
+        }
+    }
+
+    #[test]
+    fn no_flipped_bit_or_missing_byte_is_accepted() {
+        let sent = scans(Compression::None);
+        for bit in at::MAGIC * 8..sent.len() * 8 {
+            let mut flipped = sent.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(Batch::validate(flipped.into(), RULES).is_err());
+        }
+        for size in 0..sent.len() {
+            assert!(Batch::validate(sent[..size].to_vec().into(), RULES).is_err());
+        }
+    }
+
+    #[test]
+    fn a_batch_that_lies_about_its_record_count_is_refused() {
+        for compression in Compression::ALL {
+            for count in [0u32, 2, 4, i32::MAX as u32] {
+                let mut lying = scans(compression);
+                put(&mut lying, at::RECORD_COUNT, count.to_be_bytes());
+                put(&mut lying, at::LAST_OFFSET_DELTA, count.wrapping_sub(1).to_be_bytes());
+                assert_eq!(validate_forged(lying), Err(BadBatch::LiesAboutRecords));
+            }
+        }
+    }
+
+    #[test]
+    fn a_decompression_bomb_is_refused() {
+        let zeros = vec![0; 65 << 20];
+        for compression in [Compression::Gzip, Compression::Lz4, Compression::Zstd] {
+            let mut bomb = scans(compression)[..at::RECORDS].to_vec();
+            bomb.extend(compression.deflate(&zeros).unwrap());
+            assert_eq!(validate_forged(bomb), Err(BadBatch::InflatesTooFar));
+        }
+        let mut claims_4_gib = scans(Compression::Snappy)[..at::RECORDS].to_vec();
+        claims_4_gib.extend([0xff, 0xff, 0xff, 0xff, 0x0f, 0]);
+        assert_eq!(validate_forged(claims_4_gib), Err(BadBatch::InflatesTooFar));
+    }
+
+    #[test]
+    fn the_highest_timestamp_is_the_records_own_or_the_brokers() {
+        let mut unset = scans(Compression::None);
+        put(&mut unset, at::MAX_TIMESTAMP, (-1i64).to_be_bytes());
+        assert_eq!(validate_forged(unset).unwrap().bytes(), &scans(Compression::None));
+
+        let rules = BatchRules { append_time: Some(Timestamp(7)), ..RULES };
+        let batch = Batch::validate(scans(Compression::Lz4).into(), rules).unwrap();
+        assert!(batch.view().checksum_holds());
+        assert_eq!(batch.view().find_time(Offset(0), Timestamp(0)).unwrap().timestamp.0, 7);
+    }
+}
