@@ -75,6 +75,9 @@ pub struct Recovered {
     pub membership_entries: Vec<Entry>,
     /// The last entry that can be read, or the checkpoint's position.
     pub last: Position,
+    /// The entries after the checkpoint, in stretches: the last index of each, and the sum of its
+    /// entries' footprints.
+    pub footprints: Vec<(LogIndex, u64)>,
 }
 
 /// How far a replica may trust what it found.
