@@ -83,6 +83,10 @@ number! {
     /// One run of a process or a replica. Drawn at random: no disk is trusted to count them.
     Life(u64)
 }
+number! {
+    /// Names a client's request until it has been answered.
+    Ticket(u64)
+}
 
 /// How far a partition may run ahead of its sealed end, and so how far a restore must skip to
 /// reuse no offset.
