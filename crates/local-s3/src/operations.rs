@@ -47,10 +47,15 @@ impl S3 for Operations {
             (Some(ETagCondition::Any), None) if faults.ignore_create_only => PutMode::Overwrite,
             (Some(ETagCondition::Any), None) => PutMode::CreateOnly,
             _ => {
-                return Err(s3_error!(NotImplemented, "a PUT's only condition is If-None-Match: *"));
+                return Err(s3_error!(
+                    NotImplemented,
+                    "a PUT's only condition is If-None-Match: *"
+                ));
             }
         };
-        let length = input.content_length.and_then(|length| u64::try_from(length).ok());
+        // An aws-chunked body has framing, so its sender gives the object's length separately.
+        let length = headers.get("x-amz-decoded-content-length").or(headers.get("content-length"));
+        let length = length.and_then(|length| length.to_str().ok()?.parse().ok());
         let length = length.ok_or_else(|| s3_error!(MissingContentLength))?;
         let body = input.body.unwrap_or_else(|| Body::empty().into());
 
