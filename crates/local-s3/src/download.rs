@@ -1,13 +1,17 @@
 //! Streams part of a file as the body of a GET, a chunk at a time, so that memory stays bounded.
+//!
+//! A cached chunk is read on the spot, as waking another thread costs more than the copy.
+//! Only a read that must wait for the disk leaves the network threads.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 use s3s::dto::StreamingBlob;
 
-const CHUNK_BYTES: u64 = 512 << 10;
+const CHUNK_BYTES: u64 = 256 << 10;
 
 pub struct Download {
     pub file: File,
@@ -18,28 +22,37 @@ pub struct Download {
 
 impl Download {
     pub fn into_body(self) -> StreamingBlob {
-        StreamingBlob::wrap(futures::stream::try_unfold(self, |mut download| async move {
-            if download.unsent.is_empty() {
-                return Ok(None);
-            }
-            let read = move || download.next_chunk().map(|chunk| Some((chunk, download)));
-            tokio::task::spawn_blocking(read).await?
-        }))
+        StreamingBlob::wrap(futures::stream::try_unfold(self, Self::next_chunk))
     }
 
-    fn next_chunk(&mut self) -> io::Result<Bytes> {
+    async fn next_chunk(mut self) -> io::Result<Option<(Bytes, Self)>> {
+        if self.unsent.is_empty() {
+            return Ok(None);
+        }
         let Range { start, end } = self.unsent;
-        let wanted = (end - start).min(CHUNK_BYTES) as usize;
-        let mut chunk = Vec::with_capacity(wanted);
-        rustix::io::pread(&self.file, rustix::buffer::spare_capacity(&mut chunk), start)?;
-        chunk.truncate(wanted);
-        if chunk.is_empty() {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        let mut chunk = vec![0; (end - start).min(CHUNK_BYTES) as usize];
+        if !read_cached(&self.file, &mut chunk, start) {
+            let read = move || self.file.read_exact_at(&mut chunk, start).map(|()| (self, chunk));
+            (self, chunk) = tokio::task::spawn_blocking(read).await??;
         }
         self.unsent.start += chunk.len() as u64;
         if let Some(at) = self.corrupt_at.filter(|at| (start..self.unsent.start).contains(at)) {
             chunk[(at - start) as usize] ^= 1;
         }
-        Ok(chunk.into())
+        Ok(Some((chunk.into(), self)))
     }
+}
+
+/// Whether `chunk` could be filled without waiting for the disk.
+#[cfg(target_os = "linux")]
+fn read_cached(file: &File, chunk: &mut [u8], start: u64) -> bool {
+    use rustix::io::{ReadWriteFlags, preadv2};
+
+    let wanted = chunk.len();
+    preadv2(file, &mut [io::IoSliceMut::new(chunk)], start, ReadWriteFlags::NOWAIT) == Ok(wanted)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_cached(_file: &File, _chunk: &mut [u8], _start: u64) -> bool {
+    false
 }

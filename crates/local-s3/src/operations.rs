@@ -83,7 +83,8 @@ impl S3 for Operations {
         S3Request { input, .. }: S3Request<dto::GetObjectInput>,
     ) -> S3Result<S3Response<dto::GetObjectOutput>> {
         let at = self.store.locate(&input.bucket, &input.key)?;
-        let (file, metadata) = self.store.blocking(move |store| store.read(&at)).await?;
+        // Opened on the spot: the inode is nearly always cached, and a thread hop costs more.
+        let (file, metadata) = self.store.read(&at)?;
         let size = metadata.len();
         let range = input.range.map(|range| range.check(size)).transpose()?;
         let content_range = range
@@ -110,7 +111,7 @@ impl S3 for Operations {
         S3Request { input, .. }: S3Request<dto::HeadObjectInput>,
     ) -> S3Result<S3Response<dto::HeadObjectOutput>> {
         let at = self.store.locate(&input.bucket, &input.key)?;
-        let (_, metadata) = self.store.blocking(move |store| store.read(&at)).await?;
+        let (_, metadata) = self.store.read(&at)?;
         Ok(S3Response::new(dto::HeadObjectOutput {
             content_length: metadata.len().try_into().ok(),
             e_tag: Some(e_tag(&metadata)),

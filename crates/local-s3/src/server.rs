@@ -24,7 +24,7 @@ use crate::{ACCESS_KEY, SECRET_KEY};
 
 /// The local bucket shares its cores with brokers, whose acknowledgements matter more.
 const NICENESS: i32 = 5;
-const NETWORK_THREADS: usize = 4;
+const NETWORK_THREADS: usize = 6;
 
 /// Serves a directory as an S3 endpoint.
 #[derive(Debug, Clone, clap::Args)]

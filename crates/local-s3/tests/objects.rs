@@ -127,3 +127,13 @@ async fn a_request_without_the_right_signature_is_refused() {
     let unsigned = reqwest::get(format!("{}/weir/a", bucket.server.url())).await.unwrap();
     assert_eq!(unsigned.status(), 403);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn an_object_that_has_left_the_page_cache_reads_back() {
+    let bucket = Bucket::start();
+    bucket.create("a", &pattern(3_000_000)).await.unwrap();
+    let file = std::fs::File::open(bucket.file("a")).unwrap();
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    assert!(bucket.get("a").await.unwrap() == pattern(3_000_000));
+}
