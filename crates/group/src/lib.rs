@@ -1,7 +1,28 @@
 //! Consumer groups: Kafka's classic protocol, and the offsets that groups commit.
+//!
+//! [`Groups`] is the part that every replica of a shard holds: offsets and rosters, changed only
+//! by entries in the shard's log. [`Coordinator`] is the part that only the leader holds: who is
+//! alive, who is waiting, and how far each rebalance has come. Neither does I/O or reads a clock.
 
+mod change;
+mod coordinator;
+mod groups;
+mod inspection;
+mod limits;
+mod member;
+mod member_id;
+mod membership;
+mod outbox;
 mod reply;
 mod request;
+mod roster;
+mod subscription;
 
+pub use change::{ChangeId, GroupChange, GroupOutcome};
+pub use coordinator::Coordinator;
+pub use groups::Groups;
+pub use outbox::GroupEffect;
 pub use reply::*;
 pub use request::*;
+pub use roster::Roster;
+pub use weir_records::Ticket;

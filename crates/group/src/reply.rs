@@ -67,6 +67,9 @@ pub struct Joined {
     pub member: String,
     /// Empty except to the leader.
     pub members: Vec<JoinedMember>,
+    /// To a static leader that has come back to a stable group. An older client that cannot be
+    /// told this assigns anyway, and its assignment is ignored.
+    pub skip_assignment: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

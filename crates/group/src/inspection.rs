@@ -1,0 +1,65 @@
+//! Answers that change nothing: offsets, descriptions, and what members subscribe to.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use weir_records::PartitionId;
+
+use crate::membership::Membership;
+use crate::{
+    Committed, DescribedMember, Description, GroupRefusal, GroupState, Groups, Listing,
+    subscription,
+};
+
+pub(crate) fn offsets(
+    groups: &Groups,
+    group: &str,
+    partitions: Option<Vec<PartitionId>>,
+) -> Vec<(PartitionId, Option<Committed>)> {
+    match partitions {
+        Some(asked) => {
+            asked.into_iter().map(|p| (p, groups.committed(group, p).cloned())).collect()
+        }
+        None => groups.offsets(group).map(|(p, committed)| (p, Some(committed.clone()))).collect(),
+    }
+}
+
+pub(crate) fn listing(groups: &Groups, group: &str, live: Option<&Membership>) -> Listing {
+    let (state, protocol_type) = match (live, groups.roster(group)) {
+        (Some(live), _) => (live.state(), live.terms.protocol_type.clone()),
+        (None, Some(roster)) => (GroupState::Empty, roster.terms.protocol_type.clone()),
+        (None, None) => (GroupState::Dead, String::new()),
+    };
+    Listing { group: group.to_owned(), protocol_type, state }
+}
+
+pub(crate) fn description(groups: &Groups, group: &str, live: Option<&Membership>) -> Description {
+    let Listing { state, protocol_type, .. } = listing(groups, group, live);
+    let protocol = live.filter(|_| state == GroupState::Stable).map(|live| &live.terms.protocol);
+    let members = live.into_iter().flat_map(|live| &live.members).map(|(id, member)| {
+        let profile = &member.profile;
+        let metadata = protocol.and_then(|protocol| profile.metadata(protocol));
+        DescribedMember {
+            member: id.clone(),
+            instance: profile.instance.clone(),
+            client_id: profile.client_id.clone(),
+            client_host: profile.client_host.clone(),
+            metadata: metadata.cloned().unwrap_or_default(),
+            assignment: protocol.map_or_else(Bytes::new, |_| profile.assignment.clone()),
+        }
+    });
+    let members = members.collect();
+    Description { state, protocol_type, protocol: protocol.cloned().unwrap_or_default(), members }
+}
+
+/// Every topic that a member subscribes to. A member that cannot be understood might read any.
+pub(crate) fn subscribed(live: Option<&Membership>) -> Result<BTreeSet<&[u8]>, GroupRefusal> {
+    let mut topics = BTreeSet::new();
+    let Some(live) = live else { return Ok(topics) };
+    let is_consumer = live.terms.protocol_type == subscription::CONSUMER;
+    for protocol in live.members.values().flat_map(|member| &member.profile.protocols) {
+        let more = subscription::topics(&protocol.metadata).filter(|_| is_consumer);
+        topics.extend(more.ok_or(GroupRefusal::NotEmpty)?);
+    }
+    Ok(topics)
+}

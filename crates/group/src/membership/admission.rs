@@ -1,0 +1,123 @@
+//! Joining: who is let in, and whether that costs the others a rebalance.
+//!
+//! Invariants: all members share at least one protocol, and an instance id has one holder.
+
+use weir_records::{Moment, Ticket};
+
+use super::{Membership, Phase};
+use crate::member::Member;
+use crate::member_id::MemberIds;
+use crate::outbox::Outbox;
+use crate::roster::Profile;
+use crate::{GroupRefusal, GroupReply, Join, Joined, limits, subscription};
+
+impl Membership {
+    /// The group may grow by `room` bytes. Unless it is refused, the ticket is answered or held.
+    pub fn join(
+        &mut self,
+        now: Moment,
+        ticket: Ticket,
+        join: &Join,
+        ids: &mut MemberIds,
+        room: usize,
+        out: &mut Outbox,
+    ) -> Result<(), GroupRefusal> {
+        let instance = join.instance.as_deref();
+        let former = match &join.member {
+            Some(id) if instance.is_none() && ids.claim(id) => None,
+            Some(id) => self.identify(id, instance).map(|_| Some(id.clone()))?,
+            None => self.holder(instance).cloned(),
+        };
+        self.check_protocols(join, former.as_deref())?;
+        let id = match &join.member {
+            Some(id) => id.clone(),
+            None if instance.is_none() && join.member_id_required => {
+                return Err(GroupRefusal::MemberIdRequired(ids.offer(join)));
+            }
+            None => ids.issue(join),
+        };
+
+        let mut profile = Profile::from(join);
+        let old = former.as_ref().map(|former| self.members[former].profile.clone());
+        if let Some(old) = &old {
+            profile.assignment = old.assignment.clone();
+            profile.instance.clone_from(&old.instance);
+        }
+        let growth = profile.weight().saturating_sub(old.as_ref().map_or(0, Profile::weight));
+        if growth > room.min(limits::ROSTER_BYTES.saturating_sub(self.weight())) {
+            return Err(GroupRefusal::Full);
+        }
+
+        let has_restarted = former.as_ref().is_some_and(|former| *former != id);
+        let changes_nothing = join.protocol_type == self.terms.protocol_type
+            && old.is_some_and(|old| self.changes_nothing(&id, has_restarted, &old, &profile));
+        if let Some(former) = &former {
+            let why = match has_restarted {
+                true => GroupRefusal::FencedInstance,
+                false => GroupRefusal::RebalanceInProgress,
+            };
+            self.remove(now, former, why, out);
+            if self.terms.leader == *former {
+                self.terms.leader.clone_from(&id);
+            }
+        }
+        self.terms.protocol_type.clone_from(&join.protocol_type);
+        let mut member = Member::new(profile, now);
+
+        if changes_nothing {
+            self.members.insert(id.clone(), member);
+            if has_restarted {
+                self.save(out);
+            }
+            let skip_assignment = has_restarted && self.terms.leader == id;
+            out.reply(ticket, GroupReply::Joined(Joined { skip_assignment, ..self.joined(&id) }));
+        } else {
+            self.rebalance(now, out);
+            member.hold(ticket, out);
+            self.members.insert(id, member);
+            self.await_others(now, former.is_none());
+        }
+        Ok(())
+    }
+
+    fn check_protocols(&self, join: &Join, former: Option<&str>) -> Result<(), GroupRefusal> {
+        let others = || self.members.iter().filter(|(id, _)| Some(id.as_str()) != former);
+        let is_shared = |name| others().all(|(_, other)| other.profile.metadata(name).is_some());
+        let fits = !join.protocol_type.is_empty()
+            && (join.protocol_type == self.terms.protocol_type || others().next().is_none())
+            && join.protocols.len() <= limits::PROTOCOLS
+            && join.protocols.iter().any(|protocol| is_shared(&protocol.name));
+        if fits { Ok(()) } else { Err(GroupRefusal::InconsistentProtocol) }
+    }
+
+    /// Whether a member that joins again can simply be told the current generation.
+    fn changes_nothing(&self, id: &str, has_restarted: bool, old: &Profile, new: &Profile) -> bool {
+        match self.phase {
+            Phase::Stable if has_restarted => self.wants_the_same(old, new),
+            // A leader joins again to ask for a rebalance: its topics have grown, say.
+            Phase::Stable => old.protocols == new.protocols && self.terms.leader != id,
+            // The leader is assigning to the ids that it was given, and a new one is not among them.
+            Phase::Syncing { .. } => old.protocols == new.protocols && !has_restarted,
+            Phase::Empty | Phase::Gathering { .. } | Phase::Joining { .. } => false,
+        }
+    }
+
+    /// A restarted consumer has forgotten what it owned, so its metadata always differs. Only a
+    /// change of assignors or of topics calls for a new assignment.
+    fn wants_the_same(&self, old: &Profile, new: &Profile) -> bool {
+        let protocol = &self.terms.protocol;
+        let [old_topics, new_topics] =
+            [old, new].map(|profile| subscription::topics(profile.metadata(protocol)?));
+        old.protocols.iter().map(|p| &p.name).eq(new.protocols.iter().map(|p| &p.name))
+            && (self.terms.protocol_type != subscription::CONSUMER || old_topics == new_topics)
+    }
+
+    fn await_others(&mut self, now: Moment, is_newcomer: bool) {
+        let lull = now + limits::GATHERING_PAUSE;
+        self.phase = match self.phase {
+            Phase::Empty => Phase::Gathering { lull, deadline: now + limits::LONGEST_GATHERING },
+            Phase::Gathering { deadline, .. } if is_newcomer => Phase::Gathering { lull, deadline },
+            phase => phase,
+        };
+    }
+}

@@ -1,0 +1,169 @@
+//! The members of one group, and who may speak for it.
+//!
+//! ```text
+//! Empty ──join──► Joining ──all have joined──► Syncing ──the leader assigns──► Stable
+//!   ▲               │ ▲                           │                              │
+//!   └─nobody is left┘ └───────someone joins, leaves or falls silent──────────────┘
+//! ```
+//!
+//! Invariant: a request counts only if it names a current member and the current generation.
+
+mod admission;
+mod rebalance;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use weir_records::{Moment, Ticket};
+
+use crate::member::Member;
+use crate::member_id::birth;
+use crate::outbox::Outbox;
+use crate::roster::Terms;
+use crate::{Caller, ChangeId, GroupRefusal, GroupReply, GroupState, Leaver, Roster};
+
+pub(crate) struct Membership {
+    name: Arc<str>,
+    pub terms: Terms,
+    pub members: BTreeMap<String, Member>,
+    phase: Phase,
+    save: Save,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Empty,
+    /// A group that was empty cannot know who is still to come, so it waits for a lull.
+    Gathering {
+        lull: Moment,
+        deadline: Moment,
+    },
+    Joining {
+        deadline: Moment,
+    },
+    Syncing {
+        deadline: Moment,
+    },
+    Stable,
+}
+
+/// Whether the log has the latest roster.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Save {
+    Done,
+    Proposed(ChangeId),
+    RetryAt(Moment),
+}
+
+impl Membership {
+    /// Everyone on the roster gets a whole session in which to find this coordinator.
+    pub fn new(name: Arc<str>, roster: &Roster, now: Moment) -> Self {
+        let members: BTreeMap<_, _> = (roster.members.iter())
+            .map(|(id, profile)| (id.clone(), Member::new(profile.clone(), now)))
+            .collect();
+        let phase = if members.is_empty() { Phase::Empty } else { Phase::Stable };
+        Self { name, terms: roster.terms.clone(), members, phase, save: Save::Done }
+    }
+
+    pub fn heartbeat(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
+        self.hear(now, caller)?;
+        if self.awaits_joins() { Err(GroupRefusal::RebalanceInProgress) } else { Ok(()) }
+    }
+
+    /// Members commit what they have read just before they rejoin, so the old generation counts
+    /// until the last of them has.
+    pub fn permit_commit(
+        &mut self,
+        now: Moment,
+        caller: Option<&Caller>,
+    ) -> Result<(), GroupRefusal> {
+        match caller {
+            Some(caller) => self.hear(now, caller)?,
+            None if self.members.is_empty() => {}
+            None => return Err(GroupRefusal::UnknownMember),
+        }
+        match self.phase {
+            Phase::Syncing { .. } => Err(GroupRefusal::RebalanceInProgress),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn leave(
+        &mut self,
+        now: Moment,
+        leaver: &Leaver,
+        out: &mut Outbox,
+    ) -> Result<(), GroupRefusal> {
+        let instance = leaver.instance.as_deref();
+        let id = leaver.member.as_ref().or_else(|| self.holder(instance));
+        let id = id.ok_or(GroupRefusal::UnknownMember)?.clone();
+        self.identify(&id, instance)?;
+        self.remove(now, &id, GroupRefusal::UnknownMember, out);
+        self.rebalance(now, out);
+        Ok(())
+    }
+
+    pub fn state(&self) -> GroupState {
+        match self.phase {
+            Phase::Empty => GroupState::Empty,
+            Phase::Gathering { .. } | Phase::Joining { .. } => GroupState::PreparingRebalance,
+            Phase::Syncing { .. } => GroupState::CompletingRebalance,
+            Phase::Stable => GroupState::Stable,
+        }
+    }
+
+    /// Whether it holds nothing that the log does not.
+    pub fn is_spent(&self) -> bool {
+        self.phase == Phase::Empty && self.save == Save::Done
+    }
+
+    pub fn weight(&self) -> usize {
+        let members = self.members.iter().map(|(id, member)| id.len() + member.profile.weight());
+        1024 + self.name.len() + self.terms.weight() + members.sum::<usize>()
+    }
+
+    pub fn held(&self) -> impl Iterator<Item = Ticket> {
+        self.members.values().filter_map(Member::held)
+    }
+
+    fn awaits_joins(&self) -> bool {
+        matches!(self.phase, Phase::Gathering { .. } | Phase::Joining { .. })
+    }
+
+    fn hear(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
+        let generation = self.terms.generation;
+        let member = self.identify(&caller.member, caller.instance.as_deref())?;
+        if caller.generation != generation {
+            return Err(GroupRefusal::IllegalGeneration);
+        }
+        member.hear(now);
+        Ok(())
+    }
+
+    fn identify(&mut self, id: &str, instance: Option<&str>) -> Result<&mut Member, GroupRefusal> {
+        let owns = |member: &Member| member.profile.instance.as_deref() == instance;
+        if instance.is_some() && !self.members.get(id).is_some_and(owns) {
+            // Being fenced ends a consumer, so only a later holder fences. An id later than the
+            // holder's came from a coordinator that died before it saved the roster.
+            let is_fenced = self.holder(instance).is_some_and(|holder| birth(holder) > birth(id));
+            return Err(match is_fenced {
+                true => GroupRefusal::FencedInstance,
+                false => GroupRefusal::UnknownMember,
+            });
+        }
+        self.members.get_mut(id).ok_or(GroupRefusal::UnknownMember)
+    }
+
+    /// The id of the static member that has this instance id.
+    fn holder(&self, instance: Option<&str>) -> Option<&String> {
+        instance?;
+        let mut members = self.members.iter();
+        members.find(|(_, member)| member.profile.instance.as_deref() == instance).map(|(id, _)| id)
+    }
+
+    fn remove(&mut self, now: Moment, id: &str, why: GroupRefusal, out: &mut Outbox) {
+        if let Some(mut member) = self.members.remove(id) {
+            member.release(now, GroupReply::Refused(why), out);
+        }
+    }
+}

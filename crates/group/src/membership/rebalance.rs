@@ -1,0 +1,237 @@
+//! A rebalance: collect everyone's join, let the leader assign, save the roster, hand it out.
+//!
+//! Eager and cooperative assignors differ only in what clients do between rebalances.
+//!
+//! Invariant: a sync is answered with an assignment only while the log has the latest roster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_records::{Moment, Ticket};
+
+use super::{Membership, Phase, Save};
+use crate::member::Member;
+use crate::outbox::{Awaited, Outbox};
+use crate::{
+    ChangeId, GroupChange, GroupGeneration, GroupOutcome, GroupRefusal, GroupReply, Joined,
+    JoinedMember, Roster, SyncGroup, Synced, limits,
+};
+
+impl Membership {
+    /// The group may grow by `room` bytes. Unless it is refused, the ticket is held.
+    pub fn sync(
+        &mut self,
+        now: Moment,
+        ticket: Ticket,
+        sync: &SyncGroup,
+        room: usize,
+        out: &mut Outbox,
+    ) -> Result<(), GroupRefusal> {
+        self.heartbeat(now, &sync.caller)?;
+        if sync.protocol_type.as_ref().is_some_and(|name| *name != self.terms.protocol_type)
+            || sync.protocol.as_ref().is_some_and(|name| *name != self.terms.protocol)
+        {
+            return Err(GroupRefusal::InconsistentProtocol);
+        }
+        if matches!(self.phase, Phase::Syncing { .. }) && sync.caller.member == self.terms.leader {
+            self.assign(&sync.assignments, room)?;
+            self.phase = Phase::Stable;
+            self.save(out);
+        }
+        self.identify(&sync.caller.member, None)?.hold(ticket, out);
+        Ok(())
+    }
+
+    /// Takes every step that the last event, or the time, has made possible.
+    pub fn advance(&mut self, now: Moment, out: &mut Outbox) {
+        self.evict(now, |member| member.expiry() <= now, out);
+        if let Phase::Syncing { deadline } = self.phase
+            && deadline <= now
+        {
+            self.evict(now, |member| member.held().is_none(), out);
+        }
+        if let Phase::Joining { deadline } = self.phase
+            && deadline <= now
+        {
+            // A static member keeps its place for as long as its session lasts.
+            self.evict(now, |m| m.held().is_none() && m.profile.instance.is_none(), out);
+        }
+        let all_joined = self.held().count() == self.members.len();
+        match self.phase {
+            Phase::Empty if matches!(self.save, Save::RetryAt(at) if at <= now) => self.save(out),
+            Phase::Empty => {}
+            _ if self.members.is_empty() => self.become_empty(out),
+            Phase::Gathering { lull, deadline } if lull.min(deadline) <= now => {
+                self.start_generation(now, out);
+            }
+            Phase::Joining { deadline } if all_joined || deadline <= now => {
+                self.start_generation(now, out);
+            }
+            Phase::Stable if self.save == Save::Done => self.hand_out_assignments(now, out),
+            _ => {}
+        }
+    }
+
+    /// When `advance` next has something to do, unless an event comes first.
+    pub fn next_wake(&self) -> Moment {
+        let due = match (self.phase, self.save) {
+            (Phase::Gathering { lull, deadline }, _) => lull.min(deadline),
+            (Phase::Joining { deadline } | Phase::Syncing { deadline }, _) => deadline,
+            (Phase::Empty, Save::RetryAt(at)) => at,
+            (Phase::Empty | Phase::Stable, _) => Moment::NEVER,
+        };
+        self.members.values().map(Member::expiry).fold(due, Moment::min)
+    }
+
+    /// The log has applied or refused one of this group's rosters.
+    pub fn saved(&mut self, now: Moment, id: ChangeId, outcome: GroupOutcome, out: &mut Outbox) {
+        if self.save != Save::Proposed(id) {
+            return;
+        }
+        let GroupOutcome::Refused(refusal) = outcome else {
+            self.save = Save::Done;
+            return;
+        };
+        self.save = Save::RetryAt(now + limits::SAVE_RETRY);
+        if self.phase == Phase::Stable {
+            self.refuse_held(now, &refusal, out);
+            self.rebalance(now, out);
+        }
+    }
+
+    /// Asks everyone to join again, unless they have been asked already.
+    pub(super) fn rebalance(&mut self, now: Moment, out: &mut Outbox) {
+        if matches!(self.phase, Phase::Syncing { .. } | Phase::Stable) {
+            self.refuse_held(now, &GroupRefusal::RebalanceInProgress, out);
+            self.phase = Phase::Joining { deadline: now + self.rebalance_timeout() };
+        }
+    }
+
+    pub(super) fn save(&mut self, out: &mut Outbox) {
+        let members = self.members.iter().map(|(id, member)| (id.clone(), member.profile.clone()));
+        let roster = Arc::new(Roster { terms: self.terms.clone(), members: members.collect() });
+        let group = self.name.to_string();
+        let change = GroupChange::Roster { group: group.clone(), roster };
+        self.save = Save::Proposed(out.propose(change, Awaited::Roster { group }));
+    }
+
+    pub(super) fn joined(&self, id: &str) -> Joined {
+        let terms = self.terms.clone();
+        let describe = |(id, member): (&String, &Member)| JoinedMember {
+            member: id.clone(),
+            instance: member.profile.instance.clone(),
+            metadata: member.profile.metadata(&terms.protocol).cloned().unwrap_or_default(),
+        };
+        let is_leader = terms.leader == id;
+        let members = self.members.iter().take_while(|_| is_leader).map(describe).collect();
+        Joined {
+            generation: terms.generation,
+            protocol_type: terms.protocol_type,
+            protocol: terms.protocol,
+            leader: terms.leader,
+            member: id.to_owned(),
+            members,
+            skip_assignment: false,
+        }
+    }
+
+    /// `is_gone` must spare members whose request is held.
+    fn evict(&mut self, now: Moment, is_gone: impl Fn(&Member) -> bool, out: &mut Outbox) {
+        let before = self.members.len();
+        self.members.retain(|_, member| !is_gone(member));
+        if self.members.len() < before {
+            self.rebalance(now, out);
+        }
+    }
+
+    fn start_generation(&mut self, now: Moment, out: &mut Outbox) {
+        let deadline = now + self.rebalance_timeout();
+        let joined = self.members.iter().filter(|(_, member)| member.held().is_some());
+        let joined: Vec<String> = joined.map(|(id, _)| id.clone()).collect();
+        let Some(first) = joined.first() else {
+            // Only absent static members are left, and none of them can lead.
+            self.phase = Phase::Joining { deadline };
+            return;
+        };
+        if !joined.contains(&self.terms.leader) {
+            self.terms.leader.clone_from(first);
+        }
+        self.terms.generation = next(self.terms.generation);
+        self.terms.protocol = self.elect_protocol().unwrap_or_default();
+        self.phase = Phase::Syncing { deadline };
+        self.members.values_mut().for_each(|member| member.profile.assignment = Bytes::new());
+        for id in &joined {
+            let reply = GroupReply::Joined(self.joined(id));
+            if let Some(member) = self.members.get_mut(id) {
+                member.release(now, reply, out);
+            }
+        }
+    }
+
+    /// Each member votes for its favourite among the protocols that all offer. The leader's order
+    /// breaks a tie.
+    fn elect_protocol(&self) -> Option<String> {
+        let profiles = || self.members.values().map(|member| &member.profile);
+        let shared: Vec<&String> = (self.members.get(&self.terms.leader)?.profile.protocols.iter())
+            .map(|protocol| &protocol.name)
+            .filter(|name| profiles().all(|profile| profile.metadata(name).is_some()))
+            .collect();
+        let votes: Vec<&String> = profiles()
+            .filter_map(|voter| {
+                voter.protocols.iter().map(|p| &p.name).find(|n| shared.contains(n))
+            })
+            .collect();
+        let tally = |name: &&String| votes.iter().filter(|vote| *vote == name).count();
+        shared.into_iter().rev().max_by_key(tally).cloned()
+    }
+
+    fn assign(&mut self, assignments: &[(String, Bytes)], room: usize) -> Result<(), GroupRefusal> {
+        let growth: usize = assignments.iter().map(|(_, assignment)| assignment.len()).sum();
+        if growth > room.min(limits::ROSTER_BYTES.saturating_sub(self.weight())) {
+            return Err(GroupRefusal::Full);
+        }
+        for (id, assignment) in assignments {
+            if let Some(member) = self.members.get_mut(id) {
+                member.profile.assignment = Bytes::copy_from_slice(assignment);
+            }
+        }
+        Ok(())
+    }
+
+    fn hand_out_assignments(&mut self, now: Moment, out: &mut Outbox) {
+        for member in self.members.values_mut().filter(|member| member.held().is_some()) {
+            let synced = Synced {
+                protocol_type: self.terms.protocol_type.clone(),
+                protocol: self.terms.protocol.clone(),
+                assignment: member.profile.assignment.clone(),
+            };
+            member.release(now, GroupReply::Synced(synced), out);
+        }
+    }
+
+    /// Saved too, or the next coordinator would wait out the sessions of members long gone.
+    fn become_empty(&mut self, out: &mut Outbox) {
+        self.phase = Phase::Empty;
+        self.terms.generation = next(self.terms.generation);
+        self.terms.protocol.clear();
+        self.terms.leader.clear();
+        self.save(out);
+    }
+
+    fn refuse_held(&mut self, now: Moment, refusal: &GroupRefusal, out: &mut Outbox) {
+        for member in self.members.values_mut() {
+            member.release(now, GroupReply::Refused(refusal.clone()), out);
+        }
+    }
+
+    fn rebalance_timeout(&self) -> Duration {
+        let timeouts = self.members.values().map(|member| member.profile.rebalance_timeout);
+        timeouts.max().unwrap_or_default()
+    }
+}
+
+/// Clients take a negative generation for "not a member".
+fn next(generation: GroupGeneration) -> GroupGeneration {
+    GroupGeneration(generation.0.checked_add(1).unwrap_or(1))
+}

@@ -1,0 +1,7 @@
+//! What groups promise, told as stories against a coordinator and a log that is a queue.
+
+mod chaos;
+mod offsets;
+mod rebalances;
+mod stage;
+mod static_members;
