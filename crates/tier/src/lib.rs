@@ -1,1 +1,38 @@
-//! Weir's `tier` crate.
+//! History in the bucket: objects, the index over them, and the bucket's client.
+//!
+//! A range goes up with [`upload`], which yields a [`Seal`]. The catalog records it in its
+//! [`History`], whose oldest roots [`fold`] moves into index objects. Readers find [`Extent`]s
+//! through the history, and [`sweep`] and [`Judge`] say what may be deleted.
+//!
+//! Invariant: every byte taken from the bucket is checked against a checksum that was reached from
+//! the catalog, so neither damage nor a wrong object can pass for data (I7, I9).
+//!
+//! Nothing here spawns a task, or reads a clock or randomness that it was not given, so that all
+//! but [`S3Bucket`] runs unchanged in the simulator.
+
+mod audit;
+mod bucket;
+mod extent;
+mod history;
+mod index;
+mod key;
+mod lookup;
+mod object;
+mod orphan;
+mod seal;
+mod sweep;
+mod table;
+
+pub use audit::{Audit, Problem, audit};
+pub use bucket::{
+    Bucket, BucketConfig, BucketCounts, BucketError, Faults, Listed, MemoryBucket, PROBE_KEY,
+    S3Bucket, probe, retry,
+};
+pub use extent::{Extent, read_extents};
+pub use history::{History, HistoryRefusal};
+pub use index::{FANOUT, Fold, IndexSource, Page, Uncached, fold, read_page};
+pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName};
+pub use object::{ObjectRef, Place, ReadFailure};
+pub use orphan::{Judge, Verdict};
+pub use seal::{Chunk, Run, Seal, download_checkpoint, upload};
+pub use sweep::{Release, Starts, Sweep, sweep};

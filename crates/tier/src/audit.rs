@@ -1,0 +1,182 @@
+//! Reads everything that a history keeps alive, and says what is wrong with it.
+//!
+//! It trusts nothing that a writer worked out: every batch is checked, and offsets and timestamps
+//! are taken from the batches and compared with the index.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use weir_records::{Offset, PartitionId, Timestamp, batches};
+
+use crate::index::read_index;
+use crate::sweep::is_released;
+use crate::table::Table;
+use crate::{
+    Bucket, Extent, History, ObjectKey, ObjectRef, ReadFailure, Starts, download_checkpoint,
+};
+
+const PARALLEL_GETS: usize = 4;
+
+/// What was found sound, and what was not.
+#[derive(Clone, Debug, Default)]
+pub struct Audit {
+    pub objects: u64,
+    pub extents: u64,
+    pub records: u64,
+    pub bytes: u64,
+    pub problems: Vec<Problem>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Problem {
+    #[error(transparent)]
+    Unreadable(#[from] ReadFailure),
+    #[error("{object} does not hold what the index says of partition {partition} at offset {base}")]
+    Mismatch { object: ObjectKey, partition: PartitionId, base: Offset },
+    #[error("partition {partition} has no readable records from offset {from} until {until}")]
+    Gap { partition: PartitionId, from: Offset, until: Offset },
+    #[error("partition {partition} has two records at offset {offset}")]
+    Overlap { partition: PartitionId, offset: Offset },
+}
+
+/// `past_holes` moves an offset that is in a hole to the hole's end. `progress` is called after
+/// each object.
+pub async fn audit(
+    bucket: &dyn Bucket,
+    history: &History,
+    starts: Starts<'_>,
+    past_holes: &(dyn Fn(PartitionId, Offset) -> Offset + Sync),
+    progress: &mut (dyn FnMut(&Audit) + Send),
+) -> Audit {
+    let mut walk =
+        Walk { bucket, starts, progress, audit: Audit::default(), seen: BTreeMap::new() };
+    for shard in history.shards() {
+        if let Some(checkpoint) = history.checkpoint(shard) {
+            let state = download_checkpoint(bucket, &checkpoint).await;
+            walk.tally(&checkpoint, state.map_err(Problem::from));
+        }
+        for root in history.roots(shard) {
+            walk.visit(&root.table).await;
+        }
+    }
+    for (partition, end) in history.partitions() {
+        if let Some(start) = starts(partition) {
+            walk.check_density(partition, start..end, |offset| past_holes(partition, offset));
+        }
+    }
+    walk.audit
+}
+
+struct Walk<'a> {
+    bucket: &'a dyn Bucket,
+    starts: Starts<'a>,
+    progress: &'a mut (dyn FnMut(&Audit) + Send),
+    audit: Audit,
+    /// The offsets that were read. Neighbours are joined, so a sound partition takes one entry.
+    seen: BTreeMap<PartitionId, Vec<Range<Offset>>>,
+}
+
+impl Walk<'_> {
+    async fn visit(&mut self, table: &Table) {
+        let mut reads = Vec::new();
+        for (object, mut extents) in table.by_object() {
+            extents.retain(|extent| !is_released(self.starts, extent));
+            if extents.is_empty() {
+                continue;
+            }
+            if object.key.kind.level() == 0 {
+                reads.push(check_data(self.bucket, object, extents));
+                continue;
+            }
+            let below = read_index(self.bucket, &object).await;
+            if let Some(below) = self.tally(&object, below.map_err(Problem::from)) {
+                Box::pin(self.visit(&below)).await;
+            }
+        }
+        let mut reads = stream::iter(reads).buffered(PARALLEL_GETS);
+        while let Some((object, outcome)) = reads.next().await {
+            for extent in self.tally(&object, outcome).unwrap_or_default() {
+                self.see(&extent);
+            }
+        }
+    }
+
+    fn tally<T>(&mut self, object: &ObjectRef, outcome: Result<T, Problem>) -> Option<T> {
+        if outcome.is_ok() {
+            self.audit.objects += 1;
+            self.audit.bytes += object.size();
+        }
+        let sound = outcome.map_err(|problem| self.audit.problems.push(problem)).ok();
+        (self.progress)(&self.audit);
+        sound
+    }
+
+    fn see(&mut self, extent: &Extent) {
+        self.audit.extents += 1;
+        self.audit.records += extent.end.0 - extent.base.0;
+        let seen = self.seen.entry(extent.partition).or_default();
+        match seen.last_mut() {
+            Some(last) if last.end == extent.base => last.end = extent.end,
+            _ => seen.push(extent.base..extent.end),
+        }
+    }
+
+    fn check_density(
+        &mut self,
+        partition: PartitionId,
+        live: Range<Offset>,
+        past_holes: impl Fn(Offset) -> Offset,
+    ) {
+        let mut seen = self.seen.remove(&partition).unwrap_or_default();
+        seen.sort_by_key(|stretch| stretch.start);
+        let mut reached = None;
+        for stretch in seen.into_iter().chain(std::iter::once(live.end..live.end)) {
+            let from = past_holes(reached.unwrap_or(live.start));
+            if stretch.start > from {
+                self.audit.problems.push(Problem::Gap { partition, from, until: stretch.start });
+            } else if reached.is_some_and(|reached| stretch.start < reached) {
+                self.audit.problems.push(Problem::Overlap { partition, offset: stretch.start });
+            }
+            reached = reached.max(Some(stretch.end));
+        }
+    }
+}
+
+/// Checks a whole data object against its own contents, and the `live` extents against those.
+async fn check_data(
+    bucket: &dyn Bucket,
+    object: ObjectRef,
+    live: Vec<Extent>,
+) -> (ObjectRef, Result<Vec<Extent>, Problem>) {
+    let open = |contents: Vec<Extent>, bytes: &Bytes| {
+        let part = |extent: &Extent| extent.place.cut(bytes, 0);
+        contents.iter().try_for_each(|extent| extent.check(&part(extent)))?;
+        let is_wrong = |extent: &&Extent| {
+            contents.binary_search(extent).is_err() || !describes(extent, &part(extent))
+        };
+        Ok(live.iter().find(is_wrong).copied())
+    };
+    let outcome = match object.read_whole(bucket, open).await {
+        Ok(None) => Ok(live),
+        Ok(Some(Extent { object, partition, base, .. })) => {
+            Err(Problem::Mismatch { object, partition, base })
+        }
+        Err(failure) => Err(failure.into()),
+    };
+    (object, outcome)
+}
+
+fn describes(extent: &Extent, bytes: &[u8]) -> bool {
+    let (mut next, mut newest, mut size) = (extent.base, Timestamp::MIN, 0);
+    for batch in batches(bytes) {
+        if !batch.checksum_holds() || batch.base_offset() != next {
+            return false;
+        }
+        next = batch.end_offset();
+        newest = newest.max(batch.max_timestamp());
+        size += batch.bytes().len();
+    }
+    next == extent.end && newest == extent.max_timestamp && size == bytes.len()
+}

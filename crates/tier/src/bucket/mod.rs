@@ -1,0 +1,125 @@
+//! What Weir needs from a bucket: create, read, list and delete. There is no way to overwrite (I6).
+
+mod memory;
+mod s3;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::Serialize;
+
+pub use memory::{Faults, MemoryBucket};
+pub use s3::{BucketConfig, S3Bucket};
+
+/// Each call is one try: callers decide what is worth another, usually with [`retry`].
+#[async_trait]
+pub trait Bucket: Send + Sync {
+    /// Stores `parts` as one object, unless the key is taken. After an error the object may exist
+    /// or appear later, so `AlreadyExists` may be about our own write.
+    async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError>;
+
+    /// A range that runs past the object's end gives fewer bytes and no error.
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError>;
+
+    /// The next keys under `prefix` in order, a thousand at most. Only an empty page is the end.
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError>;
+
+    /// A key that is absent counts as deleted. After an error, any of them may be left.
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError>;
+}
+
+const LISTING_PAGE: usize = 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    pub key: String,
+    pub size: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BucketError {
+    #[error("the object already exists")]
+    AlreadyExists,
+    #[error("no such object")]
+    NotFound,
+    #[error(
+        "the bucket denied access; check the access key and secret key, and that they may put, \
+         get, list and delete objects ({0})"
+    )]
+    Denied(String),
+    #[error("bucket {0} does not exist; create it, or correct the bucket's name and endpoint")]
+    NoSuchBucket(String),
+    #[error("the bucket is throttling requests; if this lasts, raise its request limit")]
+    Throttled,
+    #[error("the bucket is unavailable; if this lasts, check its endpoint and the network ({0})")]
+    Unavailable(String),
+    #[error("the bucket's settings are wrong; check its name, region and endpoint ({0})")]
+    Misconfigured(String),
+    #[error(
+        "the bucket let an object be overwritten, so it is not safe to seal to; use a store that \
+         honours If-None-Match on PUT"
+    )]
+    IgnoresCreateOnly,
+}
+
+impl BucketError {
+    /// Whether the same request may succeed without an operator's help.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Throttled | Self::Unavailable(_))
+    }
+}
+
+/// Requests made so far. Bytes count only when the request succeeded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct BucketCounts {
+    pub puts: u64,
+    pub gets: u64,
+    pub lists: u64,
+    pub deletes: u64,
+    pub put_bytes: u64,
+    pub get_bytes: u64,
+    /// Without `AlreadyExists` and `NotFound`, which are answers.
+    pub errors: u64,
+}
+
+const TRIES: u32 = 10;
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+/// Short, because after an outage a backlog waits this long for nothing.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+/// Repeats a request through transient errors for about ten seconds, then gives up so that the
+/// caller can raise an alarm.
+pub async fn retry<T, F>(mut request: impl FnMut() -> F) -> Result<T, BucketError>
+where
+    F: Future<Output = Result<T, BucketError>>,
+{
+    let mut pause = FIRST_PAUSE;
+    for _ in 1..TRIES {
+        match request().await {
+            Err(error) if error.is_transient() => {}
+            outcome => return outcome,
+        }
+        tokio::time::sleep(pause).await;
+        pause = (pause * 2).min(LONGEST_PAUSE);
+    }
+    request().await
+}
+
+/// Never deleted: that could fall between another broker's two writes and fail its probe.
+pub const PROBE_KEY: &str = "probe";
+
+/// Checks that the bucket can be written and refuses to overwrite. The archive's fence rests on
+/// that refusal, and some look-alikes of S3 silently skip it.
+pub async fn probe(bucket: &dyn Bucket) -> Result<(), BucketError> {
+    let note = Bytes::from_static(b"Weir tests create-only PUTs on this object.\n");
+    for _ in 0..2 {
+        match retry(|| bucket.create(PROBE_KEY, vec![note.clone()])).await {
+            Ok(()) => {}
+            Err(BucketError::AlreadyExists) => return Ok(()),
+            Err(error) => return Err(error),
+        }
+    }
+    Err(BucketError::IgnoresCreateOnly)
+}

@@ -1,0 +1,228 @@
+//! The client for S3 and its look-alikes.
+
+use std::error::Error as _;
+use std::fmt;
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{ClientConfigKey, GetOptions, ObjectStore, PutMode, PutPayload, RetryConfig};
+use serde::{Deserialize, Serialize};
+
+use super::{Bucket, BucketCounts, BucketError, LISTING_PAGE, Listed};
+
+/// Long enough for a full object at a quarter of a megabyte a second: a throttled bucket must
+/// still make progress.
+const PUT_TIMEOUT: &str = "150s";
+/// A connection that has gone silent should not hold a small request for as long as a large PUT.
+const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What is left out is taken from the `AWS_*` variables and the machine's own credentials.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BucketConfig {
+    /// For a store other than Amazon's, such as `http://127.0.0.1:9000`.
+    pub endpoint: Option<String>,
+    pub name: String,
+    pub region: String,
+    /// A directory to keep everything in, so that clusters can share a bucket.
+    pub prefix: String,
+    pub access_key: Option<String>,
+    pub secret_key: Option<String>,
+}
+
+impl fmt::Debug for BucketConfig {
+    /// Leaves the keys out, so that they reach no log.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("BucketConfig")
+            .field("endpoint", &self.endpoint)
+            .field("name", &self.name)
+            .field("region", &self.region)
+            .field("prefix", &self.prefix)
+            .finish_non_exhaustive()
+    }
+}
+
+/// Each has connections of its own, so that uploads need not queue behind cold reads (I10).
+pub struct S3Bucket {
+    store: AmazonS3,
+    name: String,
+    /// Empty, or ending in a slash.
+    prefix: String,
+    counts: Mutex<BucketCounts>,
+}
+
+impl S3Bucket {
+    /// Sends no request: a broker must start while the bucket is down.
+    pub fn new(config: &BucketConfig) -> Result<Self, BucketError> {
+        if config.name.is_empty() {
+            return Err(BucketError::Misconfigured("it has no name".into()));
+        }
+        // This fails only if a provider is already installed, which serves as well.
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let store = builder(config)?.build().map_err(misconfigured)?;
+        let prefix = match Path::parse(&config.prefix).map_err(misconfigured)?.as_ref() {
+            "" => String::new(),
+            directory => format!("{directory}/"),
+        };
+        Ok(Self { store, name: config.name.clone(), prefix, counts: Mutex::default() })
+    }
+
+    pub fn counts(&self) -> BucketCounts {
+        *self.count()
+    }
+
+    fn count(&self) -> MutexGuard<'_, BucketCounts> {
+        self.counts.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn path(&self, key: &str) -> Result<Path, BucketError> {
+        Path::parse(format!("{}{key}", self.prefix)).map_err(misconfigured)
+    }
+
+    async fn promptly<T>(
+        &self,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, BucketError> {
+        match tokio::time::timeout(SMALL_REQUEST_TIMEOUT, request).await {
+            Ok(outcome) => outcome.map_err(|error| self.failure(&error)),
+            Err(_) => {
+                self.count().errors += 1;
+                Err(BucketError::Unavailable("no answer in time".into()))
+            }
+        }
+    }
+
+    fn failure(&self, error: &object_store::Error) -> BucketError {
+        let failure = classify(error, &self.name);
+        if !matches!(failure, BucketError::AlreadyExists | BucketError::NotFound) {
+            self.count().errors += 1;
+        }
+        failure
+    }
+}
+
+fn builder(config: &BucketConfig) -> Result<AmazonS3Builder, BucketError> {
+    let mut builder = match (&config.access_key, &config.secret_key) {
+        // Not from the environment: a session token found there would not fit these keys.
+        (Some(access), Some(secret)) => {
+            AmazonS3Builder::new().with_access_key_id(access).with_secret_access_key(secret)
+        }
+        (None, None) => AmazonS3Builder::from_env(),
+        _ => return Err(misconfigured("give both the access key and the secret key, or neither")),
+    };
+    if let Some(endpoint) = &config.endpoint {
+        if !endpoint.starts_with("http://") && !endpoint.starts_with("https://") {
+            return Err(misconfigured("the endpoint must start with http:// or https://"));
+        }
+        builder = builder.with_endpoint(endpoint).with_allow_http(true);
+    }
+    if !config.region.is_empty() {
+        builder = builder.with_region(&config.region);
+    }
+    Ok(builder
+        .with_bucket_name(&config.name)
+        // The library's own retries would hide throttling for minutes.
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+        // Signing a payload means SHA-256 over all of it, which more than doubles a PUT's cost.
+        .with_unsigned_payload(true)
+        .with_checksum_algorithm(Checksum::CRC64NVME)
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), PUT_TIMEOUT))
+}
+
+fn misconfigured(reason: impl ToString) -> BucketError {
+    BucketError::Misconfigured(reason.to_string())
+}
+
+/// The library keeps HTTP statuses and S3's error codes private, so most are found in its text.
+fn classify(error: &object_store::Error, bucket: &str) -> BucketError {
+    use object_store::Error;
+
+    let mut text = error.to_string();
+    if let Some(cause) = std::iter::successors(error.source(), |&cause| cause.source()).last() {
+        let cause = cause.to_string();
+        if !text.contains(&cause) {
+            text = format!("{text}: {cause}");
+        }
+    }
+    let says = |phrases: &[&str]| phrases.iter().any(|phrase| text.contains(phrase));
+    match error {
+        _ if says(&["NoSuchBucket"]) => BucketError::NoSuchBucket(bucket.into()),
+        Error::NotFound { .. } => BucketError::NotFound,
+        // A failed precondition arrives wrapped. A bare 409 gets the same name from the library,
+        // but it means that two writes collided and perhaps neither was stored.
+        Error::AlreadyExists { source, .. } if source.is::<Error>() => BucketError::AlreadyExists,
+        Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => BucketError::Denied(text),
+        _ if says(&["403 Forbidden", "401 Unauthorized"]) => BucketError::Denied(text),
+        _ if says(&["SlowDown", "429 Too Many Requests"]) => BucketError::Throttled,
+        _ if says(&["AuthorizationHeaderMalformed", "redirect", "501 Not Implemented"]) => {
+            BucketError::Misconfigured(text)
+        }
+        _ => BucketError::Unavailable(text),
+    }
+}
+
+#[async_trait]
+impl Bucket for S3Bucket {
+    async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+        self.count().puts += 1;
+        let payload = PutPayload::from_iter(parts);
+        let size = payload.content_length() as u64;
+        let outcome = self.store.put_opts(&self.path(key)?, payload, PutMode::Create.into()).await;
+        outcome.map_err(|error| self.failure(&error))?;
+        self.count().put_bytes += size;
+        Ok(())
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.count().gets += 1;
+        let path = self.path(key)?;
+        let options = GetOptions::new().with_range(range);
+        let response = self.promptly(self.store.get_opts(&path, options)).await?;
+        let bytes = response.bytes().await.map_err(|error| self.failure(&error))?;
+        self.count().get_bytes += bytes.len() as u64;
+        Ok(bytes)
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError> {
+        let prefix = format!("{}{prefix}", self.prefix);
+        let mut options = PaginatedListOptions {
+            offset: after.map(|key| format!("{}{key}", self.prefix)),
+            max_keys: Some(LISTING_PAGE),
+            ..PaginatedListOptions::default()
+        };
+        loop {
+            self.count().lists += 1;
+            let request = self.store.list_paginated(Some(&prefix), options.clone());
+            let page = self.promptly(request).await?;
+            let listed: Vec<Listed> = (page.result.objects.iter())
+                .filter_map(|object| {
+                    let key = object.location.as_ref().strip_prefix(&self.prefix)?;
+                    Some(Listed { key: key.into(), size: object.size })
+                })
+                .collect();
+            // S3 may give an empty page that is not the last, after many deletions.
+            if !listed.is_empty() || page.page_token.is_none() {
+                return Ok(listed);
+            }
+            options.page_token = page.page_token;
+        }
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        for batch in keys.chunks(LISTING_PAGE) {
+            self.count().deletes += 1;
+            let paths = batch.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
+            let deleted = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
+            self.promptly(deleted.try_collect::<Vec<_>>()).await?;
+        }
+        Ok(())
+    }
+}

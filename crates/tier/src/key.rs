@@ -1,0 +1,92 @@
+//! The names of objects.
+//!
+//! A key says which range its object was made from, so that a listed object can be proved an
+//! orphan without being read (I8).
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use weir_records::{Generation, Incarnation, LogIndex, ShardId, crc32c};
+
+/// The directory of every data, checkpoint and index object.
+pub const OBJECTS: &str = "objects/";
+
+/// The entries `from + 1 ..= to` of a shard's log. A shard's indexes run on through new
+/// incarnations and generations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RangeName {
+    pub generation: Generation,
+    pub shard: ShardId,
+    pub incarnation: Incarnation,
+    pub from: LogIndex,
+    pub to: LogIndex,
+}
+
+/// Drawn at random for each upload. A paused leader can wake and finish its upload after its
+/// successor has sealed the same range: their keys must differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Attempt(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    /// One of a range's objects of records, by number.
+    Data(u32),
+    Checkpoint,
+    /// An index object, by level. Level 1 points at data.
+    Index(u8),
+}
+
+impl Kind {
+    pub(crate) fn level(self) -> u8 {
+        match self {
+            Self::Data(_) | Self::Checkpoint => 0,
+            Self::Index(level) => level,
+        }
+    }
+}
+
+/// Displays as the object's key in the bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectKey {
+    pub range: RangeName,
+    pub attempt: Attempt,
+    pub kind: Kind,
+}
+
+impl ObjectKey {
+    /// `None` for anything that Weir would not have written exactly so.
+    pub fn parse(text: &str) -> Option<Self> {
+        let mut fields = text.strip_prefix(OBJECTS)?.split(['/', '-', '.']).skip(1);
+        let mut field = |label: &str| fields.next()?.strip_prefix(label);
+        let range = RangeName {
+            generation: Generation(field("g")?.parse().ok()?),
+            shard: ShardId(field("s")?.parse().ok()?),
+            incarnation: Incarnation(field("i")?.parse().ok()?),
+            from: LogIndex(field("")?.parse().ok()?),
+            to: LogIndex(field("")?.parse().ok()?),
+        };
+        let attempt = Attempt(u64::from_str_radix(field("")?, 16).ok()?);
+        let kind = match field("")? {
+            "data" => Kind::Data(field("")?.parse().ok()?),
+            "index" => Kind::Index(field("")?.parse().ok()?),
+            "checkpoint" => Kind::Checkpoint,
+            _ => return None,
+        };
+        Some(Self { range, attempt, kind }).filter(|key| key.to_string() == text)
+    }
+}
+
+impl fmt::Display for ObjectKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let RangeName { generation, shard, incarnation, from, to } = self.range;
+        // S3 limits requests per prefix, and a replay reads one stretch of time at once.
+        let spread = crc32c(&self.attempt.0.to_le_bytes()) % 16;
+        write!(f, "{OBJECTS}{spread:x}/g{generation}-s{shard}-i{incarnation}/")?;
+        write!(f, "{from:014}-{to:014}-{:016x}.", self.attempt.0)?;
+        match self.kind {
+            Kind::Data(number) => write!(f, "data-{number}"),
+            Kind::Checkpoint => write!(f, "checkpoint"),
+            Kind::Index(level) => write!(f, "index-{level}"),
+        }
+    }
+}

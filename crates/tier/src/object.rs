@@ -1,0 +1,213 @@
+//! The layout that every object shares.
+//!
+//! ```text
+//! part | part | ... | contents | trailer
+//! ```
+//!
+//! A part is an extent of record batches, a page of the index, or a checkpoint. Parts have no
+//! framing: whoever points at one holds its [`Place`], checksum included, so neighbours come in
+//! one GET. The contents (a format version, then `postcard`) give the object's own key and the
+//! place of every part. The trailer is the place of the contents, as three little-endian `u32`s,
+//! then `WEIR`. So an object can be understood, and checked to its last byte, with nothing else.
+
+use std::ops::Range;
+
+use bytes::{BufMut, Bytes};
+use crc_fast::{CrcAlgorithm, Digest};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use weir_records::encoding::{self, Undecodable};
+use weir_records::{Offset, PartitionId, crc32c};
+
+use crate::{Bucket, BucketError, ObjectKey, retry};
+
+const MAGIC: &[u8; 4] = b"WEIR";
+const TRAILER_BYTES: u64 = 16;
+
+/// A stretch of an object, and the CRC32C of what must be there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Place {
+    pub position: u32,
+    pub length: u32,
+    pub checksum: u32,
+}
+
+impl Place {
+    pub fn range(self) -> Range<u64> {
+        let position = u64::from(self.position);
+        position..position + u64::from(self.length)
+    }
+
+    pub(crate) fn holds(self, bytes: &[u8]) -> bool {
+        bytes.len() == self.length as usize && crc32c(bytes) == self.checksum
+    }
+
+    /// This place's bytes, unchecked, out of those fetched from `start` on. Empty if they are not
+    /// all there.
+    pub(crate) fn cut(self, fetched: &Bytes, start: u64) -> Bytes {
+        let Range { start: from, end } = self.range();
+        if from < start || end - start > fetched.len() as u64 {
+            return Bytes::new();
+        }
+        fetched.slice((from - start) as usize..(end - start) as usize)
+    }
+}
+
+/// Names an object and, through the checksum of its contents, every byte of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectRef {
+    pub key: ObjectKey,
+    pub(crate) contents: Place,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadFailure {
+    #[error("{0} is missing from the bucket; put it back, and check the bucket's lifecycle rules")]
+    Missing(ObjectKey),
+    #[error("{0} failed its checksum; if this repeats, the object is damaged: run `weir verify`")]
+    Corrupt(ObjectKey),
+    #[error("{0} is {1}")]
+    Unreadable(ObjectKey, Undecodable),
+    #[error("could not read {0}: {1}")]
+    Bucket(ObjectKey, BucketError),
+    #[error("offset {1} of partition {0} has been released; the log now starts later")]
+    Released(PartitionId, Offset),
+}
+
+impl ReadFailure {
+    pub(crate) fn of(key: ObjectKey, error: BucketError) -> Self {
+        match error {
+            BucketError::NotFound => Self::Missing(key),
+            error => Self::Bucket(key, error),
+        }
+    }
+}
+
+/// An object being put together. It holds its parts without copying them.
+pub(crate) struct Draft {
+    key: ObjectKey,
+    pieces: Vec<Bytes>,
+    size: usize,
+}
+
+impl Draft {
+    pub fn new(key: ObjectKey) -> Self {
+        Self { key, pieces: Vec::new(), size: 0 }
+    }
+
+    /// Appends one part, made of these pieces.
+    pub fn push(&mut self, pieces: impl IntoIterator<Item = Bytes>) -> Place {
+        let position = self.size;
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        for piece in pieces {
+            digest.update(&piece);
+            self.size += piece.len();
+            self.pieces.push(piece);
+        }
+        let narrow = |bytes| u32::try_from(bytes).expect("an object is far smaller than 4 GiB");
+        Place {
+            position: narrow(position),
+            length: narrow(self.size - position),
+            checksum: digest.finalize() as u32,
+        }
+    }
+
+    /// Closes the object with its contents and trailer, and stores it.
+    pub async fn create(
+        mut self,
+        bucket: &dyn Bucket,
+        contents: &(impl Serialize + Sync),
+    ) -> Result<ObjectRef, BucketError> {
+        let contents = self.push([encoding::encode(&(self.key, contents))]);
+        let object = ObjectRef { key: self.key, contents };
+        self.pieces.push(object.trailer());
+        let key = self.key.to_string();
+        match retry(|| bucket.create(&key, self.pieces.clone())).await {
+            // Very likely our own write, whose reply was lost. But the log is truncated on the
+            // strength of this answer, so look.
+            Err(BucketError::AlreadyExists) => {
+                let trailer = contents.range().end..object.size();
+                if retry(|| bucket.get(&key, Some(trailer.clone()))).await? != object.trailer() {
+                    return Err(BucketError::AlreadyExists);
+                }
+                Ok(object)
+            }
+            outcome => outcome.map(|()| object),
+        }
+    }
+}
+
+impl ObjectRef {
+    pub fn size(&self) -> u64 {
+        self.contents.range().end + TRAILER_BYTES
+    }
+
+    fn trailer(&self) -> Bytes {
+        let mut trailer = Vec::new();
+        trailer.put_u32_le(self.contents.position);
+        trailer.put_u32_le(self.contents.length);
+        trailer.put_u32_le(self.contents.checksum);
+        trailer.put_slice(MAGIC);
+        trailer.into()
+    }
+
+    /// Reads the contents alone.
+    pub(crate) async fn read_contents<C: DeserializeOwned>(
+        &self,
+        bucket: &dyn Bucket,
+    ) -> Result<C, ReadFailure> {
+        let range = Some(self.contents.range());
+        read_patiently(bucket, self.key, range, |bytes| self.decode_contents(&bytes)).await
+    }
+
+    /// Reads the whole object. `open` gets its checked contents, and must check the parts it uses.
+    pub(crate) async fn read_whole<C: DeserializeOwned, T>(
+        &self,
+        bucket: &dyn Bucket,
+        open: impl Fn(C, &Bytes) -> Result<T, ReadFailure>,
+    ) -> Result<T, ReadFailure> {
+        read_patiently(bucket, self.key, None, |bytes| {
+            if bytes.len() as u64 != self.size() || !bytes.ends_with(&self.trailer()) {
+                return Err(ReadFailure::Corrupt(self.key));
+            }
+            open(self.decode_contents(&self.contents.cut(&bytes, 0))?, &bytes)
+        })
+        .await
+    }
+
+    fn decode_contents<C: DeserializeOwned>(&self, bytes: &[u8]) -> Result<C, ReadFailure> {
+        let (key, contents): (ObjectKey, C) = decode_part(self.key, self.contents, bytes)?;
+        if key == self.key { Ok(contents) } else { Err(ReadFailure::Corrupt(self.key)) }
+    }
+}
+
+pub(crate) fn decode_part<T: DeserializeOwned>(
+    key: ObjectKey,
+    place: Place,
+    bytes: &[u8],
+) -> Result<T, ReadFailure> {
+    if !place.holds(bytes) {
+        return Err(ReadFailure::Corrupt(key));
+    }
+    encoding::decode(bytes).map_err(|reason| ReadFailure::Unreadable(key, reason))
+}
+
+/// For work in the background. Bytes can be damaged on their way, so an object is called corrupt
+/// only after several readings.
+pub(crate) async fn read_patiently<T>(
+    bucket: &dyn Bucket,
+    key: ObjectKey,
+    range: Option<Range<u64>>,
+    open: impl Fn(Bytes) -> Result<T, ReadFailure>,
+) -> Result<T, ReadFailure> {
+    const READINGS: usize = 4;
+    let name = key.to_string();
+    for _ in 0..READINGS {
+        let bytes = retry(|| bucket.get(&name, range.clone())).await;
+        match open(bytes.map_err(|error| ReadFailure::of(key, error))?) {
+            Err(ReadFailure::Corrupt(_)) => {}
+            outcome => return outcome,
+        }
+    }
+    Err(ReadFailure::Corrupt(key))
+}

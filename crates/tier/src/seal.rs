@@ -1,0 +1,161 @@
+//! Uploads a range: its records as data objects, and its checkpoint as one more.
+//!
+//! Invariant: a [`Seal`] exists only once every object that it names is in the bucket.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use serde::{Deserialize, Serialize};
+use weir_records::{Offset, PartitionId, Timestamp};
+
+use crate::object::Draft;
+use crate::table::Table;
+use crate::{
+    Attempt, Bucket, BucketError, Extent, Kind, ObjectKey, ObjectRef, Place, RangeName, ReadFailure,
+};
+
+/// An extent is read and checked whole, so this bounds what a reader fetches in vain.
+const EXTENT_BYTES: usize = 1 << 20;
+const OBJECT_BYTES: usize = 32 << 20;
+/// A full range in one wave: a single connection to S3 carries under 100 MB/s.
+const PARALLEL_PUTS: usize = 12;
+
+/// One partition's stamped batches in one range, in order and dense.
+#[derive(Clone, Debug)]
+pub struct Run {
+    pub partition: PartitionId,
+    /// Runs of different classes never share an object, so that none keeps another alive.
+    pub retention_class: u64,
+    pub chunks: Vec<Chunk>,
+}
+
+/// Whole batches, with what an extent must know of them, so that none is looked at again.
+#[derive(Clone, Debug)]
+pub struct Chunk {
+    pub bytes: Bytes,
+    pub base: Offset,
+    pub end: Offset,
+    pub max_timestamp: Timestamp,
+}
+
+/// An uploaded range, for the catalog to record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    pub range: RangeName,
+    pub checkpoint: ObjectRef,
+    pub(crate) table: Arc<Table>,
+}
+
+impl Seal {
+    /// Sorted by partition and offset.
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.table.extents()
+    }
+
+    /// The data objects.
+    pub fn objects(&self) -> &[ObjectRef] {
+        self.table.objects()
+    }
+}
+
+/// Retries each PUT for a while. After an error, what was uploaded is orphaned: start again under
+/// a new `attempt`.
+pub async fn upload(
+    bucket: &dyn Bucket,
+    range: RangeName,
+    attempt: Attempt,
+    runs: Vec<Run>,
+    checkpoint: Bytes,
+) -> Result<Seal, BucketError> {
+    let key = |kind| ObjectKey { range, attempt, kind };
+    let puts: Vec<_> = (lay_out(runs).into_iter().zip(0..))
+        .map(|(runs, number)| upload_data(bucket, key(Kind::Data(number)), runs))
+        .collect();
+    let data = stream::iter(puts).buffer_unordered(PARALLEL_PUTS).try_collect::<Vec<_>>();
+    let checkpoint = upload_checkpoint(bucket, key(Kind::Checkpoint), checkpoint);
+    let (mut data, checkpoint) = future::try_join(data, checkpoint).await?;
+
+    data.sort_by_key(|(object, _)| object.key);
+    let (objects, extents): (Vec<_>, Vec<_>) = data.into_iter().unzip();
+    let table = Table::new(objects, extents.concat()).expect("every chunk holds a record");
+    Ok(Seal { range, checkpoint, table: Arc::new(table) })
+}
+
+pub async fn download_checkpoint(
+    bucket: &dyn Bucket,
+    checkpoint: &ObjectRef,
+) -> Result<Bytes, ReadFailure> {
+    let open = |place: Place, object: &Bytes| {
+        let state = place.cut(object, 0);
+        if place.holds(&state) { Ok(state) } else { Err(ReadFailure::Corrupt(checkpoint.key)) }
+    };
+    checkpoint.read_whole(bucket, open).await
+}
+
+/// Splits runs into one for each extent, and groups those by object.
+fn lay_out(mut runs: Vec<Run>) -> Vec<Vec<Run>> {
+    runs.sort_by_key(|run| (run.retention_class, run.partition));
+    let extents = runs.into_iter().flat_map(|Run { partition, retention_class, chunks }| {
+        let chunks = chunks.into_iter().filter(|chunk| !chunk.bytes.is_empty());
+        pack(chunks, EXTENT_BYTES, |chunk| chunk.bytes.len(), |a, b| a.end == b.base)
+            .into_iter()
+            .map(move |chunks| Run { partition, retention_class, chunks })
+    });
+    let size = |run: &Run| run.chunks.iter().map(|chunk| chunk.bytes.len()).sum();
+    pack(extents, OBJECT_BYTES, size, |a, b| a.retention_class == b.retention_class)
+}
+
+/// Groups neighbours that may go together, up to `limit`. A larger item is a group by itself.
+fn pack<T>(
+    items: impl Iterator<Item = T>,
+    limit: usize,
+    size: impl Fn(&T) -> usize,
+    go_together: impl Fn(&T, &T) -> bool,
+) -> Vec<Vec<T>> {
+    let mut groups: Vec<Vec<T>> = Vec::new();
+    let mut filled = 0;
+    for item in items {
+        filled += size(&item);
+        match groups.last_mut() {
+            Some(group) if filled <= limit && go_together(&group[group.len() - 1], &item) => {
+                group.push(item);
+            }
+            _ => {
+                filled = size(&item);
+                groups.push(vec![item]);
+            }
+        }
+    }
+    groups
+}
+
+async fn upload_data(
+    bucket: &dyn Bucket,
+    object: ObjectKey,
+    runs: Vec<Run>,
+) -> Result<(ObjectRef, Vec<Extent>), BucketError> {
+    let mut draft = Draft::new(object);
+    let mut extents = Vec::new();
+    for Run { partition, chunks, .. } in runs {
+        let (base, end) = (chunks[0].base, chunks[chunks.len() - 1].end);
+        let max_timestamp =
+            chunks.iter().map(|chunk| chunk.max_timestamp).fold(Timestamp::MIN, Ord::max);
+        let place = draft.push(chunks.into_iter().map(|chunk| chunk.bytes));
+        let bytes = place.length.into();
+        extents.push(Extent { partition, base, end, max_timestamp, bytes, object, place });
+    }
+    // Checksums take milliseconds an object, and the thread is shared.
+    tokio::task::yield_now().await;
+    Ok((draft.create(bucket, &extents).await?, extents))
+}
+
+async fn upload_checkpoint(
+    bucket: &dyn Bucket,
+    key: ObjectKey,
+    state: Bytes,
+) -> Result<ObjectRef, BucketError> {
+    let mut draft = Draft::new(key);
+    let place = draft.push([state]);
+    draft.create(bucket, &place).await
+}

@@ -1,0 +1,175 @@
+//! Finds the objects that retention and deleted topics have released.
+//!
+//! An object is released when every extent in it ends at or before its partition's log start. The
+//! history remembers how far each partition has been swept, so a sweep opens only the index objects
+//! that a log start has moved through since, however deep they lie.
+//!
+//! Invariants:
+//! - Any read error yields nothing to delete (I8).
+//! - An index object is deleted after all that it names. So a released one that is missing has
+//!   been dealt with, and a sweep that was cut short can simply be repeated.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use weir_records::{LogIndex, Offset, PartitionId, ShardId};
+
+use crate::history::RootName;
+use crate::index::read_index;
+use crate::table::Table;
+use crate::{Bucket, Extent, History, ObjectKey, ReadFailure};
+
+/// Each partition's log start, or `None` once its topic is deleted.
+pub type Starts<'a> = &'a (dyn Fn(PartitionId) -> Option<Offset> + Sync);
+
+pub(crate) fn is_released(starts: Starts<'_>, extent: &Extent) -> bool {
+    starts(extent.partition).is_none_or(|start| extent.end <= start)
+}
+
+#[derive(Clone, Debug)]
+pub struct Sweep {
+    /// To be deleted one batch after the other: index objects come after what they name.
+    pub doomed: Vec<Vec<ObjectKey>>,
+    /// To be recorded once they are all gone.
+    pub release: Release,
+    /// Whether the budget ran out before the work did.
+    pub more: bool,
+}
+
+/// What the history may forget after a sweep.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub(crate) shard: ShardId,
+    pub(crate) swept: Vec<(PartitionId, Offset)>,
+    /// Partitions of deleted topics, sorted. Each is forgotten if it is swept to its end.
+    pub(crate) deleted: Vec<PartitionId>,
+    pub(crate) roots: Vec<RootName>,
+    pub(crate) checkpoints_through: LogIndex,
+}
+
+/// One step of deletion for one shard, which opens at most `budget` index objects of the lowest
+/// level. `history` and `starts` must come from the *archived* catalog: a restore from an older one
+/// would want the objects back.
+pub async fn sweep(
+    bucket: &dyn Bucket,
+    history: &History,
+    shard: ShardId,
+    starts: Starts<'_>,
+    budget: usize,
+) -> Result<Option<Sweep>, ReadFailure> {
+    let checkpoints = history.superseded_checkpoints(shard);
+    let checkpoints_through = checkpoints.last().map_or(LogIndex(0), |key| key.range.to);
+    let mut walk = Walk {
+        bucket,
+        starts,
+        budget: budget.max(1),
+        due: due(history, shard, starts),
+        reached: BTreeMap::new(),
+        doomed: BTreeMap::from([(0, checkpoints)]),
+    };
+    let mut roots = Vec::new();
+    let mut more = false;
+    for root in history.roots(shard) {
+        more = walk.visit(&root.table).await? == Visit::OutOfBudget;
+        if more {
+            break;
+        }
+        if root.table.extents().all(|extent| is_released(starts, &extent)) {
+            roots.push(root.name);
+            // A fold that crossed with a release has nothing due, so the visit passed it by.
+            root.table.objects().iter().for_each(|object| walk.doom(object.key));
+        }
+    }
+    if !more {
+        walk.reached = walk.due.iter().map(|(&partition, due)| (partition, due.start)).collect();
+    }
+
+    let partitions = history.stays_in(shard).map(|stay| stay.partition);
+    let deleted: Vec<_> = partitions.filter(|&partition| starts(partition).is_none()).collect();
+    let swept: Vec<_> = walk.reached.into_iter().collect();
+    let mut doomed: Vec<_> = walk.doomed.into_values().filter(|keys| !keys.is_empty()).collect();
+    for keys in &mut doomed {
+        keys.sort();
+        keys.dedup();
+    }
+    let is_idle = doomed.is_empty() && swept.is_empty() && deleted.is_empty() && roots.is_empty();
+    let release = Release { shard, swept, deleted, roots, checkpoints_through };
+    Ok((!is_idle).then_some(Sweep { doomed, release, more }))
+}
+
+/// A partition's offsets that have been released and not yet swept.
+struct Due {
+    swept: Offset,
+    start: Offset,
+}
+
+fn due(history: &History, shard: ShardId, starts: Starts<'_>) -> BTreeMap<PartitionId, Due> {
+    (history.stays_in(shard))
+        .filter_map(|stay| {
+            // A log start may lie in the tail. What is sealed below it later is due then.
+            let start = starts(stay.partition).map_or(stay.end, |start| start.min(stay.end));
+            (stay.swept < start).then_some((stay.partition, Due { swept: stay.swept, start }))
+        })
+        .collect()
+}
+
+struct Walk<'a> {
+    bucket: &'a dyn Bucket,
+    starts: Starts<'a>,
+    budget: usize,
+    due: BTreeMap<PartitionId, Due>,
+    /// Objects are visited in the order in which they were sealed, so all below this is done.
+    reached: BTreeMap<PartitionId, Offset>,
+    /// By level.
+    doomed: BTreeMap<u8, Vec<ObjectKey>>,
+}
+
+#[derive(PartialEq)]
+enum Visit {
+    Finished,
+    OutOfBudget,
+}
+
+impl Walk<'_> {
+    async fn visit(&mut self, table: &Table) -> Result<Visit, ReadFailure> {
+        for (object, extents) in table.by_object() {
+            let reaches: Vec<_> = extents.iter().filter_map(|extent| self.reach(extent)).collect();
+            if reaches.is_empty() {
+                continue;
+            }
+            let released = extents.iter().all(|extent| is_released(self.starts, extent));
+            let level = object.key.kind.level();
+            if level > 0 {
+                if self.budget == 0 {
+                    return Ok(Visit::OutOfBudget);
+                }
+                match read_index(self.bucket, &object).await {
+                    Ok(below) => {
+                        if Box::pin(self.visit(&below)).await? == Visit::OutOfBudget {
+                            return Ok(Visit::OutOfBudget);
+                        }
+                    }
+                    Err(ReadFailure::Missing(_)) if released => {}
+                    Err(failure) => return Err(failure),
+                }
+                self.budget -= usize::from(level == 1);
+            }
+            self.reached.extend(reaches);
+            if released {
+                self.doom(object.key);
+            }
+        }
+        Ok(Visit::Finished)
+    }
+
+    /// How far the extent's partition is swept once it has been visited, if any of it is due.
+    fn reach(&self, extent: &Extent) -> Option<(PartitionId, Offset)> {
+        let due = self.due.get(&extent.partition)?;
+        let is_due = extent.base < due.start && extent.end > due.swept;
+        is_due.then_some((extent.partition, extent.end.min(due.start)))
+    }
+
+    fn doom(&mut self, key: ObjectKey) {
+        self.doomed.entry(key.kind.level()).or_default().push(key);
+    }
+}

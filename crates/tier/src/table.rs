@@ -1,0 +1,104 @@
+//! A node of the index: some objects, and the extents in them.
+//!
+//! Invariant: rows are sorted by partition and offset, and each names one of the table's objects.
+//! Objects are in the order in which they were sealed.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use weir_records::{Offset, PartitionId, Timestamp};
+
+use crate::{Extent, ObjectRef, Place};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "(Vec<ObjectRef>, Vec<Row>)")]
+pub(crate) struct Table {
+    objects: Vec<ObjectRef>,
+    rows: Vec<Row>,
+}
+
+/// An [`Extent`] at little more than half the size: rows are nearly all of the catalog's memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Row {
+    partition: PartitionId,
+    base: Offset,
+    records: u64,
+    max_timestamp: Timestamp,
+    bytes: u64,
+    object: u32,
+    place: Place,
+}
+
+impl Table {
+    /// Leaves out objects that no extent is in. `None` if an extent is empty or in none of them.
+    pub fn new(mut objects: Vec<ObjectRef>, mut extents: Vec<Extent>) -> Option<Self> {
+        extents.sort_by_key(|extent| (extent.partition, extent.base));
+        let mut numbers: BTreeMap<_, u32> = BTreeMap::new();
+        for extent in &extents {
+            numbers.insert(extent.object, u32::MAX);
+        }
+        objects.retain(|object| numbers.contains_key(&object.key));
+        numbers.extend(objects.iter().map(|object| object.key).zip(0..));
+        let rows = extents.iter().map(|extent| Row {
+            partition: extent.partition,
+            base: extent.base,
+            records: extent.end.0.saturating_sub(extent.base.0),
+            max_timestamp: extent.max_timestamp,
+            bytes: extent.bytes,
+            object: numbers[&extent.object],
+            place: extent.place,
+        });
+        Self::try_from((objects, rows.collect())).ok()
+    }
+
+    pub fn objects(&self) -> &[ObjectRef] {
+        &self.objects
+    }
+
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.rows.iter().map(|row| self.extent(row))
+    }
+
+    pub fn extents_of(&self, partition: PartitionId) -> impl Iterator<Item = Extent> {
+        let first = self.rows.partition_point(|row| row.partition < partition);
+        let rows = self.rows[first..].iter().take_while(move |row| row.partition == partition);
+        rows.map(|row| self.extent(row))
+    }
+
+    /// Each object with its extents, oldest first.
+    pub fn by_object(&self) -> Vec<(ObjectRef, Vec<Extent>)> {
+        let mut groups: Vec<_> = self.objects.iter().map(|&object| (object, Vec::new())).collect();
+        for row in &self.rows {
+            groups[row.object as usize].1.push(self.extent(row));
+        }
+        groups
+    }
+
+    fn extent(&self, row: &Row) -> Extent {
+        Extent {
+            partition: row.partition,
+            base: row.base,
+            end: row.base + row.records,
+            max_timestamp: row.max_timestamp,
+            bytes: row.bytes,
+            object: self.objects[row.object as usize].key,
+            place: row.place,
+        }
+    }
+}
+
+impl TryFrom<(Vec<ObjectRef>, Vec<Row>)> for Table {
+    type Error = &'static str;
+
+    fn try_from((objects, mut rows): (Vec<ObjectRef>, Vec<Row>)) -> Result<Self, Self::Error> {
+        let is_sound = |row: &Row| {
+            (row.object as usize) < objects.len()
+                && row.base.0.checked_add(row.records).is_some_and(|end| end > row.base.0)
+        };
+        if !rows.iter().all(is_sound) || !rows.is_sorted_by_key(|row| (row.partition, row.base)) {
+            return Err("a table's rows are malformed");
+        }
+        rows.shrink_to_fit();
+        Ok(Self { objects, rows })
+    }
+}
