@@ -1,1 +1,39 @@
-//! Weir's `catalog` crate.
+//! The catalog: brokers, topics, placement and the roots of the index; and its archive.
+//!
+//! [`Catalog`] is a state machine with no I/O, which every broker applies from one Raft log. On that
+//! log's leader, [`keep`] copies it into the bucket and does the bucket's housekeeping. With no
+//! broker at all, [`restore`] rebuilds it from there and [`verify`] audits what it names.
+//!
+//! Invariant: whatever lets data be dropped, or an offset be skipped, waits for the archive.
+
+mod admin;
+mod apply;
+mod archive;
+mod backlog;
+mod brief;
+mod broker;
+mod catalog;
+mod command;
+mod disaster;
+mod keeper;
+mod placement;
+mod restore;
+mod settings;
+mod shards;
+mod span;
+mod topics;
+mod verify;
+
+pub use archive::{ArchiveError, SlotNumber};
+pub use brief::{Brief, PartitionBrief};
+pub use broker::{Address, BrokerInfo};
+pub use catalog::{Catalog, Founding};
+pub use command::{Command, Outcome, Rejection};
+pub use keeper::{KeeperConfig, Seat, keep};
+pub use restore::{check_unused, restore};
+pub use settings::{
+    BadSetting, MAX_MESSAGE_BYTES, Setting, SettingKind, TimestampType, TopicSettings,
+};
+pub use shards::{Seed, ShardInfo};
+pub use topics::{MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS, Topic};
+pub use verify::{Report, verify};

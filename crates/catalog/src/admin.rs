@@ -1,0 +1,112 @@
+//! The commands that change topics. Each checks everything before it changes anything.
+
+use std::sync::Arc;
+
+use weir_records::{CatalogVersion, Offset, PartitionId, UNSEALED_OFFSET_LIMIT};
+
+use crate::apply::Accepted;
+use crate::backlog::Reveals;
+use crate::{Catalog, Outcome, Rejection, TopicSettings};
+
+impl Catalog {
+    pub(crate) fn create_topic(
+        &mut self,
+        name: &str,
+        partitions: u32,
+        settings: &[(String, String)],
+        validate_only: bool,
+        now: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        self.topics.check_new(name, partitions)?;
+        let given = settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
+        let settings = TopicSettings::parse(given)?;
+        self.check_placed()?;
+        if validate_only {
+            return Ok(Accepted::Unchanged);
+        }
+        let topics = Arc::make_mut(&mut self.topics);
+        let id = topics.create(name, settings);
+        topics.grow(id, partitions, self.shards.keys().copied());
+        self.all_briefed = now;
+        Ok(Accepted::Changed(Outcome::Created(id), Reveals::Nothing))
+    }
+
+    pub(crate) fn delete_topic(
+        &mut self,
+        name: &str,
+        now: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        let id = self.topics.existing(name)?.id;
+        Arc::make_mut(&mut self.topics).delete(id);
+        self.all_briefed = now;
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn grow_topic(
+        &mut self,
+        name: &str,
+        partitions: u32,
+        validate_only: bool,
+        now: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        let topic = self.topics.existing(name)?;
+        let id = topic.id;
+        self.topics.check_growth(topic.shards.len() as u32, partitions)?;
+        self.check_placed()?;
+        if validate_only {
+            return Ok(Accepted::Unchanged);
+        }
+        Arc::make_mut(&mut self.topics).grow(id, partitions, self.shards.keys().copied());
+        self.all_briefed = now;
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn alter_topic(
+        &mut self,
+        name: &str,
+        changes: &[(String, Option<String>)],
+        replace: bool,
+        validate_only: bool,
+    ) -> Result<Accepted, Rejection> {
+        let topic = self.topics.existing(name)?;
+        let id = topic.id;
+        let base = if replace { &TopicSettings::default() } else { &topic.settings };
+        let settings = base.altered(changes)?;
+        if validate_only || settings == topic.settings {
+            return Ok(Accepted::Unchanged);
+        }
+        if let Some(topic) = Arc::make_mut(&mut self.topics).get_mut(id) {
+            topic.settings = settings;
+        }
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn raise_starts(
+        &mut self,
+        mut starts: Vec<(PartitionId, Offset)>,
+        now: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        starts.retain(|&(partition, start)| self.start(partition).is_some_and(|old| old < start));
+        // Only the shard knows the true end, but no partition is further ahead than this.
+        for &(partition, start) in &starts {
+            if start > self.sealed_end(partition) + UNSEALED_OFFSET_LIMIT {
+                return Err(Rejection::StartBeyondEnd { partition, start });
+            }
+        }
+        if starts.is_empty() {
+            return Ok(Accepted::Unchanged);
+        }
+        for (partition, start) in starts {
+            let Some(topic) = Arc::make_mut(&mut self.topics).get_mut(partition.topic) else {
+                continue;
+            };
+            let index = partition.index as usize;
+            topic.spans[index].start = start.max(topic.spans[index].start);
+            let shard = topic.shards[index];
+            if let Some(progress) = self.progress_mut(shard) {
+                progress.briefed = now;
+            }
+        }
+        Ok(Accepted::DONE)
+    }
+}

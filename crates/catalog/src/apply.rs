@@ -1,0 +1,129 @@
+//! Applies a committed command, and keeps it until it is archived.
+//!
+//! Invariant: a command either changes nothing or joins the backlog, so replaying the archive
+//! rebuilds the catalog. The two that speak of the archive itself are the exceptions.
+
+use std::sync::Arc;
+
+use weir_records::{CatalogVersion, encoding};
+
+use crate::backlog::{Applied, Reveals};
+use crate::catalog::Writes;
+use crate::{Catalog, Command, Outcome, Rejection, SlotNumber};
+
+pub(crate) const PRODUCER_ID_BLOCK: u64 = 4096;
+
+/// What an accepted command did.
+pub(crate) enum Accepted {
+    Unchanged,
+    Changed(Outcome, Reveals),
+}
+
+impl Accepted {
+    pub const DONE: Self = Self::Changed(Outcome::Done, Reveals::Nothing);
+}
+
+impl Catalog {
+    pub fn apply(&mut self, command: Command) -> Result<Outcome, Rejection> {
+        // A fenced cluster's brokers may still restart, to be read from.
+        if let Some(by) = self.fenced_by()
+            && !matches!(command, Command::Register { .. })
+        {
+            return Err(Rejection::Fenced { by });
+        }
+        let encoded = encoding::encode(&command);
+        let is_kept = !matches!(command, Command::Archived { .. } | Command::Fence { .. });
+        if is_kept && !self.backlog.has_room(&encoded, command.digs_out()) {
+            return Err(Rejection::BacklogFull);
+        }
+        let version = self.version.next();
+        let Accepted::Changed(outcome, reveals) = self.execute(command, version)? else {
+            return Ok(Outcome::Done);
+        };
+        self.version = version;
+        if is_kept {
+            Arc::make_mut(&mut self.backlog).push(Applied { version, command: encoded }, reveals);
+        }
+        Ok(outcome)
+    }
+
+    /// `now` is the version that the catalog will have if the command changes it.
+    pub(crate) fn execute(
+        &mut self,
+        command: Command,
+        now: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        match command {
+            Command::Register { broker, info } => Ok(self.register(broker, info)),
+            Command::ClaimSeed { shard, incarnation, broker } => {
+                self.claim_seed(shard, incarnation, broker)
+            }
+            Command::Place { shard, replicas } => self.place(shard, replicas),
+            Command::CreateTopic { name, partitions, settings, validate_only } => {
+                self.create_topic(&name, partitions, &settings, validate_only, now)
+            }
+            Command::DeleteTopic { name } => self.delete_topic(&name, now),
+            Command::GrowTopic { name, partitions, validate_only } => {
+                self.grow_topic(&name, partitions, validate_only, now)
+            }
+            Command::AlterTopic { name, changes, replace, validate_only } => {
+                self.alter_topic(&name, &changes, replace, validate_only)
+            }
+            Command::RaiseStart(starts) => self.raise_starts(starts, now),
+            Command::ReserveProducerIds => Ok(self.reserve_producer_ids()),
+            Command::Seal(seal) => self.record_seal(seal),
+            Command::Resume => Ok(self.resume(now)),
+            Command::Revive { shard, incarnation, among } => {
+                self.revive(shard, incarnation, &among, now)
+            }
+            Command::Archived { slot, through } => self.archived(slot, through, now),
+            Command::Fence { by } => {
+                self.writes = Writes::Fenced { by };
+                self.all_briefed = now;
+                Ok(Accepted::DONE)
+            }
+            Command::Fold(fold) => {
+                self.check_generation(fold.generation())?;
+                Arc::make_mut(&mut self.history).fold(fold)?;
+                Ok(Accepted::DONE)
+            }
+            Command::Release(release) => {
+                Arc::make_mut(&mut self.history).release(&release);
+                Ok(Accepted::DONE)
+            }
+        }
+    }
+
+    fn reserve_producer_ids(&mut self) -> Accepted {
+        let first = self.next_producer;
+        self.next_producer = first + PRODUCER_ID_BLOCK;
+        Accepted::Changed(Outcome::ProducerIds(first.0..self.next_producer.0), Reveals::Nothing)
+    }
+
+    fn archived(
+        &mut self,
+        slot: SlotNumber,
+        through: CatalogVersion,
+        now: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        // This is what makes a paused leader harmless. It may wake and fill a slot that has been
+        // pruned since, but slots are pruned only below `next_slot`, so it is never believed.
+        if slot != self.archive.next_slot {
+            return Err(Rejection::WrongSlot { next: self.archive.next_slot });
+        }
+        self.archive.next_slot = slot.next();
+        self.archive.through = through;
+        while let Some(reveals) = Arc::make_mut(&mut self.backlog).pop_through(through) {
+            match reveals {
+                Reveals::Nothing => {}
+                Reveals::Holes => self.all_briefed = now,
+                Reveals::Sealed(shard, to) => {
+                    if let Some(progress) = self.progress_mut(shard) {
+                        (progress.sealed, progress.briefed) = (to, now);
+                    }
+                }
+            }
+        }
+        Ok(Accepted::DONE)
+    }
+}

@@ -1,0 +1,34 @@
+//! Why the archive cannot be read, or may not be written.
+
+use weir_records::encoding::Undecodable;
+use weir_records::{ClusterId, Generation};
+use weir_tier::BucketError;
+
+use super::SlotNumber;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ArchiveError {
+    #[error(transparent)]
+    Bucket(#[from] BucketError),
+    #[error("the bucket holds no archive; check the bucket's name and prefix")]
+    Empty,
+    #[error("the bucket is in use ({key}); restore from it, or give a new cluster another prefix")]
+    InUse { key: String },
+    #[error("the bucket belongs to cluster {found}; give this cluster its own bucket or prefix")]
+    Foreign { found: ClusterId },
+    #[error("generation {by} was restored from this cluster's bucket; stop this cluster's brokers")]
+    Fenced { by: Generation },
+    #[error("{key} is missing from the bucket; put it back from a copy or an older version")]
+    Missing { key: String },
+    #[error("{key} fails its checksum; put it back from a copy or an older version")]
+    Corrupt { key: String },
+    #[error("{key} cannot be read: {source}")]
+    Unreadable { key: String, source: Undecodable },
+    #[error(
+        "the archive has gone on past slot {slot} without this catalog; if that lasts, the \
+         brokers' disks are old copies: stop them and restore from the bucket"
+    )]
+    Overtaken { slot: SlotNumber },
+    #[error("slot {slot} of the archive does not follow from the ones before it: {why}")]
+    Inconsistent { slot: SlotNumber, why: String },
+}

@@ -1,0 +1,26 @@
+//! The archive: the catalog's own log and snapshots, kept in the bucket.
+//!
+//! The log is a row of numbered slots, each written once, create-only. Whoever fills a slot has
+//! decided it, so the bucket itself settles races between leaders and between generations.
+//!
+//! ```text
+//! archive/slots/0      the founding: names the cluster         never pruned
+//! archive/slots/1..    commands                                pruned behind two snapshots
+//! archive/slots/n      a restore's claim: begins a generation  never pruned
+//! archive/snapshots/n  a catalog from which replay goes on at slot n
+//! ```
+//!
+//! Pruning frees a slot's name, and whoever is behind could fill it again. Invariant: a slot is
+//! pruned only below a snapshot, and the newest snapshot never is. So what was read from or written
+//! to slot `n` is true if, afterwards, there is no snapshot beyond `n`.
+
+mod error;
+mod replay;
+mod slot;
+mod store;
+
+pub use error::ArchiveError;
+pub(crate) use replay::read_catalog;
+pub use slot::SlotNumber;
+pub(crate) use slot::{Body, Slot};
+pub(crate) use store::Archive;

@@ -1,0 +1,93 @@
+//! What one slot of the archive holds.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use weir_records::{CatalogVersion, ClusterId, Generation, Life};
+
+use crate::backlog::Applied;
+use crate::{Catalog, Founding};
+
+/// A slot's limits keep its PUT short, and bound the work of the `Archived` that follows it.
+const MAX_COMMANDS: usize = 1024;
+const MAX_BYTES: usize = 2 << 20;
+
+/// A place in the archive's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SlotNumber(pub u64);
+
+impl SlotNumber {
+    pub const FIRST: Self = Self(0);
+
+    #[must_use]
+    pub const fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn previous(self) -> Option<Self> {
+        self.0.checked_sub(1).map(Self)
+    }
+}
+
+impl fmt::Display for SlotNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Slot {
+    pub cluster: ClusterId,
+    pub generation: Generation,
+    pub number: SlotNumber,
+    /// Where the slot before ended.
+    pub after: CatalogVersion,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Founding(Founding),
+    Commands(Vec<Applied>),
+    /// `by` tells a restore that lost its reply whether the claim is its own or a rival's.
+    Claim {
+        brokers: u16,
+        by: Life,
+    },
+}
+
+impl Slot {
+    /// The version up to which this slot makes the catalog archived.
+    pub fn through(&self) -> CatalogVersion {
+        match &self.body {
+            Body::Commands(commands) => commands.last().map_or(self.after, |last| last.version),
+            Body::Founding(_) | Body::Claim { .. } => self.after,
+        }
+    }
+}
+
+impl Catalog {
+    /// What should go into the archive next, if anything.
+    pub(crate) fn slot_to_write(&self) -> Option<Slot> {
+        if self.archive.next_slot == SlotNumber::FIRST {
+            return Some(self.next_slot(Body::Founding(self.founding)));
+        }
+        let mut bytes = 0;
+        let commands = self.backlog.iter().take(MAX_COMMANDS).take_while(|applied| {
+            let has_room = bytes < MAX_BYTES;
+            bytes += applied.command.len();
+            has_room
+        });
+        let commands: Vec<_> = commands.cloned().collect();
+        (!commands.is_empty()).then(|| self.next_slot(Body::Commands(commands)))
+    }
+
+    pub(crate) fn next_slot(&self, body: Body) -> Slot {
+        let generation = match body {
+            Body::Claim { .. } => self.generation.next(),
+            Body::Founding(_) | Body::Commands(_) => self.generation,
+        };
+        let (number, after) = (self.archive.next_slot, self.archive.through);
+        Slot { cluster: self.cluster(), generation, number, after, body }
+    }
+}

@@ -1,0 +1,124 @@
+//! The archive's objects: their keys, and a checksum on each.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_records::{crc32c, encoding};
+use weir_tier::{Bucket, BucketError, retry};
+
+use super::{ArchiveError, Slot, SlotNumber};
+use crate::Catalog;
+
+const SLOTS: &str = "archive/slots/";
+const SNAPSHOTS: &str = "archive/snapshots/";
+
+/// A checksum that fails may have been damaged on its way, and not in the bucket.
+const READS_BEFORE_CORRUPT: usize = 5;
+const KEYS_PER_DELETE: usize = 1000;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Archive<'a>(pub &'a dyn Bucket);
+
+impl Archive<'_> {
+    /// Writes a slot unless it is taken, and returns what it holds then. After a lost reply that
+    /// is what was offered, but a deposed leader may have put less there, and a restore its claim.
+    pub async fn fill(self, slot: Slot) -> Result<Slot, ArchiveError> {
+        match self.create(&key(SLOTS, slot.number), &slot).await {
+            Ok(()) => Ok(slot),
+            Err(BucketError::AlreadyExists) => self.existing_slot(slot.number).await,
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub async fn slot(self, number: SlotNumber) -> Result<Option<Slot>, ArchiveError> {
+        self.read(key(SLOTS, number)).await
+    }
+
+    pub async fn existing_slot(self, number: SlotNumber) -> Result<Slot, ArchiveError> {
+        self.slot(number).await?.ok_or_else(|| ArchiveError::Missing { key: key(SLOTS, number) })
+    }
+
+    /// The slots from `first` on, in order.
+    pub async fn slots(self, first: SlotNumber) -> Result<Vec<SlotNumber>, ArchiveError> {
+        self.list(SLOTS, first).await
+    }
+
+    pub async fn delete_slots(self, numbers: &[SlotNumber]) -> Result<(), ArchiveError> {
+        self.delete(SLOTS, numbers).await
+    }
+
+    /// Every command that `catalog` has applied must be archived already.
+    pub async fn write_snapshot(self, catalog: &Catalog) -> Result<(), ArchiveError> {
+        match self.create(&key(SNAPSHOTS, catalog.archive.next_slot), catalog).await {
+            Ok(()) | Err(BucketError::AlreadyExists) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub async fn snapshot(self, number: SlotNumber) -> Result<Catalog, ArchiveError> {
+        let key = key(SNAPSHOTS, number);
+        self.read(key.clone()).await?.ok_or(ArchiveError::Missing { key })
+    }
+
+    /// In order.
+    pub async fn snapshots(self) -> Result<Vec<SlotNumber>, ArchiveError> {
+        self.list(SNAPSHOTS, SlotNumber::FIRST).await
+    }
+
+    pub async fn delete_snapshots(self, numbers: &[SlotNumber]) -> Result<(), ArchiveError> {
+        self.delete(SNAPSHOTS, numbers).await
+    }
+
+    /// Fails if the slot may have been pruned at some time, and so may have been filled twice.
+    pub async fn check_never_pruned(self, slot: SlotNumber) -> Result<(), ArchiveError> {
+        let beyond = self.list(SNAPSHOTS, slot.next()).await?;
+        if beyond.is_empty() { Ok(()) } else { Err(ArchiveError::Overtaken { slot }) }
+    }
+
+    async fn create(self, key: &str, value: &impl Serialize) -> Result<(), BucketError> {
+        let body = encoding::encode(value);
+        let checksum = Bytes::copy_from_slice(&crc32c(&body).to_be_bytes());
+        retry(|| self.0.create(key, vec![body.clone(), checksum.clone()])).await
+    }
+
+    async fn read<T: DeserializeOwned>(self, key: String) -> Result<Option<T>, ArchiveError> {
+        for _ in 0..READS_BEFORE_CORRUPT {
+            let bytes = match retry(|| self.0.get(&key, None)).await {
+                Err(BucketError::NotFound) => return Ok(None),
+                bytes => bytes?,
+            };
+            if let Some((body, checksum)) = bytes.split_last_chunk()
+                && crc32c(body) == u32::from_be_bytes(*checksum)
+            {
+                let value = encoding::decode(body);
+                return value.map(Some).map_err(|source| ArchiveError::Unreadable { key, source });
+            }
+        }
+        Err(ArchiveError::Corrupt { key })
+    }
+
+    async fn list(self, prefix: &str, first: SlotNumber) -> Result<Vec<SlotNumber>, ArchiveError> {
+        let mut numbers = Vec::new();
+        let mut after = first.previous().map(|number| key(prefix, number));
+        loop {
+            let mut page = retry(|| self.0.list(prefix, after.as_deref())).await?;
+            let names = page.iter().filter_map(|listed| listed.key.strip_prefix(prefix));
+            numbers.extend(names.filter_map(|name| name.parse().ok()).map(SlotNumber));
+            let Some(last) = page.pop() else { return Ok(numbers) };
+            after = Some(last.key);
+        }
+    }
+
+    async fn delete(self, prefix: &str, numbers: &[SlotNumber]) -> Result<(), ArchiveError> {
+        for numbers in numbers.chunks(KEYS_PER_DELETE) {
+            let keys: Vec<_> = numbers.iter().map(|&number| key(prefix, number)).collect();
+            retry(|| self.0.delete(&keys)).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Padded, so that a listing is in order.
+fn key(prefix: &str, number: SlotNumber) -> String {
+    format!("{prefix}{:020}", number.0)
+}

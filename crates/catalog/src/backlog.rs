@@ -1,0 +1,85 @@
+//! The commands that the catalog has applied and the archive does not hold yet.
+//!
+//! They are part of the replicated state, so whoever leads next can archive them. Invariant: the
+//! backlog is bounded, in bytes and so in commands, which tells a restore how many ids to skip.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_records::{CatalogVersion, LogIndex, ShardId};
+
+/// Beyond this, only commands that dig the cluster out are accepted.
+const ORDINARY_BYTES: usize = 8 << 20;
+const MAX_BYTES: usize = 16 << 20;
+/// What a command is charged besides its encoding.
+const OVERHEAD_BYTES: usize = 128;
+pub(crate) const MAX_UNARCHIVED_COMMANDS: u32 = (MAX_BYTES / OVERHEAD_BYTES) as u32;
+
+/// Every command is applied to a copy of the catalog. In pages, a long backlog is not copied whole.
+const PAGE_COMMANDS: usize = 256;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Backlog {
+    pages: VecDeque<Arc<VecDeque<(Applied, Reveals)>>>,
+    bytes: usize,
+}
+
+/// A command as the archive holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Applied {
+    /// The catalog's version once it was applied.
+    pub version: CatalogVersion,
+    pub command: Bytes,
+}
+
+/// What shards may be told once a command is archived.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Reveals {
+    Nothing,
+    Sealed(ShardId, LogIndex),
+    Holes,
+}
+
+impl Backlog {
+    pub fn has_room(&self, command: &Bytes, digs_out: bool) -> bool {
+        self.bytes + charge(command) <= if digs_out { MAX_BYTES } else { ORDINARY_BYTES }
+    }
+
+    pub fn push(&mut self, applied: Applied, reveals: Reveals) {
+        self.bytes += charge(&applied.command);
+        match self.pages.back_mut().filter(|page| page.len() < PAGE_COMMANDS) {
+            Some(page) => Arc::make_mut(page).push_back((applied, reveals)),
+            None => self.pages.push_back(Arc::new([(applied, reveals)].into())),
+        }
+    }
+
+    /// Takes the oldest command off, unless it is newer than `through`.
+    pub fn pop_through(&mut self, through: CatalogVersion) -> Option<Reveals> {
+        self.iter().next().filter(|oldest| oldest.version <= through)?;
+        let page = Arc::make_mut(self.pages.front_mut()?);
+        let (applied, reveals) = page.pop_front()?;
+        if page.is_empty() {
+            self.pages.pop_front();
+        }
+        self.bytes -= charge(&applied.command);
+        Some(reveals)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Applied> {
+        self.pages.iter().flat_map(|page| page.iter()).map(|(applied, _)| applied)
+    }
+
+    pub fn newest(&self) -> Option<CatalogVersion> {
+        self.pages.back()?.back().map(|(applied, _)| applied.version)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+fn charge(command: &Bytes) -> usize {
+    command.len() + OVERHEAD_BYTES
+}

@@ -1,0 +1,65 @@
+//! All that a shard needs from the catalog.
+//!
+//! Local copies of the catalog lag, each by its own amount, so a shard's state machine never looks
+//! at one. Its leader copies the brief into the shard's log whenever it changes (I1).
+
+use serde::{Deserialize, Serialize};
+use weir_records::{CatalogVersion, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId};
+
+use crate::Catalog;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Brief {
+    /// When it last changed.
+    pub version: CatalogVersion,
+    /// A brief holds for this incarnation alone. A shard that was seeded from a checkpoint finds
+    /// its predecessor's brief there, and must take no records until it has one of its own.
+    pub incarnation: Incarnation,
+    /// How far the shard's log is recorded and archived.
+    pub sealed: LogIndex,
+    pub writable: bool,
+    /// Every live topic, sorted: a shard's groups commit offsets for partitions of any shard.
+    pub topics: Vec<TopicId>,
+    /// This shard's partitions, sorted.
+    pub partitions: Vec<PartitionBrief>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionBrief {
+    pub id: PartitionId,
+    /// The log start.
+    pub start: Offset,
+    /// The next offset is at least this: the end of the last archived hole.
+    pub floor: Offset,
+}
+
+impl Catalog {
+    pub fn brief(&self, shard: ShardId) -> Brief {
+        let archived = self.archive.through;
+        let mut partitions = Vec::new();
+        for topic in self.topics() {
+            let places = topic.partitions().zip(&topic.shards).zip(&topic.spans);
+            partitions.extend(places.filter(|((_, on), _)| **on == shard).map(
+                |((id, _), span)| PartitionBrief {
+                    id,
+                    start: span.start,
+                    floor: span.floor(archived),
+                },
+            ));
+        }
+        let progress = self.progress(shard);
+        Brief {
+            version: self.brief_version(shard),
+            incarnation: progress.incarnation,
+            sealed: progress.sealed,
+            writable: self.is_writable() && progress.revived <= archived,
+            topics: self.topics.ids().to_vec(),
+            partitions,
+        }
+    }
+
+    /// When that shard's brief last changed, without building it.
+    pub fn brief_version(&self, shard: ShardId) -> CatalogVersion {
+        self.progress(shard).briefed.max(self.all_briefed)
+    }
+}

@@ -1,0 +1,215 @@
+//! The catalog's state, and what can be read from it.
+//!
+//! A copy is made after every command, for other threads to read. So every large part is behind
+//! an `Arc`, and a command copies only the parts that it changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_records::encoding::{self, Undecodable};
+use weir_records::{
+    BrokerId, CatalogVersion, ClusterId, Generation, LogIndex, Offset, PartitionId, ProducerId,
+    ShardId, TopicId, crc32c,
+};
+use weir_tier::History;
+
+use crate::backlog::Backlog;
+use crate::shards::Progress;
+use crate::span::Span;
+use crate::topics::Topics;
+use crate::{BrokerInfo, ShardInfo, SlotNumber, Topic, placement};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Catalog {
+    pub(crate) founding: Founding,
+    pub(crate) generation: Generation,
+    pub(crate) version: CatalogVersion,
+    pub(crate) brokers: Arc<BTreeMap<BrokerId, BrokerInfo>>,
+    pub(crate) shards: Arc<BTreeMap<ShardId, ShardInfo>>,
+    /// By shard, placed or not.
+    pub(crate) progress: Arc<Vec<Progress>>,
+    pub(crate) topics: Arc<Topics>,
+    pub(crate) history: Arc<History>,
+    pub(crate) next_producer: ProducerId,
+    /// When something last changed that is in every shard's brief.
+    pub(crate) all_briefed: CatalogVersion,
+    pub(crate) writes: Writes,
+    pub(crate) archive: ArchiveEnd,
+    pub(crate) backlog: Arc<Backlog>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founding {
+    pub cluster: ClusterId,
+    /// How many must register before the shards are placed.
+    pub brokers: u16,
+    pub shards: u16,
+    pub replicas: u8,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Writes {
+    /// Once that version is archived.
+    Allowed(CatalogVersion),
+    /// Topics below `first_new` were restored, and need holes.
+    AwaitResume {
+        first_new: TopicId,
+    },
+    Fenced {
+        by: Generation,
+    },
+}
+
+/// How far the archive is known to go.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ArchiveEnd {
+    pub next_slot: SlotNumber,
+    pub through: CatalogVersion,
+    /// The slot that began this generation.
+    pub claim: SlotNumber,
+}
+
+impl Catalog {
+    pub fn found(founding: Founding) -> Self {
+        Self {
+            founding,
+            generation: Generation(0),
+            version: CatalogVersion(0),
+            brokers: Arc::default(),
+            shards: Arc::default(),
+            progress: Arc::new(vec![Progress::default(); founding.shards.into()]),
+            topics: Arc::default(),
+            history: Arc::default(),
+            next_producer: ProducerId(0),
+            all_briefed: CatalogVersion(0),
+            writes: Writes::Allowed(CatalogVersion(0)),
+            archive: ArchiveEnd::default(),
+            backlog: Arc::default(),
+        }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        encoding::encode(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Undecodable> {
+        encoding::decode(bytes)
+    }
+
+    /// Rises with every command that changes something.
+    pub fn version(&self) -> CatalogVersion {
+        self.version
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.founding.cluster
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    pub fn founding(&self) -> Founding {
+        self.founding
+    }
+
+    pub fn brokers(&self) -> &BTreeMap<BrokerId, BrokerInfo> {
+        &self.brokers
+    }
+
+    /// Who should vote in the catalog's own log; every other broker is a learner. Empty until a
+    /// broker has registered.
+    pub fn voters(&self) -> BTreeSet<BrokerId> {
+        placement::voters(&self.brokers)
+    }
+
+    /// Empty until the founding number of brokers has registered, after a restore too.
+    pub fn shards(&self) -> &BTreeMap<ShardId, ShardInfo> {
+        &self.shards
+    }
+
+    pub fn topic(&self, name: &str) -> Option<&Topic> {
+        self.topics.named(name)
+    }
+
+    pub fn topic_by_id(&self, id: TopicId) -> Option<&Topic> {
+        self.topics.get(id)
+    }
+
+    /// In order of id.
+    pub fn topics(&self) -> impl Iterator<Item = &Topic> {
+        self.topics.iter()
+    }
+
+    pub fn shard_of(&self, partition: PartitionId) -> Option<ShardId> {
+        self.topics.get(partition.topic)?.shards.get(partition.index as usize).copied()
+    }
+
+    /// The same for as long as the cluster lives, since the group's offsets are in that shard.
+    pub fn shard_of_group(&self, group: &str) -> Option<ShardId> {
+        // A checksum is linear, so like names would bunch on a few shards without the multiply.
+        let hash = u64::from(crc32c(group.as_bytes()).wrapping_mul(0x9E37_79B1));
+        let shard = ShardId(((hash * u64::from(self.founding.shards)) >> 32) as u16);
+        self.shards.contains_key(&shard).then_some(shard)
+    }
+
+    /// Only topics of one class share an object.
+    pub fn retention_class(&self, topic: TopicId) -> u64 {
+        self.topics.get(topic).map_or(0, |topic| topic.settings.retention_class())
+    }
+
+    /// The log start.
+    pub fn start(&self, partition: PartitionId) -> Option<Offset> {
+        self.span(partition).map(|span| span.start)
+    }
+
+    /// `offset` itself, or the end of the archived hole that it is in.
+    pub fn past_holes(&self, partition: PartitionId, offset: Offset) -> Offset {
+        self.span(partition).map_or(offset, |span| span.past_holes(offset, self.archive.through))
+    }
+
+    pub fn history(&self) -> &Arc<History> {
+        &self.history
+    }
+
+    /// Where the shard's next `Seal` must start.
+    pub fn recorded_end(&self, shard: ShardId) -> LogIndex {
+        self.history.recorded_end(shard)
+    }
+
+    /// False from a restore until `Resume` is archived, and for good once fenced.
+    pub fn is_writable(&self) -> bool {
+        matches!(self.writes, Writes::Allowed(since) if since <= self.archive.through)
+    }
+
+    pub fn awaits_resume(&self) -> bool {
+        matches!(self.writes, Writes::AwaitResume { .. })
+    }
+
+    /// The generation that has taken this cluster's bucket over, if one has.
+    pub fn fenced_by(&self) -> Option<Generation> {
+        match self.writes {
+            Writes::Fenced { by } => Some(by),
+            Writes::Allowed(_) | Writes::AwaitResume { .. } => None,
+        }
+    }
+
+    /// The size of the commands that wait to be archived.
+    pub fn unarchived_bytes(&self) -> usize {
+        self.backlog.bytes()
+    }
+
+    pub(crate) fn span(&self, partition: PartitionId) -> Option<&Span> {
+        self.topics.get(partition.topic)?.spans.get(partition.index as usize)
+    }
+
+    pub(crate) fn progress(&self, shard: ShardId) -> Progress {
+        self.progress.get(usize::from(shard.0)).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn progress_mut(&mut self, shard: ShardId) -> Option<&mut Progress> {
+        Arc::make_mut(&mut self.progress).get_mut(usize::from(shard.0))
+    }
+}

@@ -1,0 +1,168 @@
+//! What the catalog can be asked to do, and what it answers.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use weir_records::{
+    BrokerId, CatalogVersion, Generation, Incarnation, Offset, PartitionId, ShardId, TopicId,
+};
+use weir_tier::{Fold, HistoryRefusal, Release, Seal};
+
+use crate::topics::{MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
+use crate::{BadSetting, BrokerInfo, SlotNumber};
+
+/// The archive keeps these for good, by their position in this list: add new ones at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Adds a broker, or changes its addresses. The last of the founding brokers places the shards.
+    Register {
+        broker: BrokerId,
+        info: BrokerInfo,
+    },
+    /// Asks leave to start a replica of a brand-new log. It is granted once ever: a broker that
+    /// seeded twice would forget its votes.
+    ClaimSeed {
+        shard: ShardId,
+        incarnation: Incarnation,
+        broker: BrokerId,
+    },
+    /// Says where a shard's replicas should be, preferred leader first.
+    Place {
+        shard: ShardId,
+        replicas: Vec<BrokerId>,
+    },
+    CreateTopic {
+        name: String,
+        partitions: u32,
+        settings: Vec<(String, String)>,
+        validate_only: bool,
+    },
+    DeleteTopic {
+        name: String,
+    },
+    /// `partitions` is the new total.
+    GrowTopic {
+        name: String,
+        partitions: u32,
+        validate_only: bool,
+    },
+    AlterTopic {
+        name: String,
+        /// `None` puts a setting back to its default.
+        changes: Vec<(String, Option<String>)>,
+        /// Puts every setting that `changes` does not name back to its default.
+        replace: bool,
+        validate_only: bool,
+    },
+    /// A start that is already higher stays, and a partition that is gone is passed over. The
+    /// proposer checks that no start is beyond its partition's end.
+    RaiseStart(Vec<(PartitionId, Offset)>),
+    ReserveProducerIds,
+    Seal(Seal),
+    /// Lets a restored cluster take records, past a hole in every partition.
+    Resume,
+    /// Gives up on a shard's log, and starts a new one from what was sealed, past a hole in each of
+    /// its partitions.
+    Revive {
+        shard: ShardId,
+        /// The one that is given up, so that asking twice revives once.
+        incarnation: Incarnation,
+        /// The catalog chooses the replicas from these, or from all brokers if there are none.
+        among: BTreeSet<BrokerId>,
+    },
+    /// The keeper's: this slot holds the commands up to `through`.
+    Archived {
+        slot: SlotNumber,
+        through: CatalogVersion,
+    },
+    /// The keeper's: a later generation has claimed the archive.
+    Fence {
+        by: Generation,
+    },
+    /// The keeper's.
+    Fold(Fold),
+    /// The keeper's: these objects are deleted.
+    Release(Release),
+}
+
+impl Command {
+    /// Whether a cluster whose bucket has been down for long needs this in order to recover.
+    pub(crate) fn digs_out(&self) -> bool {
+        matches!(
+            self,
+            Self::Register { .. }
+                | Self::ClaimSeed { .. }
+                | Self::Place { .. }
+                | Self::Seal(_)
+                | Self::Resume
+                | Self::Revive { .. }
+        )
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Done, or already so, or (under `validate_only`) it could be done.
+    Done,
+    SeedGranted,
+    Created(TopicId),
+    ProducerIds(Range<u64>),
+}
+
+/// A rejected command has changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("only {registered} of the cluster's {wanted} brokers have started; start the rest")]
+    NoShardsYet { registered: usize, wanted: u16 },
+    #[error("too many changes wait to be archived; see that the brokers can write to the bucket")]
+    BacklogFull,
+    #[error(
+        "the shard's revival is not archived yet; see that the brokers can write to the bucket"
+    )]
+    NotArchivedYet,
+    #[error("generation {by} was restored from this cluster's bucket; stop this cluster's brokers")]
+    Fenced { by: Generation },
+
+    #[error("topic {0} already exists")]
+    TopicExists(String),
+    #[error("there is no topic {0}")]
+    UnknownTopic(String),
+    #[error("{0:?} cannot name a topic; use 1 to 249 of a-z A-Z 0-9 . _ - (but not . or ..)")]
+    BadTopicName(String),
+    #[error(
+        "cannot go from {has} to {wanted} partitions; ask for more than {has}, and at most \
+         {MAX_PARTITIONS_PER_TOPIC}"
+    )]
+    BadPartitionCount { has: u32, wanted: u32 },
+    #[error("a cluster holds {MAX_TOPICS} topics and {MAX_PARTITIONS} partitions; delete some")]
+    ClusterFull,
+    #[error(transparent)]
+    BadSetting(#[from] BadSetting),
+    #[error("offset {start} is beyond the end of partition {partition}")]
+    StartBeyondEnd { partition: PartitionId, start: Offset },
+
+    #[error("there is no shard {0}")]
+    UnknownShard(ShardId),
+    #[error("broker {0} has not joined the cluster; start it first")]
+    UnknownBroker(BrokerId),
+    #[error("a shard needs at least one replica, and each on a broker of its own")]
+    BadReplicas,
+    #[error("this replica may have existed before, so it must be copied from the others")]
+    SeedTaken,
+    #[error("shard {shard} is now in incarnation {current}")]
+    WrongIncarnation { shard: ShardId, current: Incarnation },
+    #[error("the cluster is now in generation {current}")]
+    WrongGeneration { current: Generation },
+    #[error("the archive's next slot is {next}")]
+    WrongSlot { next: SlotNumber },
+    #[error(transparent)]
+    History(#[from] HistoryRefusal),
+}
+
+impl Rejection {
+    /// Whether the same command may succeed later, with nobody doing anything about it.
+    pub fn is_retriable(&self) -> bool {
+        matches!(self, Self::NoShardsYet { .. } | Self::BacklogFull | Self::NotArchivedYet)
+    }
+}

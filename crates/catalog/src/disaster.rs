@@ -1,0 +1,113 @@
+//! Going on after logs are lost: all of them (restore, then resume) or one shard's (revive).
+//!
+//! Invariant: nothing that the lost logs may have used is used again. The archive cannot say what
+//! that was, so each kind of number has a limit on how far it may run ahead of the archive, and
+//! skips that far here:
+//!
+//! | number | how far ahead | because |
+//! |---|---|---|
+//! | offset | `UNSEALED_OFFSET_LIMIT` | the shard refuses more |
+//! | topic id, producer id | one, or one block, per unarchived command | the backlog is bounded |
+//! | incarnation | not at all | no seed is granted before it is archived |
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use weir_records::{
+    BrokerId, CatalogVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
+    UNSEALED_OFFSET_LIMIT,
+};
+
+use crate::apply::{Accepted, PRODUCER_ID_BLOCK};
+use crate::backlog::{MAX_UNARCHIVED_COMMANDS, Reveals};
+use crate::catalog::{ArchiveEnd, Writes};
+use crate::shards::Progress;
+use crate::span::Hole;
+use crate::{Catalog, Outcome, Rejection, placement};
+
+impl Catalog {
+    /// Turns a wholly archived catalog into the next generation's, whose claim has the next slot.
+    pub(crate) fn begin_generation(&mut self, brokers: u16) {
+        let (claim, now) = (self.archive.next_slot, self.archive.through.next());
+        self.archive = ArchiveEnd { next_slot: claim.next(), through: now, claim };
+        (self.version, self.all_briefed) = (now, now);
+        self.generation = self.generation.next();
+        self.founding.brokers = brokers;
+        (self.brokers, self.shards) = Default::default();
+        for progress in Arc::make_mut(&mut self.progress) {
+            let incarnation = progress.incarnation.next();
+            *progress = Progress { incarnation, revived: now, briefed: now, ..*progress };
+        }
+
+        self.next_producer =
+            self.next_producer + u64::from(MAX_UNARCHIVED_COMMANDS) * PRODUCER_ID_BLOCK;
+        for id in self.topics.ids().to_vec() {
+            self.restore_topic(id);
+        }
+        let topics = Arc::make_mut(&mut self.topics);
+        topics.next_id = topics.next_id + MAX_UNARCHIVED_COMMANDS;
+        self.writes = Writes::AwaitResume { first_new: topics.next_id };
+    }
+
+    fn restore_topic(&mut self, id: TopicId) {
+        let partitions = self.topics.get(id).into_iter().flat_map(|topic| topic.partitions());
+        let ends: Vec<_> = partitions.map(|partition| self.sealed_end(partition)).collect();
+        let Some(topic) = Arc::make_mut(&mut self.topics).get_mut(id) else { return };
+        topic.fresh_start = topic.fresh_start + UNSEALED_OFFSET_LIMIT;
+        // Records may have been deleted that were never sealed, and a start is never past the end.
+        topic.spans.iter_mut().zip(ends).for_each(|(span, end)| span.start = span.start.min(end));
+    }
+
+    pub(crate) fn resume(&mut self, now: CatalogVersion) -> Accepted {
+        let Writes::AwaitResume { first_new } = self.writes else { return Accepted::Unchanged };
+        self.make_holes(|partition, _| partition.topic < first_new, now);
+        self.writes = Writes::Allowed(now);
+        Accepted::Changed(Outcome::Done, Reveals::Holes)
+    }
+
+    pub(crate) fn revive(
+        &mut self,
+        shard: ShardId,
+        incarnation: Incarnation,
+        among: &BTreeSet<BrokerId>,
+        now: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        self.check_incarnation(shard, incarnation)?;
+        self.check_registered(among)?;
+        let mut hosts = (*self.brokers).clone();
+        hosts.retain(|broker, _| among.is_empty() || among.contains(broker));
+        let others = self.shards.iter().filter(|(other, _)| **other != shard);
+        let held = others.flat_map(|(_, info)| info.replicas.iter().copied());
+        let replicas = placement::place(&hosts, held, 1, self.founding.replicas.into()).concat();
+
+        if let Some(progress) = self.progress_mut(shard) {
+            let incarnation = incarnation.next();
+            *progress = Progress { incarnation, revived: now, briefed: now, ..*progress };
+        }
+        self.sow(shard, replicas);
+        self.make_holes(|_, on| on == shard, now);
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Holes))
+    }
+
+    fn make_holes(&mut self, lost: impl Fn(PartitionId, ShardId) -> bool, now: CatalogVersion) {
+        let ends: Vec<_> = self
+            .topics()
+            .flat_map(|topic| topic.partitions().zip(&topic.shards))
+            .filter(|&(partition, &shard)| lost(partition, shard))
+            .map(|(partition, _)| (partition, self.sealed_end(partition)))
+            .collect();
+        let topics = Arc::make_mut(&mut self.topics);
+        for (partition, from) in ends {
+            if let Some(topic) = topics.get_mut(partition.topic) {
+                let hole = Hole { from, to: from + UNSEALED_OFFSET_LIMIT, made: now };
+                topic.spans[partition.index as usize].holes.push(hole);
+            }
+        }
+    }
+
+    /// Where the partition's next extent must start: a hole counts as sealed.
+    pub(crate) fn sealed_end(&self, partition: PartitionId) -> Offset {
+        let end = self.history.sealed_end(partition);
+        self.span(partition).map_or(end, |span| span.past_holes(end, self.version))
+    }
+}

@@ -1,0 +1,73 @@
+//! Writes the backlog to the archive's next slot, and tells the catalog how far that got.
+//!
+//! No timer is involved: a command is archived as soon as the PUT before it has ended, together
+//! with whatever else arrived meanwhile. An idle cluster writes nothing.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use weir_tier::probe;
+
+use super::Keeper;
+use crate::archive::Slot;
+use crate::{ArchiveError, Catalog, Command};
+
+pub(super) const CHORE: &str = "archive";
+
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// Returns once the bucket is known to be this catalog's, and to honour create-only PUTs. Without
+/// those, two leaders could both believe that they had filled a slot.
+pub(super) async fn wait_for_usable_bucket(keeper: &Keeper<'_>) {
+    let check = async || {
+        keeper.check_standing().await?;
+        probe(keeper.bucket).await.map_err(ArchiveError::from)
+    };
+    while let Err(error) = check().await {
+        keeper.rest(CHORE, Err(error.into()), RETRY_AFTER).await;
+    }
+    keeper.seat.alarm(CHORE, None);
+}
+
+pub(super) async fn run(keeper: &Keeper<'_>) {
+    let mut at_head = false;
+    loop {
+        let catalog = keeper.seat.catalog();
+        let Some(slot) = catalog.slot_to_write() else {
+            keeper.seat.alarm(CHORE, None);
+            keeper.seat.changed(catalog.version()).await;
+            continue;
+        };
+        match write(keeper, &catalog, slot, at_head).await {
+            Ok(archived) => {
+                at_head = true;
+                keeper.seat.alarm(CHORE, None);
+                if !matches!(keeper.seat.propose(archived).await, Some(Ok(_))) {
+                    sleep(PROPOSE_AGAIN_AFTER).await;
+                }
+            }
+            Err(error) => {
+                at_head = false;
+                keeper.rest(CHORE, Err(error.into()), RETRY_AFTER).await;
+            }
+        }
+    }
+}
+
+/// Returns the `Archived` that is true afterwards.
+async fn write(
+    keeper: &Keeper<'_>,
+    catalog: &Catalog,
+    slot: Slot,
+    at_head: bool,
+) -> Result<Command, ArchiveError> {
+    let held = keeper.archive().fill(slot).await?;
+    keeper.check_own(catalog, &held).await?;
+    // Raft cannot tell a catalog whose every disk is an old copy that its slot had been pruned.
+    // Once it has written at the archive's head, only its own successors prune, and Raft can.
+    if !at_head {
+        keeper.archive().check_never_pruned(held.number).await?;
+    }
+    Ok(Command::Archived { slot: held.number, through: held.through() })
+}

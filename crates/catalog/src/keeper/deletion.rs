@@ -1,0 +1,91 @@
+//! Deletes the objects in which every extent has been released, by a log start or a topic's end.
+//!
+//! Invariant (I8): the proof comes from an archived catalog. The catalog forgets an object only
+//! after it is deleted, so the list of what to delete needs no storage of its own, and a keeper that
+//! is dropped halfway leaves its successor the same proof.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use weir_records::ShardId;
+use weir_tier::{ObjectKey, retry, sweep};
+
+use super::{Keeper, Trouble};
+use crate::{Catalog, Command};
+
+const INDEX_READS_PER_STEP: usize = 16;
+const KEYS_PER_DELETE: usize = 100;
+
+pub(super) async fn run(keeper: &Keeper<'_>) {
+    let mut swept = None;
+    loop {
+        let mut result = Ok(());
+        let version = keeper.seat.catalog().version();
+        if swept != Some(version) {
+            result = sweep_all(keeper).await.map(|finished| swept = finished.then_some(version));
+        }
+        keeper.rest("deletion", result, keeper.config.chore_interval).await;
+    }
+}
+
+/// Goes round the shards a step at a time, so that neither a long nor a failing one starves the
+/// rest. Returns whether the catalog heard of every step.
+async fn sweep_all(keeper: &Keeper<'_>) -> Result<bool, Trouble> {
+    let mut shards: Vec<_> = keeper.seat.catalog().history().shards().collect();
+    let mut result = Ok(true);
+    while !shards.is_empty() {
+        let _turn = keeper.deleting.lock().await;
+        let catalog = keeper.archived_catalog().await;
+        for shard in std::mem::take(&mut shards) {
+            match step(keeper, &catalog, shard).await {
+                Ok(Step::Finished) => {}
+                Ok(Step::More) => shards.push(shard),
+                Ok(Step::Unheard) => result = result.map(|_| false),
+                Err(trouble) => result = Err(trouble),
+            }
+        }
+    }
+    result
+}
+
+enum Step {
+    Finished,
+    More,
+    Unheard,
+}
+
+async fn step(keeper: &Keeper<'_>, archived: &Catalog, shard: ShardId) -> Result<Step, Trouble> {
+    let starts = |partition| archived.start(partition);
+    let found = sweep(keeper.bucket, archived.history(), shard, &starts, INDEX_READS_PER_STEP);
+    let Some(found) = found.await? else { return Ok(Step::Finished) };
+    keeper.delete(archived, &found.doomed).await?;
+    Ok(match keeper.seat.propose(Command::Release(found.release)).await {
+        Some(Ok(_)) if found.more => Step::More,
+        Some(Ok(_)) => Step::Finished,
+        Some(Err(_)) | None => Step::Unheard,
+    })
+}
+
+impl Keeper<'_> {
+    /// Deletes each batch before it begins the next, at the configured rate.
+    pub(super) async fn delete(
+        &self,
+        archived: &Catalog,
+        batches: &[Vec<ObjectKey>],
+    ) -> Result<(), Trouble> {
+        if batches.iter().all(Vec::is_empty) {
+            return Ok(());
+        }
+        self.check_standing().await?;
+        for keys in batches.iter().flat_map(|batch| batch.chunks(KEYS_PER_DELETE)) {
+            let keys = keys.iter().filter(|key| !archived.is_seed(key));
+            let keys: Vec<_> = keys.map(ToString::to_string).collect();
+            if !keys.is_empty() {
+                retry(|| self.bucket.delete(&keys)).await?;
+                let pace = Duration::from_secs(1) / self.config.deletes_per_second.max(1);
+                sleep(pace * keys.len() as u32).await;
+            }
+        }
+        Ok(())
+    }
+}

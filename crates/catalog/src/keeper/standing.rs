@@ -1,0 +1,65 @@
+//! Whether this catalog is the one that the bucket's archive belongs to.
+//!
+//! It may not be: the bucket may be another cluster's, or empty; a restore may have taken it over;
+//! or every broker may have come back from an old disk. Such a catalog writes and deletes nothing.
+
+use super::Keeper;
+use crate::archive::{Body, Slot};
+use crate::{ArchiveError, Catalog, Command, SlotNumber};
+
+impl Keeper<'_> {
+    pub(super) async fn check_standing(&self) -> Result<(), ArchiveError> {
+        let (archive, catalog) = (self.archive(), self.seat.catalog());
+        let next = catalog.archive.next_slot;
+        match archive.slot(SlotNumber::FIRST).await? {
+            Some(founding) => self.check_owner(&catalog, &founding).await?,
+            None if next == SlotNumber::FIRST => {}
+            None => return Err(ArchiveError::Empty),
+        }
+        if let Some(ahead) = archive.slot(next).await? {
+            self.check_owner(&catalog, &ahead).await?;
+            if ahead.through() > self.seat.catalog().version() {
+                return Err(ArchiveError::Overtaken { slot: next });
+            }
+        }
+        archive.check_never_pruned(next).await?;
+        // A bucket that was put back from an old copy ends too early, and going on would leave a gap.
+        if let Some(last) = next.previous() {
+            archive.existing_slot(last).await?;
+        }
+        Ok(())
+    }
+
+    /// Checks that a slot holds the start of what `catalog` would have put there.
+    pub(super) async fn check_own(
+        &self,
+        catalog: &Catalog,
+        held: &Slot,
+    ) -> Result<(), ArchiveError> {
+        self.check_owner(catalog, held).await?;
+        let is_own = match &held.body {
+            Body::Founding(founding) => *founding == catalog.founding,
+            Body::Commands(commands) => {
+                commands.iter().eq(catalog.backlog.iter().take(commands.len()))
+            }
+            Body::Claim { .. } => false,
+        };
+        if is_own && held.after == catalog.archive.through {
+            Ok(())
+        } else {
+            Err(ArchiveError::Overtaken { slot: held.number })
+        }
+    }
+
+    async fn check_owner(&self, catalog: &Catalog, slot: &Slot) -> Result<(), ArchiveError> {
+        if slot.cluster != catalog.cluster() {
+            return Err(ArchiveError::Foreign { found: slot.cluster });
+        }
+        if slot.generation > catalog.generation() {
+            // If this is lost, the claim is found again: it is never pruned.
+            self.seat.propose(Command::Fence { by: slot.generation }).await;
+            return Err(ArchiveError::Fenced { by: slot.generation });
+        }
+        Ok(())
+    }
+}

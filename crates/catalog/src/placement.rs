@@ -1,0 +1,97 @@
+//! Chooses brokers for the catalog's voters and for shards' replicas.
+//!
+//! Racks come first: two replicas share one only if there is no other way. Within that, replicas
+//! and preferred leaders are spread evenly. Every broker computes the same answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_records::BrokerId;
+
+use crate::BrokerInfo;
+
+/// From this size on, two brokers are down at once often enough to pay for five voters.
+const BROKERS_FOR_FIVE_VOTERS: usize = 20;
+
+pub(crate) fn voters(brokers: &BTreeMap<BrokerId, BrokerInfo>) -> BTreeSet<BrokerId> {
+    let wanted = if brokers.len() >= BROKERS_FOR_FIVE_VOTERS { 5 } else { 3 };
+    ring(brokers).iter().take(wanted).map(|host| host.id).collect()
+}
+
+/// The replicas of each of `shards` new shards, preferred leader first. `held` names a broker
+/// once for every replica that it already has.
+pub(crate) fn place(
+    brokers: &BTreeMap<BrokerId, BrokerInfo>,
+    held: impl IntoIterator<Item = BrokerId>,
+    shards: usize,
+    replicas: usize,
+) -> Vec<Vec<BrokerId>> {
+    let mut ring = ring(brokers);
+    for id in held {
+        ring.iter_mut().filter(|host| host.id == id).for_each(|host| host.load += 1);
+    }
+    ring.sort_by_key(|host| host.load);
+
+    // Dealing seats round the ring keeps replica counts within one of each other.
+    let replicas = replicas.min(ring.len());
+    let mut placed = vec![Vec::new(); shards];
+    let mut turn = 0;
+    for seats in &mut placed {
+        for _ in 0..replicas {
+            let at = best_host(&ring, seats, turn);
+            ring[at].load += 1;
+            seats.push(at);
+            turn = at + 1;
+        }
+    }
+    choose_leaders(&mut placed, ring.len());
+    placed.iter().map(|seats| seats.iter().map(|&at| ring[at].id).collect()).collect()
+}
+
+struct Host {
+    id: BrokerId,
+    rack: usize,
+    load: usize,
+}
+
+/// The brokers in an order in which neighbours are in different racks.
+fn ring(brokers: &BTreeMap<BrokerId, BrokerInfo>) -> Vec<Host> {
+    let mut racks: BTreeMap<Option<&str>, Vec<BrokerId>> = BTreeMap::new();
+    for (&id, info) in brokers {
+        racks.entry(info.rack.as_deref()).or_default().push(id);
+    }
+    let mut rows = Vec::new();
+    for (rack, members) in racks.into_values().enumerate() {
+        rows.extend(members.into_iter().enumerate().map(|(row, id)| (row, rack, id)));
+    }
+    rows.sort_unstable();
+    rows.into_iter().map(|(_, rack, id)| Host { id, rack, load: 0 }).collect()
+}
+
+fn best_host(ring: &[Host], seats: &[usize], turn: usize) -> usize {
+    let in_rack = |rack| seats.iter().filter(|&&at| ring[at].rack == rack).count();
+    (0..ring.len())
+        .map(|step| (turn + step) % ring.len())
+        .filter(|at| !seats.contains(at))
+        .min_by_key(|&at| (in_rack(ring[at].rack), ring[at].load))
+        .expect("a shard has no more replicas than there are brokers")
+}
+
+/// Puts first, in each shard, the replica that leads the fewest others, until none can improve.
+fn choose_leaders(placed: &mut [Vec<usize>], hosts: usize) {
+    let mut leads = vec![0_usize; hosts];
+    placed.iter().filter_map(|seats| seats.first()).for_each(|&at| leads[at] += 1);
+    let mut improved = true;
+    while std::mem::take(&mut improved) {
+        for seats in placed.iter_mut() {
+            let Some(idlest) = (0..seats.len()).min_by_key(|&seat| leads[seats[seat]]) else {
+                continue;
+            };
+            if leads[seats[idlest]] + 1 < leads[seats[0]] {
+                leads[seats[0]] -= 1;
+                leads[seats[idlest]] += 1;
+                seats.swap(0, idlest);
+                improved = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The two ways in which a cluster comes to own a bucket: it finds it unused, or restores from it.
+
+use weir_records::Life;
+use weir_tier::{Bucket, OBJECTS, probe, retry};
+
+use crate::archive::{Archive, Body, read_catalog};
+use crate::{ArchiveError, Catalog};
+
+/// Fails if a cluster has used the bucket, so that empty disks never found a new one over it.
+pub async fn check_unused(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
+    for prefix in ["archive/", OBJECTS] {
+        if let Some(listed) = retry(|| bucket.list(prefix, None)).await?.into_iter().next() {
+            return Err(ArchiveError::InUse { key: listed.key });
+        }
+    }
+    Ok(())
+}
+
+/// Builds the next generation's catalog from the archive alone, and fences the generation before.
+///
+/// The result is read-only until `Resume`, and places its shards once `brokers` have registered.
+/// `life` must be drawn at random: it tells this restore's claim from a rival's.
+pub async fn restore(
+    bucket: &dyn Bucket,
+    brokers: u16,
+    life: Life,
+) -> Result<Catalog, ArchiveError> {
+    let archive = Archive(bucket);
+    loop {
+        let (mut catalog, _) = read_catalog(archive).await?;
+        probe(bucket).await?;
+        let first_tried = catalog.archive.next_slot;
+        let claimed = claim(archive, &mut catalog, Body::Claim { brokers, by: life }).await;
+        // A claim in a slot that had been pruned fences nobody.
+        match archive.check_never_pruned(first_tried).await {
+            Ok(()) => return claimed.map(|()| catalog),
+            Err(ArchiveError::Overtaken { .. }) => continue,
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// Takes the first free slot. What a surviving cluster archives meanwhile is restored too.
+async fn claim(
+    archive: Archive<'_>,
+    catalog: &mut Catalog,
+    body: Body,
+) -> Result<(), ArchiveError> {
+    loop {
+        let held = archive.fill(catalog.next_slot(body.clone())).await?;
+        let won = held.body == body;
+        catalog.replay(held)?;
+        if won {
+            return Ok(());
+        }
+    }
+}

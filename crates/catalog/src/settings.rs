@@ -1,0 +1,235 @@
+//! A topic's settings, under Kafka's names.
+//!
+//! Invariant: nothing is accepted and ignored. A setting is one that Weir honours, or a statement
+//! that is true of Weir anyway, or it is refused with the reason.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_records::crc32c;
+
+/// The most that `max.message.bytes` may be. A batch is never split between log entries.
+pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopicSettings {
+    /// `None` keeps records for ever.
+    pub retention: Option<Duration>,
+    /// For each partition. `None` is no limit.
+    pub retention_bytes: Option<u64>,
+    pub max_message_bytes: usize,
+    pub timestamp_type: TimestampType,
+    /// What the operator set, as they wrote it.
+    given: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimestampType {
+    CreateTime,
+    LogAppendTime,
+}
+
+/// One line of a topic's description.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Setting<'a> {
+    pub name: &'static str,
+    pub value: &'a str,
+    pub default: &'static str,
+    /// False if the operator set it, even to the default's value.
+    pub is_default: bool,
+    pub kind: SettingKind,
+    /// The values that it may take, in words.
+    pub allowed: &'static str,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SettingKind {
+    Boolean,
+    String,
+    Int,
+    Long,
+    List,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum BadSetting {
+    #[error("Weir would not honour the topic setting {name}; remove it (it honours {HONOURED})")]
+    Unsupported { name: String },
+    #[error("Weir would not honour {name}={value}; it must be {allowed}")]
+    Value { name: String, value: String, allowed: String },
+}
+
+const HONOURED: &str =
+    "retention.ms, retention.bytes, max.message.bytes and message.timestamp.type";
+
+struct Rule {
+    name: &'static str,
+    default: &'static str,
+    kind: SettingKind,
+    allowed: &'static str,
+    /// Puts a value into force, or finds that it is not allowed.
+    set: fn(&mut TopicSettings, &str) -> Option<()>,
+}
+
+const RULES: &[Rule] = &[
+    Rule {
+        name: "cleanup.policy",
+        default: "delete",
+        kind: SettingKind::List,
+        allowed: "delete: compacted topics are not supported",
+        set: |_, value| (value == "delete").then_some(()),
+    },
+    Rule {
+        name: "compression.type",
+        default: "producer",
+        kind: SettingKind::String,
+        allowed: "producer: batches are stored as they were sent",
+        set: |_, value| (value == "producer").then_some(()),
+    },
+    Rule {
+        name: "max.message.bytes",
+        default: "1048588",
+        kind: SettingKind::Int,
+        allowed: "from 0 to 8388608 (8 MiB)",
+        set: |settings, value| {
+            settings.max_message_bytes = value.parse().ok().filter(|n| *n <= MAX_MESSAGE_BYTES)?;
+            Some(())
+        },
+    },
+    Rule {
+        name: "message.timestamp.type",
+        default: "CreateTime",
+        kind: SettingKind::String,
+        allowed: "CreateTime or LogAppendTime",
+        set: |settings, value| {
+            settings.timestamp_type = match value {
+                "CreateTime" => TimestampType::CreateTime,
+                "LogAppendTime" => TimestampType::LogAppendTime,
+                _ => return None,
+            };
+            Some(())
+        },
+    },
+    Rule {
+        name: "min.insync.replicas",
+        default: "2",
+        kind: SettingKind::Int,
+        allowed: "1 or 2: every record is acknowledged by a majority, never by all",
+        set: |_, value| matches!(value, "1" | "2").then_some(()),
+    },
+    Rule {
+        name: "retention.bytes",
+        default: "-1",
+        kind: SettingKind::Long,
+        allowed: "a number of bytes for each partition, or -1 for no limit",
+        set: |settings, value| {
+            settings.retention_bytes = limit(value)?;
+            Some(())
+        },
+    },
+    Rule {
+        name: "retention.ms",
+        default: "7776000000",
+        kind: SettingKind::Long,
+        allowed: "a number of milliseconds, or -1 for ever",
+        set: |settings, value| {
+            settings.retention = limit(value)?.map(Duration::from_millis);
+            Some(())
+        },
+    },
+    Rule {
+        name: "unclean.leader.election.enable",
+        default: "false",
+        kind: SettingKind::Boolean,
+        allowed: "false: a replica that lacks acknowledged records never leads",
+        set: |_, value| value.eq_ignore_ascii_case("false").then_some(()),
+    },
+];
+
+/// Kafka writes "no limit" as -1.
+fn limit(value: &str) -> Option<Option<u64>> {
+    match value.parse::<i64>().ok()? {
+        -1 => Some(None),
+        number => u64::try_from(number).ok().map(Some),
+    }
+}
+
+impl TopicSettings {
+    /// The defaults, overridden by `given`.
+    pub fn parse<'a>(
+        given: impl IntoIterator<Item = (&'a str, &'a str)>,
+    ) -> Result<Self, BadSetting> {
+        let mut settings = Self::default();
+        for (name, value) in given {
+            let value = value.trim();
+            let rule = rule(name)?;
+            (rule.set)(&mut settings, value).ok_or_else(|| BadSetting::Value {
+                name: name.to_owned(),
+                value: value.to_owned(),
+                allowed: rule.allowed.to_owned(),
+            })?;
+            settings.given.insert(name.to_owned(), value.to_owned());
+        }
+        Ok(settings)
+    }
+
+    /// These settings with some changed. `None` puts one back to its default.
+    pub fn altered(&self, changes: &[(String, Option<String>)]) -> Result<Self, BadSetting> {
+        let mut given: BTreeMap<&str, &str> =
+            self.given.iter().map(|(name, value)| (name.as_str(), value.as_str())).collect();
+        for (name, value) in changes {
+            rule(name)?;
+            match value {
+                Some(value) => given.insert(name, value),
+                None => given.remove(name.as_str()),
+            };
+        }
+        Self::parse(given)
+    }
+
+    /// Every setting that Weir knows, by name.
+    pub fn describe(&self) -> impl Iterator<Item = Setting<'_>> {
+        RULES.iter().map(|rule| {
+            let given = self.given.get(rule.name);
+            Setting {
+                name: rule.name,
+                value: given.map_or(rule.default, String::as_str),
+                default: rule.default,
+                is_default: given.is_none(),
+                kind: rule.kind,
+                allowed: rule.allowed,
+            }
+        })
+    }
+
+    /// Equal for topics with equal retention. Only those share objects, so that a topic that is
+    /// kept for long does not pin the bytes of one that is not.
+    pub(crate) fn retention_class(&self) -> u64 {
+        let time = self.retention.map_or(u64::MAX, |age| age.as_millis() as u64);
+        let size = self.retention_bytes.map_or(0, |bytes| crc32c(&bytes.to_be_bytes()));
+        time ^ (u64::from(size) << 32)
+    }
+}
+
+impl Default for TopicSettings {
+    fn default() -> Self {
+        let mut settings = Self {
+            retention: None,
+            retention_bytes: None,
+            max_message_bytes: 0,
+            timestamp_type: TimestampType::CreateTime,
+            given: BTreeMap::new(),
+        };
+        // Taken from the rules, so that what is described and what is in force cannot differ.
+        for rule in RULES {
+            (rule.set)(&mut settings, rule.default).expect("every default is allowed");
+        }
+        settings
+    }
+}
+
+fn rule(name: &str) -> Result<&'static Rule, BadSetting> {
+    let found = RULES.iter().find(|rule| rule.name == name);
+    found.ok_or_else(|| BadSetting::Unsupported { name: name.to_owned() })
+}

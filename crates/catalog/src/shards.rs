@@ -1,0 +1,162 @@
+//! The shards: where their replicas are, who may seed one, and how far each is sealed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_records::{BrokerId, CatalogVersion, Generation, Incarnation, LogIndex, ShardId};
+use weir_tier::{ObjectKey, ObjectRef, Seal};
+
+use crate::apply::Accepted;
+use crate::backlog::Reveals;
+use crate::{BrokerInfo, Catalog, Outcome, Rejection, placement};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardInfo {
+    pub incarnation: Incarnation,
+    /// Where the replicas should be, preferred leader first.
+    pub replicas: Vec<BrokerId>,
+    /// The first voters that have yet to claim their seed.
+    pub unseeded: BTreeSet<BrokerId>,
+    pub seed: Seed,
+}
+
+/// What this incarnation's log starts from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seed {
+    pub index: LogIndex,
+    /// `None` if the shard never sealed anything.
+    pub checkpoint: Option<ObjectRef>,
+    pub voters: BTreeSet<BrokerId>,
+}
+
+/// The part of a shard that does not depend on its brokers, and so outlives a restore.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub incarnation: Incarnation,
+    /// The command that began this incarnation.
+    pub revived: CatalogVersion,
+    /// Recorded and archived.
+    pub sealed: LogIndex,
+    /// When something last changed that is in this shard's brief alone.
+    pub briefed: CatalogVersion,
+}
+
+impl Catalog {
+    pub(crate) fn register(&mut self, broker: BrokerId, info: BrokerInfo) -> Accepted {
+        if self.brokers.get(&broker) == Some(&info) {
+            return Accepted::Unchanged;
+        }
+        Arc::make_mut(&mut self.brokers).insert(broker, info);
+        if self.shards.is_empty() && self.brokers.len() >= self.founding.brokers.into() {
+            let (shards, replicas) = (self.founding.shards.into(), self.founding.replicas.into());
+            for (shard, replicas) in
+                (0..).zip(placement::place(&self.brokers, [], shards, replicas))
+            {
+                self.sow(ShardId(shard), replicas);
+            }
+        }
+        Accepted::DONE
+    }
+
+    /// Starts the shard's present incarnation on these brokers, from its recorded end.
+    pub(crate) fn sow(&mut self, shard: ShardId, replicas: Vec<BrokerId>) {
+        let voters: BTreeSet<_> = replicas.iter().copied().collect();
+        let seed = Seed {
+            index: self.history.recorded_end(shard),
+            checkpoint: self.history.checkpoint(shard),
+            voters: voters.clone(),
+        };
+        let incarnation = self.progress(shard).incarnation;
+        let info = ShardInfo { incarnation, replicas, unseeded: voters, seed };
+        Arc::make_mut(&mut self.shards).insert(shard, info);
+    }
+
+    pub(crate) fn claim_seed(
+        &mut self,
+        shard: ShardId,
+        incarnation: Incarnation,
+        broker: BrokerId,
+    ) -> Result<Accepted, Rejection> {
+        self.check_incarnation(shard, incarnation)?;
+        // An incarnation that the archive has not heard of would be used again after a restore.
+        if self.progress(shard).revived > self.archive.through {
+            return Err(Rejection::NotArchivedYet);
+        }
+        if !self.shard_mut(shard)?.unseeded.remove(&broker) {
+            return Err(Rejection::SeedTaken);
+        }
+        Ok(Accepted::Changed(Outcome::SeedGranted, Reveals::Nothing))
+    }
+
+    pub(crate) fn place(
+        &mut self,
+        shard: ShardId,
+        replicas: Vec<BrokerId>,
+    ) -> Result<Accepted, Rejection> {
+        let distinct: BTreeSet<_> = replicas.iter().copied().collect();
+        if distinct.is_empty() || distinct.len() < replicas.len() {
+            return Err(Rejection::BadReplicas);
+        }
+        self.check_registered(&distinct)?;
+        let info = self.shard_mut(shard)?;
+        if info.replicas == replicas {
+            return Ok(Accepted::Unchanged);
+        }
+        // A broker that leaves and comes back is copied to, and may then vote: its seed is void.
+        info.unseeded.retain(|broker| distinct.contains(broker));
+        info.replicas = replicas;
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn record_seal(&mut self, seal: Seal) -> Result<Accepted, Rejection> {
+        let (shard, to) = (seal.range.shard, seal.range.to);
+        self.check_generation(seal.range.generation)?;
+        self.check_incarnation(shard, seal.range.incarnation)?;
+        let (topics, version) = (&self.topics, self.version);
+        Arc::make_mut(&mut self.history).record(seal, |partition, sealed_end| {
+            let span = topics.get(partition.topic)?.spans.get(partition.index as usize)?;
+            Some(span.past_holes(sealed_end, version))
+        })?;
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Sealed(shard, to)))
+    }
+
+    /// Whether this is the checkpoint that a shard's present incarnation starts from. It is kept
+    /// even once there is a newer one, because a slow broker may not have fetched it yet.
+    pub(crate) fn is_seed(&self, key: &ObjectKey) -> bool {
+        let seed = self.shards.get(&key.range.shard).and_then(|info| info.seed.checkpoint);
+        seed.is_some_and(|checkpoint| checkpoint.key == *key)
+    }
+
+    pub(crate) fn check_placed(&self) -> Result<(), Rejection> {
+        if self.shards.is_empty() {
+            let (registered, wanted) = (self.brokers.len(), self.founding.brokers);
+            return Err(Rejection::NoShardsYet { registered, wanted });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_registered(&self, brokers: &BTreeSet<BrokerId>) -> Result<(), Rejection> {
+        let stranger = brokers.iter().find(|broker| !self.brokers.contains_key(broker));
+        stranger.map_or(Ok(()), |&broker| Err(Rejection::UnknownBroker(broker)))
+    }
+
+    pub(crate) fn check_generation(&self, generation: Generation) -> Result<(), Rejection> {
+        let current = self.generation;
+        (generation == current).then_some(()).ok_or(Rejection::WrongGeneration { current })
+    }
+
+    pub(crate) fn check_incarnation(
+        &self,
+        shard: ShardId,
+        incarnation: Incarnation,
+    ) -> Result<(), Rejection> {
+        self.check_placed()?;
+        let current = self.shards.get(&shard).ok_or(Rejection::UnknownShard(shard))?.incarnation;
+        (incarnation == current).then_some(()).ok_or(Rejection::WrongIncarnation { shard, current })
+    }
+
+    fn shard_mut(&mut self, shard: ShardId) -> Result<&mut ShardInfo, Rejection> {
+        Arc::make_mut(&mut self.shards).get_mut(&shard).ok_or(Rejection::UnknownShard(shard))
+    }
+}

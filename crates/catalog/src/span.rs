@@ -1,0 +1,46 @@
+//! Which of a partition's offsets exist: those from its log start on, but for the holes.
+//!
+//! A hole is a stretch that a lost log may have used, and that is therefore skipped. Invariant:
+//! nobody is shown a hole before it is archived, or a second disaster could forget it after the
+//! offsets beyond it had been handed out.
+
+use serde::{Deserialize, Serialize};
+use weir_records::{CatalogVersion, Offset};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub start: Offset,
+    /// In order.
+    pub holes: Vec<Hole>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hole {
+    pub from: Offset,
+    pub to: Offset,
+    /// The command that made it.
+    pub made: CatalogVersion,
+}
+
+impl Span {
+    /// A partition that begins above 0 does so because of a restore, whose claim is archived.
+    pub fn starting_at(start: Offset) -> Self {
+        let hole = Hole { from: Offset(0), to: start, made: CatalogVersion(0) };
+        Self { start, holes: if start > Offset(0) { vec![hole] } else { Vec::new() } }
+    }
+
+    /// The end of the last hole that is shown.
+    pub fn floor(&self, archived: CatalogVersion) -> Offset {
+        self.shown(archived).last().map_or(Offset(0), |hole| hole.to)
+    }
+
+    pub fn past_holes(&self, offset: Offset, archived: CatalogVersion) -> Offset {
+        self.shown(archived).fold(offset, |offset, hole| {
+            if (hole.from..hole.to).contains(&offset) { hole.to } else { offset }
+        })
+    }
+
+    fn shown(&self, archived: CatalogVersion) -> impl Iterator<Item = &Hole> {
+        self.holes.iter().take_while(move |hole| hole.made <= archived)
+    }
+}

@@ -1,0 +1,174 @@
+//! The topics: their names, their settings, and the shard that holds each partition.
+//!
+//! Invariant: a topic id is given out once, in all generations together.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use weir_records::{Offset, PartitionId, ShardId, TopicId};
+
+use crate::span::Span;
+use crate::{Rejection, TopicSettings};
+
+pub const MAX_TOPICS: usize = 10_000;
+pub const MAX_PARTITIONS_PER_TOPIC: u32 = 10_000;
+pub const MAX_PARTITIONS: u32 = 200_000;
+const MAX_NAME_LENGTH: usize = 249;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topic {
+    pub id: TopicId,
+    pub name: String,
+    /// By partition.
+    pub shards: Vec<ShardId>,
+    pub settings: TopicSettings,
+    /// By partition.
+    pub(crate) spans: Vec<Span>,
+    /// Where a partition that is added to this topic begins. It is not 0 after a restore: the lost
+    /// cluster may have added the same partition, and used it, without the archive knowing.
+    pub(crate) fresh_start: Offset,
+}
+
+impl Topic {
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        let id = self.id;
+        (0..self.shards.len() as u32).map(move |index| PartitionId::new(id, index))
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Listed", into = "Listed")]
+pub(crate) struct Topics {
+    by_id: FxHashMap<TopicId, Arc<Topic>>,
+    by_name: Arc<FxHashMap<Arc<str>, TopicId>>,
+    /// Sorted.
+    ids: Vec<TopicId>,
+    partitions_on: BTreeMap<ShardId, u32>,
+    pub next_id: TopicId,
+}
+
+impl Topics {
+    pub fn named(&self, name: &str) -> Option<&Topic> {
+        self.get(*self.by_name.get(name)?)
+    }
+
+    pub fn get(&self, id: TopicId) -> Option<&Topic> {
+        self.by_id.get(&id).map(Arc::as_ref)
+    }
+
+    pub fn get_mut(&mut self, id: TopicId) -> Option<&mut Topic> {
+        self.by_id.get_mut(&id).map(Arc::make_mut)
+    }
+
+    pub fn ids(&self) -> &[TopicId] {
+        &self.ids
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Topic> {
+        self.ids.iter().filter_map(|&id| self.get(id))
+    }
+
+    pub fn existing(&self, name: &str) -> Result<&Topic, Rejection> {
+        self.named(name).ok_or_else(|| Rejection::UnknownTopic(name.to_owned()))
+    }
+
+    pub fn check_new(&self, name: &str, partitions: u32) -> Result<(), Rejection> {
+        let legal = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '_' | '-');
+        if matches!(name, "" | "." | "..")
+            || name.len() > MAX_NAME_LENGTH
+            || !name.chars().all(legal)
+        {
+            return Err(Rejection::BadTopicName(name.to_owned()));
+        }
+        if self.by_name.contains_key(name) {
+            return Err(Rejection::TopicExists(name.to_owned()));
+        }
+        if self.ids.len() >= MAX_TOPICS {
+            return Err(Rejection::ClusterFull);
+        }
+        self.check_growth(0, partitions)
+    }
+
+    pub fn check_growth(&self, has: u32, wanted: u32) -> Result<(), Rejection> {
+        if wanted <= has || wanted > MAX_PARTITIONS_PER_TOPIC {
+            return Err(Rejection::BadPartitionCount { has, wanted });
+        }
+        if self.partitions_on.values().sum::<u32>() + (wanted - has) > MAX_PARTITIONS {
+            return Err(Rejection::ClusterFull);
+        }
+        Ok(())
+    }
+
+    /// Adds a topic that has no partitions yet.
+    pub fn create(&mut self, name: &str, settings: TopicSettings) -> TopicId {
+        let id = self.next_id;
+        self.next_id = id.next();
+        let (name, shards, spans) = (name.to_owned(), Vec::new(), Vec::new());
+        self.insert(Arc::new(Topic { id, name, shards, settings, spans, fresh_start: Offset(0) }));
+        id
+    }
+
+    /// Each new partition goes to the shard that has the fewest of this topic's, so that a busy
+    /// topic uses every shard; among those, to the one that has the fewest of all.
+    pub fn grow(&mut self, id: TopicId, partitions: u32, shards: impl Iterator<Item = ShardId>) {
+        let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
+        let mut own: BTreeMap<ShardId, u32> = shards.map(|shard| (shard, 0)).collect();
+        topic.shards.iter().for_each(|&shard| *own.entry(shard).or_default() += 1);
+        let mut emptiest: BinaryHeap<_> = own
+            .into_iter()
+            .map(|(shard, own)| {
+                Reverse((own, *self.partitions_on.entry(shard).or_default(), shard))
+            })
+            .collect();
+        for _ in topic.shards.len()..partitions as usize {
+            let Some(mut top) = emptiest.peek_mut() else { break };
+            let Reverse((own, all, shard)) = *top;
+            *top = Reverse((own + 1, all + 1, shard));
+            topic.shards.push(shard);
+            topic.spans.push(Span::starting_at(topic.fresh_start));
+        }
+        self.partitions_on
+            .extend(emptiest.into_iter().map(|Reverse((_, all, shard))| (shard, all)));
+    }
+
+    pub fn delete(&mut self, id: TopicId) {
+        let Some(topic) = self.by_id.remove(&id) else { return };
+        Arc::make_mut(&mut self.by_name).remove(topic.name.as_str());
+        self.ids.retain(|&other| other != id);
+        for shard in &topic.shards {
+            self.partitions_on.entry(*shard).and_modify(|count| *count -= 1);
+        }
+    }
+
+    fn insert(&mut self, topic: Arc<Topic>) {
+        topic.shards.iter().for_each(|&shard| *self.partitions_on.entry(shard).or_default() += 1);
+        Arc::make_mut(&mut self.by_name).insert(topic.name.as_str().into(), topic.id);
+        self.ids.push(topic.id);
+        self.by_id.insert(topic.id, topic);
+    }
+}
+
+/// How the topics are stored: in order, and without what can be worked out.
+#[derive(Serialize, Deserialize)]
+struct Listed {
+    topics: Vec<Arc<Topic>>,
+    next_id: TopicId,
+}
+
+impl From<Topics> for Listed {
+    fn from(mut topics: Topics) -> Self {
+        let listed = topics.ids.iter().filter_map(|id| topics.by_id.remove(id)).collect();
+        Self { topics: listed, next_id: topics.next_id }
+    }
+}
+
+impl From<Listed> for Topics {
+    fn from(listed: Listed) -> Self {
+        let mut topics = Self { next_id: listed.next_id, ..Self::default() };
+        listed.topics.into_iter().for_each(|topic| topics.insert(topic));
+        topics
+    }
+}
