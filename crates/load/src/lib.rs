@@ -1,1 +1,28 @@
-//! Weir's `load` crate.
+//! `weir bench`: offers a workload to any Kafka-compatible cluster, checks every answer, and
+//! reports what it took.
+//!
+//! Invariant: this crate shares no code with the broker, so that the two cannot agree on a mistake.
+//!
+//! A `workload` file becomes a `layout`: who writes where, how fast, and who reads it. `run` starts
+//! the threads that `produce` and `consume`; both hand what they saw to `check`, and their timings
+//! to `report`. A `record` is a function of who sent it and when, so no payload is ever stored.
+
+mod args;
+mod batch;
+mod check;
+mod client;
+mod clock;
+mod compression;
+mod consume;
+mod layout;
+pub mod null_broker;
+mod observe;
+mod produce;
+mod record;
+mod report;
+mod run;
+mod tally;
+mod wire;
+mod workload;
+
+pub use args::{Args, run};

@@ -1,0 +1,180 @@
+//! The command line of `weir bench`.
+
+use std::fs;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::report::{Outcome, Report};
+use crate::workload::Workload;
+
+const EXAMPLES: &str = "\
+Examples:
+  weir bench peak --cluster .weir --scale 0.1 --plot peak.svg
+  weir bench bulk --bootstrap 127.0.0.1:9092 --pids $(scripts/kafka pids /tmp/kafka)
+  weir bench peak --cluster .weir --set 'producers.*.compression=lz4' --set random_share=0.3
+
+On two machines, whose clocks must agree for end-to-end latency to mean anything:
+  weir bench peak --bootstrap LIST --run-id a1 --part 0/2 --save 0.json
+  weir bench peak --bootstrap LIST --run-id a1 --part 1/2 --save 1.json
+  weir bench merge 0.json 1.json";
+
+/// Runs a workload against any Kafka-compatible cluster, and checks every answer
+#[derive(Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// peak, bulk, replay, fleet or the path of a TOML file; or `merge`
+    pub workload: String,
+    /// After `merge`: the files that the parts of a run saved
+    pub files: Vec<PathBuf>,
+
+    /// Brokers to start from
+    #[arg(long, value_name = "HOST:PORT,...")]
+    pub bootstrap: Option<String>,
+    /// The cluster.json of `weir dev`, or its directory: gives the brokers, and what to watch
+    #[arg(long, value_name = "PATH")]
+    pub cluster: Option<PathBuf>,
+    /// Broker processes on this machine, to report their CPU and memory
+    #[arg(long, value_delimiter = ',', value_name = "PID,...")]
+    pub pids: Vec<u32>,
+    /// Brokers' admin ports, to report sealing lag
+    #[arg(long, value_delimiter = ',', value_name = "URL,...")]
+    pub admin: Vec<String>,
+    /// The local bucket, to report its requests
+    #[arg(long, value_name = "URL")]
+    pub bucket: Option<String>,
+
+    /// Multiplies the workload's rates
+    #[arg(long, default_value_t = 1.0)]
+    pub scale: f64,
+    /// How long to measure, such as 60s [default: the workload's]
+    #[arg(long, value_parser = span)]
+    pub duration: Option<Duration>,
+    /// How long to offer load before measuring [default: the workload's]
+    #[arg(long, value_parser = span)]
+    pub warmup: Option<Duration>,
+    /// The longest to wait for the last acknowledgements, and again for the last reads
+    #[arg(long, value_parser = span, default_value = "60s")]
+    pub drain: Duration,
+    /// Changes the workload, as in topics.config.retention.ms=60000 or producers.*.linger=1ms
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub set: Vec<String>,
+    /// Only produces, so that nothing is read back or checked; for `weir null-broker`
+    #[arg(long)]
+    pub no_read: bool,
+    /// Deletes the run's topics if it passes
+    #[arg(long, conflicts_with = "part")]
+    pub delete_topics: bool,
+
+    /// Threads that produce [default: from the load]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub threads: Option<u16>,
+    /// Threads that read the tail, and as many again for replay [default: from the load]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub reader_threads: Option<u16>,
+    /// Runs one share of the producers and consumers, counting from 0
+    #[arg(long, value_name = "I/N", requires_all = ["run_id", "save"])]
+    pub part: Option<Part>,
+    /// Names the run's topics and groups; never use one twice [default: random]
+    #[arg(long)]
+    pub run_id: Option<String>,
+
+    /// Saves all that was measured and seen, for `weir bench merge`
+    #[arg(long, value_name = "FILE")]
+    pub save: Option<PathBuf>,
+    /// Prints the report as JSON
+    #[arg(long)]
+    pub json: bool,
+    /// Draws latency over time
+    #[arg(long, value_name = "FILE.svg")]
+    pub plot: Option<PathBuf>,
+}
+
+/// Fails if an answer was wrong, or if an acknowledged record could not be read back.
+pub fn run(args: Args) -> Result<()> {
+    let outcome = if args.workload == "merge" {
+        merge(&args.files)?
+    } else {
+        ensure!(args.files.is_empty(), "give one workload; only `merge` takes files");
+        crate::run::run(&args, args.load_workload()?)?
+    };
+    if let Some(path) = &args.save {
+        let saved = fs::write(path, serde_json::to_vec(&outcome)?);
+        saved.with_context(|| format!("writing {}", path.display()))?;
+    }
+    let report = Report::new(&outcome);
+    match args.json {
+        true => println!("{}", serde_json::to_string(&report)?),
+        false => print!("{report}"),
+    }
+    if let Some(path) = &args.plot {
+        fs::write(path, report.plot()).with_context(|| format!("writing {}", path.display()))?;
+    }
+    report.check.as_result()
+}
+
+fn merge(files: &[PathBuf]) -> Result<Outcome> {
+    let mut parts = files.iter().map(|path| {
+        let hint = || format!("reading {}, which should come from --save", path.display());
+        serde_json::from_slice(&fs::read(path).with_context(hint)?).with_context(hint)
+    });
+    let mut whole: Outcome = parts.next().context("name the files that the parts saved")??;
+    for part in parts {
+        whole.merge(part?)?;
+    }
+    ensure!(whole.is_whole(), "some parts are missing; give the file of every one");
+    Ok(whole)
+}
+
+impl Args {
+    fn load_workload(&self) -> Result<Workload> {
+        ensure!(self.scale > 0.0 && self.scale.is_finite(), "set --scale above 0");
+        let mut workload = Workload::load(&self.workload, &self.set)?;
+        workload.producers.values_mut().for_each(|class| class.records_per_s *= self.scale);
+        workload.warmup = self.warmup.unwrap_or(workload.warmup);
+        workload.duration = self.duration.unwrap_or(workload.duration);
+        ensure!(
+            workload.duration.as_secs() > 0
+                && workload.duration.subsec_nanos() + workload.warmup.subsec_nanos() == 0,
+            "give the warm-up and the duration in whole seconds, and measure for at least one"
+        );
+        if self.no_read {
+            workload.consumers.clear();
+        }
+        Ok(workload)
+    }
+}
+
+/// A bare number is seconds.
+fn span(text: &str) -> Result<Duration, humantime::DurationError> {
+    text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
+}
+
+/// One process's share of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub index: usize,
+    pub of: usize,
+}
+
+impl Part {
+    pub const WHOLE: Part = Part { index: 0, of: 1 };
+
+    pub fn share<T>(self, all: impl IntoIterator<Item = T>) -> impl Iterator<Item = T> {
+        all.into_iter().skip(self.index).step_by(self.of)
+    }
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Part> {
+        match text.split_once('/').map(|(index, of)| (index.parse(), of.parse())) {
+            Some((Ok(index), Ok(of))) if index < of => Ok(Part { index, of }),
+            _ => bail!("write it as I/N with I below N, such as 0/2"),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Which broker leads each partition, shared by all the clients of a process.
+//!
+//! Invariant: a partition's epoch never goes back, so a deposed broker's Metadata misleads no one.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::time::Duration;
+
+use anyhow::Result;
+use kafka_protocol::messages::MetadataRequest;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use tokio::sync::{Mutex, Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use super::Connection;
+use crate::layout::{Partition, TopicNames};
+use crate::run::Bench;
+
+const REFRESH_GAP: Duration = Duration::from_millis(40);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub use kafka_protocol::messages::BrokerId;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Leader {
+    pub broker: BrokerId,
+    pub epoch: i32,
+}
+
+pub struct Leaders {
+    bootstrap: Vec<SocketAddr>,
+    known: RwLock<Known>,
+    changes: watch::Sender<()>,
+    doubted: Notify,
+}
+
+#[derive(Default)]
+struct Known {
+    addresses: BTreeMap<BrokerId, SocketAddr>,
+    leaders: BTreeMap<Partition, Leader>,
+    controller: BrokerId,
+}
+
+impl Leaders {
+    pub fn new(bootstrap: Vec<SocketAddr>) -> Leaders {
+        let changes = watch::Sender::new(());
+        Leaders { bootstrap, known: RwLock::default(), changes, doubted: Notify::new() }
+    }
+
+    fn known(&self) -> RwLockReadGuard<'_, Known> {
+        self.known.read().expect("no holder panics")
+    }
+
+    pub fn of(&self, partition: Partition) -> Option<Leader> {
+        self.known().leaders.get(&partition).copied()
+    }
+
+    pub fn address(&self, broker: BrokerId) -> Option<SocketAddr> {
+        self.known().addresses.get(&broker).copied()
+    }
+
+    pub fn controller(&self) -> Option<SocketAddr> {
+        let known = self.known();
+        known.addresses.get(&known.controller).copied()
+    }
+
+    /// Every broker that has been heard of, or else the bootstrap list.
+    pub fn brokers(&self) -> Vec<SocketAddr> {
+        let heard_of: Vec<_> = self.known().addresses.values().copied().collect();
+        if heard_of.is_empty() { self.bootstrap.clone() } else { heard_of }
+    }
+
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    /// Asks for fresh Metadata soon. Cheap, and any number of doubts make one request.
+    pub fn doubt(&self) {
+        self.doubted.notify_one();
+    }
+
+    /// Takes in news from Metadata or from a hint in a response (KIP-951).
+    pub fn learn(&self, news: impl IntoIterator<Item = (Partition, Leader)>) {
+        let mut known = self.known.write().expect("no holder panics");
+        let mut changed = false;
+        // While a partition has no leader, asking the old one again is as good as waiting.
+        for (partition, new) in news.into_iter().filter(|(_, new)| new.broker.0 >= 0) {
+            if known.leaders.get(&partition).is_none_or(|old| new.epoch >= old.epoch) {
+                changed |= known.leaders.insert(partition, new) != Some(new);
+            }
+        }
+        if changed {
+            self.changes.send_replace(());
+        }
+    }
+
+    /// Returns how many partitions this broker knows a leader for.
+    pub async fn refresh(&self, via: &mut Connection, topics: &TopicNames) -> Result<usize> {
+        let names = topics.all_names().map(|n| MetadataRequestTopic::default().with_name(Some(n)));
+        let request = MetadataRequest::default()
+            .with_topics(Some(names.collect()))
+            .with_allow_auto_topic_creation(false);
+        let metadata = via.call(&request).await?;
+
+        let mut addresses = Vec::new();
+        for broker in &metadata.brokers {
+            let host = (broker.host.as_str(), broker.port as u16);
+            let found = tokio::net::lookup_host(host).await.into_iter().flatten();
+            addresses.extend(found.min_by_key(SocketAddr::is_ipv6).map(|at| (broker.node_id, at)));
+        }
+        {
+            let mut known = self.known.write().expect("no holder panics");
+            known.addresses.extend(addresses);
+            known.controller = metadata.controller_id;
+        }
+
+        let mut news = Vec::new();
+        for topic in &metadata.topics {
+            let name = topic.name.as_ref().map_or(&[][..], |name| name.as_bytes());
+            for entry in topic.partitions.iter().filter(|entry| entry.leader_id.0 >= 0) {
+                let leader = Leader { broker: entry.leader_id, epoch: entry.leader_epoch };
+                news.extend(topics.find(name, entry.partition_index).map(|found| (found, leader)));
+            }
+        }
+        let led = news.len();
+        self.learn(news);
+        Ok(led)
+    }
+
+    /// Answers doubts for ever, asking the brokers in turn. It does not wait for one before it
+    /// asks the next, because the broker in doubt may be the one that is paused.
+    pub async fn keep_fresh(bench: Arc<Bench>) {
+        let mut connections = BTreeMap::<SocketAddr, Arc<Mutex<Option<Connection>>>>::new();
+        for turn in 0.. {
+            bench.leaders.doubted.notified().await;
+            let brokers = bench.leaders.brokers();
+            let idle = brokers.iter().cycle().skip(turn % brokers.len()).take(brokers.len());
+            let idle = idle.copied().find_map(|address| {
+                let slot = connections.entry(address).or_default().clone();
+                Some((address, slot.try_lock_owned().ok()?))
+            });
+            if let Some((address, mut slot)) = idle {
+                let bench = bench.clone();
+                tokio::spawn(timeout(REFRESH_TIMEOUT, async move {
+                    let mut connection = match slot.take() {
+                        Some(connection) => connection,
+                        None => Connection::open(address).await?,
+                    };
+                    bench.leaders.refresh(&mut connection, &bench.layout.topics).await?;
+                    *slot = Some(connection);
+                    anyhow::Ok(())
+                }));
+            }
+            sleep(REFRESH_GAP).await;
+        }
+    }
+}

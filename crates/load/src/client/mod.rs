@@ -1,0 +1,19 @@
+//! The ordinary half of a Kafka client: connections, who leads what, and admin requests.
+
+pub mod admin;
+mod connection;
+mod leaders;
+
+use std::time::Duration;
+
+pub use connection::Connection;
+pub use leaders::{BrokerId, Leader, Leaders};
+
+/// Java's `request.timeout.ms`.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// An answer this late may never come, so it is time to ask whether its broker still leads.
+pub const OVERDUE: Duration = Duration::from_millis(200);
+/// Shorter than Java's 100 ms, so that a gap measures the cluster and not this timer.
+pub const BACK_OFF: Duration = Duration::from_millis(25);
+
+pub const CLIENT_ID: &str = "weir-bench";

@@ -1,0 +1,185 @@
+//! Watches the cluster from outside: processes through /proc, sealing and the bucket over HTTP.
+//!
+//! Invariant: a figure that could not be had is absent from the report, never zero.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use serde_json::Value;
+
+/// Short, so that a paused broker does not hold up the second's figures.
+const HTTP_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// The parts of `weir dev`'s cluster.json that the bench uses.
+#[derive(Default, Deserialize)]
+pub struct ClusterFile {
+    pub bootstrap: String,
+    bucket: Option<BucketEntry>,
+    brokers: Vec<BrokerEntry>,
+}
+
+#[derive(Deserialize)]
+struct BucketEntry {
+    pid: u32,
+    url: String,
+}
+
+#[derive(Deserialize)]
+struct BrokerEntry {
+    pid: u32,
+    admin: String,
+    #[serde(default)]
+    command: Vec<String>,
+}
+
+impl ClusterFile {
+    pub fn read(path: &Path) -> Result<ClusterFile> {
+        let path = if path.is_dir() { path.join("cluster.json") } else { path.to_owned() };
+        let hint =
+            || format!("reading {}, which `weir dev` writes once it is ready", path.display());
+        serde_json::from_slice(&fs::read(&path).with_context(hint)?).with_context(hint)
+    }
+}
+
+/// Running totals and levels at one moment.
+#[derive(Clone, Default)]
+pub struct Sample {
+    pub broker_cpu_s: Option<f64>,
+    /// Of the largest broker.
+    pub broker_rss_bytes: Option<u64>,
+    pub bucket_cpu_s: Option<f64>,
+    pub own_cpu_s: Option<f64>,
+    pub own_rss_bytes: Option<u64>,
+    pub unsealed_bytes: Option<u64>,
+    pub bucket: Option<BTreeMap<String, u64>>,
+}
+
+pub struct Observer {
+    brokers: Vec<Process>,
+    bucket: Option<Process>,
+    own: Process,
+    admin_urls: Vec<String>,
+    bucket_url: Option<String>,
+    http: reqwest::Client,
+}
+
+impl Observer {
+    pub fn new(
+        cluster: ClusterFile,
+        pids: &[u32],
+        mut admin_urls: Vec<String>,
+        bucket_url: Option<String>,
+    ) -> Result<Observer> {
+        let mut brokers: Vec<_> = pids.iter().map(|&pid| Process::new(pid, &[])).collect();
+        if brokers.is_empty() {
+            brokers.extend(cluster.brokers.iter().map(|b| Process::new(b.pid, &b.command)));
+        }
+        admin_urls.extend(cluster.brokers.into_iter().map(|broker| broker.admin));
+        // An error only means that the process has chosen its provider already.
+        #[allow(deprecated, reason = "reqwest insists on a provider, which plain HTTP never uses")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(HTTP_TIMEOUT);
+        Ok(Observer {
+            brokers,
+            bucket: cluster.bucket.as_ref().map(|bucket| Process::new(bucket.pid, &[])),
+            own: Process::new(std::process::id(), &[]),
+            admin_urls,
+            bucket_url: bucket_url.or(cluster.bucket.map(|bucket| bucket.url)),
+            http: http.build()?,
+        })
+    }
+
+    pub async fn sample(&mut self) -> Sample {
+        let everyone = self.brokers.iter_mut().chain(&mut self.bucket).chain([&mut self.own]);
+        everyone.for_each(Process::update);
+        let (unsealed_bytes, bucket) = tokio::join!(self.unsealed_bytes(), self.bucket_stats());
+        if unsealed_bytes.is_none() && !self.admin_urls.is_empty() {
+            self.admin_urls.rotate_left(1);
+        }
+        Sample {
+            broker_cpu_s: self
+                .brokers
+                .iter()
+                .map(|b| b.cpu_s)
+                .reduce(|a, b| Some(a? + b?))
+                .flatten(),
+            broker_rss_bytes: self.brokers.iter().filter_map(|broker| broker.rss_bytes).max(),
+            bucket_cpu_s: self.bucket.as_ref().and_then(|bucket| bucket.cpu_s),
+            own_cpu_s: self.own.cpu_s,
+            own_rss_bytes: self.own.rss_bytes,
+            unsealed_bytes,
+            bucket,
+        }
+    }
+
+    async fn unsealed_bytes(&self) -> Option<u64> {
+        let status = self.get(self.admin_urls.first()?, "/v1/status").await?;
+        status["shards"].as_array()?.iter().map(|shard| shard["unsealed_bytes"].as_u64()).sum()
+    }
+
+    async fn bucket_stats(&self) -> Option<BTreeMap<String, u64>> {
+        let stats = self.get(self.bucket_url.as_ref()?, "/_weir/stats").await?;
+        let counters = ["puts", "gets", "put_bytes", "get_bytes"].into_iter();
+        counters.map(|name| Some((name.to_owned(), stats[name].as_u64()?))).collect()
+    }
+
+    async fn get(&self, base: &str, path: &str) -> Option<Value> {
+        let url = format!("{}{path}", base.trim_end_matches('/'));
+        self.http.get(url).send().await.ok()?.json().await.ok()
+    }
+}
+
+/// A process, followed through restarts by its command line, so that all its CPU is counted.
+struct Process {
+    pid: u32,
+    command_lines: [Vec<u8>; 2],
+    /// Of this life, at the last look.
+    life_cpu_s: f64,
+    /// Of all lives.
+    cpu_s: Option<f64>,
+    rss_bytes: Option<u64>,
+}
+
+impl Process {
+    fn new(pid: u32, restart: &[String]) -> Process {
+        let restart = restart.iter().flat_map(|word| word.bytes().chain([0])).collect();
+        let command_lines = [command_line(pid).unwrap_or_default(), restart];
+        Process { pid, command_lines, life_cpu_s: 0.0, cpu_s: None, rss_bytes: None }
+    }
+
+    fn update(&mut self) {
+        if !self.is_at(self.pid) {
+            self.rss_bytes = None;
+            let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+            let mut pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+            let Some(pid) = pids.find(|&pid| self.is_at(pid)) else { return };
+            (self.pid, self.life_cpu_s) = (pid, 0.0);
+        }
+        if let Some((cpu_s, rss_bytes)) = usage(self.pid) {
+            *self.cpu_s.get_or_insert(0.0) += cpu_s - self.life_cpu_s;
+            (self.life_cpu_s, self.rss_bytes) = (cpu_s, Some(rss_bytes));
+        }
+    }
+
+    fn is_at(&self, pid: u32) -> bool {
+        command_line(pid).is_some_and(|line| self.command_lines.contains(&line))
+    }
+}
+
+/// `None` for a process that is gone or a zombie.
+fn command_line(pid: u32) -> Option<Vec<u8>> {
+    fs::read(format!("/proc/{pid}/cmdline")).ok().filter(|line| !line.is_empty())
+}
+
+/// CPU seconds and resident bytes: fields 14, 15 and 24 of proc_pid_stat(5).
+fn usage(pid: u32) -> Option<(f64, u64)> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let after_name = stat.rsplit_once(") ")?.1;
+    let field = |number: usize| after_name.split(' ').nth(number - 3)?.parse::<u64>().ok();
+    let cpu_s = (field(14)? + field(15)?) as f64 / rustix::param::clock_ticks_per_second() as f64;
+    Some((cpu_s, field(24)? * rustix::param::page_size() as u64))
+}

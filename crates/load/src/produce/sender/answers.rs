@@ -1,0 +1,149 @@
+//! Receiving: each answer settles its stream's oldest batch, or rewinds the stream.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::error::ParseResponseErrorCode;
+use mio::event::Event;
+
+use super::Sender;
+use crate::check::{Offset, Violation, Wrong};
+use crate::client::BACK_OFF;
+use crate::clock::Time;
+use crate::produce::request::Answer;
+use crate::record::Stamp;
+use crate::tally::cause;
+use crate::wire::Input;
+
+/// Java's `delivery.timeout.ms`. A record that takes longer counts as an error, but is still
+/// retried, so that the checker learns where it went.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Buffers that every response of a thread reuses.
+pub struct Scratch {
+    socket: Box<[u8]>,
+    answers: Vec<Answer>,
+}
+
+impl Default for Scratch {
+    fn default() -> Scratch {
+        Scratch { socket: vec![0; 64 << 10].into(), answers: Vec::new() }
+    }
+}
+
+impl Sender<'_> {
+    pub(super) fn on_event(&mut self, event: &Event) {
+        let index = event.token().0;
+        let link = &mut self.links[index];
+        let written = if event.is_writable() { link.resume_writing() } else { Ok(()) };
+        let read = if event.is_readable() { link.read(&mut self.answers.socket) } else { Ok(()) };
+        let now = Time::now();
+
+        let mut received = std::mem::take(&mut link.received);
+        let mut input = Input(&received);
+        while let Some(frame) = input.frame() {
+            if self.on_response(index, frame, now).is_none() {
+                self.tally.error("produce: malformed response", 1);
+                return self.fail(index, "produce: connection lost", now);
+            }
+        }
+        received.drain(..received.len() - input.0.len());
+        self.links[index].received = received;
+
+        if written.is_err() || read.is_err() || event.is_read_closed() || event.is_error() {
+            self.fail(index, "produce: connection lost", now);
+        } else {
+            self.wake(index, self.ready_at(index));
+        }
+    }
+
+    /// `None` unless the response answers exactly the batches of the oldest request.
+    fn on_response(&mut self, index: usize, frame: &[u8], now: Time) -> Option<()> {
+        let mut answers = std::mem::take(&mut self.answers.answers);
+        let response = self.codec.read(frame, &self.bench.layout.topics, &mut answers)?;
+        answers.sort_unstable_by_key(|answer| answer.partition);
+        let link = &mut self.links[index];
+        let (_, batches) = link.requests.pop_front()?;
+        let asked = link.batches.iter().take(batches).map(|sent| sent.partition);
+        if response.correlation != link.correlation
+            || !asked.eq(answers.iter().map(|a| a.partition))
+        {
+            return None;
+        }
+        link.correlation = link.correlation.wrapping_add(1);
+        if response.throttle_millis > 0 {
+            link.not_before = now + Duration::from_millis(response.throttle_millis as u64);
+        }
+
+        for answer in &answers {
+            let sent = self.links[index].batches.pop_front()?;
+            if sent.attempt == self.routes[sent.route].stream.attempt {
+                match answer.error_code.err() {
+                    None => self.on_ack(sent.route, answer.base_offset, now),
+                    Some(code) => self.on_refusal(sent.route, code, answer, now),
+                }
+            }
+        }
+        self.answers.answers = answers;
+        Some(())
+    }
+
+    fn on_ack(&mut self, index: usize, base_offset: i64, now: Time) {
+        let route = &mut self.routes[index];
+        let base = Offset::from_wire(base_offset).filter(|&base| base >= route.end);
+        if base.is_none() {
+            let (partition, offset) = (route.stamp.partition, route.end);
+            self.bench.accuse(Violation { partition, offset, wrong: Wrong::AckedBackward });
+        }
+        route.end = base.unwrap_or(route.end);
+
+        let gap = now - route.stream.dues[0].max(route.last_ack);
+        self.tally.longest_gap = self.tally.longest_gap.max(gap);
+        route.last_ack = now;
+
+        let dues = route.stream.settle();
+        let bytes = dues.len() as u64 * u64::from(route.stamp.bytes);
+        self.producers[route.producer].buffered_bytes -= bytes;
+        self.tally.flow.acked_records += dues.len() as u64;
+        self.tally.flow.acked_bytes += bytes;
+        for due in dues {
+            self.tally.ack.record(now - due);
+            if now - due > DELIVERY_TIMEOUT {
+                self.tally.error("produce: delivery timed out", 1);
+            }
+            route.acked.add(self.bench.block, route.end, &Stamp { due, ..route.stamp });
+            route.end.0 += 1;
+        }
+    }
+
+    fn on_refusal(&mut self, index: usize, code: ResponseError, answer: &Answer, now: Time) {
+        let route = &mut self.routes[index];
+        let cause = cause("produce", code);
+        match code {
+            ResponseError::UnknownProducerId => {
+                self.tally.retry(&cause);
+                route.stream.restart(now + BACK_OFF);
+            }
+            // Every earlier batch was acknowledged, so the broker has forgotten one. Java would
+            // carry on like this, but librdkafka would stop for good.
+            ResponseError::OutOfOrderSequenceNumber => {
+                self.tally.error(&cause, 1);
+                route.stream.restart(now + BACK_OFF);
+            }
+            _ if code.is_retriable() => {
+                self.tally.retry(&cause);
+                route.stream.rewind(now + BACK_OFF);
+                self.bench.leaders.learn(answer.hint.map(|hint| (answer.partition, hint)));
+                self.bench.leaders.doubt();
+            }
+            _ => {
+                let records = route.stream.settle().len() as u64;
+                route.stream.restart(now + BACK_OFF);
+                route.acked.in_doubt += records;
+                self.producers[route.producer].buffered_bytes -=
+                    records * u64::from(route.stamp.bytes);
+                self.tally.error(&cause, records);
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Once a second, gathers the threads' tallies, looks at the cluster, and prints a line.
+
+use std::fmt::Write;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use tokio::sync::watch;
+
+use super::outcome::{Outcome, Second};
+use crate::clock::{Schedule, Time};
+use crate::observe::{Observer, Sample};
+use crate::run::Bench;
+use crate::tally::{Percentiles, Tally};
+
+/// How long after a second's end the threads have to hand it in. A later tally joins the next.
+const GRACE: Duration = Duration::from_millis(150);
+
+pub struct Monitor {
+    bench: Arc<Bench>,
+    observer: Observer,
+    tallies: mpsc::Receiver<Tally>,
+}
+
+impl Monitor {
+    pub fn new(bench: Arc<Bench>, observer: Observer, tallies: mpsc::Receiver<Tally>) -> Monitor {
+        Monitor { bench, observer, tallies }
+    }
+
+    /// Fills in `outcome`'s figures, until `is_done` says that every thread has handed in its last.
+    pub async fn watch(
+        &mut self,
+        schedule: Schedule,
+        mut is_done: watch::Receiver<bool>,
+        outcome: &mut Outcome,
+    ) {
+        schedule.start.reached().await;
+        let (mut before, mut before_at) = (self.observer.sample().await, schedule.start);
+        let mut bucket_before = before.bucket.clone();
+        for number in 1.. {
+            let end = schedule.start + Duration::from_secs(number);
+            tokio::select! {
+                () = end.reached() => {}
+                _ = is_done.wait_for(|done| *done), if end > schedule.stop => {}
+            }
+            let (was_done, now) = (*is_done.borrow(), Time::now());
+            let (sample, ()) = tokio::join!(self.observer.sample(), (now + GRACE).reached());
+            let mut tally = Tally::default();
+            self.tallies.try_iter().for_each(|more| tally.merge(&more));
+
+            outcome.tally.merge_troubles(&tally);
+            let phase = if end <= schedule.measure_from {
+                bucket_before = sample.bucket.clone().or(bucket_before);
+                "warm"
+            } else if end <= schedule.stop {
+                outcome.tally.flow.merge(&tally.flow);
+                outcome.tally.merge_timings(&tally);
+                if let (Some(from), Some(to)) = (&bucket_before, &sample.bucket) {
+                    let growth =
+                        |(name, n): (&String, &u64)| (name.clone(), n.saturating_sub(from[name]));
+                    outcome.bucket = Some(to.iter().map(growth).collect());
+                }
+                "run"
+            } else {
+                outcome.tally.merge_timings(&tally);
+                "drain"
+            };
+            let second = second(&tally, &before, &sample, now - before_at);
+            let violations = self.bench.evidence().violations.len();
+            eprintln!("{number:>4}s {phase:<5} {}", line(&second, violations));
+            outcome.seconds.push(second);
+            (before, before_at) = (sample, now);
+            if was_done && end > schedule.stop {
+                return;
+            }
+        }
+    }
+}
+
+fn second(tally: &Tally, before: &Sample, after: &Sample, span: Duration) -> Second {
+    let cores = |cpu_s: fn(&Sample) -> Option<f64>| {
+        Some((cpu_s(after)? - cpu_s(before)?) / span.as_secs_f64().max(0.01))
+    };
+    Second {
+        flow: tally.flow,
+        ack_ms: tally.ack.millis(),
+        end_to_end_ms: tally.end_to_end.millis(),
+        lag_ms: tally.lag.millis(),
+        longest_gap_ms: tally.longest_gap.as_secs_f64() * 1e3,
+        errors: tally.errors.values().sum(),
+        broker_cores: cores(|sample| sample.broker_cpu_s),
+        broker_rss_bytes: after.broker_rss_bytes,
+        bucket_cores: cores(|sample| sample.bucket_cpu_s),
+        generator_cores: cores(|sample| sample.own_cpu_s),
+        generator_rss_bytes: after.own_rss_bytes,
+        unsealed_bytes: after.unsealed_bytes,
+    }
+}
+
+fn line(second: &Second, violations: usize) -> String {
+    let megabytes = |bytes: u64| bytes as f64 / 1e6;
+    let show = |ms: Option<Percentiles>, pick: fn(Percentiles) -> f64| {
+        ms.map_or("-".to_owned(), |ms| format!("{:.1}", pick(ms)))
+    };
+    let mut line = format!(
+        "{:6.1} MB/s {:>6} req/s  ack p50 {:>5} p99 {:>5}  e2e p99 {:>5}  lag p99 {} ms",
+        megabytes(second.flow.acked_bytes),
+        second.flow.produce_requests,
+        show(second.ack_ms, |ms| ms.p50),
+        show(second.ack_ms, |ms| ms.p99),
+        show(second.end_to_end_ms, |ms| ms.p99),
+        show(second.lag_ms, |ms| ms.p99),
+    );
+    let if_any = |count: u64| (count > 0).then_some(count as f64);
+    let extras = [
+        ("cores", second.broker_cores, 1),
+        ("unsealed MB", second.unsealed_bytes.map(megabytes), 0),
+        ("replay MB/s", if_any(second.flow.replayed_bytes).map(|bytes| bytes / 1e6), 0),
+        ("shed", if_any(second.flow.shed_records), 0),
+        ("errors", if_any(second.errors), 0),
+        ("VIOLATIONS", if_any(violations as u64), 0),
+    ];
+    for (name, value, decimals) in extras {
+        if let Some(value) = value {
+            let _ = write!(line, "  {name} {value:.decimals$}");
+        }
+    }
+    line
+}

@@ -1,0 +1,82 @@
+//! Latency over time as an SVG, on a logarithmic scale so that a failover and the calm around it
+//! can both be read. A second with no answers leaves a break in the line.
+
+use super::{Report, Second};
+
+const LEFT: f64 = 70.0;
+const RIGHT: f64 = 880.0;
+const TOP: f64 = 60.0;
+const BOTTOM: f64 = 350.0;
+/// The bottom of the scale is a tenth of a millisecond.
+const LOWEST_DECADE: i32 = -1;
+
+type Series = (&'static str, &'static str, fn(&Second) -> Option<f64>);
+
+const SERIES: [Series; 5] = [
+    ("ack max", "#bbbbbb", |second| Some(second.ack_ms?.max)),
+    ("end-to-end p99", "#ee7733", |second| Some(second.end_to_end_ms?.p99)),
+    ("ack p99", "#0077bb", |second| Some(second.ack_ms?.p99)),
+    ("ack p50", "#33bbee", |second| Some(second.ack_ms?.p50)),
+    ("generator lag p99", "#009988", |second| Some(second.lag_ms?.p99)),
+];
+
+impl Report {
+    pub fn plot(&self) -> String {
+        let values = SERIES.iter().flat_map(|(_, _, pick)| self.seconds.iter().filter_map(pick));
+        let highest_decade = values.fold(10.0, f64::max).log10().ceil() as i32;
+        let decades = f64::from(highest_decade - LOWEST_DECADE);
+        let length = self.seconds.len().max(1);
+        let x = |second: usize| LEFT + (RIGHT - LEFT) * second as f64 / length as f64;
+        let y = |ms: f64| {
+            BOTTOM - (BOTTOM - TOP) * (ms.log10() - f64::from(LOWEST_DECADE)).max(0.0) / decades
+        };
+
+        let name = self.workload.replace('&', "&amp;").replace('<', "&lt;");
+        let title = format!("{name} x{}: {:.1} MB/s acknowledged", self.scale, self.acked_mb_per_s);
+        let warm = x(self.warmup_s as usize);
+        let mut svg = vec![
+            r#"<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 900 390""#.to_owned(),
+            r#" font-family="sans-serif" font-size="12">"#.to_owned(),
+            r#"<rect width="900" height="390" fill="white"/>"#.to_owned(),
+            format!(r##"<path d="M{LEFT} {TOP}H{warm:.1}V{BOTTOM}H{LEFT}z" fill="#f3f3f3"/>"##),
+            text(LEFT, 22.0, r#"font-size="15" font-weight="bold""#, &title),
+        ];
+        if self.warmup_s > 0 {
+            svg.push(text(LEFT + 4.0, TOP + 14.0, r#"fill="gray""#, "warm-up"));
+        }
+        for ms in (LOWEST_DECADE..=highest_decade).map(|decade| 10f64.powi(decade)) {
+            svg.push(format!(r##"<path d="M{LEFT} {:.1}H{RIGHT}" stroke="#dddddd"/>"##, y(ms)));
+            svg.push(text(LEFT - 6.0, y(ms) + 4.0, r#"text-anchor="end""#, &format!("{ms} ms")));
+        }
+        for second in (0..=length).step_by(length.div_ceil(50) * 5) {
+            svg.push(text(
+                x(second),
+                BOTTOM + 20.0,
+                r#"text-anchor="middle""#,
+                &format!("{second} s"),
+            ));
+        }
+        for (place, (label, colour, pick)) in SERIES.iter().enumerate() {
+            let (mut path, mut pen) = (String::new(), 'M');
+            for (index, ms) in self.seconds.iter().map(pick).enumerate() {
+                path.extend(ms.map(|ms| format!("{pen}{:.1} {:.1}", x(index + 1), y(ms))));
+                pen = if ms.is_some() { 'L' } else { 'M' };
+            }
+            svg.push(format!(
+                r#"<path d="{path}" fill="none" stroke="{colour}" stroke-width="2"/>"#
+            ));
+            svg.push(text(
+                LEFT + 140.0 * place as f64,
+                44.0,
+                &format!(r#"fill="{colour}""#),
+                label,
+            ));
+        }
+        svg.push("</svg>\n".to_owned());
+        svg.join("\n")
+    }
+}
+
+fn text(x: f64, y: f64, attributes: &str, words: &str) -> String {
+    format!(r#"<text x="{x:.1}" y="{y:.1}" {attributes}>{words}</text>"#)
+}

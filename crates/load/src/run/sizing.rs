@@ -1,0 +1,72 @@
+//! How many threads and sockets a share of a workload needs. The costs are rounded up from what
+//! journal/load-generator.md measured; the report's lag shows whether they were enough.
+
+use anyhow::{Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use super::Bench;
+use crate::args::Part;
+use crate::layout::Group;
+
+const REQUESTS_A_SENDER: f64 = 70_000.0;
+const BYTES_A_SENDER: f64 = 200e6;
+const RECORDS_A_TAIL_READER: f64 = 500_000.0;
+const BYTES_A_READER: f64 = 500e6;
+/// For Metadata, admin requests, event loops and files.
+const SPARE_SOCKETS: usize = 200;
+
+pub fn senders(bench: &Bench, part: Part) -> usize {
+    let brokers = bench.leaders.brokers().len();
+    let load = part.share(&bench.layout.producers).map(|producer| {
+        let records: f64 = producer.streams.iter().map(|(_, rate)| rate).sum();
+        let links = producer.streams.len().min(brokers) as f64;
+        // A link waits for a record, lingers, and sends.
+        let requests = links / (links / records + producer.class.linger.as_secs_f64());
+        let bytes = records * f64::from(producer.class.record_bytes);
+        requests / REQUESTS_A_SENDER + bytes / BYTES_A_SENDER
+    });
+    threads(load.sum())
+}
+
+/// `members` names each member's group.
+pub fn readers(bench: &Bench, members: &[&Group]) -> usize {
+    let classes = bench.workload.producers.values();
+    let bytes: f64 = classes.map(|c| c.records_per_s * f64::from(c.record_bytes)).sum();
+    let load = members.iter().map(|group| {
+        let share: f64 =
+            bench.layout.partitions_of(group).map(|p| bench.layout.shares[p.slot()]).sum();
+        let whole = match group.class.replay {
+            Some(replay) => replay.pace * bytes / BYTES_A_READER,
+            None => bench.workload.records_per_s() / RECORDS_A_TAIL_READER + bytes / BYTES_A_READER,
+        };
+        whole * share / f64::from(group.class.members)
+    });
+    threads(load.sum())
+}
+
+fn threads(load: f64) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (load.ceil() as usize).clamp(1, cores.div_ceil(2))
+}
+
+/// Raises the limit on open files, and says at the start if even that will not do.
+pub fn allow_connections(bench: &Bench, part: Part) -> Result<()> {
+    let most = getrlimit(Resource::Nofile).maximum;
+    // Some systems refuse an unlimited soft limit; the check below goes by what was granted.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: most.or(Some(1 << 16)), maximum: most });
+    let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+
+    let (layout, brokers) = (&bench.layout, bench.leaders.brokers().len());
+    let producing = layout.producers.iter().map(|producer| producer.streams.len().min(brokers));
+    let consuming = layout.groups.iter().map(|group| {
+        let members = group.class.members as usize;
+        members * (1 + layout.partitions_of(group).count().div_ceil(members).min(brokers))
+    });
+    let needed = producing.chain(consuming).sum::<usize>() / part.of + SPARE_SOCKETS;
+    ensure!(
+        needed as u64 <= allowed,
+        "this needs about {needed} connections, but a process may open {allowed} files; raise \
+         `ulimit -n`, spread the run with --part, or lower a count with --set"
+    );
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! What a thread counted in a second. Tallies add up, across threads, seconds and processes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use kafka_protocol::ResponseError;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub flow: Flow,
+    pub ack: Latencies,
+    pub end_to_end: Latencies,
+    /// How late the generator took up each record.
+    pub lag: Latencies,
+    /// The longest that a producer's record waited with no acknowledgement on its partition.
+    pub longest_gap: Duration,
+    /// What a stock client would have handed to the application, by cause.
+    pub errors: BTreeMap<String, u64>,
+    /// What a stock client would have dealt with by itself, by cause.
+    pub retries: BTreeMap<String, u64>,
+}
+
+/// The counts that become rates. Bytes are of keys and values.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Flow {
+    pub offered_records: u64,
+    pub offered_bytes: u64,
+    /// Offered while their producer's buffer was full, and so never sent.
+    pub shed_records: u64,
+    pub acked_records: u64,
+    pub acked_bytes: u64,
+    pub batches: u64,
+    pub produce_requests: u64,
+    pub fetch_requests: u64,
+    pub read_bytes: u64,
+    pub replayed_bytes: u64,
+}
+
+impl Flow {
+    pub fn merge(&mut self, other: &Flow) {
+        self.offered_records += other.offered_records;
+        self.offered_bytes += other.offered_bytes;
+        self.shed_records += other.shed_records;
+        self.acked_records += other.acked_records;
+        self.acked_bytes += other.acked_bytes;
+        self.batches += other.batches;
+        self.produce_requests += other.produce_requests;
+        self.fetch_requests += other.fetch_requests;
+        self.read_bytes += other.read_bytes;
+        self.replayed_bytes += other.replayed_bytes;
+    }
+}
+
+impl Tally {
+    pub fn error(&mut self, cause: &str, count: u64) {
+        *self.errors.entry(cause.to_owned()).or_default() += count;
+    }
+
+    pub fn retry(&mut self, cause: &str) {
+        *self.retries.entry(cause.to_owned()).or_default() += 1;
+    }
+
+    pub fn merge(&mut self, other: &Tally) {
+        self.flow.merge(&other.flow);
+        self.merge_timings(other);
+        self.merge_troubles(other);
+    }
+
+    pub fn merge_timings(&mut self, other: &Tally) {
+        self.ack.merge(&other.ack);
+        self.end_to_end.merge(&other.end_to_end);
+        self.lag.merge(&other.lag);
+        self.longest_gap = self.longest_gap.max(other.longest_gap);
+    }
+
+    pub fn merge_troubles(&mut self, other: &Tally) {
+        for (ours, theirs) in
+            [(&mut self.errors, &other.errors), (&mut self.retries, &other.retries)]
+        {
+            theirs.iter().for_each(|(cause, n)| *ours.entry(cause.clone()).or_default() += n);
+        }
+    }
+}
+
+/// Names a broker's refusal, as in `produce: NotLeaderOrFollower`.
+pub fn cause(request: &str, error: ResponseError) -> String {
+    format!("{request}: {error:?}")
+}
+
+/// Microseconds, to three digits, up to an hour.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub struct Latencies(Histogram<u64>);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Percentiles {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+}
+
+impl Latencies {
+    pub fn record(&mut self, latency: Duration) {
+        self.0.saturating_record(latency.as_micros() as u64);
+    }
+
+    fn merge(&mut self, other: &Latencies) {
+        self.0.add(&other.0).expect("all have the same bounds");
+    }
+
+    /// `None` if nothing was measured, which is not the same as no latency.
+    pub fn millis(&self) -> Option<Percentiles> {
+        let at = |quantile| self.0.value_at_quantile(quantile) as f64 / 1e3;
+        (!self.0.is_empty()).then(|| Percentiles {
+            p50: at(0.5),
+            p99: at(0.99),
+            p999: at(0.999),
+            max: at(1.0),
+        })
+    }
+}
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Latencies(Histogram::new_with_max(3_600_000_000, 3).expect("the bounds are valid"))
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Latencies {
+    fn from(counts: Vec<(u64, u64)>) -> Self {
+        let mut latencies = Latencies::default();
+        counts.into_iter().for_each(|(value, count)| latencies.0.saturating_record_n(value, count));
+        latencies
+    }
+}
+
+impl From<Latencies> for Vec<(u64, u64)> {
+    fn from(latencies: Latencies) -> Self {
+        latencies.0.iter_recorded().map(|v| (v.value_iterated_to(), v.count_at_value())).collect()
+    }
+}

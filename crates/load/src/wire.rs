@@ -1,0 +1,86 @@
+//! Kafka's primitive types, for the two things that are too frequent to go through a general
+//! codec: produce requests and record batches.
+//!
+//! Invariant: reading never panics or allocates; bytes that run out give `None`.
+
+pub struct Input<'a>(pub &'a [u8]);
+
+impl<'a> Input<'a> {
+    pub fn bytes(&mut self, count: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..count)
+    }
+
+    fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.bytes(N)?.try_into().ok()
+    }
+
+    pub fn i16(&mut self) -> Option<i16> {
+        self.array().map(i16::from_be_bytes)
+    }
+
+    pub fn i32(&mut self) -> Option<i32> {
+        self.array().map(i32::from_be_bytes)
+    }
+
+    pub fn i64(&mut self) -> Option<i64> {
+        self.array().map(i64::from_be_bytes)
+    }
+
+    pub fn varint(&mut self) -> Option<u64> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = *self.0.split_off_first()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Some(value);
+            }
+        }
+        None
+    }
+
+    pub fn zigzag(&mut self) -> Option<i64> {
+        self.varint().map(|bits| (bits >> 1) as i64 ^ -((bits & 1) as i64))
+    }
+
+    /// Bytes behind a zigzag length, as inside a record batch.
+    pub fn sized(&mut self) -> Option<&'a [u8]> {
+        let length = self.zigzag()?;
+        self.bytes(length.try_into().ok()?)
+    }
+
+    /// Bytes behind a four-byte length: a request or a response.
+    pub fn frame(&mut self) -> Option<&'a [u8]> {
+        let mut ahead = Input(self.0);
+        let length = ahead.i32()? as u32;
+        let frame = ahead.bytes(length as usize)?;
+        *self = ahead;
+        Some(frame)
+    }
+}
+
+pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// Nothing that the bench writes is negative.
+pub fn put_zigzag(out: &mut Vec<u8>, value: u64) {
+    put_varint(out, value << 1);
+}
+
+pub fn zigzag_bytes(value: u64) -> u64 {
+    u64::from((value << 1 | 1).ilog2() / 7 + 1)
+}
+
+/// Writes `body` behind its four-byte length.
+pub fn put_frame<T>(out: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    out.extend_from_slice(&[0; 4]);
+    let start = out.len();
+    let result = body(out);
+    let length = (out.len() - start) as u32;
+    out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    result
+}
