@@ -1,0 +1,82 @@
+//! The cluster as one broker saw it at one moment, for other threads to read.
+//!
+//! A view may lag, so it only ever directs a client somewhere. Whether a broker really leads is
+//! decided by the shard's quorum.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_catalog::Catalog;
+use weir_records::{BrokerId, LogId, ShardId, Term};
+
+#[derive(Clone)]
+pub struct View {
+    pub catalog: Arc<Catalog>,
+    /// What each log's latest leader said of it.
+    pub logs: BTreeMap<LogId, LogReport>,
+    /// The brokers that are up.
+    pub brokers: BTreeMap<BrokerId, BrokerReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leader {
+    pub broker: BrokerId,
+    pub term: Term,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogReport {
+    /// `None` once the leader of `term` has stepped down or fallen silent.
+    pub leader: Option<BrokerId>,
+    pub term: Term,
+    /// Voters and learners.
+    pub members: Vec<BrokerId>,
+    pub in_sync: Vec<BrokerId>,
+    pub unsealed_bytes: u64,
+    /// The age of the oldest unsealed record.
+    pub unsealed_ms: u64,
+    /// The share of its quota that the log takes.
+    pub fullness: f32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BrokerReport {
+    /// It has caught up with the catalog, and is not shutting down.
+    pub ready: bool,
+    /// What is wrong, in plain words.
+    pub troubles: Vec<String>,
+}
+
+impl View {
+    pub fn leader(&self, shard: ShardId) -> Option<Leader> {
+        let report = self.shard(shard)?;
+        Some(Leader { broker: report.leader?, term: report.term })
+    }
+
+    /// The highest term that is known to have had a leader.
+    pub fn term(&self, shard: ShardId) -> Term {
+        let first = || self.catalog.shards().get(&shard).map(|info| info.incarnation.first_term());
+        self.shard(shard).map(|report| report.term).or_else(first).unwrap_or_default()
+    }
+
+    pub fn replicas(&self, shard: ShardId) -> &[BrokerId] {
+        self.catalog.shards().get(&shard).map_or(&[], |info| &info.replicas)
+    }
+
+    pub fn in_sync(&self, shard: ShardId) -> &[BrokerId] {
+        self.shard(shard).map_or(&[], |report| &report.in_sync)
+    }
+
+    pub fn is_up(&self, broker: BrokerId) -> bool {
+        self.brokers.contains_key(&broker)
+    }
+
+    pub fn catalog_leader(&self) -> Option<BrokerId> {
+        self.logs.get(&LogId::Catalog)?.leader
+    }
+
+    pub fn shard(&self, shard: ShardId) -> Option<&LogReport> {
+        self.logs.get(&LogId::Shard(shard, self.catalog.shards().get(&shard)?.incarnation))
+    }
+}

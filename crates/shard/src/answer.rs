@@ -1,0 +1,44 @@
+//! What a shard says to a produce or a fetch.
+
+use bytes::Bytes;
+use weir_records::Offset;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Appended {
+    /// The offset of the batch's first record.
+    pub base: Offset,
+    /// The partition's first offset.
+    pub start: Offset,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Records {
+    /// Whole batches, perhaps none, from the one that holds the offset asked for.
+    Tail(Vec<Bytes>),
+    /// The offset is sealed, and must be read from the bucket.
+    Cold,
+}
+
+/// Invariant (I2): a write that is refused with anything but `FateUnknown` can never commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Refusal {
+    /// Another broker leads.
+    NotLeader,
+    /// No leader emerged while the request waited.
+    NoMajority,
+    LogFull,
+    QueueFull,
+    /// The cluster was restored, and the operator has not yet resumed it.
+    ReadOnly,
+    /// The write was proposed, and may or may not commit.
+    FateUnknown,
+    /// This broker's copy of the catalog is too old to give the answer.
+    CatchingUp,
+    UnknownPartition,
+    OutOfRange,
+    /// The batch is neither the producer's next nor one of its last five.
+    OutOfOrder,
+    /// The batch is not a producer's first, and that producer may have been forgotten.
+    UnknownProducer { start: Offset },
+    StaleProducerEpoch,
+}
