@@ -29,6 +29,21 @@ impl BatchView<'_> {
         found
     }
 
+    /// The highest timestamp at or after offset `from`.
+    pub fn newest_from(self, from: Offset) -> Option<Timestamp> {
+        if self.base_offset() >= from || self.attributes() & attribute::LOG_APPEND_TIME != 0 {
+            return (self.end_offset() > from).then(|| self.max_timestamp());
+        }
+        let mut newest = None;
+        self.walk(|delta, timestamp| {
+            if self.base_offset() + delta.into() >= from {
+                newest = newest.max(Some(timestamp));
+            }
+        })
+        .ok()?;
+        newest
+    }
+
     /// Shows `visit` each record's offset delta and timestamp. Fails unless the batch holds exactly
     /// the well-formed, densely numbered records that its header counts.
     pub(crate) fn walk(self, mut visit: impl FnMut(u32, Timestamp)) -> Result<(), BadBatch> {

@@ -39,6 +39,8 @@ pub enum Refusal {
     /// The batch is neither the producer's next nor one of its last five.
     OutOfOrder,
     /// The batch is not a producer's first, and that producer may have been forgotten.
-    UnknownProducer { start: Offset },
+    UnknownProducer {
+        start: Offset,
+    },
     StaleProducerEpoch,
 }

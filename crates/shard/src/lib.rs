@@ -1,5 +1,28 @@
 //! A shard: many partitions and consumer groups on one replicated log.
+//!
+//! Every replica keeps a [`Shard`], which is a pure function of the committed entries (I1). The
+//! leader also keeps an [`Intake`] of batches that wait to be proposed, a [`Tail`] of records to
+//! serve, and a [`Sealer`] that sees each range into the bucket. None of them knows about Raft.
 
 mod answer;
+mod command;
+mod contents;
+mod intake;
+mod ledger;
+mod producers;
+mod read_back;
+mod run;
+mod sealer;
+mod shard;
+mod tail;
 
 pub use answer::{Appended, Records, Refusal};
+pub use command::Command;
+pub use contents::Contents;
+pub use intake::{Intake, Packed, Room};
+pub use ledger::{Bounds, Verdict};
+pub use read_back::ReadBack;
+pub use run::Limit;
+pub use sealer::{SealRules, SealStep, Sealer};
+pub use shard::{Applied, Range, Shard};
+pub use tail::{Loading, Tail};

@@ -1,0 +1,69 @@
+//! What the entries of a shard's log say, and how they are laid out.
+//!
+//! An entry is empty, or a tag and a body. Nearly all hold batches, which lie end to end just as
+//! they were sent. A batch has no offset yet, so that field carries its partition instead.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_catalog::Brief;
+use weir_group::GroupChange;
+use weir_records::encoding::{self, Undecodable};
+use weir_records::{Batch, BatchView, Offset, PartitionId, Term, TopicId, batches, stamp};
+
+const BATCHES: u8 = 0;
+const COMMAND: u8 = 1;
+
+/// Everything that a shard's leader proposes, other than batches.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Ends the open range, which has been open for `age`.
+    Cut {
+        age: Duration,
+    },
+    /// Brings the catalog's facts into the log, so that all replicas learn them at the same index.
+    Adopt(Brief),
+    Group(GroupChange),
+}
+
+impl Command {
+    pub fn encode(&self) -> Bytes {
+        [&[COMMAND][..], &encoding::encode(self)].concat().into()
+    }
+}
+
+pub(crate) enum Decoded<'a> {
+    NewLeader,
+    Batches(&'a [u8]),
+    Command(Command),
+}
+
+pub(crate) fn decode(data: &[u8]) -> Result<Decoded<'_>, Undecodable> {
+    match data.split_first() {
+        None => Ok(Decoded::NewLeader),
+        Some((&BATCHES, body)) => Ok(Decoded::Batches(body)),
+        Some((&COMMAND, body)) => encoding::decode(body).map(Decoded::Command),
+        Some((&tag, _)) => Err(Undecodable::NewerFormat(tag)),
+    }
+}
+
+pub(crate) fn start_batches(size: usize) -> Vec<u8> {
+    let mut entry = Vec::with_capacity(1 + size);
+    entry.push(BATCHES);
+    entry
+}
+
+pub(crate) fn push_batch(entry: &mut Vec<u8>, partition: PartitionId, batch: &Batch) {
+    let at = entry.len();
+    let address = u64::from(partition.topic.0) << 32 | u64::from(partition.index);
+    entry.extend_from_slice(batch.bytes());
+    stamp(&mut entry[at..], Offset(address), Term(0));
+}
+
+pub(crate) fn addressed(body: &[u8]) -> impl Iterator<Item = (PartitionId, BatchView<'_>)> {
+    batches(body).map(|batch| {
+        let Offset(address) = batch.base_offset();
+        (PartitionId::new(TopicId((address >> 32) as u32), address as u32), batch)
+    })
+}

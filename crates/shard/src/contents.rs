@@ -1,0 +1,50 @@
+//! The records of one range, in memory and by partition.
+
+use rustc_hash::FxHashMap;
+use weir_records::{BatchView, PartitionId, Term, TopicId};
+
+use crate::Verdict;
+use crate::run::Run;
+
+#[derive(Default)]
+pub struct Contents {
+    runs: FxHashMap<PartitionId, Run>,
+    bytes: u64,
+}
+
+impl Contents {
+    /// Keeps the batch if it was appended, in an entry of `term`.
+    #[inline]
+    pub(crate) fn keep(&mut self, id: PartitionId, batch: BatchView, verdict: Verdict, term: Term) {
+        if let Verdict::Appended(appended) = verdict {
+            self.runs.entry(id).or_default().append(batch, appended.base, term);
+            self.bytes += batch.bytes().len() as u64;
+        }
+    }
+
+    /// The range has been cut, and takes nothing more.
+    pub(crate) fn finish(mut self) -> Self {
+        self.runs.values_mut().for_each(Run::finish_chunk);
+        self
+    }
+
+    pub(crate) fn run(&self, partition: PartitionId) -> Option<&Run> {
+        self.runs.get(&partition)
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// A finished range, as the tier uploads it. The records are shared, not copied.
+    pub fn runs(&self, retention_class: impl Fn(TopicId) -> u64) -> Vec<weir_tier::Run> {
+        let run = |(&partition, run): (&PartitionId, &Run)| weir_tier::Run {
+            partition,
+            retention_class: retention_class(partition.topic),
+            chunks: run.chunks().to_vec(),
+        };
+        let mut runs: Vec<_> = self.runs.iter().map(run).collect();
+        runs.sort_by_key(|run| run.partition);
+        runs
+    }
+}

@@ -1,0 +1,167 @@
+//! The batches that wait at a leader, and the decision to pack them into the next entry.
+//!
+//! Invariant (I11): batches never take the log beyond `Room::Records`, so there is always space
+//! for the entries that empty it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_log::footprint;
+use weir_records::{Batch, Moment, PartitionId};
+
+use crate::command;
+
+const QUEUE_BYTES: usize = 128 << 20;
+const ENTRY_BYTES: usize = 1 << 20;
+
+/// Below this share of the quota, a slow bucket changes nothing for producers.
+const SLOW_FROM: f64 = 0.70;
+/// Above it, producers may use up the room that is left at a rate that would take this long. The
+/// log then settles where that rate equals the rate of sealing.
+const SLOW_OVER: Duration = Duration::from_secs(1);
+
+/// How far each kind of entry may fill the log. What is left is for sealing's own entries.
+#[derive(Clone, Copy, Debug)]
+pub enum Room {
+    Records,
+    Groups,
+    Topics,
+}
+
+impl Room {
+    /// The share of the quota that is still free for this kind of entry.
+    pub fn left(self, fullness: f64) -> f64 {
+        let limit = match self {
+            Self::Records => 0.88,
+            Self::Groups => 0.92,
+            Self::Topics => 0.95,
+        };
+        (limit - fullness).max(0.0)
+    }
+}
+
+/// `T` says whom to answer.
+pub struct Intake<T> {
+    queue: VecDeque<Waiting<T>>,
+    bytes: usize,
+    slowed_until: Moment,
+}
+
+struct Waiting<T> {
+    partition: PartitionId,
+    batch: Batch,
+    asker: T,
+    since: Moment,
+}
+
+/// One entry, and who asked for each of its batches.
+pub struct Packed<T> {
+    pub data: Bytes,
+    pub askers: Vec<T>,
+}
+
+impl<T> Default for Intake<T> {
+    fn default() -> Self {
+        Self { queue: VecDeque::new(), bytes: 0, slowed_until: Moment::START }
+    }
+}
+
+impl<T> Intake<T> {
+    /// Gives the asker back if the queue is full.
+    #[inline]
+    pub fn push(&mut self, now: Moment, to: PartitionId, batch: Batch, asker: T) -> Result<(), T> {
+        if self.bytes + batch.bytes().len() > QUEUE_BYTES {
+            return Err(asker);
+        }
+        self.bytes += batch.bytes().len();
+        self.queue.push_back(Waiting { partition: to, batch, asker, since: now });
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// Waiting longer would not make the next entry any larger.
+    pub fn fills_an_entry(&self) -> bool {
+        self.bytes >= ENTRY_BYTES
+    }
+
+    pub fn slowed_until(&self) -> Moment {
+        self.slowed_until
+    }
+
+    /// Packs the oldest batches into one entry, as far as the log's room allows.
+    pub fn pack(&mut self, now: Moment, fullness: f64, quota: u64) -> Option<Packed<T>> {
+        let room = Room::Records.left(fullness) * quota as f64;
+        let first = self.queue.front()?.batch.bytes().len();
+        if now < self.slowed_until || footprint(first + 1) as f64 > room {
+            return None;
+        }
+        let most = ENTRY_BYTES.min((room / 16.0) as usize).max(first);
+        let mut data = command::start_batches(most.min(self.bytes));
+        let mut askers = Vec::with_capacity(self.queue.len().min(most / first));
+        let mut size = 0;
+        while let Some(next) = self.queue.pop_front_if(|w| size + w.batch.bytes().len() <= most) {
+            command::push_batch(&mut data, next.partition, &next.batch);
+            size += next.batch.bytes().len();
+            askers.push(next.asker);
+        }
+        self.bytes -= size;
+        if fullness > SLOW_FROM {
+            self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
+        }
+        Some(Packed { data: data.into(), askers })
+    }
+
+    /// Gives up on the batches that have waited for `patience` or longer.
+    pub fn expire(&mut self, now: Moment, patience: Duration) -> impl Iterator<Item = T> {
+        std::iter::from_fn(move || {
+            let expired = self.queue.pop_front_if(|waiting| now - waiting.since >= patience)?;
+            self.bytes -= expired.batch.bytes().len();
+            Some(expired.asker)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_records::{BatchBuilder, Timestamp};
+
+    use super::*;
+
+    const QUOTA: u64 = 100_000_000;
+
+    /// Offers 50 MB/s for a minute while `sealed_per_ms` bytes leave the log, and returns the
+    /// final fullness and the bytes taken in the last second.
+    fn offer(sealed_per_ms: u64) -> (f64, u64) {
+        let batch = BatchBuilder::default().record(Timestamp(0), &[0; 50_000]).build();
+        let (mut intake, mut used, mut last_second) = (Intake::default(), 0u64, 0);
+        for ms in 0..60_000 {
+            let now = Moment::START + Duration::from_millis(ms);
+            intake.push(now, PartitionId::default(), batch.clone(), ()).unwrap();
+            intake.expire(now, Duration::from_millis(100)).for_each(drop);
+            while let Some(entry) = intake.pack(now, used as f64 / QUOTA as f64, QUOTA) {
+                used += footprint(entry.data.len());
+                last_second += if ms >= 59_000 { entry.data.len() as u64 } else { 0 };
+            }
+            used = used.saturating_sub(sealed_per_ms);
+        }
+        (used as f64 / QUOTA as f64, last_second)
+    }
+
+    #[test]
+    fn producers_are_slowed_to_the_rate_of_sealing() {
+        let (fullness, rate) = offer(5_000);
+        assert!((SLOW_FROM..0.88).contains(&fullness), "{fullness}");
+        assert!((4_500_000..5_500_000).contains(&rate), "{rate}");
+    }
+
+    #[test]
+    fn records_never_take_the_last_slice_of_the_log() {
+        let (fullness, rate) = offer(0);
+        assert!((0.87..=0.88).contains(&fullness), "{fullness}");
+        assert_eq!(rate, 0);
+    }
+}

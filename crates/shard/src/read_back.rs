@@ -1,0 +1,44 @@
+//! Recovers the records of a range that is not in memory, by applying its entries a second time.
+//!
+//! The log holds batches without offsets, duplicates and refused ones among them. Because the
+//! ledger is a pure function of the log (I1), starting from the checkpoint before the range gives
+//! exactly the records that were served the first time.
+
+use bytes::Bytes;
+use weir_log::Entry;
+use weir_records::LogIndex;
+use weir_records::encoding::Undecodable;
+
+use crate::{Contents, Range, Shard};
+
+#[derive(Clone, Debug)]
+pub struct ReadBack {
+    pub from: LogIndex,
+    pub to: LogIndex,
+    before: Bytes,
+}
+
+impl ReadBack {
+    pub fn of(range: &Range) -> Self {
+        Self { from: range.from, to: range.to.index, before: range.before.clone() }
+    }
+
+    /// `read` gives one or more entries of the log, from an index on and no further than `to`.
+    pub fn run<E: From<Undecodable>>(
+        self,
+        mut read: impl FnMut(LogIndex) -> Result<Vec<Entry>, E>,
+    ) -> Result<Contents, E> {
+        let mut shard = Shard::restore(self.from, self.before)?;
+        let mut contents = Contents::default();
+        let mut done = self.from;
+        while done < self.to {
+            for entry in read(done.next())? {
+                let term = entry.position.term;
+                shard
+                    .apply(&entry, |id, batch, verdict| contents.keep(id, batch, verdict, term))?;
+                done = entry.position.index;
+            }
+        }
+        Ok(contents.finish())
+    }
+}

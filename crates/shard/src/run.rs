@@ -1,0 +1,204 @@
+//! One partition's batches from one range, stamped and laid end to end in memory.
+//!
+//! The same bytes serve tail reads and become the range's objects, with no further copy.
+//! Invariant (I5): only the chunk that is still growing has a row for each batch.
+
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
+use weir_records::{BatchView, Offset, RecordTime, Term, Timestamp, batches, stamp};
+use weir_tier::Chunk;
+
+/// Chunks start small, for the many quiet partitions, and grow with the run.
+const CHUNK_SIZES: RangeInclusive<usize> = (4 << 10)..=(128 << 10);
+
+#[derive(Default)]
+pub(crate) struct Run {
+    offsets: Range<Offset>,
+    full: Vec<Chunk>,
+    full_bytes: usize,
+    growing: Vec<u8>,
+    /// Each batch of the growing chunk: the offset after it, and where it begins.
+    rows: Vec<(Offset, usize)>,
+    newest: Option<Timestamp>,
+}
+
+/// How much a read may return.
+#[derive(Clone, Copy, Debug)]
+pub struct Limit {
+    pub bytes: usize,
+    /// Return the first batch whatever its size, or the consumer would never get past it.
+    pub at_least_one: bool,
+}
+
+impl Limit {
+    /// The longest front part of `bytes` that holds whole batches and fits.
+    fn take(&mut self, bytes: &[u8]) -> usize {
+        let mut size = bytes.len();
+        if size > self.bytes {
+            size = 0;
+            for batch in batches(bytes) {
+                let end = size + batch.bytes().len();
+                if end > self.bytes && !(size == 0 && self.at_least_one) {
+                    break;
+                }
+                size = end;
+            }
+        }
+        *self = Self { bytes: self.bytes.saturating_sub(size), at_least_one: false };
+        size
+    }
+}
+
+impl Run {
+    #[inline]
+    pub fn append(&mut self, batch: BatchView, base: Offset, term: Term) {
+        let size = batch.bytes().len();
+        if self.growing.capacity() - self.growing.len() < size {
+            self.finish_chunk();
+            self.offsets.start = self.full.first().map_or(base, |chunk| chunk.base);
+            let wanted = (self.full_bytes / 2).clamp(*CHUNK_SIZES.start(), *CHUNK_SIZES.end());
+            // A multiple of this batch's size wastes least if the next ones are like it.
+            self.growing = Vec::with_capacity((wanted / size).max(1) * size);
+        }
+        let at = self.growing.len();
+        self.growing.extend_from_slice(batch.bytes());
+        stamp(&mut self.growing[at..], base, term);
+        self.offsets.end = base + batch.record_count().into();
+        self.rows.push((self.offsets.end, at));
+        self.newest = self.newest.max(Some(batch.max_timestamp()));
+    }
+
+    pub fn finish_chunk(&mut self) {
+        let Some(first) = BatchView::first_of(&self.growing) else { return };
+        let (base, end) = (first.base_offset(), self.offsets.end);
+        let max_timestamp = self.newest.take().unwrap_or(Timestamp::MIN);
+        let bytes = Bytes::from(std::mem::take(&mut self.growing));
+        self.rows.clear();
+        self.full_bytes += bytes.len();
+        self.full.push(Chunk { bytes, base, end, max_timestamp });
+    }
+
+    pub fn holds(&self, offset: Offset) -> bool {
+        self.offsets.contains(&offset)
+    }
+
+    pub fn chunks(&self) -> &[Chunk] {
+        &self.full
+    }
+
+    /// About how many bytes lie at or after `offset`, counting no further than `enough`.
+    pub fn bytes_from(&self, offset: Offset, enough: usize) -> usize {
+        let mut size = self.growing_from(offset).len();
+        for chunk in self.full.iter().rev().take_while(|chunk| chunk.end > offset) {
+            let wanted = chunk.end.0 - chunk.base.max(offset).0;
+            size +=
+                (chunk.bytes.len() as u64 * wanted).div_ceil(chunk.end.0 - chunk.base.0) as usize;
+            if size >= enough {
+                break;
+            }
+        }
+        size
+    }
+
+    /// Whole batches, from the one that holds `offset`.
+    pub fn read(&self, offset: Offset, mut limit: Limit) -> Vec<Bytes> {
+        let mut slices = Vec::new();
+        for chunk in self.full_from(offset) {
+            let earlier = batches(&chunk.bytes).take_while(|batch| batch.end_offset() <= offset);
+            let from = earlier.map(|batch| batch.bytes().len()).sum();
+            let to = from + limit.take(&chunk.bytes[from..]);
+            slices.extend((to > from).then(|| chunk.bytes.slice(from..to)));
+            if to < chunk.bytes.len() {
+                return slices;
+            }
+        }
+        let growing = self.growing_from(offset);
+        let size = limit.take(growing);
+        slices.extend((size > 0).then(|| Bytes::copy_from_slice(&growing[..size])));
+        slices
+    }
+
+    pub fn find_time(&self, from: Offset, time: Timestamp) -> Option<RecordTime> {
+        let full = self.full_from(from).iter().filter(|chunk| chunk.max_timestamp >= time);
+        let chunks = full.map(|chunk| &chunk.bytes[..]).chain([self.growing_from(from)]);
+        chunks.flat_map(batches).find_map(|batch| batch.find_time(from, time))
+    }
+
+    /// The highest timestamp at or after `from`.
+    pub fn newest(&self, from: Offset) -> Timestamp {
+        let in_batches = |bytes: &[u8]| batches(bytes).filter_map(|b| b.newest_from(from)).max();
+        let in_chunk = |chunk: &Chunk| match chunk.base < from {
+            true => in_batches(&chunk.bytes),
+            false => Some(chunk.max_timestamp),
+        };
+        let full = self.full_from(from).iter().filter_map(in_chunk).max();
+        full.max(in_batches(self.growing_from(from))).unwrap_or(Timestamp::MIN)
+    }
+
+    fn full_from(&self, offset: Offset) -> &[Chunk] {
+        match self.full.last() {
+            // Nearly every read is at the tail, and need not search.
+            Some(last) if last.end <= offset => &[],
+            _ => &self.full[self.full.partition_point(|chunk| chunk.end <= offset)..],
+        }
+    }
+
+    fn growing_from(&self, offset: Offset) -> &[u8] {
+        let row = self.rows.get(self.rows.partition_point(|&(end, _)| end <= offset));
+        row.map_or(&[], |&(_, at)| &self.growing[at..])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_records::BatchBuilder;
+
+    use super::*;
+
+    /// 1,000 batches of two records, over many chunks. Record `n` has timestamp `n`.
+    fn long_run() -> (Run, usize) {
+        let mut run = Run::default();
+        let mut size = 0;
+        for base in (0..2000).step_by(2) {
+            let batch = BatchBuilder::default().record(Timestamp(base), &[1; 100]);
+            let batch = batch.record(Timestamp(base + 1), &[2; 100]).build();
+            run.append(batch.view(), Offset(base as u64), Term(3));
+            size = batch.bytes().len();
+        }
+        (run, size)
+    }
+
+    fn bases(slices: &[Bytes]) -> Vec<u64> {
+        slices.iter().flat_map(|slice| batches(slice)).map(|b| b.base_offset().0).collect()
+    }
+
+    #[test]
+    fn a_read_from_any_offset_gives_the_whole_batches_that_fit_with_no_gap() {
+        let (run, size) = long_run();
+        for offset in 0..=2000 {
+            let limit = Limit { bytes: 40 * size + 5, at_least_one: false };
+            let expected: Vec<_> = (offset / 2 * 2..2000).step_by(2).take(40).collect();
+            assert_eq!(bases(&run.read(Offset(offset), limit)), expected);
+        }
+    }
+
+    #[test]
+    fn a_batch_beyond_the_limit_is_given_only_to_a_reader_who_has_nothing_else() {
+        let (run, _) = long_run();
+        for offset in [0, 1998] {
+            let read = |at_least_one| run.read(Offset(offset), Limit { bytes: 1, at_least_one });
+            assert_eq!(bases(&read(true)), [offset]);
+            assert!(read(false).is_empty());
+        }
+    }
+
+    #[test]
+    fn a_time_is_found_in_any_chunk() {
+        let (run, _) = long_run();
+        for time in 0..2000 {
+            assert_eq!(run.find_time(Offset(0), Timestamp(time)).unwrap().offset.0, time as u64);
+        }
+        assert_eq!(run.find_time(Offset(0), Timestamp(2000)), None);
+    }
+}

@@ -1,0 +1,117 @@
+//! Sees a leader's ranges into the bucket: decides when to cut, what to upload and what to record.
+//!
+//! The sealer keeps nothing that matters. What is still to do follows from the shard's unsealed
+//! ranges and the catalog's recorded end, so a new leader simply starts over. Its uploads then get
+//! new names, and the catalog records whichever `Seal` reaches it first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_records::{LogIndex, Moment, TopicId};
+use weir_tier::{Run, Seal};
+
+use crate::{Command, Range, Shard, Tail};
+
+/// A backlog drains several ranges at a time, within two ranges' worth of memory.
+const UPLOADS_AT_ONCE: usize = 8;
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug)]
+pub struct SealRules {
+    pub size: u64,
+    pub interval: Duration,
+}
+
+pub struct Sealer {
+    rules: SealRules,
+    /// When the open range took its first record.
+    dirty_since: Option<Moment>,
+    cut_proposed: bool,
+    /// By the cut that ends the range.
+    stages: BTreeMap<LogIndex, Stage>,
+}
+
+enum Stage {
+    Uploading(Vec<Run>),
+    UploadFailed { runs: Vec<Run>, retry_at: Moment },
+    Uploaded { seal: Seal, record_at: Moment },
+}
+
+pub enum SealStep<'a> {
+    Upload(&'a Range, Vec<Run>),
+    Record(Seal),
+}
+
+impl Sealer {
+    pub fn new(rules: SealRules) -> Self {
+        Self { rules, dirty_since: None, cut_proposed: false, stages: BTreeMap::new() }
+    }
+
+    /// A cut, if one is due. The caller must propose it.
+    pub fn cut_if_due(&mut self, now: Moment, shard: &Shard, quota: u64) -> Option<Command> {
+        if shard.is_dirty() {
+            self.dirty_since.get_or_insert(now);
+        }
+        let age = self.dirty_since.map(|since| now - since);
+        // Several ranges must fit in the quota, so that some can fill while others upload.
+        let large = shard.open_footprint() >= self.rules.size.min(quota / 8);
+        // Behind a backlog, cutting by age would only pile up small ranges and their checkpoints.
+        let old = age.is_some_and(|age| age >= self.rules.interval) && shard.unsealed().is_empty();
+        if self.cut_proposed || !(large || old || shard.has_too_many_producers()) {
+            return None;
+        }
+        self.cut_proposed = true;
+        Some(Command::Cut { age: age.unwrap_or_default() })
+    }
+
+    pub fn cut_applied(&mut self) {
+        (self.cut_proposed, self.dirty_since) = (false, None);
+    }
+
+    /// The next thing to do for the ranges beyond `recorded`. Call until it gives `None`.
+    pub fn poll<'a>(
+        &mut self,
+        now: Moment,
+        (shard, tail): (&'a Shard, &mut Tail),
+        recorded: LogIndex,
+        retention_class: impl Fn(TopicId) -> u64,
+    ) -> Option<SealStep<'a>> {
+        self.stages.retain(|&to, _| to > recorded && shard.range(to).is_some());
+        let mut memory = 0;
+        let unrecorded = shard.unsealed().iter().filter(|range| range.to.index > recorded);
+        for range in unrecorded.take(UPLOADS_AT_ONCE) {
+            let to = range.to.index;
+            let runs = match self.stages.get_mut(&to) {
+                Some(Stage::Uploaded { seal, record_at }) => {
+                    if range.from == recorded && now >= *record_at {
+                        *record_at = now + RETRY_AFTER;
+                        return Some(SealStep::Record(seal.clone()));
+                    }
+                    continue;
+                }
+                Some(Stage::UploadFailed { runs, retry_at }) if now >= *retry_at => {
+                    std::mem::take(runs)
+                }
+                Some(Stage::Uploading(_) | Stage::UploadFailed { .. }) => {
+                    memory += range.record_bytes;
+                    continue;
+                }
+                None if memory > self.rules.size * 3 / 2 => return None,
+                None => tail.contents(now, to).ok()?.runs(&retention_class),
+            };
+            self.stages.insert(to, Stage::Uploading(runs.clone()));
+            return Some(SealStep::Upload(range, runs));
+        }
+        None
+    }
+
+    /// `seal` is `None` if the upload failed.
+    pub fn uploaded(&mut self, now: Moment, to: LogIndex, seal: Option<Seal>) {
+        let Some(stage) = self.stages.get_mut(&to) else { return };
+        let Stage::Uploading(runs) = stage else { return };
+        *stage = match seal {
+            Some(seal) => Stage::Uploaded { seal, record_at: now },
+            None => Stage::UploadFailed { runs: std::mem::take(runs), retry_at: now + RETRY_AFTER },
+        };
+    }
+}

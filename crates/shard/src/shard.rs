@@ -1,0 +1,178 @@
+//! The state machine that every replica of a shard runs: the ledger, and the ranges that have been
+//! cut but are not yet sealed.
+//!
+//! Invariant (I6): a range is given up only by a brief that says it is sealed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use weir_group::{GroupOutcome, Groups};
+use weir_log::{Entry, EntryKind, footprint};
+use weir_records::encoding::{self, Undecodable};
+use weir_records::{BatchView, CatalogVersion, LogIndex, Offset, PartitionId, Position};
+
+use crate::command::{self, Decoded};
+use crate::ledger::{Ledger, PRODUCERS_KEPT, Span};
+use crate::{Bounds, Command, Verdict};
+
+pub struct Shard {
+    ledger: Ledger,
+    /// Oldest first.
+    unsealed: VecDeque<Range>,
+    open: OpenRange,
+}
+
+/// The entries after `from`, up to and including the cut at `to`.
+#[derive(Clone)]
+pub struct Range {
+    pub from: LogIndex,
+    pub to: Position,
+    /// The checkpoint at `from`, from which the range's offsets can be worked out again.
+    pub before: Bytes,
+    /// The checkpoint at `to`.
+    pub after: Bytes,
+    pub record_bytes: u64,
+    pub(crate) spans: FxHashMap<PartitionId, Span>,
+}
+
+struct OpenRange {
+    from: LogIndex,
+    before: Bytes,
+    record_bytes: u64,
+    footprint: u64,
+    /// It holds something that a restore would miss. Briefs do not count: sealing a range brings a
+    /// new brief, so an idle shard would seal for ever.
+    dirty: bool,
+}
+
+impl OpenRange {
+    fn after(from: LogIndex, before: Bytes) -> Self {
+        Self { from, before, record_bytes: 0, footprint: 0, dirty: false }
+    }
+}
+
+/// What an entry did, beyond the verdicts on its batches.
+pub enum Applied {
+    Nothing,
+    Cut(LogIndex),
+    /// The log may now be dropped through this range.
+    Sealed(Range),
+    Group(GroupOutcome),
+}
+
+impl Shard {
+    /// The checkpoint of a shard that has never held anything.
+    pub fn first_checkpoint() -> Bytes {
+        encoding::encode(&Ledger::default())
+    }
+
+    pub fn restore(at: LogIndex, checkpoint: Bytes) -> Result<Self, Undecodable> {
+        let ledger = encoding::decode(&checkpoint)?;
+        Ok(Self { ledger, unsealed: VecDeque::new(), open: OpenRange::after(at, checkpoint) })
+    }
+
+    /// Applies the next committed entry, and shows `judged` each of its batches in order.
+    pub fn apply(
+        &mut self,
+        entry: &Entry,
+        mut judged: impl FnMut(PartitionId, BatchView, Verdict),
+    ) -> Result<Applied, Undecodable> {
+        self.open.footprint += footprint(entry.data.len());
+        if entry.kind == EntryKind::Membership {
+            return Ok(Applied::Nothing);
+        }
+        Ok(match command::decode(&entry.data)? {
+            Decoded::Batches(body) => {
+                for (partition, batch) in command::addressed(body) {
+                    let verdict = self.ledger.append(partition, batch);
+                    if let Verdict::Appended(_) = verdict {
+                        self.open.record_bytes += batch.bytes().len() as u64;
+                        self.open.dirty = true;
+                    }
+                    judged(partition, batch, verdict);
+                }
+                Applied::Nothing
+            }
+            // A new leader has no records in memory. Cutting here means that a range is either
+            // wholly in its memory or wholly on its disk.
+            Decoded::NewLeader if self.open.dirty => self.cut(entry.position, Duration::ZERO),
+            Decoded::NewLeader => Applied::Nothing,
+            Decoded::Command(Command::Cut { age }) => self.cut(entry.position, age),
+            Decoded::Command(Command::Adopt(brief)) => {
+                let sealed = brief.sealed;
+                self.ledger.adopt(brief);
+                let next_sealed = || self.unsealed.pop_front_if(|range| range.to.index <= sealed);
+                std::iter::from_fn(next_sealed).last().map_or(Applied::Nothing, Applied::Sealed)
+            }
+            Decoded::Command(Command::Group(change)) => {
+                self.open.dirty = true;
+                Applied::Group(self.ledger.groups.apply(&change))
+            }
+        })
+    }
+
+    fn cut(&mut self, to: Position, age: Duration) -> Applied {
+        let spans = self.ledger.cut(to.index, age);
+        let after = encoding::encode(&self.ledger);
+        let OpenRange { from, before, record_bytes, .. } =
+            std::mem::replace(&mut self.open, OpenRange::after(to.index, after.clone()));
+        self.unsealed.push_back(Range { from, to, before, after, record_bytes, spans });
+        Applied::Cut(to.index)
+    }
+
+    pub fn bounds(&self, partition: PartitionId) -> Option<Bounds> {
+        self.ledger.bounds(partition)
+    }
+
+    /// The partition's first offset that is still in the log.
+    pub fn sealed_end(&self, partition: PartitionId) -> Offset {
+        self.spans(partition).next().map_or(Offset(0), |(_, span)| span.base)
+    }
+
+    pub fn groups(&self) -> &Groups {
+        &self.ledger.groups
+    }
+
+    pub fn adopted(&self) -> CatalogVersion {
+        self.ledger.adopted
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.ledger.writable
+    }
+
+    pub fn unsealed(&self) -> &VecDeque<Range> {
+        &self.unsealed
+    }
+
+    pub fn range(&self, to: LogIndex) -> Option<&Range> {
+        self.unsealed.iter().find(|range| range.to.index == to)
+    }
+
+    pub fn unsealed_bytes(&self) -> u64 {
+        self.open.record_bytes + self.unsealed.iter().map(|range| range.record_bytes).sum::<u64>()
+    }
+
+    pub(crate) fn open_footprint(&self) -> u64 {
+        self.open.footprint
+    }
+
+    pub(crate) fn is_dirty(&self) -> bool {
+        self.open.dirty
+    }
+
+    /// Only a cut forgets producers, so a flood of new ones must bring it forward.
+    pub(crate) fn has_too_many_producers(&self) -> bool {
+        self.ledger.producer_count > 2 * PRODUCERS_KEPT
+    }
+
+    /// The partition's unsealed offsets, oldest first, each with the cut that ends its range. The
+    /// open range has none.
+    pub(crate) fn spans(&self, id: PartitionId) -> impl Iterator<Item = (Option<LogIndex>, Span)> {
+        let closed = self.unsealed.iter();
+        let closed = closed.filter_map(move |r| Some((Some(r.to.index), *r.spans.get(&id)?)));
+        closed.chain(self.ledger.open_span(id).map(|span| (None, span)))
+    }
+}

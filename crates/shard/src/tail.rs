@@ -1,0 +1,196 @@
+//! The records that a leader has in memory: the open range, and a few ranges that were lately cut
+//! or read back from the log.
+//!
+//! Invariant (I9): an offset that exists is served, sent to the bucket or waited for. It is never
+//! skipped, and never called out of range.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use weir_records::{BatchView, LogIndex, Moment, Offset, PartitionId, RecordTime, Term, Timestamp};
+
+use crate::run::Run;
+use crate::{Contents, Limit, ReadBack, Records, Shard, Verdict};
+
+/// A closed range is dropped once nobody has read it for this long. Until then, consumers that
+/// were a little behind at the cut need not go to the disk or the bucket.
+const IDLE_STAY: Duration = Duration::from_secs(1);
+/// Readers of a long backlog take turns. Each range stays for long enough to have been worth it.
+const LEAST_STAY: Duration = Duration::from_millis(250);
+
+pub struct Tail {
+    open: Contents,
+    /// In order of arrival.
+    closed: VecDeque<Closed>,
+    /// No range is read back while the closed ones take this much.
+    budget: u64,
+    /// The ranges to read back, by their cuts.
+    wanted: VecDeque<LogIndex>,
+    reading_back: bool,
+}
+
+struct Closed {
+    to: LogIndex,
+    contents: Contents,
+    arrived: Moment,
+    last_read: Moment,
+}
+
+/// The range is being read back from the log. Ask again when it has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Loading;
+
+impl Tail {
+    pub fn new(budget: u64) -> Self {
+        let (closed, wanted) = Default::default();
+        Self { open: Contents::default(), closed, budget, wanted, reading_back: false }
+    }
+
+    #[inline]
+    pub fn keep(&mut self, partition: PartitionId, batch: BatchView, verdict: Verdict, term: Term) {
+        self.open.keep(partition, batch, verdict, term);
+    }
+
+    pub fn cut(&mut self, now: Moment, to: LogIndex) {
+        while self.is_over_budget() {
+            self.closed.pop_front();
+        }
+        let contents = std::mem::take(&mut self.open).finish();
+        self.closed.push_back(Closed { to, contents, arrived: now, last_read: now });
+    }
+
+    /// Drops what nobody reads, and names the next range to read back, if there is room for one.
+    pub fn poll(&mut self, now: Moment, shard: &Shard) -> Option<ReadBack> {
+        self.closed.retain(|range| now - range.last_read < IDLE_STAY);
+        if self.reading_back {
+            return None;
+        }
+        self.wanted.retain(|&to| shard.range(to).is_some());
+        let range = shard.range(*self.wanted.front()?)?;
+        while self.is_over_budget() {
+            self.closed.pop_front_if(|range| now - range.arrived >= LEAST_STAY)?;
+        }
+        self.reading_back = true;
+        Some(ReadBack::of(range))
+    }
+
+    /// `contents` is `None` if the log could not be read. Whoever still wants it will ask again.
+    pub fn read_back(&mut self, now: Moment, to: LogIndex, contents: Option<Contents>) {
+        self.reading_back = false;
+        self.wanted.retain(|&wanted| wanted != to);
+        let closed = |contents| Closed { to, contents, arrived: now, last_read: now };
+        self.closed.extend(contents.map(closed));
+    }
+
+    /// The records of the closed range that ends at `to`.
+    pub fn contents(&mut self, now: Moment, to: LogIndex) -> Result<&Contents, Loading> {
+        let Some(range) = self.closed.iter_mut().find(|range| range.to == to) else {
+            if !self.wanted.contains(&to) {
+                self.wanted.push_back(to);
+            }
+            return Err(Loading);
+        };
+        range.last_read = now;
+        Ok(&range.contents)
+    }
+
+    /// About how many bytes wait for a reader at `offset`, which must exist. Whoever is behind the
+    /// open range has `enough`.
+    pub fn bytes_from(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        (partition, offset): (PartitionId, Offset),
+        enough: usize,
+    ) -> Result<usize, Loading> {
+        match self.open.run(partition) {
+            Some(run) if run.holds(offset) => Ok(run.bytes_from(offset, enough)),
+            _ => self.run_holding(now, shard, partition, offset).map(|_| enough),
+        }
+    }
+
+    /// Reads from `offset`, which must exist, to the end of its range at most.
+    pub fn read(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        (partition, offset): (PartitionId, Offset),
+        limit: Limit,
+    ) -> Result<Records, Loading> {
+        let run = self.run_holding(now, shard, partition, offset)?;
+        Ok(run.map_or(Records::Cold, |run| Records::Tail(run.read(offset, limit))))
+    }
+
+    /// The first unsealed record at or after `from` that is no older than `time`.
+    pub fn find_time(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        (partition, from): (PartitionId, Offset),
+        time: Timestamp,
+    ) -> Result<Option<RecordTime>, Loading> {
+        for (cut, span) in shard.spans(partition) {
+            if span.end > from && span.newest >= time {
+                let run = self.run_in(now, cut, partition)?;
+                if let Some(found) = run.and_then(|run| run.find_time(from, time)) {
+                    return Ok(Some(found));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The first unsealed record at or after `from` with the highest timestamp.
+    pub fn newest(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        at @ (partition, from): (PartitionId, Offset),
+    ) -> Result<Option<RecordTime>, Loading> {
+        // Only a range that `from` cuts in two may have lost its newest record, so search it alone.
+        let mut newest = Timestamp::MIN;
+        for (cut, span) in shard.spans(partition).filter(|(_, span)| span.end > from) {
+            newest = newest.max(match span.base < from {
+                true => self.run_in(now, cut, partition)?.map_or(newest, |run| run.newest(from)),
+                false => span.newest,
+            });
+        }
+        self.find_time(now, shard, at, newest)
+    }
+
+    /// `None` if the offset is sealed and no longer in memory.
+    fn run_holding(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        partition: PartitionId,
+        offset: Offset,
+    ) -> Result<Option<&Run>, Loading> {
+        let holds = |contents: &Contents| contents.run(partition).is_some_and(|r| r.holds(offset));
+        if holds(&self.open) {
+            return Ok(self.open.run(partition));
+        }
+        let in_memory = self.closed.iter().find(|range| holds(&range.contents)).map(|r| r.to);
+        let in_log = || shard.spans(partition).find(|(_, s)| (s.base..s.end).contains(&offset))?.0;
+        match in_memory.or_else(in_log) {
+            Some(to) => self.run_in(now, Some(to), partition),
+            None => Ok(None),
+        }
+    }
+
+    fn run_in(
+        &mut self,
+        now: Moment,
+        cut: Option<LogIndex>,
+        partition: PartitionId,
+    ) -> Result<Option<&Run>, Loading> {
+        Ok(match cut {
+            Some(to) => self.contents(now, to)?.run(partition),
+            None => self.open.run(partition),
+        })
+    }
+
+    fn is_over_budget(&self) -> bool {
+        self.closed.iter().map(|range| range.contents.bytes()).sum::<u64>() > self.budget
+    }
+}
