@@ -70,8 +70,25 @@ impl Fold {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct IndexContents {
     /// The objects that its pages point into, oldest first.
-    pub children: Vec<ObjectRef>,
+    pub children: Vec<Child>,
     pages: Vec<Place>,
+}
+
+/// An object under an index object, and one of its extents. While that extent is live so is the
+/// object, which spares the search for orphans from reading the pages.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Child {
+    pub object: ObjectRef,
+    pub witness: Extent,
+}
+
+/// The table's objects that no sweep has finished with.
+pub(crate) fn live_children(history: &History, table: &Table) -> Vec<Child> {
+    let child = |(object, extents): (ObjectRef, Vec<Extent>)| {
+        let witness = extents.into_iter().find(|extent| !history.is_swept(extent))?;
+        Some(Child { object, witness })
+    };
+    table.by_object().into_iter().filter_map(child).collect()
 }
 
 /// Uploads the shard's next index object, if some level has `fanout` roots.
@@ -84,6 +101,16 @@ pub async fn fold(
     attempt: Attempt,
 ) -> Result<Option<Fold>, BucketError> {
     let Some(inputs) = next_inputs(history.roots(shard), fanout.max(2)) else { return Ok(None) };
+    fold_roots(bucket, history, inputs, generation, attempt).await.map(Some)
+}
+
+pub(crate) async fn fold_roots(
+    bucket: &dyn Bucket,
+    history: &History,
+    inputs: &[Root],
+    generation: Generation,
+    attempt: Attempt,
+) -> Result<Fold, BucketError> {
     let (first, last) = (inputs[0].name, inputs[inputs.len() - 1].name);
     let range = RangeName { generation, from: first.range.from, ..last.range };
     let key = ObjectKey { range, attempt, kind: Kind::Index(first.level + 1) };
@@ -95,14 +122,14 @@ pub async fn fold(
         .map(|page| point_at(page, key, draft.push([encode(page)])))
         .collect();
     let pages = pointers.iter().map(|pointer| pointer.place).collect();
-    let contents = IndexContents { children: below.objects().to_vec(), pages };
+    let contents = IndexContents { children: live_children(history, &below), pages };
     let object = draft.create(bucket, &contents).await?;
 
     let table = Table::new(vec![object], pointers).expect("each pointer is into this object");
-    Ok(Some(Fold {
+    Ok(Fold {
         inputs: inputs.iter().map(|root| root.name).collect(),
         root: Root { name: key.into(), table: Arc::new(table) },
-    }))
+    })
 }
 
 /// The oldest `fanout` roots in a row that share a level.
@@ -163,7 +190,7 @@ pub(crate) async fn read_index(
         for place in contents.pages {
             extents.extend(decode_page(object.key, place, &place.cut(bytes, 0))?);
         }
-        Table::new(contents.children, extents)
+        Table::new(contents.children.iter().map(|child| child.object).collect(), extents)
             .ok_or(ReadFailure::Unreadable(object.key, Undecodable::Malformed))
     };
     object.read_whole(bucket, open).await

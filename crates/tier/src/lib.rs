@@ -17,6 +17,8 @@ mod history;
 mod index;
 mod key;
 mod lookup;
+#[cfg(test)]
+mod ninety_days;
 mod object;
 mod orphan;
 mod seal;

@@ -1,18 +1,17 @@
 //! Judges the keys in a listing of the bucket.
 //!
-//! Invariant: an object is called an orphan only if the history does not name it and no history
-//! that follows from it can (I8). Its age plays no part.
+//! Invariant: an object is called an orphan only if the history does not name it, or has swept all
+//! that is in it, and no history that follows can name it anew (I8). Its age plays no part.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use weir_records::{Generation, Incarnation};
 
-use crate::index::{IndexContents, read_index};
+use crate::index::{Child, IndexContents, live_children, read_index};
 use crate::{Bucket, History, ObjectKey, ObjectRef, ReadFailure};
 
 /// Listings go through a shard's ranges in order, so a few paths down the index are enough. Each
-/// is some tens of kilobytes.
+/// is about a hundred kilobytes.
 const REMEMBERED_INDEX_OBJECTS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +27,7 @@ pub struct Judge<'a> {
     bucket: &'a dyn Bucket,
     history: &'a History,
     generation: Generation,
-    remembered: VecDeque<(ObjectKey, Arc<[ObjectRef]>)>,
+    remembered: VecDeque<(ObjectKey, Vec<Child>)>,
 }
 
 impl<'a> Judge<'a> {
@@ -74,46 +73,42 @@ impl<'a> Judge<'a> {
         {
             return Ok(true);
         }
-        let roots = self.history.roots(shard).iter();
-        let mut objects = roots.flat_map(|root| root.table.objects());
-        let mut next = objects.find(|object| leads_to(object, key)).copied();
-        let mut parent = None;
-        while let Some(object) = next {
+        let mut tables = self.history.roots(shard).iter().map(|root| &root.table);
+        let table = tables.find(|table| table.objects().iter().any(|object| leads_to(object, key)));
+        let mut next = table.and_then(|table| toward(&live_children(self.history, table), key));
+        while let Some(Child { object, .. }) = next {
             if object.key == *key {
                 return Ok(true);
             }
-            next = match self.children(&object).await {
-                Ok(children) => children.iter().find(|child| leads_to(child, key)).copied(),
-                Err(ReadFailure::Missing(_)) if self.was_swept(&object, parent).await? => None,
-                Err(failure) => return Err(failure),
-            };
-            parent = Some(object);
+            next = self.step_down(&object, key).await?;
         }
         Ok(false)
     }
 
-    async fn children(&mut self, index: &ObjectRef) -> Result<Arc<[ObjectRef]>, ReadFailure> {
-        let known = self.remembered.iter().position(|(key, _)| *key == index.key);
-        let children = match known.and_then(|at| self.remembered.remove(at)) {
-            Some((_, children)) => children,
-            None => index.read_contents::<IndexContents>(self.bucket).await?.children.into(),
-        };
-        self.remembered.push_front((index.key, children.clone()));
-        self.remembered.truncate(REMEMBERED_INDEX_OBJECTS);
-        Ok(children)
-    }
-
-    /// Tells an index object that a sweep deleted from one that was lost.
-    async fn was_swept(
-        &self,
+    /// The live child of `index` that leads to `key`. Being listed there is not enough: a late PUT
+    /// can bring back an object that was swept, and no sweep will come by again.
+    async fn step_down(
+        &mut self,
         index: &ObjectRef,
-        parent: Option<ObjectRef>,
-    ) -> Result<bool, ReadFailure> {
-        let Some(parent) = parent else { return Ok(false) };
-        let table = read_index(self.bucket, &parent).await?;
-        let mut pointers = table.extents().filter(|pointer| pointer.object == index.key);
-        Ok(pointers.all(|pointer| self.history.is_swept(&pointer)))
+        key: &ObjectKey,
+    ) -> Result<Option<Child>, ReadFailure> {
+        let known = self.remembered.iter().position(|(key, _)| *key == index.key);
+        let mut children = match known.and_then(|at| self.remembered.remove(at)) {
+            Some((_, children)) => children,
+            None => index.read_contents::<IndexContents>(self.bucket).await?.children,
+        };
+        if toward(&children, key).is_some_and(|child| self.history.is_swept(&child.witness)) {
+            children = live_children(self.history, &read_index(self.bucket, index).await?);
+        }
+        let child = toward(&children, key);
+        self.remembered.push_front((index.key, children));
+        self.remembered.truncate(REMEMBERED_INDEX_OBJECTS);
+        Ok(child)
     }
+}
+
+fn toward(children: &[Child], key: &ObjectKey) -> Option<Child> {
+    children.iter().find(|child| leads_to(&child.object, key)).copied()
 }
 
 /// Whether `object` is `key`, or the one index object of its level that could name it.

@@ -74,6 +74,11 @@ impl Table {
         groups
     }
 
+    #[cfg(test)]
+    pub fn heap_bytes(&self) -> usize {
+        self.objects.capacity() * size_of::<ObjectRef>() + self.rows.capacity() * size_of::<Row>()
+    }
+
     fn extent(&self, row: &Row) -> Extent {
         Extent {
             partition: row.partition,
@@ -90,7 +95,7 @@ impl Table {
 impl TryFrom<(Vec<ObjectRef>, Vec<Row>)> for Table {
     type Error = &'static str;
 
-    fn try_from((objects, mut rows): (Vec<ObjectRef>, Vec<Row>)) -> Result<Self, Self::Error> {
+    fn try_from((mut objects, mut rows): (Vec<ObjectRef>, Vec<Row>)) -> Result<Self, Self::Error> {
         let is_sound = |row: &Row| {
             (row.object as usize) < objects.len()
                 && row.base.0.checked_add(row.records).is_some_and(|end| end > row.base.0)
@@ -98,6 +103,7 @@ impl TryFrom<(Vec<ObjectRef>, Vec<Row>)> for Table {
         if !rows.iter().all(is_sound) || !rows.is_sorted_by_key(|row| (row.partition, row.base)) {
             return Err("a table's rows are malformed");
         }
+        objects.shrink_to_fit();
         rows.shrink_to_fit();
         Ok(Self { objects, rows })
     }

@@ -185,7 +185,13 @@ impl Bucket for S3Bucket {
         self.count().gets += 1;
         let path = self.path(key)?;
         let options = GetOptions::new().with_range(range);
-        let response = self.promptly(self.store.get_opts(&path, options)).await?;
+        let response = match self.promptly(self.store.get_opts(&path, options)).await {
+            // The object is shorter than it should be. Its reader will notice; waiting won't help.
+            Err(BucketError::Unavailable(text)) if text.contains("416 Range Not Satisfiable") => {
+                return Ok(Bytes::new());
+            }
+            response => response?,
+        };
         let bytes = response.bytes().await.map_err(|error| self.failure(&error))?;
         self.count().get_bytes += bytes.len() as u64;
         Ok(bytes)

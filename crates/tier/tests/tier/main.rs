@@ -1,0 +1,7 @@
+//! The tier's promises, held against a plain list of what was sealed.
+
+mod clients;
+mod damage;
+mod deletion;
+mod sealing;
+mod world;
