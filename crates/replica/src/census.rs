@@ -1,0 +1,110 @@
+//! What a mute replica has heard from its peers, and what follows from it (I12).
+//!
+//! Its own log cannot say who the voters are, since that may be an old copy. So every answer
+//! carries memberships, and the voters are those of the newest one that anybody knows to be
+//! committed, together with those of any later one that may be.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use weir_log::Standing;
+use weir_records::{BrokerId, LogIndex, Position, Term};
+
+use crate::store::Store;
+
+/// One replica's account of its disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    pub term: Term,
+    /// `None` if it has no log.
+    pub last: Option<Position>,
+    /// It knows of nothing that it has lost.
+    is_whole: bool,
+    settled: Electorate,
+    pending: Option<Electorate>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Electorate {
+    as_of: LogIndex,
+    voters: BTreeSet<BrokerId>,
+}
+
+impl Testimony {
+    pub fn of(store: &Store, term: Term, standing: Standing) -> Self {
+        let at = |as_of| Electorate { as_of, voters: store.membership_at(as_of).voters.clone() };
+        Self {
+            term: term.max(store.last.term),
+            last: store.exists().then_some(store.last),
+            is_whole: standing != Standing::Incomplete,
+            settled: at(store.settled_through()),
+            pending: store.pending_membership().map(at),
+        }
+    }
+}
+
+/// The answers to one round of asking, and the asker's own.
+#[derive(Default)]
+pub(crate) struct Census {
+    answers: BTreeMap<BrokerId, Testimony>,
+    /// Kept from round to round, since what was committed stays so.
+    settled: Electorate,
+}
+
+impl Census {
+    pub fn record(&mut self, from: BrokerId, testimony: Testimony) {
+        let rank = |electorate: &Electorate| (!electorate.voters.is_empty(), electorate.as_of);
+        if rank(&testimony.settled) > rank(&self.settled) {
+            self.settled = testimony.settled.clone();
+        }
+        self.answers.insert(from, testimony);
+    }
+
+    /// Forgets the answers, and returns who gave them.
+    pub fn next_round(&mut self) -> BTreeSet<BrokerId> {
+        std::mem::take(&mut self.answers).into_keys().collect()
+    }
+
+    pub fn has_answered(&self, broker: BrokerId) -> bool {
+        self.answers.contains_key(&broker)
+    }
+
+    /// Empty until someone with a log has answered.
+    pub fn voters(&self) -> BTreeSet<BrokerId> {
+        self.electorates().flatten().copied().collect()
+    }
+
+    pub fn missing(&self) -> Vec<BrokerId> {
+        self.voters().into_iter().filter(|&voter| !self.has_answered(voter)).collect()
+    }
+
+    /// The empty and damaged voters, if they are enough to have committed something by themselves.
+    pub fn lost_majority(&self) -> Option<Vec<BrokerId>> {
+        self.electorates().find_map(|voters| {
+            let is_lost =
+                |voter: &_| self.answers.get(voter).is_some_and(|answer| !answer.is_whole);
+            let lost: Vec<_> = voters.iter().copied().filter(is_lost).collect();
+            (lost.len() > voters.len() / 2).then_some(lost)
+        })
+    }
+
+    pub fn highest_term(&self) -> Term {
+        self.counted().map(|(_, answer)| answer.term).max().unwrap_or_default()
+    }
+
+    pub fn best_log(&self) -> Option<(Position, BrokerId)> {
+        self.counted().filter_map(|(&voter, answer)| Some((answer.last?, voter))).max()
+    }
+
+    /// Removed members never count.
+    fn counted(&self) -> impl Iterator<Item = (&BrokerId, &Testimony)> {
+        let voters = self.voters();
+        self.answers.iter().filter(move |(broker, _)| voters.contains(broker))
+    }
+
+    fn electorates(&self) -> impl Iterator<Item = &BTreeSet<BrokerId>> {
+        let pending = self.answers.values().filter_map(|answer| answer.pending.as_ref());
+        let undecided = pending.filter(|pending| pending.as_of > self.settled.as_of);
+        undecided.chain([&self.settled]).map(|electorate| &electorate.voters)
+    }
+}

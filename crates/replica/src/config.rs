@@ -1,0 +1,71 @@
+//! What a replica is told at start, and the bounds in bytes that follow from it (I5).
+
+use std::time::Duration;
+
+use weir_records::{BrokerId, Life, LogId};
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicaConfig {
+    pub log: LogId,
+    pub me: BrokerId,
+    /// Never used before for this log on this broker. It also seeds the timeouts.
+    pub life: Life,
+    pub timing: Timing,
+    /// The most that the log's live entries may take, as `weir_log::footprint` counts.
+    pub quota: u64,
+}
+
+/// These only decide when something is tried. No setting of them is unsafe.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub heartbeat: Duration,
+    /// A follower stands once its leader has been silent for a time between these two.
+    pub election_min: Duration,
+    pub election_max: Duration,
+    /// A disk that takes this long over one write has stalled.
+    pub stall: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(50),
+            election_min: Duration::from_millis(300),
+            election_max: Duration::from_millis(450),
+            stall: Duration::from_millis(400),
+        }
+    }
+}
+
+impl Timing {
+    /// Ample for a round trip between two healthy brokers.
+    pub(crate) fn round_trip(&self) -> Duration {
+        self.heartbeat / 5
+    }
+}
+
+const MIB: u64 = 1 << 20;
+
+/// What may be on its way to one follower, unacknowledged.
+pub(crate) const WINDOW_BYTES: u64 = 16 * MIB;
+/// What may wait for a follower's disk before it drops appends.
+pub(crate) const FOLLOWER_BACKLOG_BYTES: u64 = 64 * MIB;
+/// What may wait for a leader's disk. It has normally handed over long before.
+pub(crate) const LEADER_BACKLOG_BYTES: u64 = 256 * MIB;
+
+impl ReplicaConfig {
+    /// One append, read or piece of a copy. A larger entry travels alone.
+    pub(crate) fn piece_bytes(&self) -> u64 {
+        (self.quota / 16).min(2 * MIB)
+    }
+
+    /// Entries stay in memory up to this while someone is still waiting for them.
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        (self.quota / 8).min(32 * MIB)
+    }
+
+    /// And up to this regardless, so that a new leader has what its followers lack.
+    pub(crate) fn idle_cache_bytes(&self) -> u64 {
+        (self.quota / 32).min(2 * MIB)
+    }
+}

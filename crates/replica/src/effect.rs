@@ -1,0 +1,28 @@
+//! What a replica asks of the node around it.
+
+use weir_log::{Change, Checkpoint, Entry};
+use weir_records::{BrokerId, LogIndex};
+
+use crate::Message;
+
+#[derive(Clone, Debug)]
+pub enum Effect {
+    /// It may be dropped, delayed, duplicated or reordered.
+    Send(BrokerId, Message),
+    /// Writes become durable in order. Report them with `Replica::written`.
+    Write(WriteId, Change),
+    /// Answer with `Replica::read_done`: at least the first entry, or an error.
+    Read { id: ReadId, from: LogIndex, through: LogIndex, max_bytes: usize },
+    /// Replace the state machine. One of these comes before the first `Apply`.
+    Restore(Checkpoint),
+    /// A committed entry. They come in order and without gaps.
+    Apply(Entry),
+}
+
+/// Counts one replica's writes from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WriteId(pub u64);
+
+/// Counts one replica's reads from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReadId(pub u64);

@@ -1,0 +1,259 @@
+//! When a replica stands for election, and when it will vote.
+//!
+//! A replica that has heard from its leader lately ignores candidates (its *lease*), and every
+//! election starts with a trial ballot, so one member's bad link cannot depose a healthy leader.
+
+use std::time::Duration;
+
+use raft::StateRole;
+use raft::eraftpb::MessageType;
+use weir_log::{Standing, footprint};
+use weir_records::{BrokerId, Moment, Position, Term};
+
+use crate::library::message;
+use crate::message::Ballot;
+use crate::{Replica, ReplicaConfig, Timing};
+
+pub(crate) struct Election {
+    dice: u64,
+    stand_at: Moment,
+    /// Until then it stands again after a few round trips instead of a whole timeout.
+    eager_until: Moment,
+    /// Until then nobody's silence counts against them.
+    pub patient_until: Moment,
+    heard_leader_at: Moment,
+    /// The leader whose socket closed and when, until it shows that it lives.
+    suspected: Option<(BrokerId, Moment)>,
+    greet_at: Moment,
+}
+
+/// One step of SplitMix64.
+pub(crate) fn scramble(seed: u64) -> u64 {
+    let x = seed.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ (x >> 31)
+}
+
+impl Election {
+    pub fn new(config: &ReplicaConfig, now: Moment) -> Self {
+        let mut election = Self {
+            dice: config.life.0 ^ (u64::from(config.me.0) << 48),
+            stand_at: now,
+            eager_until: Moment::START,
+            patient_until: Moment::START,
+            heard_leader_at: now,
+            suspected: None,
+            greet_at: now,
+        };
+        election.wait(&config.timing, now);
+        election
+    }
+
+    /// Gives whoever leads, or is about to, a whole timeout.
+    pub fn wait(&mut self, timing: &Timing, now: Moment) {
+        self.stand_at = now + self.draw(timing.election_min, timing.election_max);
+        self.eager_until = Moment::START;
+        self.suspected = None;
+    }
+
+    fn draw(&mut self, least: Duration, most: Duration) -> Duration {
+        self.dice = scramble(self.dice);
+        least + most.saturating_sub(least) * (self.dice % 1024) as u32 / 1024
+    }
+}
+
+impl Replica {
+    /// Stands at once and keeps trying for a while: for the preferred leader of a new log.
+    pub fn campaign(&mut self) {
+        if self.leader().is_none() {
+            self.election.stand_at = self.now;
+            self.election.eager_until = self.now + self.config.timing.election_max;
+            self.is_stirred = true;
+        }
+    }
+
+    /// Returns when to look again.
+    pub(crate) fn run_election(&mut self) -> Moment {
+        if self.is_mute() || self.leadership.is_some() {
+            return Moment::NEVER;
+        }
+        self.greet_voters();
+        let voters = &self.store().membership().voters;
+        let is_alone = voters.len() == 1 && self.may_stand();
+        if is_alone || self.now >= self.election.stand_at.max(self.election.patient_until) {
+            self.time_out();
+        }
+        self.election.stand_at.max(self.election.patient_until)
+    }
+
+    fn time_out(&mut self) {
+        let (timing, now) = (self.config.timing, self.now);
+        if now < self.election.eager_until {
+            let pause = self.election.draw(timing.round_trip() * 3, timing.round_trip() * 5);
+            self.election.stand_at = now + pause;
+        } else {
+            self.election.wait(&timing, now);
+        }
+        if self.may_stand() {
+            self.step(message(MessageType::MsgHup, self.config.me, Term(0)), Vec::new());
+        } else {
+            self.raft.leader_id = raft::INVALID_ID;
+            self.ask_whether_dismissed();
+        }
+    }
+
+    /// The library insists that a new leader's log is durable, and its first entry needs room.
+    fn may_stand(&self) -> bool {
+        let store = self.store();
+        self.standing == Standing::Current
+            && store.membership().voters.contains(&self.config.me)
+            && self.is_log_durable()
+            && store.space.room() >= footprint(0)
+    }
+
+    fn is_log_durable(&self) -> bool {
+        self.raft.raft_log.persisted == self.store().last.index.0
+    }
+
+    /// Voters get to know each other's lives ahead of need, so that no election waits for that.
+    fn greet_voters(&mut self) {
+        let voters = &self.store().membership().voters;
+        if self.now >= self.election.greet_at && voters.contains(&self.config.me) {
+            let is_stranger = |v: &BrokerId| *v != self.config.me && self.lives.of(*v).is_none();
+            let strangers: Vec<_> = voters.iter().copied().filter(is_stranger).collect();
+            strangers.into_iter().for_each(|voter| self.greet(voter));
+            self.election.greet_at = self.now + self.config.timing.heartbeat * 2;
+        }
+    }
+
+    /// A peer has just become reachable, and may have missed the canvass.
+    pub(crate) fn canvass_again_if_eager(&mut self) {
+        if self.now < self.election.eager_until && self.raft.state == StateRole::PreCandidate {
+            self.election.stand_at = self.now;
+        }
+    }
+
+    /// If the peer leads, asks it for a sign of life and prepares to stand without one. Voters take
+    /// turns in the order of their ids, so that they do not split the vote.
+    pub(crate) fn suspect(&mut self, peer: BrokerId) {
+        if self.leader() != Some(peer)
+            || peer == self.config.me
+            || self.election.suspected.is_some()
+        {
+            return;
+        }
+        let (timing, now) = (self.config.timing, self.now);
+        let voters = self.store().membership().voters.range(..self.config.me);
+        let turn = voters.filter(|&&voter| voter != peer).count() as u32;
+        self.election.suspected = Some((peer, now));
+        self.election.stand_at = now + timing.round_trip() * (2 + turn);
+        self.election.eager_until = now + timing.election_min;
+        if self.store().membership().voters.contains(&self.config.me) {
+            self.challenge(peer);
+        } else {
+            self.election.wait(&timing, now);
+        }
+    }
+
+    /// The peer has a new life, so if it led, it no longer does.
+    pub(crate) fn outlive(&mut self, peer: BrokerId) {
+        if self.leader() == Some(peer) {
+            self.suspect(peer);
+            self.election.suspected = None;
+            self.raft.leader_id = raft::INVALID_ID;
+        }
+    }
+
+    /// The life that we know has answered a challenge.
+    pub(crate) fn proved_alive(&mut self, peer: BrokerId) {
+        if self.election.suspected.is_some_and(|(suspect, _)| suspect == peer) {
+            self.election.wait(&self.config.timing, self.now);
+        }
+    }
+
+    /// A dead leader's last messages can arrive after the news that its socket closed.
+    pub(crate) fn heard_from_leader(&mut self, leader: BrokerId) {
+        let (timing, now) = (self.config.timing, self.now);
+        let is_echo = |(suspect, since)| suspect == leader && now - since < timing.round_trip();
+        if !self.election.suspected.is_some_and(is_echo) {
+            self.election.heard_leader_at = now;
+            self.election.wait(&timing, now);
+        }
+    }
+
+    pub(crate) fn is_leaderless(&self) -> bool {
+        let silence = self.now - self.election.heard_leader_at;
+        self.leader().is_none() && silence > self.config.timing.election_max * 2
+    }
+
+    fn holds_lease(&self) -> bool {
+        let timing = &self.config.timing;
+        // A heartbeat shorter than the least timeout, or the first to stand would find the others
+        // still loyal.
+        let lease = timing.election_min.saturating_sub(timing.heartbeat);
+        let may_yet_answer = |(_, since)| self.now - since < timing.round_trip();
+        self.leadership.is_some()
+            || (self.now - self.election.heard_leader_at < lease
+                && self.election.suspected.is_none_or(may_yet_answer))
+    }
+
+    pub(crate) fn on_canvass(
+        &mut self,
+        from: BrokerId,
+        term: Term,
+        ballot: Ballot,
+        last: Position,
+    ) {
+        self.consider_release(from);
+        if self.standing != Standing::Current {
+            return;
+        }
+        let is_trial = ballot == Ballot::Trial;
+        let kind =
+            if is_trial { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
+        let mut canvass = message(kind, from, term);
+        (canvass.log_term, canvass.index) = (last.term.0, last.index.0);
+        if ballot == Ballot::HandOver {
+            canvass.context = raft::CAMPAIGN_TRANSFER.into();
+        }
+        self.raft.election_elapsed =
+            if self.holds_lease() { 0 } else { self.raft.election_timeout() };
+        let (before, is_worthy) = (self.writes.vote, last >= self.store().last);
+        self.step(canvass, Vec::new());
+
+        let timing = self.config.timing;
+        if self.writes.vote != before && self.writes.vote.voted_for == Some(from) {
+            self.election.wait(&timing, self.now);
+        } else if is_trial && is_worthy && term > self.term() && from < self.config.me {
+            // Of two that stand at once, one must give way.
+            let later = self.now + timing.round_trip() * 3;
+            self.election.stand_at = self.election.stand_at.max(later);
+        }
+    }
+
+    pub(crate) fn on_vote(&mut self, from: BrokerId, term: Term, ballot: Ballot, granted: bool) {
+        if granted && !self.is_log_durable() {
+            return;
+        }
+        let kind = match ballot {
+            Ballot::Trial => MessageType::MsgRequestPreVoteResponse,
+            Ballot::Real | Ballot::HandOver => MessageType::MsgRequestVoteResponse,
+        };
+        let mut vote = message(kind, from, term);
+        vote.reject = !granted;
+        let was_trial = self.raft.state == StateRole::PreCandidate;
+        self.step(vote, Vec::new());
+        if was_trial && self.raft.state == StateRole::Candidate {
+            // A real ballot takes two fsyncs, and standing again would only void it.
+            self.election.wait(&self.config.timing, self.now);
+        }
+    }
+
+    pub(crate) fn on_stand(&mut self, from: BrokerId, term: Term) {
+        if self.may_stand() && term == self.term() {
+            self.step(message(MessageType::MsgTimeoutNow, from, term), Vec::new());
+            self.election.wait(&self.config.timing, self.now);
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! Leading: taking proposals, beating, and giving the lead up when it is time.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use raft::eraftpb::MessageType;
+use weir_log::{EntryKind, footprint};
+use weir_records::{BrokerId, LogIndex, Moment, Position};
+
+use crate::config::LEADER_BACKLOG_BYTES;
+use crate::library::message;
+use crate::message::{Alive, Body, Heartbeat};
+use crate::replication::Follower;
+use crate::{Replica, Round};
+
+/// The entry was not taken, and never will be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this replica does not lead its log, or cannot take an entry just now")]
+pub struct NotLeader;
+
+/// What a replica knows only as leader. It is made afresh each term.
+pub(crate) struct Leadership {
+    since: Moment,
+    /// The index of this term's first entry.
+    pub first: LogIndex,
+    /// Every other member, voter or learner.
+    pub followers: BTreeMap<BrokerId, Follower>,
+    beat_at: Moment,
+    /// What was committed at the last beat. A follower that holds this much is keeping up.
+    pub pace: LogIndex,
+    /// The end of the log as of the last poll, and when it last grew.
+    grown: (LogIndex, Moment),
+    /// When to tell followers of a commit, unless an append has done so by then.
+    announce_at: Moment,
+    successor: Option<Successor>,
+    /// Non-voters that wait to hear so, and the round that must be confirmed first.
+    pub petitions: BTreeMap<BrokerId, Round>,
+}
+
+struct Successor {
+    broker: BrokerId,
+    call_at: Moment,
+    deadline: Moment,
+}
+
+impl Replica {
+    /// Adds one entry. Its fate is known from the position that is later applied at its index.
+    ///
+    /// Also refused during a hand-over, and rather than exceed the quota or swamp the disk.
+    pub fn propose(&mut self, data: Bytes) -> Result<Position, NotLeader> {
+        self.propose_as(EntryKind::Command, data)
+    }
+
+    pub(crate) fn propose_as(
+        &mut self,
+        kind: EntryKind,
+        data: Bytes,
+    ) -> Result<Position, NotLeader> {
+        if self.leadership.as_ref().is_none_or(|leadership| leadership.successor.is_some())
+            || footprint(data.len()) > self.store().space.room_for_proposals()
+            || self.writes.backlog > LEADER_BACKLOG_BYTES
+        {
+            return Err(NotLeader);
+        }
+        let position = self.originate(kind, data);
+        self.confirmation.ride_on(position.index);
+        self.is_stirred = true;
+        Ok(position)
+    }
+
+    /// Takes no more proposals, and has the voter stand as soon as it holds every entry. `None`
+    /// picks the best one. Nothing happens if the voter is not live.
+    pub fn hand_over(&mut self, to: Option<BrokerId>) {
+        let candidates = self.live_voters().filter(|&voter| to.is_none_or(|to| to == voter));
+        let best = candidates.max_by_key(|&v| (self.wanted.voters.contains(&v), self.matched(v)));
+        if let (Some(broker), Some(leadership)) = (best, &mut self.leadership) {
+            let deadline = self.now + self.config.timing.election_min;
+            leadership.successor.get_or_insert(Successor { broker, call_at: self.now, deadline });
+            self.is_stirred = true;
+        }
+    }
+
+    /// On a leader, the voters that are live and keeping up, itself included.
+    pub fn in_sync(&self, now: Moment) -> Vec<BrokerId> {
+        let Some(leadership) = &self.leadership else { return Vec::new() };
+        let keeps_up = |follower: &Follower| {
+            follower.kept_up_at.is_some_and(|at| now - at <= self.config.timing.election_max * 2)
+        };
+        let voters = self.store().membership().voters.iter().copied();
+        voters.filter(|voter| leadership.followers.get(voter).is_none_or(keeps_up)).collect()
+    }
+
+    pub(crate) fn start_leading(&mut self, first: LogIndex) {
+        self.leadership = Some(Leadership {
+            since: self.now,
+            first,
+            followers: BTreeMap::new(),
+            beat_at: self.now,
+            pace: self.store().commit,
+            grown: (first, Moment::START),
+            announce_at: self.now,
+            successor: None,
+            petitions: BTreeMap::new(),
+        });
+        self.enrol_followers();
+        self.confirmation.begin_term(first);
+        self.goal = self.goal.or(Some(first));
+        (self.is_dismissed, self.is_full) = (false, false);
+    }
+
+    pub(crate) fn stop_leading(&mut self) {
+        if self.leadership.take().is_some() {
+            self.heard_from_leader(self.config.me);
+        }
+    }
+
+    pub(crate) fn step_down(&mut self) {
+        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        self.stop_leading();
+    }
+
+    /// Returns when to look again.
+    pub(crate) fn run_leader(&mut self) -> Moment {
+        let Some(leadership) = &self.leadership else { return Moment::NEVER };
+        if self.now >= leadership.beat_at {
+            if self.has_lost_quorum(leadership.since) {
+                self.step_down();
+                return self.now;
+            }
+            self.beat();
+        }
+        self.step_toward_wanted();
+        self.replicate();
+        self.apply_committed();
+        self.run_confirmation();
+        self.grant_releases();
+        self.call_successor();
+        let announce_at = self.announce_commit();
+        self.leadership.as_ref().map_or(self.now, |leadership| leadership.beat_at.min(announce_at))
+    }
+
+    fn has_lost_quorum(&self, since: Moment) -> bool {
+        let grace = (since + self.config.timing.election_max).max(self.election.patient_until);
+        let voters = self.store().membership().voters.len();
+        self.now >= grace && self.live_voters().count() < voters / 2
+    }
+
+    fn beat(&mut self) {
+        let commit = self.store().commit;
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.beat_at = self.now + self.config.timing.heartbeat;
+        leadership.pace = commit;
+        for peer in self.followers() {
+            self.send_heartbeat(peer);
+            self.resend_if_stuck(peer);
+        }
+        // Only to a follower that is ahead of our disk: if all have stalled, moving gains nothing.
+        if self.writes.delay(self.now) >= self.config.timing.stall {
+            let best = self.live_voters().max_by_key(|&voter| self.matched(voter));
+            if best.is_some_and(|voter| self.matched(voter) > self.writes.persisted) {
+                self.hand_over(best);
+            }
+        }
+    }
+
+    pub(crate) fn send_heartbeat(&mut self, peer: BrokerId) {
+        let committed = self.store().committed();
+        let commit = committed.index.min(self.matched(peer));
+        let goal = (committed.term == self.term()).then_some(committed.index);
+        if let Some(follower) = self.follower_mut(peer) {
+            follower.told = follower.told.max(commit);
+        }
+        let round = self.confirmation.started();
+        self.send(peer, Body::Heartbeat(Heartbeat { term: self.term(), commit, goal, round }));
+    }
+
+    pub(crate) fn on_alive(&mut self, from: BrokerId, alive: Alive) {
+        self.step(message(MessageType::MsgHeartbeatResponse, from, alive.term), Vec::new());
+        if self.leading() != Some(alive.term) {
+            return;
+        }
+        let (now, base) = (self.now, self.store().base());
+        let install_again_at = now + self.config.timing.election_max;
+        let keeps_up = self.keeps_up(from);
+        let Some(follower) = self.follower_mut(from) else { return };
+        follower.heard_at = Some(now);
+        follower.kept_up_at = keeps_up.then_some(now).or(follower.kept_up_at);
+        follower.round = follower.round.max(alive.round);
+        follower.quota = alive.quota;
+        follower.may_vote = alive.may_vote;
+        // The entry that would let a full follower truncate may be one that it has no room for.
+        if alive.full_since.is_some_and(|theirs| theirs < base) && now >= follower.install_at {
+            follower.install_at = install_again_at;
+            let checkpoint = self.store().checkpoint.clone().into();
+            self.send(from, Body::Install { term: alive.term, checkpoint });
+        }
+    }
+
+    /// On a busy log the next append carries the commit index. On a quiet one, a heartbeat does at
+    /// once. Returns when to look again.
+    fn announce_commit(&mut self) -> Moment {
+        let (now, lull) = (self.now, self.config.timing.round_trip());
+        let (last, commit) = (self.store().last.index, self.store().commit);
+        let Some(leadership) = &mut self.leadership else { return Moment::NEVER };
+        if last != leadership.grown.0 {
+            let is_busy = now - leadership.grown.1 < lull;
+            leadership.announce_at = if is_busy { now + lull } else { now };
+            leadership.grown = (last, now);
+        }
+        if now < leadership.announce_at {
+            return leadership.announce_at;
+        }
+        for peer in self.followers() {
+            let holds_all = self.matched(peer) >= commit;
+            if holds_all && self.follower_mut(peer).is_some_and(|follower| follower.told < commit) {
+                self.send_heartbeat(peer);
+            }
+        }
+        Moment::NEVER
+    }
+
+    fn call_successor(&mut self) {
+        let Some(Leadership { successor: Some(successor), .. }) = &self.leadership else { return };
+        let Successor { broker, mut call_at, deadline } = *successor;
+        if self.now >= call_at && self.matched(broker) == self.store().last.index {
+            call_at = self.now + self.config.timing.round_trip();
+            self.send(broker, Body::Stand { term: self.term() });
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.successor =
+                (self.now < deadline).then_some(Successor { broker, call_at, deadline });
+        }
+    }
+
+    /// The other voters that have answered lately.
+    pub(crate) fn live_voters(&self) -> impl Iterator<Item = BrokerId> {
+        self.store().membership().voters.iter().copied().filter(|&voter| self.is_live(voter))
+    }
+
+    pub(crate) fn smallest_quota(&self) -> u64 {
+        let followers = self.live_voters().filter_map(|voter| self.follower(voter));
+        followers.map(|follower| follower.quota).fold(self.config.quota, u64::min)
+    }
+}

@@ -1,0 +1,278 @@
+//! Coming back (I12): how a replica that cannot prove its disk current earns its voice.
+//!
+//! It asks every other voter twice. An answer to the first round shows that the voter has adopted
+//! this life, and so counts nothing that an earlier one said (the fence). Only answers to a round
+//! that began after all of those are sure to cover whatever an earlier life helped to commit.
+//!
+//! Invariant: it neither votes nor acknowledges until its disk holds the highest term as one that
+//! it has voted in, and a log as good as the best.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use weir_log::{Change, Standing, Vote};
+use weir_records::{BrokerId, Life, LogIndex, Moment, Position, Term};
+
+use crate::census::{Census, Testimony};
+use crate::copy::Copying;
+use crate::election::scramble;
+use crate::lives::Lives;
+use crate::message::{Body, Release};
+use crate::{Replica, Trouble};
+
+/// Names one round of asking within one life. Answers are addressed to the life, so together the
+/// two are never used twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Nonce(u64);
+
+#[derive(Default)]
+pub(crate) struct Rejoin {
+    pub nonce: Nonce,
+    census: Census,
+    /// Who had answered this life before the present round began.
+    fenced: BTreeSet<BrokerId>,
+    /// Who has sent this replica Raft messages, and so probably leads.
+    overheard: BTreeSet<BrokerId>,
+    began: Moment,
+    ask_at: Moment,
+    is_vouched: bool,
+    /// The disk still holds entries that this replica has disowned as damaged.
+    has_damage: bool,
+    pub admission: Option<Admission>,
+}
+
+/// The asking is over. These are the terms on which the replica may start.
+pub(crate) struct Admission {
+    term: Term,
+    probation: Option<LogIndex>,
+    pub copying: Copying,
+}
+
+impl Replica {
+    /// The operator says that this mute replica's disk is current. It starts without the answers
+    /// that are missing, but still takes a better log from a voter that does answer.
+    pub fn vouch(&mut self) {
+        if let Some(rejoin) = self.rejoin.as_mut().filter(|_| self.raft.store().exists()) {
+            rejoin.is_vouched = true;
+            self.is_stirred = true;
+        }
+    }
+
+    /// Some entry on the disk is damaged. The replica disowns all of them, starts a new life as a
+    /// mute one, and fetches them again. The disk keeps them until there is a peer to copy from.
+    pub fn report_damage(&mut self, now: Moment) {
+        self.stir(now);
+        if !self.store().exists() || self.rejoin.as_ref().is_some_and(|rejoin| rejoin.has_damage) {
+            return;
+        }
+        self.step_down();
+        self.config.life = Life(scramble(self.config.life.0));
+        self.lives = Lives::default();
+        self.writes.drop_held();
+        self.reads.abandon();
+        self.copiers.clear();
+        self.go_mute(Standing::Incomplete);
+
+        let base = self.store().base();
+        self.store_mut().cut_after(base);
+        self.writes.disown_after(base);
+        self.realign_library();
+        self.write(Change::Doubt);
+        self.begin_round();
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.has_damage = true);
+    }
+
+    pub(crate) fn go_mute(&mut self, standing: Standing) {
+        self.standing = standing;
+        (self.goal, self.probation) = (None, None);
+        self.rejoin = Some(Rejoin { began: self.now, ..Rejoin::default() });
+        self.begin_round();
+    }
+
+    pub(crate) fn begin_round(&mut self) {
+        let own = self.testimony();
+        let Some(rejoin) = &mut self.rejoin else { return };
+        rejoin.nonce.0 += 1;
+        rejoin.admission = None;
+        rejoin.ask_at = self.now;
+        rejoin.fenced.extend(rejoin.census.next_round());
+        rejoin.census.record(self.config.me, own);
+    }
+
+    fn testimony(&self) -> Testimony {
+        Testimony::of(self.store(), self.term(), self.standing)
+    }
+
+    /// Returns when to look again.
+    pub(crate) fn run_rejoin(&mut self) -> Moment {
+        if self.rejoin.as_ref().is_some_and(|rejoin| rejoin.admission.is_none()) {
+            self.weigh_answers();
+        }
+        if self.run_copy() {
+            self.finish_rejoin();
+        }
+        let Some(rejoin) = &mut self.rejoin else { return Moment::NEVER };
+        if rejoin.admission.is_some() {
+            return Moment::NEVER;
+        }
+        if self.now >= rejoin.ask_at {
+            rejoin.ask_at = self.now + self.config.timing.heartbeat;
+            let nonce = rejoin.nonce;
+            // Those who have answered are asked again: one may have become a leader that can
+            // release us, or have learned that a silent voter was removed.
+            self.whom_to_ask().into_iter().for_each(|peer| self.send(peer, Body::Ask(nonce)));
+        }
+        self.rejoin.as_ref().map_or(Moment::NEVER, |rejoin| rejoin.ask_at)
+    }
+
+    fn whom_to_ask(&self) -> BTreeSet<BrokerId> {
+        let mut peers = self.contacts.clone();
+        match &self.rejoin {
+            Some(rejoin) => peers.extend(rejoin.census.voters().iter().chain(&rejoin.overheard)),
+            None => peers.extend(&self.store().membership().voters),
+        }
+        if self.is_mute() && self.store().membership().voters.len() == 1 {
+            peers.extend(&self.store().membership().learners);
+        }
+        peers.remove(&self.config.me);
+        peers
+    }
+
+    fn weigh_answers(&mut self) {
+        let Some(rejoin) = &self.rejoin else { return };
+        let (census, me) = (&rejoin.census, self.config.me);
+        let voters = census.voters();
+        let has_waited = self.now - rejoin.began >= self.config.timing.election_min;
+        // A sole voter's disk may be a copy from before the log grew, which only others can tell.
+        let is_hasty = voters.len() == 1
+            && voters.contains(&me)
+            && !has_waited
+            && self.whom_to_ask().iter().any(|&peer| !census.has_answered(peer));
+        let is_excused = |voter| rejoin.is_vouched && has_waited && !rejoin.fenced.contains(voter);
+        let is_overdue =
+            rejoin.is_vouched && self.now - rejoin.began >= self.config.timing.election_min * 2;
+        if is_hasty || !(is_overdue || census.missing().iter().all(is_excused)) {
+            return;
+        }
+        let Some((best, source)) = census.best_log() else { return };
+        let is_fenced =
+            |v: &BrokerId| *v == me || rejoin.fenced.contains(v) || !census.has_answered(*v);
+        if !voters.iter().all(is_fenced) {
+            self.begin_round();
+            self.rejoin.iter_mut().for_each(|rejoin| rejoin.began = self.now);
+            return;
+        }
+        // Not even the operator's word lets the log end before what has been applied from it.
+        if (census.lost_majority().is_none() || rejoin.is_vouched) && best.index >= self.applied {
+            self.be_admitted(census.highest_term(), None, source, best);
+        }
+    }
+
+    fn be_admitted(
+        &mut self,
+        term: Term,
+        probation: Option<LogIndex>,
+        source: BrokerId,
+        target: Position,
+    ) {
+        let copying = Copying::new(source, target, self.store().committed(), self.now);
+        let Some(rejoin) = &mut self.rejoin else { return };
+        rejoin.admission = Some(Admission { term, probation, copying });
+        if std::mem::take(&mut rejoin.has_damage) {
+            self.write(Change::Reset(self.store().checkpoint.clone()));
+        }
+    }
+
+    fn finish_rejoin(&mut self) {
+        let Some(admission) = self.rejoin.take().and_then(|rejoin| rejoin.admission) else {
+            return;
+        };
+        // An earlier life may have voted in this term. A vote for itself rules out any other.
+        let term = admission.term.max(self.testimony().term);
+        self.resume_in(Vote { term, voted_for: Some(self.config.me) });
+        self.probation = Some(admission.probation.unwrap_or_default());
+        self.election.wait(&self.config.timing, self.now);
+    }
+
+    /// A learner that started early must not vote, even for a candidate with an outdated membership,
+    /// until it holds again whatever it may once have helped to commit.
+    pub(crate) fn end_probation(&mut self) {
+        let commit = self.store().commit;
+        if self.probation.take_if(|index| *index <= commit).is_some() {
+            self.standing = Standing::Current;
+            self.write(Change::Prove);
+        }
+    }
+
+    /// Mute replicas answer too, so that a cluster that lost power starts by itself.
+    pub(crate) fn on_ask(&mut self, from: BrokerId, nonce: Nonce) {
+        self.send(from, Body::Answer(nonce, self.testimony()));
+        self.consider_release(from);
+    }
+
+    pub(crate) fn on_answer(&mut self, from: BrokerId, nonce: Nonce, testimony: Testimony) {
+        let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| rejoin.nonce == nonce) else {
+            return;
+        };
+        let known = rejoin.census.voters();
+        rejoin.census.record(from, testimony);
+        if !rejoin.census.voters().is_subset(&known) {
+            rejoin.ask_at = self.now;
+        }
+    }
+
+    /// No leader promotes a life before it says that it may vote, so a release never goes stale.
+    pub(crate) fn on_release(&mut self, from: BrokerId, release: Release) {
+        if release.term >= self.term() {
+            self.is_dismissed = !release.is_learner;
+        }
+        if self.rejoin.as_ref().is_some_and(|rejoin| rejoin.admission.is_none()) {
+            // Raft will bring the entries. It only needs some log to add them to.
+            let store = self.store();
+            let target = if store.exists() { store.last } else { release.checkpoint };
+            self.be_admitted(release.term, Some(release.commit), from, target);
+        }
+    }
+
+    pub(crate) fn on_copy_gone(&mut self, nonce: Nonce) {
+        if self.rejoin.as_ref().is_some_and(|rejoin| rejoin.nonce == nonce) {
+            self.begin_round();
+        }
+    }
+
+    pub(crate) fn overhear(&mut self, peer: BrokerId) {
+        if self.rejoin.as_mut().is_some_and(|rejoin| rejoin.overheard.insert(peer)) {
+            self.ask_if_awaited(peer);
+        }
+    }
+
+    pub(crate) fn ask_if_awaited(&mut self, peer: BrokerId) {
+        if let Some(rejoin) = self.rejoin.as_ref().filter(|rejoin| rejoin.admission.is_none()) {
+            self.send(peer, Body::Ask(rejoin.nonce));
+        }
+    }
+
+    /// For a replica that hears from no leader and cannot stand.
+    pub(crate) fn ask_whether_dismissed(&mut self) {
+        self.whom_to_ask()
+            .into_iter()
+            .for_each(|peer| self.send(peer, Body::Ask(Nonce::default())));
+    }
+
+    pub(crate) fn rejoin_trouble(&self) -> Option<Trouble> {
+        let Rejoin { census, admission, .. } = self.rejoin.as_ref()?;
+        let missing = census.missing();
+        Some(if let Some(admission) = admission {
+            admission.copying.trouble()
+        } else if let Some(lost) = census.lost_majority() {
+            Trouble::MajorityLost(lost)
+        } else if census.voters().is_empty() {
+            Trouble::NoLog
+        } else if missing.is_empty() {
+            let silent = self.whom_to_ask().into_iter().filter(|&peer| !census.has_answered(peer));
+            Trouble::WaitingFor(silent.collect())
+        } else {
+            Trouble::WaitingFor(missing)
+        })
+    }
+}

@@ -1,0 +1,167 @@
+//! The log as it will be once every write that was asked for is durable: its checkpoint, the term
+//! of every entry, its memberships and its newest entries.
+
+use bytes::Bytes;
+use weir_log::{Checkpoint, Entry, EntryKind, Membership, Recovered};
+use weir_records::{LogIndex, Position, Term, encoding};
+
+use crate::space::Space;
+use crate::tail::{Tail, cost};
+
+pub(crate) struct Store {
+    /// It has no voters while the replica has no log at all.
+    pub checkpoint: Checkpoint,
+    pub last: Position,
+    /// Between the checkpoint and `last`.
+    pub commit: LogIndex,
+    /// The first entry of each term, in order. The first may precede the checkpoint.
+    term_starts: Vec<Position>,
+    /// The membership entries after the checkpoint.
+    memberships: Vec<(LogIndex, Membership)>,
+    pub tail: Tail,
+    pub space: Space,
+    /// The last entry that raft-rs may put in an append right now, if any.
+    pub on_offer: Option<LogIndex>,
+}
+
+impl Store {
+    pub fn empty(quota: u64) -> Self {
+        let position = Position::default();
+        Self {
+            checkpoint: Checkpoint {
+                position,
+                membership: Membership::default(),
+                state: Bytes::new(),
+            },
+            last: position,
+            commit: position.index,
+            term_starts: Vec::new(),
+            memberships: Vec::new(),
+            tail: Tail::default(),
+            space: Space::new(quota, Vec::new()),
+            on_offer: None,
+        }
+    }
+
+    pub fn recover(quota: u64, recovered: Recovered) -> Self {
+        let memberships = recovered.membership_entries.iter();
+        Self {
+            last: recovered.last,
+            commit: recovered
+                .commit
+                .min(recovered.last.index)
+                .max(recovered.checkpoint.position.index),
+            checkpoint: recovered.checkpoint,
+            term_starts: recovered.term_starts,
+            memberships: memberships
+                .filter_map(|entry| Some((entry.position.index, membership_in(entry)?)))
+                .collect(),
+            tail: Tail::default(),
+            space: Space::new(quota, recovered.footprints),
+            on_offer: None,
+        }
+    }
+
+    pub fn exists(&self) -> bool {
+        !self.checkpoint.membership.voters.is_empty()
+    }
+
+    /// The index of the checkpoint.
+    pub fn base(&self) -> LogIndex {
+        self.checkpoint.position.index
+    }
+
+    pub fn term_at(&self, index: LogIndex) -> Option<Term> {
+        (self.base()..=self.last.index).contains(&index).then(|| {
+            let started = self.term_starts.partition_point(|start| start.index <= index);
+            self.term_starts[..started].last().unwrap_or(&self.checkpoint.position).term
+        })
+    }
+
+    pub fn holds(&self, position: Position) -> bool {
+        self.term_at(position.index) == Some(position.term)
+    }
+
+    pub fn committed(&self) -> Position {
+        let term = self.term_at(self.commit).expect("the commit index is within the log");
+        Position { term, index: self.commit }
+    }
+
+    pub fn membership_at(&self, index: LogIndex) -> &Membership {
+        let latest = self.memberships.iter().rfind(|(at, _)| *at <= index);
+        latest.map_or(&self.checkpoint.membership, |(_, membership)| membership)
+    }
+
+    /// The membership in force: the last one in the log, committed or not.
+    pub fn membership(&self) -> &Membership {
+        self.membership_at(self.last.index)
+    }
+
+    /// Where the membership in force is, unless it is known to be committed.
+    pub fn pending_membership(&self) -> Option<LogIndex> {
+        self.memberships.last().map(|(index, _)| *index).filter(|&index| index > self.commit)
+    }
+
+    /// How far the memberships are certainly committed. A leader proposes one only when the one
+    /// before it is committed, so that holds for all but the last, whatever became of the hint.
+    pub fn settled_through(&self) -> LogIndex {
+        let previous = self.memberships.iter().rev().nth(1);
+        previous.map_or(self.commit, |(index, _)| self.commit.max(*index))
+    }
+
+    /// How many of these consecutive entries the log holds already, and how many it would hold
+    /// after taking as many as its quota allows.
+    pub fn fit(&self, entries: &[Entry]) -> (usize, usize) {
+        let held = entries.iter().take_while(|entry| self.holds(entry.position)).count();
+        let Some(first) = entries.get(held) else { return (held, held) };
+        let room = self.space.room_after(LogIndex(first.position.index.0 - 1));
+        let mut bytes = 0;
+        let fitting = entries[held..].iter().take_while(|entry| {
+            bytes += cost(entry);
+            bytes <= room
+        });
+        (held, held + fitting.count())
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        if entry.position.term != self.last.term {
+            self.term_starts.push(entry.position);
+        }
+        self.last = entry.position;
+        self.memberships.extend(membership_in(&entry).map(|new| (self.last.index, new)));
+        self.space.push(self.last.index, cost(&entry));
+        self.tail.push(entry);
+    }
+
+    pub fn cut_after(&mut self, index: LogIndex) {
+        let term = self.term_at(index).expect("a log is cut between its checkpoint and its end");
+        self.last = Position { term, index };
+        self.commit = self.commit.min(index);
+        self.term_starts.retain(|start| start.index <= index);
+        self.memberships.retain(|(at, _)| *at <= index);
+        self.tail.cut_after(index);
+        self.space.cut_after(index);
+        self.space.drop_through(self.base());
+    }
+
+    /// Drops the entries that the checkpoint covers. The log must hold its position.
+    pub fn truncate(&mut self, checkpoint: Checkpoint) {
+        let index = checkpoint.position.index;
+        self.checkpoint = checkpoint;
+        self.commit = self.commit.max(index);
+        self.term_starts.retain(|start| start.index > index);
+        self.memberships.retain(|(at, _)| *at > index);
+        self.tail.shrink(0, index);
+        self.space.drop_through(index);
+    }
+
+    pub fn reset(&mut self, checkpoint: Checkpoint) {
+        self.cut_after(self.base());
+        self.last = checkpoint.position;
+        self.truncate(checkpoint);
+    }
+}
+
+pub(crate) fn membership_in(entry: &Entry) -> Option<Membership> {
+    (entry.kind == EntryKind::Membership).then(|| encoding::decode(&entry.data).ok())?
+}

@@ -1,0 +1,32 @@
+//! What keeps a replica from doing its job, in words for the operator.
+
+use serde::{Deserialize, Serialize};
+use weir_records::{BrokerId, LogIndex};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Trouble {
+    #[error("it has no log, and no peer that has one has answered; start the other brokers")]
+    NoLog,
+    #[error(
+        "it cannot prove its disk current and waits for broker {}; start it, or vouch for this disk",
+        list(.0)
+    )]
+    WaitingFor(Vec<BrokerId>),
+    #[error("it is copying the log from broker {from}, and has reached entry {at} of {end}")]
+    Copying { from: BrokerId, at: LogIndex, end: LogIndex },
+    #[error(
+        "a majority has empty or damaged disks (broker {}); put their disks back, or revive the log from the bucket",
+        list(.0)
+    )]
+    MajorityLost(Vec<BrokerId>),
+    #[error("it has no leader; check that a majority of brokers {} is up and connected", list(.0))]
+    NoLeader(Vec<BrokerId>),
+    #[error("its disk has not finished a write for {millis} ms; check the disk")]
+    DiskStalled { millis: u64 },
+    #[error("its log is at its quota and takes no more entries; check that sealing keeps up")]
+    Full,
+}
+
+fn list(brokers: &[BrokerId]) -> String {
+    brokers.iter().map(BrokerId::to_string).collect::<Vec<_>>().join(", ")
+}
