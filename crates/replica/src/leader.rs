@@ -51,14 +51,19 @@ impl Replica {
         self.propose_as(EntryKind::Command, data)
     }
 
+    /// It leads, is not handing over, and its disk is not swamped.
+    pub fn takes_proposals(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.successor.is_none())
+            && self.writes.backlog <= LEADER_BACKLOG_BYTES
+    }
+
     pub(crate) fn propose_as(
         &mut self,
         kind: EntryKind,
         data: Bytes,
     ) -> Result<Position, NotLeader> {
-        if self.leadership.as_ref().is_none_or(|leadership| leadership.successor.is_some())
+        if !self.takes_proposals()
             || footprint(data.len()) > self.store().space.room_for_proposals()
-            || self.writes.backlog > LEADER_BACKLOG_BYTES
         {
             return Err(NotLeader);
         }
