@@ -11,6 +11,8 @@ use weir_records::crc32c;
 
 /// The most that `max.message.bytes` may be. A batch is never split between log entries.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// Values are kept as they were written, and a number can have any length of leading zeros.
+const MAX_VALUE_LENGTH: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicSettings {
@@ -164,7 +166,8 @@ impl TopicSettings {
         for (name, value) in given {
             let value = value.trim();
             let rule = rule(name)?;
-            (rule.set)(&mut settings, value).ok_or_else(|| BadSetting::Value {
+            let set = (rule.set)(&mut settings, value).filter(|()| value.len() <= MAX_VALUE_LENGTH);
+            set.ok_or_else(|| BadSetting::Value {
                 name: name.to_owned(),
                 value: value.to_owned(),
                 allowed: rule.allowed.to_owned(),

@@ -1,0 +1,153 @@
+use std::time::Duration;
+
+use tokio::time::sleep;
+use weir_catalog::{Catalog, Command, verify};
+use weir_records::{Offset, PartitionId};
+
+use crate::cluster::{Cluster, RECORD_BYTES, SHARD, settle};
+
+#[tokio::test(start_paused = true)]
+async fn expired_records_leave_the_bucket_and_pin_no_others() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    let brief = PartitionId::new(cluster.topic("brief", 1, &[("retention.ms", "1000000")]), 0);
+    let lasting = PartitionId::new(cluster.topic("lasting", 1, &[]), 0);
+    cluster.seal(SHARD, 20).await;
+    sleep(Duration::from_secs(700)).await;
+    cluster.seal(SHARD, 5).await;
+    settle().await;
+    assert_eq!((cluster.now().start(brief), cluster.keys(".data").len()), (Some(Offset(0)), 50));
+
+    settle().await;
+    assert_eq!((cluster.now().start(brief), cluster.keys(".data").len()), (Some(Offset(20)), 30));
+    assert_eq!((cluster.read(brief).await.len(), cluster.read(lasting).await.len()), (5, 25));
+    assert_eq!(cluster.keys(".checkpoint").len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_is_trimmed_to_its_size_as_it_grows() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    let limit = (RECORD_BYTES * 5).to_string();
+    let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.bytes", &limit)]), 0);
+    for end in [20, 30] {
+        cluster.seal(SHARD, end - cluster.now().history().sealed_end(scans).0 as usize).await;
+        settle().await;
+        assert_eq!(cluster.now().start(scans), Some(Offset(end as u64 - 5)));
+        assert_eq!(cluster.keys(".data").len(), 5);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_reads_nothing_while_nothing_is_due() {
+    let mut cluster = Cluster::found(1);
+    cluster.config.orphan_interval = Duration::from_secs(3600);
+    let _keeper = cluster.keeper();
+    cluster.topic("scans", 8, &[]);
+    cluster.seal(SHARD, 30).await;
+    settle().await;
+    let before = cluster.bucket.counts();
+    settle().await;
+    assert_eq!(cluster.bucket.counts(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_topic_stays_in_the_bucket_until_its_deletion_is_archived() {
+    let cluster = Cluster::found(1);
+    let keeper = cluster.keeper();
+    cluster.topic("scans", 2, &[]);
+    cluster.seal(SHARD, 12).await;
+    settle().await;
+    drop(keeper);
+    let objects = cluster.keys("objects/");
+
+    // This keeper sees the deletion, and never sees it archived.
+    cluster.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    let mut cut_off = cluster.clone();
+    cut_off.stale_view = Some(cluster.now());
+    let keeper = cut_off.keeper();
+    settle().await;
+    drop(keeper);
+    assert_eq!(cluster.keys("objects/"), objects);
+
+    let _keeper = cluster.keeper();
+    settle().await;
+    assert_eq!(cluster.keys("objects/"), cluster.keys(".checkpoint"));
+    assert_eq!(cluster.keys(".checkpoint").len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_kept_however_old_until_its_range_is_sealed_under_other_names() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    cluster.topic("scans", 1, &[]);
+    let key = cluster.upload(SHARD).await.objects()[0].key.to_string();
+    sleep(Duration::from_secs(24 * 3600)).await;
+    let bytes = cluster.bucket.peek(&key).expect("it could still be recorded");
+
+    cluster.seal(SHARD, 1).await;
+    settle().await;
+    assert_eq!(cluster.bucket.peek(&key), None);
+
+    cluster.bucket.replace(&key, Some(bytes)); // A PUT that was given up lands at last.
+    cluster.bucket.replace("objects/notes.txt", Some("not Weir's".into()));
+    settle().await;
+    assert_eq!(cluster.bucket.peek(&key), None);
+    assert_eq!(cluster.keys("objects/").len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_or_empty_catalog_deletes_nothing() {
+    let cluster = Cluster::found(1);
+    let empty = Catalog::found(cluster.now().founding());
+    let keeper = cluster.keeper();
+    cluster.topic("scans", 1, &[]);
+    cluster.seal(SHARD, 2).await;
+    let stale = Catalog::clone(&cluster.now());
+    cluster.seal(SHARD, 3).await;
+    drop(keeper);
+
+    let before = cluster.keys("objects/");
+    for catalog in [empty, stale] {
+        let impostor = Cluster::start(cluster.bucket.clone(), catalog, 2);
+        let _ = impostor.apply(Command::DeleteTopic { name: "scans".into() });
+        let _keeper = impostor.keeper();
+        settle().await;
+        assert_eq!(cluster.keys("objects/"), before);
+        assert_ne!(impostor.trouble("archive"), "");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_index_deletes_nothing_below_it_and_does_not_stop_sealing() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    cluster.topic("scans", 1, &[]);
+    cluster.seal(SHARD, 9).await;
+    settle().await;
+    let index = cluster.keys(".index-2").remove(0);
+    let sound = cluster.bucket.peek(&index);
+    cluster.bucket.replace(&index, Some("rubbish".into()));
+    cluster.seal(SHARD, 1).await;
+    settle().await;
+    assert!(cluster.trouble("orphans").contains(&index));
+    assert_eq!(cluster.now().unarchived_bytes(), 0);
+
+    cluster.bucket.replace(&index, sound);
+    assert_eq!(verify(&cluster.bucket, |_| ()).await.records, 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_keeps_to_its_rate() {
+    let mut cluster = Cluster::found(1);
+    (cluster.config.deletes_per_second, cluster.config.fanout) = (1, 64);
+    let _keeper = cluster.keeper();
+    cluster.topic("scans", 1, &[]);
+    cluster.seal(SHARD, 400).await;
+    settle().await;
+    cluster.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    sleep(Duration::from_secs(150)).await;
+    assert!((200..400).contains(&cluster.keys(".data").len()));
+    sleep(Duration::from_secs(400)).await;
+    assert!(cluster.keys(".data").is_empty());
+}

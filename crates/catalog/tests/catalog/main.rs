@@ -1,0 +1,10 @@
+//! The catalog's promises, shown on a bucket in memory with time paused.
+
+mod archive;
+mod cluster;
+mod deletion;
+mod disaster;
+mod placement;
+mod storm;
+mod topics;
+mod verify;

@@ -1,0 +1,49 @@
+use weir_catalog::{Command, verify};
+use weir_tier::MemoryBucket;
+
+use crate::cluster::SHARD;
+use crate::disaster::sealed;
+
+#[tokio::test(start_paused = true)]
+async fn a_sound_bucket_is_counted_with_its_orphans_and_left_unchanged() {
+    let (cluster, _) = sealed(10).await;
+    let (winner, loser) = (cluster.upload(SHARD).await, cluster.upload(SHARD).await);
+    assert_eq!(verify(&cluster.bucket, |_| ()).await.pending, 4);
+    cluster.apply(Command::Seal(winner)).unwrap();
+    let keeper = cluster.keeper();
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    drop(keeper);
+
+    let (before, mut calls) = (cluster.bucket.counts(), 0);
+    let report = verify(&cluster.bucket, |_| calls += 1).await;
+    assert!(report.is_sound() && calls > 10, "{report:?}");
+    assert_eq!((report.records, report.orphans, report.pending), (11, 2, 0));
+    assert!(report.orphan_keys.contains(&loser.checkpoint.key.to_string()));
+    let after = cluster.bucket.counts();
+    assert_eq!((after.puts, after.deletes), (before.puts, before.deletes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_object_that_matters_is_named_when_it_is_damaged() {
+    let (cluster, _) = sealed(30).await;
+    let mut keys = cluster.keys("objects/");
+    keys.extend(cluster.keys("archive/snapshots").pop());
+    keys.extend(cluster.keys("archive/slots").into_iter().take(1));
+    for key in keys {
+        let sound = cluster.bucket.peek(&key).unwrap();
+        let mut flipped = sound.to_vec();
+        flipped[sound.len() / 2] ^= 1;
+        let lost = key.starts_with("objects/").then_some(None);
+        for damaged in [Some(flipped.into())].into_iter().chain(lost) {
+            cluster.bucket.replace(&key, damaged);
+            let problems = verify(&cluster.bucket, |_| ()).await.problems;
+            assert!(problems.iter().any(|problem| problem.contains(&key)), "{key}: {problems:?}");
+        }
+        cluster.bucket.replace(&key, Some(sound));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_bucket_is_not_sound() {
+    assert!(!verify(&MemoryBucket::new(1), |_| ()).await.is_sound());
+}
