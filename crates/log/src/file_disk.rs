@@ -1,0 +1,215 @@
+//! The real disk: a locked directory, and a mark in `/dev/shm`.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+use weir_records::{BrokerId, crc32c};
+
+use crate::{Disk, DiskFile, LogError};
+
+/// Many disks that offer 512-byte sectors rewrite 4 KiB to change one, and a power cut could then
+/// take acknowledged neighbours with it.
+const BLOCK: usize = 4096;
+const LARGEST_MARK: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum WriteMode {
+    /// Past the page cache, where the file system allows it.
+    #[default]
+    Direct,
+    Buffered,
+}
+
+pub struct FileDisk {
+    path: PathBuf,
+    location: String,
+    /// Holds the lock. It is on the directory itself, which has no lock file to delete by mistake.
+    directory: File,
+    mode: WriteMode,
+    mark_dir: PathBuf,
+    mark: OnceLock<Option<File>>,
+}
+
+impl FileDisk {
+    /// Creates `dir` if need be, and locks it. `mark_dir` must be in memory, so that a reboot
+    /// empties it; the default is `/dev/shm`. Where it is missing, every start is a full rejoin.
+    pub fn open(dir: &Path, mark_dir: Option<&Path>) -> Result<Self, LogError> {
+        let location = dir.display().to_string();
+        let failed = |source| LogError::io("open the log", &location, source);
+        fs::create_dir_all(dir).map_err(failed)?;
+        let path = dir.canonicalize().map_err(failed)?;
+        let directory = File::open(&path).map_err(failed)?;
+        match directory.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(LogError::Locked { dir: location }),
+            Err(TryLockError::Error(source)) => return Err(failed(source)),
+        }
+        // A name is durable only once its directory is, and the last process may have died first.
+        directory.sync_all().map_err(failed)?;
+        for parent in path.ancestors().skip(1).filter_map(|parent| File::open(parent).ok()) {
+            // One that cannot be synced, such as a read-only root, was not just made by us.
+            let _ = parent.sync_all();
+        }
+        let mark_dir = mark_dir.unwrap_or(Path::new("/dev/shm")).to_owned();
+        let (mode, mark) = (WriteMode::default(), OnceLock::new());
+        Ok(Self { path, location, directory, mode, mark_dir, mark })
+    }
+
+    #[must_use]
+    pub fn with_mode(self, mode: WriteMode) -> Self {
+        Self { mode, ..self }
+    }
+
+    /// Where this directory's mark is kept, for whoever deletes the directory for good.
+    pub fn mark_path(&self, broker: BrokerId) -> PathBuf {
+        let path = self.path.as_os_str().as_encoded_bytes();
+        let reversed: Vec<u8> = path.iter().rev().copied().collect();
+        let name = format!("weir-{broker}-{:08x}{:08x}.mark", crc32c(path), crc32c(&reversed));
+        self.mark_dir.join(name)
+    }
+
+    fn mark_file(&self, broker: BrokerId) -> Option<&File> {
+        let open = || {
+            let path = self.mark_path(broker);
+            open_own_file(&path)
+                .inspect_err(|error| {
+                    let path = path.display();
+                    tracing::warn!(%path, %error, "no mark can be kept: each start will rejoin");
+                })
+                .ok()
+        };
+        self.mark.get_or_init(open).as_ref()
+    }
+
+    fn open_file(&self, name: &str, create: bool) -> io::Result<File> {
+        let open = |flags: OFlags| {
+            let mut options = OpenOptions::new();
+            options.read(true).write(true).create(create).custom_flags(flags.bits() as i32);
+            options.open(self.path.join(name))
+        };
+        match self.mode {
+            WriteMode::Direct => open(DURABLE | DIRECT).or_else(|error| {
+                let unsupported = Errno::from_io_error(&error) == Some(Errno::INVAL);
+                if unsupported { open(DURABLE) } else { Err(error) }
+            }),
+            WriteMode::Buffered => open(DURABLE),
+        }
+    }
+}
+
+/// Anyone can make files where marks are kept. One that another user planted proves nothing.
+fn open_own_file(path: &Path) -> io::Result<File> {
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).create(true).mode(0o600);
+    let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(path)?;
+    if file.metadata()?.uid() != rustix::process::geteuid().as_raw() {
+        return Err(io::Error::other("it belongs to another user"));
+    }
+    // Claims its page now, so that storing a mark cannot fail later for want of one.
+    reserve(&file, BLOCK as u64)?;
+    Ok(file)
+}
+
+#[cfg(target_os = "linux")]
+const DIRECT: OFlags = OFlags::DIRECT;
+#[cfg(not(target_os = "linux"))]
+const DIRECT: OFlags = OFlags::empty();
+
+/// Only on Linux does `O_DSYNC` flush the drive's own cache. Elsewhere each write is then synced.
+#[cfg(target_os = "linux")]
+const DURABLE: OFlags = OFlags::DSYNC;
+#[cfg(not(target_os = "linux"))]
+const DURABLE: OFlags = OFlags::empty();
+
+fn reserve(file: &File, size: u64) -> io::Result<()> {
+    match rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, size) {
+        Err(Errno::OPNOTSUPP) => file.set_len(size.max(file.metadata()?.len())),
+        outcome => Ok(outcome?),
+    }
+}
+
+impl Disk for FileDisk {
+    fn location(&self) -> &str {
+        &self.location
+    }
+
+    fn block_size(&self) -> usize {
+        BLOCK
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(self.open_file(name, false)?))
+    }
+
+    fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>> {
+        let file = self.open_file(name, true)?;
+        reserve(&file, size)?;
+        file.sync_all()?;
+        self.directory.sync_all()?;
+        Ok(Arc::new(file))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))?;
+        self.directory.sync_all()
+    }
+
+    fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>> {
+        let mut mark = Vec::new();
+        if let Some(mut file) = self.mark_file(broker) {
+            io::Seek::rewind(&mut file)?;
+            file.take(LARGEST_MARK).read_to_end(&mut mark)?;
+        }
+        Ok(mark)
+    }
+
+    fn store_mark(&self, broker: BrokerId, mark: &[u8]) -> io::Result<()> {
+        // A signal does not interrupt the copy into one page, which holds over 100 replicas. A
+        // longer mark that is torn fails its checksum, and the start that follows is a rejoin.
+        self.mark_file(broker).map_or(Ok(()), |file| file.write_all_at(mark, 0))
+    }
+}
+
+impl DiskFile for File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut filled = 0;
+        while filled < buffer.len() && filled % BLOCK == 0 {
+            match FileExt::read_at(self, &mut buffer[filled..], at + filled as u64) {
+                Ok(0) => break,
+                Ok(read) => filled += read,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        buffer[filled..].fill(0);
+        Ok(())
+    }
+
+    fn write_at(&self, at: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, at)?;
+        if DURABLE.is_empty() { self.sync_data() } else { Ok(()) }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_all()?;
+        // Pages whose write failed stay in the cache, marked clean, and would read as if written.
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed)?;
+        Ok(())
+    }
+}

@@ -1,0 +1,341 @@
+//! What each change does to a replica's head and streams.
+//!
+//! Invariant: after a crash the log holds the changes up to some point, which may lie inside an
+//! `Append`. Only a `Commit` or a `Truncate` may be lost from before that point.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use weir_records::{BrokerId, Life, LogId, LogIndex};
+
+use crate::checkpoint::Unwritten;
+use crate::entry::{self, Landmark};
+use crate::frame::StreamId;
+use crate::manifest::{Head, Stretch};
+use crate::relocation::Relocation;
+use crate::writer::Writer;
+use crate::{Change, Checkpoint, Disk, Entry, LogError, LogReader, Recovered, recovery, space};
+
+/// How much of the waiting checkpoints rides along with a write, and how much a step of `tidy` writes.
+const CHECKPOINT_PER_WRITE: usize = 64 << 10;
+const CHECKPOINT_PER_STEP: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct LogConfig {
+    pub broker: BrokerId,
+    /// The most that the log may take on disk.
+    pub capacity: u64,
+    pub life: Life,
+}
+
+/// Its methods block, so a broker gives it a thread.
+pub struct Log {
+    writer: Writer,
+    relocation: Relocation,
+    /// Of `Truncate`s that have yet to take effect: at most one for each replica, oldest first.
+    checkpoints: Vec<Unwritten>,
+    /// The streams that may be appended to. One from an earlier start may not: a torn write can
+    /// have left other bytes under its next offsets.
+    growing: BTreeMap<LogId, Growing>,
+    failed: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Growing {
+    stream: StreamId,
+    end: u64,
+    last_landmark: u64,
+}
+
+impl Log {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        config: LogConfig,
+    ) -> Result<(Self, BTreeMap<LogId, Recovered>), LogError> {
+        let (reader, resume, recovered) = recovery::recover(&*disk, &config)?;
+        let segment_limit = space::segment_limit(config.capacity, reader.identity.segment_size)?;
+        let mut log = Self {
+            writer: Writer::new(disk, reader, segment_limit, resume)?,
+            relocation: Relocation::default(),
+            checkpoints: Vec::new(),
+            growing: BTreeMap::new(),
+            failed: false,
+        };
+        log.relocation.make_room(&mut log.writer)?;
+        Ok((log, recovered))
+    }
+
+    /// On return the changes are durable and the mark has advanced. An error must end the process.
+    pub fn write(&mut self, changes: &[(LogId, Change)]) -> Result<(), LogError> {
+        self.unless_failed(|log| {
+            for (id, change) in changes {
+                log.apply(*id, change)?;
+            }
+            if changes.iter().all(|(_, change)| matches!(change, Change::Commit(_))) {
+                return Ok(());
+            }
+            log.write_checkpoints(CHECKPOINT_PER_WRITE)?;
+            log.writer.flush()
+        })
+    }
+
+    /// A small step of housekeeping, for when no write is waiting. True if there may be more.
+    pub fn tidy(&mut self) -> Result<bool, LogError> {
+        self.unless_failed(|log| {
+            if log.checkpoints.is_empty() {
+                return log.relocation.step(&mut log.writer);
+            }
+            log.write_checkpoints(CHECKPOINT_PER_STEP)?;
+            log.writer.flush().map(|()| true)
+        })
+    }
+
+    pub fn reader(&self) -> LogReader {
+        self.writer.reader.clone()
+    }
+
+    fn unless_failed<T>(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<T, LogError>,
+    ) -> Result<T, LogError> {
+        let outcome = if self.failed { Err(LogError::Failed) } else { work(self) };
+        self.failed = outcome.is_err();
+        outcome
+    }
+
+    fn apply(&mut self, log: LogId, change: &Change) -> Result<(), LogError> {
+        // Only appends are refused for want of room: the other changes are how room is made.
+        self.relocation.make_room(&mut self.writer)?;
+        self.writer.prepare()?;
+        match change {
+            Change::Append(entries) => self.append(log, entries)?,
+            Change::Vote(vote) => self.writer.head(log).vote = *vote,
+            Change::Commit(index) => {
+                if let Some(head) = self.writer.head_for_hint(log) {
+                    head.commit = head.commit.max(head.last_index().min(*index));
+                }
+            }
+            Change::Truncate(checkpoint) => self.truncate(log, checkpoint)?,
+            Change::Reset(checkpoint) => self.reset(log, checkpoint)?,
+            Change::Prove => {
+                // The replica may count as whole only because it has truncated its damage away.
+                self.finish_checkpoint(log)?;
+                let head = self.writer.head(log);
+                (head.whole, head.proven) = (true, true);
+            }
+            Change::Doubt => {
+                let head = self.writer.head(log);
+                (head.whole, head.proven) = (false, false);
+            }
+            Change::Remove => {
+                self.abandon_checkpoint(log);
+                self.growing.remove(&log);
+                self.writer.remove_head(log);
+            }
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, log: LogId, entries: &[Entry]) -> Result<(), LogError> {
+        let Some(first) = entries.first().map(|entry| entry.position.index) else { return Ok(()) };
+        if self.checkpoints.iter().any(|next| next.log == log && next.position.index >= first) {
+            self.finish_checkpoint(log)?;
+        }
+        let head = self.started(log).ok_or(LogError::Gap { log, index: first })?;
+        let (base, last) = (head.base.index, head.last_index());
+        if first <= last {
+            self.drop_from(log, first.max(base.next()))?;
+        }
+        entries
+            .iter()
+            .filter(|entry| entry.position.index > base)
+            .try_for_each(|entry| self.append_entry(log, entry))
+    }
+
+    fn append_entry(&mut self, log: LogId, entry: &Entry) -> Result<(), LogError> {
+        let index = entry.position.index;
+        if self.started(log).is_none_or(|head| head.last_index().next() != index) {
+            return Err(LogError::Gap { log, index });
+        }
+        // The replica already spends the quota that its `Truncate` freed. It must not take the
+        // room that the checkpoint needs to free it in fact.
+        let waiting: usize = self.checkpoints.iter().map(Unwritten::bytes_left).sum();
+        if waiting > 0
+            && !self.relocation.can_spare(&mut self.writer, waiting + entry.data.len())?
+        {
+            self.write_checkpoints(usize::MAX)?;
+        }
+
+        let Growing { stream, end: offset, mut last_landmark } = match self.growing.get(&log) {
+            Some(growing) => *growing,
+            None => Growing { stream: self.writer.new_stream(), end: 0, last_landmark: 0 },
+        };
+        self.writer.put(stream, offset, &entry::header(stream, entry))?;
+        let mut end = offset + entry::HEADER as u64;
+        let mut slices = entry.data.chunks(self.slice());
+        loop {
+            if !self.relocation.make_room(&mut self.writer)? {
+                return Err(self.writer.out_of_space());
+            }
+            let Some(slice) = slices.next() else { break };
+            self.writer.put(stream, end, slice)?;
+            end += slice.len() as u64;
+        }
+
+        if offset - last_landmark >= self.writer.reader.landmark_spacing() {
+            self.writer.reader.index().add_landmark(stream, Landmark { index, offset });
+            last_landmark = offset;
+        }
+        self.growing.insert(log, Growing { stream, end, last_landmark });
+        let head = self.writer.head(log);
+        head.newest = entry.position;
+        match head.stretches.last_mut() {
+            Some(last) if last.stream == stream => (last.offsets.end, last.last) = (end, index),
+            _ => {
+                head.stretches.push(Stretch { stream, offsets: 0..end, first: index, last: index })
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops the entries from `from` on, which is after the checkpoint.
+    fn drop_from(&mut self, log: LogId, from: LogIndex) -> Result<(), LogError> {
+        // Where an entry begins has to be read from the disk.
+        self.writer.flush()?;
+        self.growing.remove(&log);
+        let last_kept = LogIndex(from.0 - 1);
+        let head = self.writer.head(log);
+        head.commit = head.commit.min(last_kept);
+        let (base, stretches) = (head.base.index, std::mem::take(&mut head.stretches));
+        for mut stretch in stretches {
+            if stretch.first >= from || last_kept == base {
+                self.writer.release(&stretch);
+                continue;
+            }
+            if stretch.last >= from {
+                stretch.offsets.end = self.writer.reader.offset_of(&stretch, from);
+                stretch.last = last_kept;
+                self.writer.keep_only(stretch.stream, stretch.offsets.clone());
+            }
+            self.writer.head(log).stretches.push(stretch);
+        }
+        Ok(())
+    }
+
+    fn truncate(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
+        let index = checkpoint.position.index;
+        let Some(head) = self.started(log).filter(|head| index <= head.last_index()) else {
+            return self.reset(log, checkpoint);
+        };
+        let overtaken = |next: &Unwritten| next.log == log && next.position.index > index;
+        if index >= head.base.index && !self.checkpoints.iter().any(overtaken) {
+            self.abandon_checkpoint(log);
+            self.checkpoints.push(Unwritten::new(log, self.writer.new_stream(), checkpoint));
+        }
+        Ok(())
+    }
+
+    fn reset(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
+        self.abandon_checkpoint(log);
+        self.write_checkpoints(usize::MAX)?;
+        let mut unwritten = Unwritten::new(log, self.writer.new_stream(), checkpoint);
+        self.put_checkpoint(&mut unwritten, usize::MAX)?;
+        self.writer.prepare()?;
+        self.growing.remove(&log);
+        let head = self.writer.head(log);
+        let old = head.clone();
+        *head = Head {
+            commit: checkpoint.position.index,
+            base: checkpoint.position,
+            checkpoint: Some(unwritten.stretch),
+            stretches: Vec::new(),
+            newest: checkpoint.position,
+            ..old
+        };
+        old.streams().for_each(|stretch| self.writer.release(stretch));
+        Ok(())
+    }
+
+    /// Writes about `budget` bytes of the waiting checkpoints, the one nearest its end first.
+    fn write_checkpoints(&mut self, mut budget: usize) -> Result<(), LogError> {
+        self.checkpoints.sort_by_key(|next| std::cmp::Reverse(next.bytes_left()));
+        while let Some(mut next) = self.checkpoints.pop() {
+            budget = self.put_checkpoint(&mut next, budget)?;
+            if next.bytes_left() > 0 {
+                self.checkpoints.push(next);
+                break;
+            }
+            self.adopt(next)?;
+        }
+        Ok(())
+    }
+
+    fn finish_checkpoint(&mut self, log: LogId) -> Result<(), LogError> {
+        let Some(mut next) = self.take_checkpoint(log) else { return Ok(()) };
+        self.put_checkpoint(&mut next, usize::MAX)?;
+        self.adopt(next)
+    }
+
+    fn abandon_checkpoint(&mut self, log: LogId) {
+        if let Some(abandoned) = self.take_checkpoint(log) {
+            self.writer.release(&abandoned.stretch);
+        }
+    }
+
+    fn take_checkpoint(&mut self, log: LogId) -> Option<Unwritten> {
+        let place = self.checkpoints.iter().position(|next| next.log == log)?;
+        Some(self.checkpoints.remove(place))
+    }
+
+    /// Returns what is left of the budget.
+    fn put_checkpoint(
+        &mut self,
+        next: &mut Unwritten,
+        mut budget: usize,
+    ) -> Result<usize, LogError> {
+        while next.bytes_left() > 0 && budget > 0 {
+            self.relocation.make_room(&mut self.writer)?;
+            let (offset, bytes) = next.take(budget.min(self.slice()));
+            self.writer.put(next.stretch.stream, offset, &bytes)?;
+            budget -= bytes.len();
+        }
+        Ok(budget)
+    }
+
+    /// Makes a `Truncate` take effect, now that its checkpoint has been put.
+    fn adopt(
+        &mut self,
+        Unwritten { log, position, stretch, .. }: Unwritten,
+    ) -> Result<(), LogError> {
+        self.writer.prepare()?;
+        let head = self.writer.head(log);
+        (head.base, head.commit) = (position, head.commit.max(position.index));
+        let covered = head.stretches.partition_point(|stretch| stretch.last <= position.index);
+        let old = head.checkpoint.replace(stretch);
+        let dropped: Vec<_> = head.stretches.drain(..covered).chain(old).collect();
+        match head.stretches.first().map(|first| first.stream) {
+            Some(stream) => {
+                let around =
+                    self.writer.reader.index().landmarks_around(stream, position.index.next());
+                let first = &mut self.writer.head(log).stretches[0];
+                if let Some(Landmark { index, offset }) = around[0] {
+                    (first.first, first.offsets.start) = (index, offset);
+                    self.writer.keep_only(stream, offset..u64::MAX);
+                }
+            }
+            None => drop(self.growing.remove(&log)),
+        }
+        dropped.iter().for_each(|stretch| self.writer.release(stretch));
+        Ok(())
+    }
+
+    /// The head of a replica that has a log, and not just a vote.
+    fn started(&self, log: LogId) -> Option<&Head> {
+        self.writer.heads().get(&log).filter(|head| head.checkpoint.is_some())
+    }
+
+    /// The most to put before looking at the reserve again.
+    fn slice(&self) -> usize {
+        self.writer.reader.segment_size() / 4
+    }
+}

@@ -1,0 +1,84 @@
+//! What ends every write: all that there is to know about the log, but for the bytes of its streams.
+//!
+//! A broker holds a handful of replicas, so this is a few hundred bytes, and mostly takes the place
+//! of padding. In return no vote ever has to be looked for, kept alive or relocated.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use weir_records::{Life, LogId, LogIndex, Position};
+
+use crate::Vote;
+use crate::entry::Landmark;
+use crate::frame::{SegmentId, StreamId, WriteNumber};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    pub life: Life,
+    pub previous: WriteName,
+    /// A bit for each segment that may hold something live. Recovery reads no other.
+    pub in_use: Vec<u8>,
+    /// Where writing goes on when this segment is full. If that file is lost, so may be writes.
+    pub spare: Option<SegmentId>,
+    pub heads: BTreeMap<LogId, Head>,
+}
+
+impl Manifest {
+    pub fn uses(&self, segment: SegmentId) -> bool {
+        self.in_use.get(segment.place() / 8).is_some_and(|bits| bits >> (segment.0 % 8) & 1 == 1)
+    }
+}
+
+/// Tells a write from every other, also from one with the same number on a copy of the disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteName {
+    pub life: Life,
+    pub number: WriteNumber,
+    pub checksum: u32,
+}
+
+/// One replica.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Head {
+    pub vote: Vote,
+    pub commit: LogIndex,
+    /// It has had a `Prove`, and since then neither a `Doubt` nor damage.
+    pub whole: bool,
+    /// It belongs in the mark. That is not for the disk to say.
+    #[serde(skip)]
+    pub proven: bool,
+    /// Of the checkpoint.
+    pub base: Position,
+    /// A replica may vote before it has a log. It is then not recovered.
+    pub checkpoint: Option<Stretch>,
+    /// The entries, in order and with no gap. Each start and each overwrite begins a new stretch.
+    pub stretches: Vec<Stretch>,
+    /// Of the entry appended last. It serves only to compare the head with its mark.
+    pub newest: Position,
+}
+
+impl Head {
+    pub fn last_index(&self) -> LogIndex {
+        self.stretches.last().map_or(self.base.index, |stretch| stretch.last)
+    }
+
+    pub fn streams(&self) -> impl Iterator<Item = &Stretch> {
+        self.checkpoint.iter().chain(&self.stretches)
+    }
+}
+
+/// The live part of a stream. It may begin with a few entries that the checkpoint covers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    pub stream: StreamId,
+    pub offsets: Range<u64>,
+    pub first: LogIndex,
+    pub last: LogIndex,
+}
+
+impl Stretch {
+    pub fn start(&self) -> Landmark {
+        Landmark { index: self.first, offset: self.offsets.start }
+    }
+}

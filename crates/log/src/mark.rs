@@ -1,0 +1,68 @@
+//! The mark: the name of the last durable write, kept off the disk (I12).
+//!
+//! Invariant: nothing is acknowledged until the mark names the write that holds it. So a disk whose
+//! newest write is that one, or the one after it, holds all that was acknowledged. No old copy of
+//! the disk does, nor one that went another way from an old copy.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use weir_records::{BrokerId, LogId, Position};
+
+use crate::identity::{unwrap, wrap};
+use crate::manifest::{Head, Manifest, WriteName};
+use crate::{Disk, LogError, Vote};
+
+#[derive(Serialize, Deserialize)]
+pub struct Mark {
+    pub write: WriteName,
+    whole: Vec<Marked>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Marked {
+    log: LogId,
+    proven: bool,
+    vote: Vote,
+    newest: Position,
+}
+
+impl Mark {
+    pub fn of(write: WriteName, manifest: &Manifest) -> Self {
+        let marked = |(&log, head): (&LogId, &Head)| {
+            let Head { proven, vote, newest, .. } = *head;
+            head.whole.then_some(Marked { log, proven, vote, newest })
+        };
+        Self { write, whole: manifest.heads.iter().filter_map(marked).collect() }
+    }
+
+    pub fn load(disk: &dyn Disk, broker: BrokerId) -> io::Result<Option<Self>> {
+        Ok(unwrap(&disk.load_mark(broker)?).ok())
+    }
+
+    pub fn store(&self, disk: &dyn Disk, broker: BrokerId) -> Result<(), LogError> {
+        disk.store_mark(broker, &wrap(self)).map_err(|source| LogError::Io {
+            action: "store the mark of the log",
+            dir: disk.location().to_owned(),
+            source,
+        })
+    }
+
+    pub fn proves(&self, log: LogId) -> bool {
+        self.whole.iter().any(|marked| marked.log == log && marked.proven)
+    }
+
+    /// On a disk that is behind the mark: did the writes that it lacks leave this replica alone?
+    pub fn agrees_with(&self, log: LogId, head: &Head) -> bool {
+        let found = (log, head.vote, head.newest);
+        self.whole.iter().any(|marked| (marked.log, marked.vote, marked.newest) == found)
+    }
+}
+
+/// After a failed sync nobody knows what the disk holds, so the mark is erased.
+pub fn sync_failed(disk: &dyn Disk, broker: BrokerId, source: io::Error) -> LogError {
+    if let Err(error) = disk.store_mark(broker, &[0; 8]) {
+        tracing::error!(%error, "the mark could not be erased after a failed sync");
+    }
+    LogError::SyncFailed { dir: disk.location().to_owned(), source }
+}

@@ -1,0 +1,222 @@
+//! Reads entries back, from any thread. The index is locked to look a piece up, never to read it.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use weir_records::{LogId, LogIndex};
+
+use crate::disk::{self, LARGEST_READ};
+use crate::entry::{Landmark, Parser};
+use crate::frame::{self, Framing, SegmentId, StreamId};
+use crate::identity::Identity;
+use crate::index::{Index, Piece};
+use crate::manifest::Stretch;
+use crate::{DiskFile, Entry, ReadError, footprint, space};
+
+#[derive(Clone)]
+pub struct LogReader {
+    pub(crate) identity: Identity,
+    pub(crate) block: usize,
+    index: Arc<Mutex<Index>>,
+}
+
+/// Where a read begins, and about where it ends.
+#[derive(PartialEq, Eq)]
+struct Route {
+    stream: StreamId,
+    start: Landmark,
+    last: LogIndex,
+    end: u64,
+}
+
+impl LogReader {
+    /// Durable entries from `from` on: at least one, and then as many up to `through` as keep their
+    /// data within `max_bytes`. It stops short of damage, which the next read reports.
+    pub fn read(
+        &self,
+        log: LogId,
+        from: LogIndex,
+        through: LogIndex,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, ReadError> {
+        let mut entries = Entries { read: Vec::new(), bytes: 0, max_bytes };
+        let mut route = self.route(log, from, through).ok_or(ReadError::Gone)?;
+        while let Err(error) = self.follow(&route, from, &mut entries)
+            && entries.read.is_empty()
+        {
+            // The log may have been truncated or overwritten under the read.
+            let now = self.route(log, from, through).ok_or(ReadError::Gone)?;
+            if (now.stream, now.start) == (route.stream, route.start) {
+                return Err(error);
+            }
+            route = now;
+        }
+        Ok(entries.read)
+    }
+
+    /// The size of the segments that hold something live.
+    pub fn used_bytes(&self) -> u64 {
+        let index = self.index();
+        ((index.segment_count() - index.empty().len()) * self.segment_size()) as u64
+    }
+
+    /// The size of all segments, with those that wait to be used again.
+    pub fn disk_bytes(&self) -> u64 {
+        (self.index().segment_count() * self.segment_size()) as u64
+    }
+
+    /// A read keeps to one stream, so that it cannot join entries from before and after an overwrite.
+    fn route(&self, log: LogId, from: LogIndex, through: LogIndex) -> Option<Route> {
+        let index = self.index();
+        let head =
+            index.heads.get(&log).filter(|head| head.base.index < from && from <= through)?;
+        let stretch = head.stretches.iter().find(|stretch| stretch.last >= from)?;
+        let (stream, last) = (stretch.stream, through.min(stretch.last));
+        let start = index.landmarks_around(stream, from)[0].unwrap_or(stretch.start());
+        let beyond = index.landmarks_around(stream, last)[1];
+        let end = beyond.map_or(stretch.offsets.end, |landmark| landmark.offset);
+        Some(Route { stream, start, last, end })
+    }
+
+    fn follow(&self, route: &Route, from: LogIndex, out: &mut Entries) -> Result<(), ReadError> {
+        let mut parser = Parser::new(route.stream, route.start, from);
+        let reach = self.landmark_spacing().saturating_add(out.max_bytes as u64);
+        let end = route.end.min(route.start.offset.saturating_add(reach));
+        while parser.next().index <= route.last {
+            if let Some(entry) = parser.pop()? {
+                if !out.admits(entry.data.len()) {
+                    break;
+                }
+                out.bytes += entry.data.len();
+                out.read.push(entry);
+            } else if out.admits(parser.lacks().saturating_sub(crate::entry::HEADER)) {
+                let wanted = parser.lacks().max(end.saturating_sub(parser.fed()) as usize);
+                parser.feed(self.fetch_or_damage(route.stream, parser.fed(), wanted)?);
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The offset of an entry in its stretch. If damage hides it: an offset not far beyond.
+    pub(crate) fn offset_of(&self, stretch: &Stretch, entry: LogIndex) -> u64 {
+        let [before, after] = self.index().landmarks_around(stretch.stream, entry);
+        let bound = after.map_or(u64::MAX, |after| after.offset).min(stretch.offsets.end);
+        let before_entry = LogIndex(entry.0 - 1);
+        let mut parser =
+            Parser::new(stretch.stream, before.unwrap_or(stretch.start()), before_entry);
+        while parser.next().index < entry {
+            let wanted = bound.saturating_sub(parser.fed()) as usize;
+            match parser.pop() {
+                Ok(Some(_)) => {}
+                Ok(None) => match self.fetch_or_damage(stretch.stream, parser.fed(), wanted) {
+                    Ok(bytes) => parser.feed(bytes),
+                    Err(_) => return bound,
+                },
+                Err(_) => return bound,
+            }
+        }
+        parser.next().offset
+    }
+
+    fn fetch_or_damage(&self, id: StreamId, from: u64, wanted: usize) -> Result<Bytes, ReadError> {
+        match self.fetch(id, from, wanted) {
+            Ok(bytes) => bytes.ok_or(ReadError::Damaged),
+            Err(error) => {
+                tracing::warn!(%error, "a read of the log failed");
+                Err(ReadError::Damaged)
+            }
+        }
+    }
+
+    /// Some unchecked bytes of a stream, about `wanted` or fewer. `None` if it has none at `from`.
+    pub(crate) fn fetch(
+        &self,
+        id: StreamId,
+        from: u64,
+        wanted: usize,
+    ) -> io::Result<Option<Bytes>> {
+        loop {
+            let index = self.index();
+            let Some((_, piece)) = index.pieces(id, from..u64::MAX).next().filter(|p| p.0 == from)
+            else {
+                return Ok(None);
+            };
+            let Some((Some(file), reuses)) =
+                index.segment(piece.segment).map(|segment| (segment.file.clone(), segment.reuses))
+            else {
+                return Ok(None);
+            };
+            drop(index);
+            let bytes = if piece.several_frames {
+                self.gather(&*file, id, from, piece)?
+            } else {
+                let at = (piece.at + piece.skipped) as usize + frame::HEADER;
+                let len = wanted.clamp(1, LARGEST_READ).min(piece.len as usize);
+                disk::read(&*file, self.block, at..at + len)?
+            };
+            if self.index().segment(piece.segment).is_some_and(|now| now.reuses == reuses) {
+                return Ok(Some(bytes));
+            }
+        }
+    }
+
+    /// The bytes of a frame that cannot be found stay zero, and its entries fail their checksums.
+    fn gather(
+        &self,
+        file: &dyn DiskFile,
+        id: StreamId,
+        from: u64,
+        piece: Piece,
+    ) -> io::Result<Bytes> {
+        let base = piece.at as usize;
+        let span = disk::read(file, self.block, base..base + piece.span as usize)?;
+        let mut gathered = vec![0; piece.len as usize];
+        for frame in self.framing(piece.segment).frames(&span, base) {
+            let start = frame.offset.max(from);
+            let end = frame.offsets().end.min(from + u64::from(piece.len));
+            if frame.stream == id && start < end {
+                let (at, len) = (frame.payload().start - base, (end - start) as usize);
+                gathered[(start - from) as usize..][..len]
+                    .copy_from_slice(&span[at + (start - frame.offset) as usize..][..len]);
+            }
+        }
+        Ok(gathered.into())
+    }
+
+    pub(crate) fn new(identity: Identity, block: usize) -> Self {
+        Self { identity, block, index: Arc::default() }
+    }
+
+    pub(crate) fn index(&self) -> MutexGuard<'_, Index> {
+        self.index.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn framing(&self, segment: SegmentId) -> Framing {
+        Framing { secret: self.identity.secret, block: self.block, segment }
+    }
+
+    pub(crate) fn segment_size(&self) -> usize {
+        self.identity.segment_size as usize
+    }
+
+    pub(crate) fn landmark_spacing(&self) -> u64 {
+        space::landmark_spacing(self.segment_size())
+    }
+}
+
+struct Entries {
+    read: Vec<Entry>,
+    bytes: usize,
+    max_bytes: usize,
+}
+
+impl Entries {
+    /// Empty entries count too, or a read of them would have no bound.
+    fn admits(&self, data_len: usize) -> bool {
+        let overhead = self.read.len() * footprint(0) as usize;
+        self.read.is_empty() || (self.bytes + data_len).max(overhead) <= self.max_bytes
+    }
+}

@@ -1,0 +1,207 @@
+//! Works out at start what the disk holds, and how far each replica may trust it.
+//!
+//! Invariant: every entry that is reported has passed its checksum, and a replica that is known to
+//! lack anything that it once made durable is `Incomplete`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use weir_records::{BrokerId, LogId};
+
+use crate::frame::{SegmentId, StreamId, WriteNumber};
+use crate::identity::Identity;
+use crate::manifest::{Head, Manifest};
+use crate::mark::{self, Mark};
+use crate::scan::{self, Newest, Written};
+use crate::survey::Survey;
+use crate::writer::Resume;
+use crate::{Disk, LogConfig, LogError, LogReader, Recovered, Standing, checkpoint};
+
+type Surveys = BTreeMap<StreamId, Survey>;
+
+pub fn recover(
+    disk: &dyn Disk,
+    config: &LogConfig,
+) -> Result<(LogReader, Resume, BTreeMap<LogId, Recovered>), LogError> {
+    let unreadable = |source| LogError::io("read the log", disk.location(), source);
+    let reader = LogReader::new(Identity::establish(disk, config)?, disk.block_size());
+    let full_size = open_segments(disk, config.broker, &reader)?;
+    let written = Written::all(&reader).map_err(unreadable)?;
+    let (newest, broken) = scan::newest(&reader, &written).map_err(unreadable)?;
+
+    let starts = broken.iter().chain(newest.iter().map(|newest| &newest.name.number));
+    let start = starts.map(|number| number.start).max().unwrap_or(0) + 1;
+    let number = WriteNumber { start, count: 0 };
+    let Some(mut newest) = newest else {
+        let manifest = Manifest { life: config.life, ..Manifest::default() };
+        return Ok((reader, Resume { manifest, number, end: None }, BTreeMap::new()));
+    };
+
+    match Mark::load(disk, config.broker).map_err(unreadable)? {
+        Some(mark) if [newest.name, newest.manifest.previous].contains(&mark.write) => {
+            newest
+                .manifest
+                .heads
+                .iter_mut()
+                .for_each(|(&log, head)| head.proven = mark.proves(log));
+            // Or one more crash could leave the disk two writes ahead of the mark.
+            Mark::of(newest.name, &newest.manifest).store(disk, config.broker)?;
+        }
+        Some(mark) => {
+            tracing::warn!(dir = disk.location(), "the log is not as this machine last left it");
+            for (&log, head) in &mut newest.manifest.heads {
+                head.whole &= mark.agrees_with(log, head);
+            }
+        }
+        None if may_have_lost_writes(&reader, &newest, &broken, &full_size) => {
+            tracing::warn!(dir = disk.location(), "the end of the log is damaged");
+            newest.manifest.heads.values_mut().for_each(|head| head.whole = false);
+        }
+        None => {}
+    }
+
+    let mut surveys = survey(&reader, &written, &newest).map_err(unreadable)?;
+    let mut recovered = BTreeMap::new();
+    newest.manifest.heads.retain(|&log, head| {
+        let found = settle(&reader, log, head, &mut surveys);
+        found.map(|found| recovered.insert(log, found)).is_some()
+    });
+    let manifest = Manifest { life: config.life, previous: newest.name, ..newest.manifest };
+    Ok((reader, Resume { manifest, number, end: Some((newest.segment, newest.end)) }, recovered))
+}
+
+/// Returns those that are not short.
+fn open_segments(
+    disk: &dyn Disk,
+    broker: BrokerId,
+    reader: &LogReader,
+) -> Result<BTreeSet<SegmentId>, LogError> {
+    let failed = |source| LogError::io("open a segment", disk.location(), source);
+    let names = disk.list().map_err(failed)?;
+    let present: BTreeSet<_> =
+        names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
+    let mut full_size = BTreeSet::new();
+    for id in present.last().into_iter().flat_map(|last| 0..=last.0).map(SegmentId) {
+        let file = present.contains(&id).then(|| disk.open(&id.file_name()));
+        let file = file.transpose().map_err(failed)?;
+        if let Some(file) = &file {
+            // The last process may have died with a write in the page cache only.
+            file.sync().map_err(|source| mark::sync_failed(disk, broker, source))?;
+            match file.size().map_err(failed)? {
+                // It was being made. Mending it would need space that the disk may not have.
+                0 if present.last() == Some(&id) => break,
+                size if size >= reader.segment_size() as u64 => drop(full_size.insert(id)),
+                _ => {}
+            }
+        }
+        reader.index().add_segment(file);
+    }
+    Ok(full_size)
+}
+
+/// With no mark to say so: is there a sign that the newest whole write was not the last durable one?
+fn may_have_lost_writes(
+    reader: &LogReader,
+    newest: &Newest,
+    broken: &[WriteNumber],
+    full_size: &BTreeSet<SegmentId>,
+) -> bool {
+    // Only the very next write can be torn, or the first of a later start.
+    let not_torn = |number: &WriteNumber| *number != newest.name.number.next() && number.count > 0;
+    let may_have_moved_on = newest.end > reader.segment_size() / 2;
+    let spare_is_lost = newest.manifest.spare.is_some_and(|spare| !full_size.contains(&spare));
+    broken.iter().any(not_torn)
+        || !full_size.contains(&newest.segment)
+        || (may_have_moved_on && spare_is_lost)
+}
+
+/// Fills the index, and checks every stream that the manifest names.
+fn survey(reader: &LogReader, written: &[Written], newest: &Newest) -> io::Result<Surveys> {
+    let mut surveys = Surveys::new();
+    for head in newest.manifest.heads.values() {
+        let log = head.stretches.iter().map(|stretch| Survey::of_log(stretch, head.base.index));
+        let all = head.checkpoint.iter().map(Survey::of_checkpoint).chain(log);
+        for (stretch, survey) in head.streams().zip(all) {
+            reader.index().add_stream(stretch.stream, stretch.offsets.clone());
+            surveys.insert(stretch.stream, survey);
+        }
+    }
+    for segment in written.iter().filter(|segment| newest.manifest.uses(segment.id)) {
+        let (bytes, writes) = segment.read(reader)?;
+        for write in writes.iter().filter(|write| write.number <= newest.name.number) {
+            for frame in &write.frames {
+                let Some(survey) = surveys.get_mut(&frame.stream) else { continue };
+                if write.whole.is_some() {
+                    survey.offer(reader, frame, &bytes[frame.payload()]);
+                }
+                // A frame of a damaged write may well be intact, but any other copy is better.
+                let mut index = reader.index();
+                if write.whole.is_some() || !index.holds(frame) {
+                    index.place(segment.id, frame);
+                }
+            }
+        }
+    }
+    surveys.values_mut().try_for_each(|survey| survey.finish(reader))?;
+    Ok(surveys)
+}
+
+/// Cuts a head back to what is intact. `None` if that is nothing, for want of its checkpoint.
+fn settle(
+    reader: &LogReader,
+    log: LogId,
+    head: &mut Head,
+    surveys: &mut Surveys,
+) -> Option<Recovered> {
+    let found = head.checkpoint.as_ref().and_then(|stretch| surveys.remove(&stretch.stream));
+    let Some(checkpoint) = found.and_then(|survey| checkpoint::from_entries(&survey.entries))
+    else {
+        tracing::warn!(%log, "the replica has no intact checkpoint, and starts empty");
+        head.streams().for_each(|stretch| reader.index().keep_only(stretch.stream, 0..0));
+        return None;
+    };
+
+    let mut last = checkpoint.position;
+    let (mut term_starts, mut membership_entries, mut footprints) = (vec![], vec![], vec![]);
+    let mut intact = true;
+    head.stretches.retain_mut(|stretch| {
+        let survey = surveys.remove(&stretch.stream).filter(|_| intact);
+        intact = survey.as_ref().is_some_and(Survey::is_intact);
+        let Some(((position, end), survey)) = survey.and_then(|found| Some((found.last?, found)))
+        else {
+            reader.index().keep_only(stretch.stream, 0..0);
+            return false;
+        };
+        (last, stretch.last, stretch.offsets.end) = (position, position.index, end);
+        reader.index().keep_only(stretch.stream, stretch.offsets.clone());
+        term_starts.extend(survey.term_starts);
+        membership_entries.extend(survey.entries);
+        footprints.extend(survey.footprints);
+        true
+    });
+    term_starts.dedup_by_key(|start| start.term);
+    if !intact {
+        tracing::warn!(%log, after = %last.index, "the replica's log is damaged");
+    }
+
+    head.whole &= intact;
+    head.proven &= head.whole;
+    head.commit = head.commit.min(last.index).max(checkpoint.position.index);
+    head.newest = last;
+    let standing = match (head.whole, head.proven) {
+        (false, _) => Standing::Incomplete,
+        (true, false) => Standing::Unproven,
+        (true, true) => Standing::Current,
+    };
+    let Head { vote, commit, .. } = *head;
+    Some(Recovered {
+        standing,
+        vote,
+        commit,
+        checkpoint,
+        term_starts,
+        membership_entries,
+        last,
+        footprints,
+    })
+}

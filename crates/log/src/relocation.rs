@@ -1,0 +1,148 @@
+//! Keeps segments free, by copying what is live out of the sparsest.
+//!
+//! One stuck or trickling replica would otherwise pin every segment that it has a byte in.
+//! Invariant: appends leave two segments' worth free, so there is always room to empty another.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::LogError;
+use crate::frame::{SegmentId, StreamId};
+use crate::writer::Writer;
+
+/// In segments. With less than this free, an append waits while room is made.
+const RESERVE: usize = 2;
+/// With less than this free, a segment is made ahead of need.
+const GROW_BELOW: usize = RESERVE + 1;
+/// With less than this free, a segment that is all but empty is cleared. That costs less than the
+/// slow first writes to a new one, and keeps a healthy log small.
+const SWEEP_BELOW: usize = RESERVE + 2;
+/// With less than this free or yet to be made, a segment is cleared even if it is mostly live.
+const SHORT_BELOW: usize = RESERVE + 3;
+
+/// One step holds up the next write by a few small reads, or one large one.
+const STEP_BYTES: usize = 256 << 10;
+const STEP_READS: usize = 4;
+
+#[derive(Default)]
+pub struct Relocation {
+    under_way: Option<Move>,
+}
+
+struct Move {
+    segment: SegmentId,
+    reuses: u64,
+    left: BTreeMap<StreamId, Range<u64>>,
+}
+
+impl Relocation {
+    /// Restores the reserve. False if the log is too full for that.
+    pub fn make_room(&mut self, writer: &mut Writer) -> Result<bool, LogError> {
+        let size = writer.reader.segment_size();
+        while writer.free_bytes() < RESERVE * size {
+            if writer.grow()? {
+                continue;
+            }
+            writer.flush()?;
+            let before = writer.free_bytes();
+            if before >= RESERVE * size {
+                break;
+            }
+            self.under_way = None;
+            let Some(mut sparsest) = Move::sparsest(writer, size - size / 32) else {
+                return Ok(false);
+            };
+            while sparsest.copy_piece(writer)?.is_some() {}
+            writer.flush()?;
+            if writer.free_bytes() <= before {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Can `bytes` be written without clearing a segment? Makes the segments for it, if need be.
+    pub fn can_spare(&self, writer: &mut Writer, bytes: usize) -> Result<bool, LogError> {
+        while writer.free_bytes() < RESERVE * writer.reader.segment_size() + bytes {
+            if !writer.grow()? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// A little of what keeps `make_room` from having work. False if there was nothing to do.
+    pub fn step(&mut self, writer: &mut Writer) -> Result<bool, LogError> {
+        let (size, free) = (writer.reader.segment_size(), writer.free_bytes());
+        if self.under_way.is_none() {
+            self.under_way = if free + writer.unmade_bytes() < SHORT_BELOW * size {
+                Move::sparsest(writer, size / 4 * 3)
+            } else if free < SWEEP_BELOW * size {
+                Move::sparsest(writer, size / 32)
+            } else if free >= (SHORT_BELOW + 1) * size {
+                return writer.shrink();
+            } else {
+                None
+            };
+        }
+        let Some(under_way) = &mut self.under_way else {
+            return Ok(free < GROW_BELOW * size && writer.grow()?);
+        };
+        let mut read = 0;
+        for _ in 0..STEP_READS {
+            let Some(bytes) = under_way.copy_piece(writer)? else {
+                self.under_way = None;
+                writer.flush()?;
+                break;
+            };
+            read += bytes;
+            if read >= STEP_BYTES {
+                break;
+            }
+        }
+        // Less than this rides along with the next write.
+        if writer.unwritten() >= STEP_BYTES {
+            writer.flush()?;
+        }
+        Ok(true)
+    }
+}
+
+impl Move {
+    fn sparsest(writer: &Writer, most_live: usize) -> Option<Self> {
+        let index = writer.reader.index();
+        let (id, segment) = index
+            .segments()
+            .filter(|(id, segment)| segment.live > 0 && Some(*id) != writer.active())
+            .min_by_key(|(_, segment)| segment.live)?;
+        (segment.live <= most_live as u64).then(|| Self {
+            segment: id,
+            reuses: segment.reuses,
+            left: segment.contents.clone(),
+        })
+    }
+
+    /// Copies the next piece as it is, damage and all. Says how much it read; `None` at the end.
+    fn copy_piece(&mut self, writer: &mut Writer) -> Result<Option<usize>, LogError> {
+        while let Some(mut left) = self.left.first_entry() {
+            let (stream, index) = (*left.key(), writer.reader.index());
+            if index.segment(self.segment).is_none_or(|segment| segment.reuses != self.reuses) {
+                break;
+            }
+            let here =
+                index.pieces(stream, left.get().clone()).find(|p| p.1.segment == self.segment);
+            drop(index);
+            let Some((offset, piece)) = here else {
+                left.remove();
+                continue;
+            };
+            let fetched = writer.reader.fetch(stream, offset, STEP_BYTES);
+            let bytes = fetched.map_err(|source| writer.io_error("read a segment", source))?;
+            let bytes = bytes.expect("only this thread changes the index");
+            left.get_mut().start = offset + bytes.len() as u64;
+            writer.put(stream, offset, &bytes)?;
+            return Ok(Some(if piece.several_frames { piece.span as usize } else { bytes.len() }));
+        }
+        Ok(None)
+    }
+}

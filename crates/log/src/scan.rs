@@ -1,0 +1,112 @@
+//! Finds the writes in the segments, and the newest whole one.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_records::crc32c;
+use weir_records::encoding::decode;
+
+use crate::batch::CHECKSUM;
+use crate::frame::{Frame, SegmentId, StreamId, WriteNumber};
+use crate::manifest::{Manifest, WriteName};
+use crate::{DiskFile, LogReader, disk};
+
+/// A segment that has been written to.
+pub struct Written {
+    pub id: SegmentId,
+    /// It orders the segments.
+    pub first_write: WriteNumber,
+    file: Arc<dyn DiskFile>,
+}
+
+/// The frames that were found of one write.
+pub struct Write {
+    pub number: WriteNumber,
+    pub frames: Vec<Frame>,
+    /// Its manifest and its checksum, if every byte of it is as it was written.
+    pub whole: Option<(Frame, u32)>,
+}
+
+/// The newest whole write.
+pub struct Newest {
+    pub name: WriteName,
+    pub manifest: Manifest,
+    pub segment: SegmentId,
+    /// The first block after it.
+    pub end: usize,
+}
+
+impl Written {
+    /// Oldest first.
+    pub fn all(reader: &LogReader) -> io::Result<Vec<Self>> {
+        let files: Vec<_> = (reader.index().segments())
+            .filter_map(|(id, segment)| Some((id, segment.file.clone()?)))
+            .collect();
+        let mut written = Vec::new();
+        for (id, file) in files {
+            let (framing, block) = (reader.framing(id), reader.block);
+            let mut first = framing.parse(&disk::read(&*file, block, 0..block)?, 0);
+            if first.is_none() {
+                let bytes = disk::read(&*file, block, 0..reader.segment_size())?;
+                first = framing.frames(&bytes, 0).next();
+            }
+            written.extend(first.map(|first| Self { id, first_write: first.write, file }));
+        }
+        written.sort_by_key(|segment| segment.first_write);
+        Ok(written)
+    }
+
+    /// The segment's bytes, and the writes among them in order.
+    pub fn read(&self, reader: &LogReader) -> io::Result<(Bytes, Vec<Write>)> {
+        let bytes = disk::read(&*self.file, reader.block, 0..reader.segment_size())?;
+        let mut writes: Vec<Write> = Vec::new();
+        for frame in reader.framing(self.id).frames(&bytes, 0) {
+            let mut write = writes.pop_if(|write| write.number == frame.write).unwrap_or(Write {
+                number: frame.write,
+                frames: Vec::new(),
+                whole: None,
+            });
+            if frame.stream == StreamId::MANIFEST {
+                write.whole = checked(&bytes, &frame).map(|checksum| (frame, checksum));
+            } else {
+                write.frames.push(frame);
+            }
+            writes.push(write);
+        }
+        Ok((bytes, writes))
+    }
+}
+
+/// The checksum of the write that this manifest ends, if it holds.
+fn checked(segment: &[u8], manifest: &Frame) -> Option<u32> {
+    let write = segment.get(usize::try_from(manifest.offset).ok()?..manifest.payload().end)?;
+    let (covered, stored) = write.split_last_chunk::<CHECKSUM>()?;
+    Some(crc32c(covered)).filter(|checksum| checksum.to_le_bytes() == *stored)
+}
+
+/// Also returns the numbers of the writes that came after it, and are torn or damaged.
+pub fn newest(
+    reader: &LogReader,
+    written: &[Written],
+) -> io::Result<(Option<Newest>, Vec<WriteNumber>)> {
+    let mut broken = Vec::new();
+    for segment in written.iter().rev() {
+        let (bytes, writes) = segment.read(reader)?;
+        for Write { number, whole, .. } in writes.into_iter().rev() {
+            let found = whole.and_then(|(frame, checksum)| {
+                let (encoded, _) = bytes[frame.payload()].split_last_chunk::<CHECKSUM>()?;
+                let manifest: Manifest = decode(encoded).ok()?;
+                let name = WriteName { life: manifest.life, number, checksum };
+                let end = frame.payload().end.next_multiple_of(reader.block);
+                Some(Newest { name, manifest, segment: segment.id, end })
+            });
+            if found.is_some() {
+                broken.retain(|later| *later > number);
+                return Ok((found, broken));
+            }
+            broken.push(number);
+        }
+    }
+    Ok((None, broken))
+}

@@ -1,0 +1,109 @@
+//! Checks one stretch entry by entry at start, and gathers what its replica needs to know of it.
+
+use std::io;
+
+use bytes::Bytes;
+use weir_records::{LogIndex, Position};
+
+use crate::disk::LARGEST_READ;
+use crate::entry::{Landmark, Parser};
+use crate::frame::Frame;
+use crate::manifest::Stretch;
+use crate::{Entry, EntryKind, LogReader, footprint};
+
+pub struct Survey {
+    stretch: Stretch,
+    parser: Parser,
+    keeps_all: bool,
+    damaged: bool,
+    /// Where the last landmark is.
+    last_landmark: u64,
+    /// The last intact entry, and the offset at which it ends.
+    pub last: Option<(Position, u64)>,
+    pub term_starts: Vec<Position>,
+    pub footprints: Vec<(LogIndex, u64)>,
+    /// All of a checkpoint's; of a log's, only those about membership.
+    pub entries: Vec<Entry>,
+}
+
+impl Survey {
+    /// Of the entries that come after `base`.
+    pub fn of_log(stretch: &Stretch, base: LogIndex) -> Self {
+        Self {
+            stretch: stretch.clone(),
+            parser: Parser::new(stretch.stream, stretch.start(), base.next()),
+            keeps_all: false,
+            damaged: false,
+            last_landmark: stretch.offsets.start,
+            last: None,
+            term_starts: Vec::new(),
+            footprints: Vec::new(),
+            entries: Vec::new(),
+        }
+    }
+
+    pub fn of_checkpoint(stretch: &Stretch) -> Self {
+        Self { keeps_all: true, ..Self::of_log(stretch, LogIndex(0)) }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.parser.next().index > self.stretch.last
+    }
+
+    /// Frames mostly come in the order of their stream, and then nothing has to be read twice.
+    pub fn offer(&mut self, reader: &LogReader, frame: &Frame, payload: &[u8]) {
+        if !self.is_over() && frame.offsets().contains(&self.parser.fed()) {
+            let unseen = &payload[(self.parser.fed() - frame.offset) as usize..];
+            self.feed(reader, Bytes::copy_from_slice(unseen));
+        }
+    }
+
+    /// Reads what was not offered, as far as it is intact.
+    pub fn finish(&mut self, reader: &LogReader) -> io::Result<()> {
+        while !self.is_over() {
+            match reader.fetch(self.stretch.stream, self.parser.fed(), LARGEST_READ)? {
+                Some(bytes) => self.feed(reader, bytes),
+                None => self.damaged = true,
+            }
+        }
+        Ok(())
+    }
+
+    fn is_over(&self) -> bool {
+        self.damaged || self.is_intact()
+    }
+
+    fn feed(&mut self, reader: &LogReader, bytes: Bytes) {
+        self.parser.feed(bytes);
+        while !self.is_over() {
+            match self.parser.pop() {
+                Ok(Some(entry)) => self.note(reader, entry),
+                Ok(None) => break,
+                Err(_) => self.damaged = true,
+            }
+        }
+    }
+
+    fn note(&mut self, reader: &LogReader, entry: Entry) {
+        let Position { term, index } = entry.position;
+        let end = self.parser.next().offset;
+        let offset = end - (crate::entry::HEADER + entry.data.len()) as u64;
+        let is_landmark = offset - self.last_landmark >= reader.landmark_spacing();
+        if is_landmark {
+            reader.index().add_landmark(self.stretch.stream, Landmark { index, offset });
+            self.last_landmark = offset;
+        }
+        let so_far = self.footprints.pop_if(|_| !is_landmark).map_or(0, |(_, sum)| sum);
+        self.footprints.push((index, so_far + footprint(entry.data.len())));
+        if self.last.is_none_or(|(last, _)| last.term != term) {
+            self.term_starts.push(entry.position);
+        }
+        self.last = Some((entry.position, end));
+        if self.keeps_all {
+            self.entries.push(entry);
+        } else if entry.kind == EntryKind::Membership {
+            // A copy, so as not to hold on to all that was read with it.
+            self.entries.push(Entry { data: Bytes::copy_from_slice(&entry.data), ..entry });
+        }
+    }
+}

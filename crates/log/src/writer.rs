@@ -1,0 +1,313 @@
+//! Turns bytes of streams into durable writes, one segment after another.
+//!
+//! Invariants: a write begins only when the one before it is durable, and on a block of its own.
+//! The index lets go of bytes only when a manifest that does not need them is durable. A write can
+//! end anywhere, so the heads must make sense whenever bytes are put.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use weir_records::LogId;
+use weir_records::encoding::encode;
+
+use crate::batch::{Batch, CHECKSUM, FRAME_OVERHEAD};
+use crate::error::is_out_of_space;
+use crate::frame::{SegmentId, StreamId, WriteNumber};
+use crate::manifest::{Head, Manifest, Stretch, WriteName};
+use crate::mark::{self, Mark};
+use crate::{Disk, DiskFile, LogError, LogReader};
+
+const LARGEST_WRITE: usize = 4 << 20;
+/// More than one change can add to the manifest.
+const MANIFEST_GROWTH: usize = 192;
+/// A write with less room than this for bytes is not worth its manifest.
+const SMALLEST_FRAME: usize = 64;
+
+/// Where a log that has just been opened goes on.
+pub struct Resume {
+    pub manifest: Manifest,
+    pub number: WriteNumber,
+    /// The segment being written, and the place in it. `None` if there is no write yet.
+    pub end: Option<(SegmentId, usize)>,
+}
+
+pub struct Writer {
+    disk: Arc<dyn Disk>,
+    pub reader: LogReader,
+    manifest: Manifest,
+    /// The room at the end of the batch that is kept for the manifest.
+    manifest_room: usize,
+    /// The heads differ from the disk in more than hints.
+    changed: bool,
+    batch: Batch,
+    /// The part of each stream to keep, once the batch is durable.
+    releases: Vec<(StreamId, Range<u64>)>,
+    number: WriteNumber,
+    streams_made: u32,
+    active: Option<SegmentId>,
+    position: usize,
+    segment_limit: usize,
+    /// The disk had no room for a new segment. It is asked again after the next one is filled.
+    refused: bool,
+}
+
+impl Writer {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        reader: LogReader,
+        segment_limit: usize,
+        Resume { manifest, number, end }: Resume,
+    ) -> Result<Self, LogError> {
+        let batch = Batch::new(reader.segment_size().min(LARGEST_WRITE))
+            .map_err(|source| LogError::io("map memory for the log", disk.location(), source))?;
+        let mut writer = Self {
+            active: end.map(|(segment, _)| segment),
+            position: end.map_or(reader.segment_size(), |(_, position)| position),
+            disk,
+            reader,
+            manifest,
+            manifest_room: 0,
+            changed: true,
+            batch,
+            releases: Vec::new(),
+            number,
+            streams_made: 0,
+            segment_limit,
+            refused: false,
+        };
+        // What recovery found must be durable before the files that show it are mended.
+        writer.flush()?;
+        for segment in (0..writer.segment_count()).map(|place| SegmentId(place as u16)) {
+            writer.mend(segment)?;
+        }
+        Ok(writer)
+    }
+
+    pub fn heads(&self) -> &BTreeMap<LogId, Head> {
+        &self.manifest.heads
+    }
+
+    /// Comes before each change to a head: keeps room for the manifest as the change will leave it.
+    pub fn prepare(&mut self) -> Result<(), LogError> {
+        let bitmap = self.segment_limit / 8;
+        let room = encode(&self.manifest).len() + bitmap + MANIFEST_GROWTH;
+        if !self.batch.is_empty() && self.batch.len() + room + FRAME_OVERHEAD > self.write_limit() {
+            self.flush()?;
+        }
+        self.manifest_room = room;
+        Ok(())
+    }
+
+    pub fn head(&mut self, log: LogId) -> &mut Head {
+        self.changed = true;
+        self.manifest.heads.entry(log).or_default()
+    }
+
+    /// A change through this goes to disk with the next write, but does not cause one.
+    pub fn head_for_hint(&mut self, log: LogId) -> Option<&mut Head> {
+        self.manifest.heads.get_mut(&log)
+    }
+
+    pub fn remove_head(&mut self, log: LogId) {
+        self.changed = true;
+        let head = self.manifest.heads.remove(&log).unwrap_or_default();
+        head.streams().for_each(|stretch| self.release(stretch));
+    }
+
+    pub fn new_stream(&mut self) -> StreamId {
+        self.streams_made += 1;
+        let stream = StreamId { start: self.number.start, count: self.streams_made };
+        self.reader.index().add_stream(stream, 0..u64::MAX);
+        stream
+    }
+
+    pub fn keep_only(&mut self, stream: StreamId, kept: Range<u64>) {
+        self.changed = true;
+        self.releases.push((stream, kept));
+    }
+
+    pub fn release(&mut self, stretch: &Stretch) {
+        self.keep_only(stretch.stream, 0..0);
+    }
+
+    /// Adds bytes to the batch, and writes it whenever it is full.
+    pub fn put(&mut self, id: StreamId, mut offset: u64, mut bytes: &[u8]) -> Result<(), LogError> {
+        while !bytes.is_empty() {
+            if self.room() < SMALLEST_FRAME {
+                self.flush()?;
+            }
+            if self.room() < SMALLEST_FRAME {
+                self.next_segment()?;
+            }
+            let (now, later) = bytes.split_at(bytes.len().min(self.room()));
+            if now.is_empty() {
+                return Err(self.out_of_space());
+            }
+            self.batch.push(id, offset, now);
+            (offset, bytes) = (offset + now.len() as u64, later);
+        }
+        Ok(())
+    }
+
+    pub fn unwritten(&self) -> usize {
+        self.batch.len()
+    }
+
+    /// Makes all that was put or changed durable, and advances the mark.
+    pub fn flush(&mut self) -> Result<(), LogError> {
+        if self.batch.is_empty() && !self.changed {
+            return Ok(());
+        }
+        if self.batch.is_empty() {
+            self.prepare()?;
+            if self.room() == 0 {
+                self.next_segment()?;
+            }
+            if self.room() == 0 {
+                return Err(self.out_of_space());
+            }
+        }
+        let active = self.active.expect("there is room, so there is a segment");
+        let (file, broker) = (self.file(active)?, self.reader.identity.broker);
+        self.describe_segments(active);
+        let (framing, manifest) = (self.reader.framing(active), encode(&self.manifest));
+        let (blocks, checksum) = self.batch.close(framing, self.position, self.number, &manifest);
+        file.write_at(self.position as u64, blocks)
+            .map_err(|source| mark::sync_failed(&*self.disk, broker, source))?;
+        self.position += blocks.len();
+
+        let name = WriteName { life: self.manifest.life, number: self.number, checksum };
+        Mark::of(name, &self.manifest).store(&*self.disk, broker)?;
+        (self.manifest.previous, self.number, self.changed) = (name, self.number.next(), false);
+
+        let mut index = self.reader.index();
+        self.batch.drain().for_each(|frame| index.place(active, &frame));
+        self.releases.drain(..).for_each(|(stream, kept)| index.keep_only(stream, kept));
+        index.heads.clone_from(&self.manifest.heads);
+        Ok(())
+    }
+
+    fn write_limit(&self) -> usize {
+        (self.reader.segment_size() - self.position).min(self.batch.capacity())
+    }
+
+    /// How many more bytes the batch can take.
+    fn room(&self) -> usize {
+        let taken = self.batch.len() + self.manifest_room + 2 * FRAME_OVERHEAD + CHECKSUM;
+        self.write_limit().saturating_sub(taken)
+    }
+
+    fn describe_segments(&mut self, active: SegmentId) {
+        self.choose_spare();
+        let index = self.reader.index();
+        self.manifest.in_use = vec![0; index.segment_count().div_ceil(8)];
+        for (id, _) in index.segments().filter(|(id, segment)| segment.live > 0 || *id == active) {
+            self.manifest.in_use[id.place() / 8] |= 1 << (id.0 % 8);
+        }
+    }
+
+    /// The lowest, so that the same few segments go round, and the highest can be given up.
+    fn choose_spare(&mut self) {
+        let index = self.reader.index();
+        let free = |id: &SegmentId| Some(*id) != self.active && index.empty().contains(id);
+        self.manifest.spare =
+            self.manifest.spare.filter(free).or_else(|| index.empty().iter().copied().find(free));
+    }
+
+    /// The batch must be empty.
+    fn next_segment(&mut self) -> Result<(), LogError> {
+        self.refused = false;
+        self.choose_spare();
+        if self.manifest.spare.is_none() && self.grow()? {
+            self.choose_spare();
+        }
+        let next = self.manifest.spare.take().ok_or_else(|| self.out_of_space())?;
+        self.reader.index().reuse(next);
+        (self.active, self.position) = (Some(next), 0);
+        Ok(())
+    }
+
+    fn file(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>, LogError> {
+        let file = self.reader.index().segment(id).and_then(|segment| segment.file.clone());
+        file.map_or_else(|| self.mend(id), Ok)
+    }
+
+    /// Gives a segment that is missing or short its size back.
+    fn mend(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>, LogError> {
+        let size = self.reader.segment_size() as u64;
+        let file = self.reader.index().segment(id).and_then(|segment| segment.file.clone());
+        if let Some(file) = file.filter(|file| file.size().is_ok_and(|found| found >= size)) {
+            return Ok(file);
+        }
+        let file = self.disk.allocate(&id.file_name(), size);
+        let file = file.map_err(|source| self.io_error("allocate a segment", source))?;
+        self.reader.index().set_file(id, file.clone());
+        Ok(file)
+    }
+
+    pub fn active(&self) -> Option<SegmentId> {
+        self.active
+    }
+
+    fn segment_count(&self) -> usize {
+        self.reader.index().segment_count()
+    }
+
+    /// What can be written before another segment is made or emptied.
+    pub fn free_bytes(&self) -> usize {
+        let (index, size) = (self.reader.index(), self.reader.segment_size());
+        let active_is_empty = self.active.is_some_and(|active| index.empty().contains(&active));
+        let free_segments = index.empty().len() - usize::from(active_is_empty);
+        (free_segments + 1) * size - self.position - self.batch.len()
+    }
+
+    /// What the segments that have yet to be made would hold.
+    pub fn unmade_bytes(&self) -> usize {
+        let unmade = self.segment_limit.saturating_sub(self.segment_count());
+        if self.refused { 0 } else { unmade * self.reader.segment_size() }
+    }
+
+    /// Makes a segment, if the capacity and the disk allow it.
+    pub fn grow(&mut self) -> Result<bool, LogError> {
+        if self.unmade_bytes() == 0 {
+            return Ok(false);
+        }
+        let name = SegmentId(self.segment_count() as u16).file_name();
+        match self.disk.allocate(&name, self.reader.segment_size() as u64) {
+            Ok(file) => self.reader.index().add_segment(Some(file)),
+            Err(error) if is_out_of_space(&error) => {
+                let dir = self.disk.location();
+                tracing::warn!(dir, "the disk is full: the log makes do with the segments it has");
+                // There may be no such file, and an empty one does no harm.
+                let _ = self.disk.remove(&name);
+                self.refused = true;
+            }
+            Err(source) => return Err(self.io_error("allocate a segment", source)),
+        }
+        Ok(!self.refused)
+    }
+
+    /// Gives up the last segment, if it is free and the capacity was lowered to leave it out.
+    pub fn shrink(&mut self) -> Result<bool, LogError> {
+        let count = self.segment_count();
+        let last = SegmentId(count.saturating_sub(1) as u16);
+        let needed = [self.active, self.manifest.spare].contains(&Some(last));
+        if count <= self.segment_limit || needed || !self.reader.index().empty().contains(&last) {
+            return Ok(false);
+        }
+        self.reader.index().drop_last_segment();
+        let removed = self.disk.remove(&last.file_name());
+        removed.map(|()| true).map_err(|source| self.io_error("remove a segment", source))
+    }
+
+    pub fn out_of_space(&self) -> LogError {
+        let dir = self.disk.location().to_owned();
+        let below_capacity = self.segment_count() < self.segment_limit;
+        if below_capacity { LogError::DiskFull { dir } } else { LogError::OverCapacity { dir } }
+    }
+
+    pub fn io_error(&self, action: &'static str, source: std::io::Error) -> LogError {
+        LogError::io(action, self.disk.location(), source)
+    }
+}
