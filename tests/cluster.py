@@ -1,0 +1,205 @@
+"""A real cluster for a test: `weir dev`, and the means to hurt it and to look inside.
+
+It uses only what an operator has: cluster.json, signals and the admin ports.
+"""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+WEIR = os.path.abspath(os.environ.get("WEIR_BIN", ROOT / "target/release/weir"))
+
+PORTS_PER_CLUSTER = 101
+# Below the ports that the kernel hands to outgoing connections, one of which could otherwise take
+# the port of a broker that is down.
+PORT_BLOCKS = range(12000, 20000 - PORTS_PER_CLUSTER, PORTS_PER_CLUSTER + 1)
+
+
+def wait_until(condition, what, seconds=120):
+    """Returns the first true value of `condition()`. The limit is for hangs, so it is generous."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"waited {seconds} s for {what}"
+        time.sleep(0.1)
+    return value
+
+
+def http(url, method="GET", body=None):
+    data = None if body is None else json.dumps(body).encode()
+    request = urllib.request.Request(url, data, {"Content-Type": "application/json"}, method=method)
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with direct.open(request, timeout=10) as answer:
+        return answer.read().decode()
+
+
+def claim_ports():
+    """Returns a socket, and the first of a block of free ports that are ours while it is open."""
+    for port in random.sample(PORT_BLOCKS, len(PORT_BLOCKS)):
+        with contextlib.suppress(OSError):
+            claim = socket.create_server(("127.0.0.1", port))
+            for other in range(port + 1, port + 1 + PORTS_PER_CLUSTER):
+                socket.create_server(("127.0.0.1", other)).close()
+            return claim, port + 1
+    raise RuntimeError(f"no free block of ports in {PORT_BLOCKS}")
+
+
+class Process:
+    """A broker or the bucket, as cluster.json describes it."""
+
+    def __init__(self, description, log):
+        self.pid = description["pid"]
+        self.command = description["command"]
+        self.log = log
+        self.paused = False
+        self.child = None
+
+    def running(self):
+        if self.pid is None:
+            return False
+        # A dead process whose parent has not yet collected it still takes signals.
+        ps = subprocess.run(["ps", "-L", "-o", "stat=", "-p", str(self.pid)], capture_output=True)
+        return any(not state.startswith(b"Z") for state in ps.stdout.split())
+
+    def kill(self, how=signal.SIGKILL):
+        os.kill(self.pid, how)
+        wait_until(lambda: not self.running(), f"process {self.pid} to end")
+        if self.child:
+            self.child.wait()
+        self.pid, self.child, self.paused = None, None, False
+
+    def pause(self):
+        os.kill(self.pid, signal.SIGSTOP)
+        self.paused = True
+
+    def resume(self):
+        os.kill(self.pid, signal.SIGCONT)
+        self.paused = False
+
+    def restart(self):
+        assert not self.running(), "kill it first"
+        with open(self.log, "ab") as log:
+            self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
+        self.pid = self.child.pid
+
+
+class Broker(Process):
+    def __init__(self, description, log):
+        super().__init__(description, log)
+        self.id = description["id"]
+        self.kafka = description["kafka"]
+        self.admin = description["admin"]
+        self.data_dir = Path(description["data_dir"])
+
+    def status(self):
+        return json.loads(http(f"{self.admin}/v1/status"))
+
+
+class Bucket(Process):
+    def __init__(self, description, log):
+        super().__init__(description, log)
+        self.url = description["url"]
+        self.dir = Path(description["dir"])
+
+    def set_faults(self, **faults):
+        """Replaces the faults, so none at all clears them."""
+        http(f"{self.url}/_weir/faults", "PUT", faults)
+
+    def stats(self):
+        return json.loads(http(f"{self.url}/_weir/stats"))
+
+
+class Cluster:
+    """`weir dev` in `directory`. It keeps its ports from `stop` to the next `start`."""
+
+    def __init__(self, directory, brokers=3, shards=None, settings=None):
+        self.dir = Path(directory)
+        self.claim, self.port = claim_ports()
+        self.flags = [f"--dir={self.dir}", f"--port={self.port}", f"--brokers={brokers}"]
+        self.flags += [f"--shards={shards}"] if shards else []
+        self.flags += [f"--set={key}={value}" for key, value in (settings or {}).items()]
+        self.dev, self.bootstrap, self.bucket, self.brokers = None, None, None, []
+
+    def start(self, *more_flags):
+        self.dir.mkdir(parents=True, exist_ok=True)
+        described = self.dir / "cluster.json"
+        described.unlink(missing_ok=True)
+        with open(self.dir / "dev.log", "ab") as log:
+            command = [WEIR, "dev", *self.flags, *more_flags]
+            self.dev = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        wait_until(lambda: described.exists() or self.dev.poll() is not None, "weir dev to start")
+        assert self.dev.poll() is None, f"weir dev has exited\n{self.logs()}"
+
+        cluster = json.loads(described.read_text())
+        self.bootstrap = cluster["bootstrap"]
+        self.bucket = Bucket(cluster["bucket"], self.dir / "restarted-bucket.log")
+        self.brokers = [
+            Broker(broker, self.dir / f"restarted-{broker['id']}.log")
+            for broker in sorted(cluster["brokers"], key=lambda broker: broker["id"])
+        ]
+        return self
+
+    def stop(self):
+        """Ends every process, and fails if one of them had died by itself."""
+        processes = [process for process in [*self.brokers, self.bucket] if process and process.pid]
+        crashed = [process.command for process in processes if not process.running()]
+        for process in processes:
+            if process.running():
+                process.kill()
+        if self.dev:
+            self.dev.terminate()
+            self.dev.wait()
+        self.dev, self.bucket, self.brokers = None, None, []
+        assert not crashed, f"died unasked: {crashed}\n{self.logs()}"
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        with self.claim:
+            self.stop()
+
+    def logs(self, lines=40):
+        """The end of every log, for the report of a failure."""
+        paths = sorted([*self.dir.glob("*.log"), *self.dir.glob("*/*.log")])
+        return "\n".join(
+            f"{path.relative_to(self.dir)}: {line}"
+            for path in paths
+            for line in path.read_text(errors="replace").splitlines()[-lines:]
+        )
+
+    def statuses(self):
+        """The cluster as each broker that ought to answer sees it; None if one does not."""
+        with contextlib.suppress(OSError):
+            return [broker.status() for broker in self.brokers if broker.pid and not broker.paused]
+
+    def status(self):
+        return wait_until(self.statuses, "the brokers to report their status")[0]
+
+    def wait_for_all(self, condition, what):
+        """Waits until `condition(status)` holds on every broker that is up."""
+        wait_until(lambda: (seen := self.statuses()) and all(map(condition, seen)), what)
+
+    def wait_in_sync(self):
+        def in_sync(status):
+            return status["catalog"]["leader"] is not None and all(
+                shard["leader"] is not None and set(shard["in_sync"]) == set(shard["replicas"])
+                for shard in status["shards"]
+            )
+
+        self.wait_for_all(in_sync, "every shard to have a leader and every replica in sync")
+
+    def wait_sealed(self):
+        """Waits until all that has been acknowledged is in the bucket."""
+
+        def sealed(status):
+            return all(shard["unsealed_bytes"] == 0 for shard in status["shards"])
+
+        self.wait_for_all(sealed, "everything to be sealed")

@@ -1,0 +1,30 @@
+"""Fixtures for every folder of system tests."""
+
+import contextlib
+import itertools
+
+import pytest
+
+from cluster import Cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Starts clusters for this test alone: `start_cluster(brokers=3, settings={...})`."""
+    numbers = itertools.count()
+    with contextlib.ExitStack() as stack:
+
+        def start(**options):
+            cluster = stack.enter_context(Cluster(tmp_path / f"weir-{next(numbers)}", **options))
+            # pytest shows what was printed only if the test fails.
+            stack.callback(lambda: print(cluster.logs()))
+            return cluster.start()
+
+        yield start
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory):
+    """A cluster on default settings, for tests that do it no harm. They use it one at a time."""
+    with Cluster(tmp_path_factory.mktemp("weir")) as cluster:
+        yield cluster.start()
