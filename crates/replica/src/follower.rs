@@ -27,6 +27,7 @@ impl Replica {
             term,
             round,
             quota: self.config.quota,
+            room: self.store().space.room_for_proposals(),
             full_since: self.is_full.then(|| self.store().base()),
             may_vote: self.standing == Standing::Current,
         };

@@ -159,11 +159,28 @@ impl Replica {
             self.send_heartbeat(peer);
             self.resend_if_stuck(peer);
         }
+        self.hand_over_if_stalled();
+        self.hand_over_if_full();
+    }
+
+    fn hand_over_if_stalled(&mut self) {
         // Only to a follower that is ahead of our disk: if all have stalled, moving gains nothing.
         if self.writes.delay(self.now) >= self.config.timing.stall {
             let best = self.live_voters().max_by_key(|&voter| self.matched(voter));
             if best.is_some_and(|voter| self.matched(voter) > self.writes.persisted) {
                 self.hand_over(best);
+            }
+        }
+    }
+
+    /// A follower may fill its log to the brim and then be elected. It could not propose the entry
+    /// that frees it, but a voter with room can.
+    fn hand_over_if_full(&mut self) {
+        let scant = self.config.quota / 128;
+        if self.store().space.room_for_proposals() < scant {
+            let rooms = self.live_voters().filter_map(|v| Some((self.follower(v)?.room, v)));
+            if let Some((_, voter)) = rooms.max().filter(|(room, _)| *room > scant * 2) {
+                self.hand_over(Some(voter));
             }
         }
     }
@@ -191,7 +208,7 @@ impl Replica {
         follower.heard_at = Some(now);
         follower.kept_up_at = keeps_up.then_some(now).or(follower.kept_up_at);
         follower.round = follower.round.max(alive.round);
-        follower.quota = alive.quota;
+        (follower.quota, follower.room) = (alive.quota, alive.room);
         follower.may_vote = alive.may_vote;
         // The entry that would let a full follower truncate may be one that it has no room for.
         if alive.full_since.is_some_and(|theirs| theirs < base) && now >= follower.install_at {

@@ -119,6 +119,7 @@ pub(crate) struct Alive {
     pub term: Term,
     pub round: Round,
     pub quota: u64,
+    pub room: u64,
     /// The follower's checkpoint, if its log is too full for the last append.
     pub full_since: Option<LogIndex>,
     pub may_vote: bool,

@@ -24,6 +24,7 @@ pub(crate) struct Follower {
     /// The latest round of confirmation that it has answered.
     pub round: Round,
     pub quota: u64,
+    pub room: u64,
     pub may_vote: bool,
     /// The highest commit index that it has been sent.
     pub told: LogIndex,
@@ -43,6 +44,7 @@ impl Follower {
             kept_up_at: None,
             round: Round::default(),
             quota: u64::MAX,
+            room: 0,
             may_vote: false,
             told: LogIndex(0),
             install_at: now,

@@ -1,0 +1,124 @@
+//! Elections, hand-overs, confirmation (I4) and the cost of the busy path. Times are simulated.
+
+use weir_replica::Lane;
+
+use crate::cluster::{A, B, C, Cluster, id};
+
+fn has_new_leader(cluster: &mut Cluster) -> bool {
+    cluster.leader().is_some_and(|leader| leader != A)
+}
+
+#[test]
+fn a_killed_leader_is_replaced_in_tens_of_milliseconds() {
+    for seed in 0..100 {
+        let mut cluster = Cluster::new(seed, 3, &[A, B, C]);
+        // Either follower may have the longer log.
+        cluster.cuts.insert((A, B + seed as usize % 2));
+        cluster.commit(10);
+        cluster.cuts.clear();
+        cluster.kill(A);
+        cluster.run_until(70, has_new_leader);
+    }
+}
+
+#[test]
+fn a_paused_leader_is_replaced_within_half_a_second_and_is_never_confirmed_again() {
+    for seed in 0..100 {
+        let mut cluster = Cluster::new(seed, 3, &[A, B, C]);
+        cluster.brokers[A].paused_until = u64::MAX;
+        cluster.run_until(500, has_new_leader);
+        cluster.commit(10);
+        cluster.brokers[A].paused_until = 0;
+        let round = cluster.confirm(A);
+        cluster.run(500);
+        assert!(cluster.replica(A).confirmed() < round);
+    }
+}
+
+#[test]
+fn a_leader_that_is_cut_off_steps_down() {
+    let mut cluster = Cluster::of_three();
+    cluster.isolate(A);
+    cluster.run_until(600, |cluster| cluster.replica(A).leading().is_none());
+}
+
+#[test]
+fn closed_sockets_and_paused_followers_do_not_depose_a_healthy_leader() {
+    let mut cluster = Cluster::of_three();
+    let term = cluster.replica(A).term();
+    for followers in [&[B][..], &[C], &[B, C]] {
+        let now = cluster.now();
+        followers.iter().for_each(|&follower| cluster.replica(follower).peer_closed(now, id(A)));
+        cluster.run(500);
+    }
+    cluster.brokers[B].paused_until = cluster.millis + 2000;
+    cluster.run(3000);
+    assert_eq!(cluster.leaders(), [(term, A)]);
+}
+
+#[test]
+fn a_hand_over_is_quick_and_keeps_every_accepted_proposal() {
+    let mut cluster = Cluster::of_three();
+    let accepted: Vec<_> = (0..20).map(|_| cluster.propose(A, 100).unwrap()).collect();
+    cluster.replica(A).hand_over(Some(id(C)));
+    assert_eq!(cluster.propose(A, 1), None);
+    cluster.run_until(20, |cluster| cluster.leader() == Some(C));
+    cluster.run_until(20, |cluster| accepted.iter().all(|&x| cluster.has_applied(A, x)));
+}
+
+#[test]
+fn a_leader_with_a_stalled_disk_goes_on_committing_and_then_hands_over() {
+    let mut cluster = Cluster::of_three();
+    cluster.brokers[A].stalled_until = u64::MAX;
+    let x = cluster.propose(A, 10).unwrap();
+    cluster.run_until(10, |cluster| cluster.has_applied(A, x));
+    cluster.run_until(500, has_new_leader);
+    cluster.commit(10);
+}
+
+#[test]
+fn nothing_commits_before_it_is_durable_on_a_majority() {
+    let mut cluster = Cluster::of_three();
+    let term = cluster.replica(A).term();
+    [B, C].into_iter().for_each(|follower| cluster.brokers[follower].stalled_until = u64::MAX);
+    let x = cluster.propose(A, 10).unwrap();
+    cluster.run(2000);
+    assert!(!cluster.has_applied(A, x));
+    assert_eq!(cluster.leaders(), [(term, A)], "heartbeats do not wait for the disk");
+}
+
+#[test]
+fn followers_of_a_quiet_log_learn_of_a_commit_at_once() {
+    let mut cluster = Cluster::of_three();
+    for _ in 0..20 {
+        let x = cluster.commit(10);
+        cluster.run_until(5, |cluster| cluster.has_applied(B, x) && cluster.has_applied(C, x));
+        cluster.run(17);
+    }
+}
+
+#[test]
+fn a_lost_append_is_sent_again_within_a_heartbeat() {
+    let mut cluster = Cluster::of_three();
+    cluster.lost_lane = Some(Lane::Data);
+    let x = cluster.propose(A, 10).unwrap();
+    cluster.run(5);
+    cluster.lost_lane = None;
+    cluster.run_until(60, |cluster| cluster.has_applied(A, x));
+}
+
+#[test]
+fn under_load_confirmation_and_commit_cost_no_messages_and_almost_no_writes() {
+    let mut cluster = Cluster::of_three();
+    let before = cluster.tally.clone();
+    for _ in 0..500 {
+        cluster.confirm(A);
+        cluster.propose(A, 1).unwrap();
+        cluster.run(1);
+    }
+    assert!(cluster.tally.confirmations > 490);
+    let (appends_and_answers, beats) = (500 * 2 * 2, 10 * 2 * 4);
+    assert!(cluster.tally.messages - before.messages <= appends_and_answers + beats);
+    assert!(cluster.tally.writes - before.writes <= 3 * (500 + 11));
+    assert_eq!(cluster.tally.reads, 0);
+}

@@ -1,0 +1,54 @@
+//! What has been applied anywhere, against which every replica is checked as it goes.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use weir_log::{Checkpoint, Entry};
+use weir_records::{BrokerId, LogIndex, Position, Term, crc32c};
+
+/// A state machine that is nothing but a digest of all that it has applied.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Machine {
+    pub position: Position,
+    pub digest: Bytes,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    states: BTreeMap<LogIndex, Machine>,
+    leaders: BTreeMap<Term, BrokerId>,
+}
+
+impl Ledger {
+    pub fn restore(&mut self, checkpoint: Checkpoint) -> Machine {
+        self.check(Machine { position: checkpoint.position, digest: checkpoint.state })
+    }
+
+    pub fn apply(&mut self, machine: &Machine, entry: &Entry) -> Machine {
+        assert_eq!(entry.position.index, machine.position.index.next(), "applied out of order");
+        let digest = crc32c(&[&machine.digest[..], &entry.data].concat()).to_le_bytes();
+        self.check(Machine { position: entry.position, digest: digest.to_vec().into() })
+    }
+
+    pub fn note_leader(&mut self, term: Term, broker: BrokerId) {
+        assert_eq!(
+            *self.leaders.entry(term).or_insert(broker),
+            broker,
+            "two leaders in term {term}"
+        );
+    }
+
+    pub fn end(&self) -> LogIndex {
+        self.states.keys().next_back().copied().unwrap_or_default()
+    }
+
+    pub fn at(&self, index: LogIndex) -> Option<&Machine> {
+        self.states.get(&index)
+    }
+
+    fn check(&mut self, machine: Machine) -> Machine {
+        let first = self.states.entry(machine.position.index).or_insert_with(|| machine.clone());
+        assert_eq!(*first, machine, "a committed entry was lost or changed");
+        machine
+    }
+}

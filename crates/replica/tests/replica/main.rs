@@ -1,0 +1,11 @@
+//! Several replicas of one log over a faulty network and faulty disks, all from a seed.
+
+mod chaos;
+mod cluster;
+mod coming_back;
+mod disk;
+mod framing;
+mod leading;
+mod ledger;
+mod members;
+mod room;

@@ -1,0 +1,52 @@
+//! Changing who holds a log.
+
+use crate::cluster::{A, B, C, Cluster, D, membership};
+
+#[test]
+fn a_log_founded_on_one_broker_grows_to_three_voters_and_ninety_learners() {
+    let mut cluster = Cluster::new(3, 93, &[A]);
+    cluster.commit(10);
+    // The checkpoint that the newcomers get is from before any of them was a member.
+    cluster.truncate(A);
+    let wanted = membership(&[A, B, C], &(D..93).collect::<Vec<_>>());
+    cluster.want(wanted.clone());
+    cluster.run_until(1000, |cluster| (0..93).all(|b| *cluster.replica(b).membership() == wanted));
+}
+
+#[test]
+fn a_dead_voter_is_replaced() {
+    let mut cluster = Cluster::new(1, 4, &[A, B, C]);
+    cluster.kill(C);
+    let wanted = membership(&[A, B, D], &[]);
+    cluster.want(wanted.clone());
+    cluster.run_until(1000, |cluster| *cluster.replica(D).membership() == wanted);
+    cluster.kill(A);
+    cluster.commit(10);
+}
+
+#[test]
+fn a_leader_that_is_leaving_hands_over_and_learns_that_it_is_dismissed() {
+    let mut cluster = Cluster::new(1, 4, &[A, B, C]);
+    let wanted = membership(&[B, C, D], &[]);
+    cluster.want(wanted.clone());
+    cluster.run_until(1000, |cluster| *cluster.replica(D).membership() == wanted);
+    let leaders = cluster.leaders();
+    cluster.run_until(1000, |cluster| cluster.replica(A).is_dismissed());
+    assert_eq!(cluster.leaders(), leaders);
+    assert!(!cluster.replica(D).is_dismissed());
+}
+
+#[test]
+fn a_disk_from_before_a_change_of_members_asks_the_new_ones_and_not_the_removed() {
+    let mut cluster = Cluster::new(1, 4, &[A, B, C]);
+    let before = cluster.brokers[B].disk.image();
+    cluster.kill(C);
+    cluster.want(membership(&[A, B, D], &[]));
+    cluster.run(1000);
+    cluster.kill(D);
+    cluster.restart_with(B, before);
+    cluster.run(1000);
+    assert!(cluster.replica(B).is_mute());
+    cluster.start(D);
+    cluster.run_until(200, |cluster| !cluster.replica(B).is_mute());
+}

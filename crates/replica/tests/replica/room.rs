@@ -1,0 +1,62 @@
+//! I11 and I5: quotas, and logs that are longer than memory.
+
+use weir_replica::Trouble;
+
+use crate::cluster::{A, B, C, Cluster, QUOTA};
+
+#[test]
+fn a_leader_refuses_entries_rather_than_exceed_its_quota_and_can_still_be_replaced() {
+    let mut cluster = Cluster::of_three();
+    while cluster.propose(A, 1000).is_some() {
+        cluster.run(1);
+    }
+    assert!(cluster.replica(A).fullness() > 0.95);
+    cluster.run(20);
+    cluster.kill(A);
+    cluster.commit(1);
+}
+
+#[test]
+fn a_full_follower_is_freed_by_the_leaders_checkpoint() {
+    let mut cluster = Cluster::of_three();
+    cluster.kill(C);
+    cluster.brokers[C].quota = QUOTA / 4;
+    cluster.start(C);
+    (0..10).for_each(|_| _ = cluster.commit(1000));
+    cluster.truncate(A);
+    assert!(cluster.replica(A).fullness() < 0.01);
+    let last = (0..10).map(|_| cluster.commit(1000)).last().unwrap();
+    assert!(cluster.replica(A).fullness() > 0.6, "the smallest quota counts");
+    cluster.run_until(300, |cluster| cluster.has_applied(C, last));
+
+    (0..10).for_each(|_| _ = cluster.commit(1000));
+    cluster.run(100);
+    assert_eq!(cluster.replica(C).trouble(), Some(Trouble::Full));
+}
+
+#[test]
+fn a_log_caught_above_a_lowered_quota_can_still_take_the_entry_that_frees_it() {
+    let mut cluster = Cluster::of_three();
+    (0..30).for_each(|_| _ = cluster.commit(1000));
+    [A, B, C].into_iter().for_each(|broker| cluster.replica(broker).set_quota(QUOTA / 4));
+    assert!(cluster.replica(A).fullness() > 1.0);
+    cluster.commit(10);
+    cluster.truncate(A);
+    assert_eq!(cluster.propose(A, QUOTA as usize / 4), None);
+}
+
+#[test]
+fn a_laggard_is_served_from_the_disk_or_with_the_checkpoint() {
+    for truncates in [false, true] {
+        let mut cluster = Cluster::of_three();
+        cluster.isolate(C);
+        let last = (0..100).map(|_| cluster.commit(300)).last().unwrap();
+        if truncates {
+            cluster.truncate(A);
+        }
+        cluster.cuts.clear();
+        cluster.tally.reads = 0;
+        cluster.run_until(300, |cluster| cluster.has_applied(C, last));
+        assert_eq!(cluster.tally.reads == 0, truncates);
+    }
+}
