@@ -1,1 +1,88 @@
-//! Weir's `wire` crate.
+//! Kafka's protocol: frames in, questions to a [`Backend`], frames out.
+//!
+//! This is the only crate that speaks Kafka's types. Names become ids here, `-1` becomes `None`,
+//! and refusals become error codes. It decides nothing that must be remembered.
+//!
+//! Start at [`serve`]. A produce goes from there to `produce`; any other request goes through
+//! `dispatch` to the module that answers it.
+
+mod admin;
+mod api;
+mod backend;
+mod call;
+mod codec;
+mod codes;
+mod connection;
+mod dispatch;
+mod fetch;
+mod groups;
+mod leaders;
+mod metadata;
+mod offsets;
+mod produce;
+mod producer_id;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_records::BrokerId;
+
+pub use backend::{Backend, ConnectionId};
+pub use connection::{Closed, serve};
+
+use connection::{Budget, ReadBuffer};
+use fetch::Sessions;
+
+#[derive(Clone, Debug)]
+pub struct WireConfig {
+    pub me: BrokerId,
+    pub auto_create_topics: bool,
+    /// For a topic whose creator does not say.
+    pub default_partitions: u32,
+    /// A connection is not read while its unanswered requests and unsent responses exceed this.
+    pub connection_bytes: usize,
+    /// The same for all of a thread's connections together, beyond a small allowance for each.
+    pub thread_bytes: usize,
+    /// While the thread is out of memory, a client that sits on some for this long is cut off.
+    pub patience: Duration,
+    /// The most records in one response to a fetch, whatever the client allows.
+    pub fetch_bytes: usize,
+    /// For all of a thread's fetch sessions. Clients that get none send full requests instead.
+    pub session_bytes: usize,
+}
+
+impl Default for WireConfig {
+    fn default() -> Self {
+        Self {
+            me: BrokerId(0),
+            auto_create_topics: false,
+            default_partitions: 1,
+            connection_bytes: 8 << 20,
+            thread_bytes: 256 << 20,
+            patience: Duration::from_secs(3),
+            fetch_bytes: 16 << 20,
+            session_bytes: 64 << 20,
+        }
+    }
+}
+
+/// What the connections of one thread share.
+pub struct Wire<B> {
+    backend: B,
+    config: WireConfig,
+    budget: Budget,
+    read_buffer: ReadBuffer,
+    sessions: Sessions,
+}
+
+impl<B: Backend> Wire<B> {
+    pub fn new(backend: B, config: WireConfig) -> Rc<Self> {
+        Rc::new(Self {
+            backend,
+            budget: Budget::new(config.thread_bytes),
+            read_buffer: ReadBuffer::default(),
+            sessions: Sessions::new(config.session_bytes),
+            config,
+        })
+    }
+}

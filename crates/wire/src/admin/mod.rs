@@ -1,0 +1,91 @@
+//! Requests that change the catalog. Any broker takes them, and the node carries them to its leader.
+//!
+//! Invariant: nothing is accepted and ignored. What Weir would not honour is refused at once, with
+//! a message that says why.
+
+pub mod configs;
+pub mod records;
+pub mod topics;
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kafka_protocol::protocol::StrBytes;
+use tokio::time::{Instant, sleep, timeout_at};
+use weir_catalog::{Command, Outcome};
+use weir_node::Refusal;
+
+use crate::Backend;
+use crate::call::{Call, millis, text};
+use crate::codes::{self, Code};
+
+/// For a request that names no time of its own.
+const USUAL_WAIT: Duration = Duration::from_secs(5);
+
+/// Less than the 30 s after which the Java client stops listening.
+const LONGEST_WAIT: Duration = Duration::from_secs(25);
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const COMMANDS_AT_ONCE: usize = 32;
+
+/// A message may quote the client, and must still fit in one of Kafka's strings.
+const MESSAGE_BYTES: usize = 1 << 10;
+
+/// Why one item of an admin request was not done.
+struct Failure {
+    code: Code,
+    message: String,
+}
+
+impl Failure {
+    fn new(code: Code, message: impl ToString) -> Self {
+        let mut message = message.to_string();
+        message.truncate(message.floor_char_boundary(MESSAGE_BYTES));
+        Self { code, message }
+    }
+}
+
+/// The error code and message of a result.
+fn verdict<T>(result: &Result<T, Failure>) -> (i16, Option<StrBytes>) {
+    match result {
+        Ok(_) => (0, None),
+        Err(failure) => (failure.code.code(), Some(text(&failure.message))),
+    }
+}
+
+fn deadline(timeout_ms: i32) -> Instant {
+    Instant::now() + if timeout_ms > 0 { millis(timeout_ms).min(LONGEST_WAIT) } else { USUAL_WAIT }
+}
+
+/// Runs the items of one request side by side, and returns their results in order.
+async fn each<T>(items: impl Iterator<Item = impl Future<Output = T>>) -> Vec<T> {
+    stream::iter(items).buffered(COMMANDS_AT_ONCE).collect().await
+}
+
+/// Offers the command to the catalog until it is applied or rejected, or the deadline passes.
+async fn submit<B: Backend>(
+    call: &Call<'_, B>,
+    command: Command,
+    deadline: Instant,
+) -> Result<Outcome, Failure> {
+    let mut trouble = "the catalog's brokers have no majority; see `weir status`".to_owned();
+    while Instant::now() < deadline
+        && let Ok(reply) = timeout_at(deadline, call.ask_catalog(command.clone())).await
+    {
+        match reply {
+            Ok(Ok(outcome)) => return Ok(outcome),
+            Ok(Err(rejection)) if rejection.is_retriable() => trouble = rejection.to_string(),
+            Ok(Err(rejection)) => return Err(Failure::new(codes::catalog(&rejection), rejection)),
+            // If it did go through, a second try could delete a new topic of the same name.
+            Err(Refusal::FateUnknown) if matches!(command, Command::DeleteTopic { .. }) => {
+                return Err(Failure::new(
+                    Code::RequestTimedOut,
+                    "the topic may or may not be deleted",
+                ));
+            }
+            Err(_) => {}
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    Err(Failure::new(codes::CATALOG_DOWN, format!("{trouble}; the change may yet take effect")))
+}

@@ -1,0 +1,126 @@
+//! Creating, growing and deleting topics.
+
+use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
+use kafka_protocol::messages::create_topics_request::CreatableTopic;
+use kafka_protocol::messages::create_topics_response::{
+    CreatableTopicConfigs, CreatableTopicResult,
+};
+use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
+use kafka_protocol::messages::{
+    CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
+    DeleteTopicsRequest, DeleteTopicsResponse, TopicName,
+};
+use tokio::time::Instant;
+use weir_catalog::{Command, Outcome, TopicSettings};
+
+use super::configs::{source, value_of};
+use super::{Failure, deadline, each, submit, verdict};
+use crate::Backend;
+use crate::call::{Call, distinct, text};
+use crate::codes::Code;
+use crate::metadata::topic_uuid;
+
+pub async fn create<B: Backend>(
+    call: &Call<'_, B>,
+    request: CreateTopicsRequest,
+) -> CreateTopicsResponse {
+    let deadline = deadline(request.timeout_ms);
+    let results = request.topics.into_iter().map(async |topic| {
+        let created = create_one(call, &topic, request.validate_only, deadline).await;
+        let (code, message) = verdict(&created);
+        created
+            .unwrap_or_default()
+            .with_name(topic.name)
+            .with_error_code(code)
+            .with_error_message(message)
+    });
+    CreateTopicsResponse::default().with_topics(each(results).await)
+}
+
+async fn create_one<B: Backend>(
+    call: &Call<'_, B>,
+    topic: &CreatableTopic,
+    validate_only: bool,
+    deadline: Instant,
+) -> Result<CreatableTopicResult, Failure> {
+    if !topic.assignments.is_empty() {
+        return Err(no_assignments());
+    }
+    // Fewer copies than every shard has are granted, and more; the response gives the true number.
+    let replicas = i16::from(call.view().catalog.founding().replicas);
+    if topic.replication_factor != -1 && !(1..=replicas).contains(&topic.replication_factor) {
+        let message =
+            format!("every topic of this cluster has {replicas} replicas; ask for that, or -1");
+        return Err(Failure::new(Code::InvalidReplicationFactor, message));
+    }
+    let partitions = match topic.num_partitions {
+        -1 => call.wire.config.default_partitions,
+        count => count.try_into().unwrap_or(0),
+    };
+    let given =
+        topic.configs.iter().map(|c| Ok((c.name.to_string(), value_of(&c.name, &c.value)?)));
+    let settings: Vec<(String, String)> = given.collect::<Result<_, Failure>>()?;
+    // The catalog checks these too, but only if it is up.
+    let parsed = TopicSettings::parse(settings.iter().map(|(name, value)| (&**name, &**value)));
+    let parsed = parsed.map_err(|bad| Failure::new(Code::InvalidConfig, bad))?;
+
+    let name = topic.name.to_string();
+    let command = Command::CreateTopic { name, partitions, settings, validate_only };
+    let mut created = CreatableTopicResult::default();
+    if let Outcome::Created(id) = submit(call, command, deadline).await? {
+        created.topic_id = topic_uuid(&call.view(), id);
+    }
+    let configs = parsed.describe().map(|setting| {
+        CreatableTopicConfigs::default()
+            .with_name(setting.name.into())
+            .with_value(Some(text(setting.value)))
+            .with_config_source(source(&setting))
+    });
+    Ok(created
+        .with_num_partitions(partitions as i32)
+        .with_replication_factor(replicas)
+        .with_configs(Some(configs.collect())))
+}
+
+pub async fn grow<B: Backend>(
+    call: &Call<'_, B>,
+    request: CreatePartitionsRequest,
+) -> CreatePartitionsResponse {
+    let (deadline, validate_only) = (deadline(request.timeout_ms), request.validate_only);
+    let results = request.topics.into_iter().map(async |topic| {
+        let (name, partitions) = (topic.name.to_string(), topic.count.try_into().unwrap_or(0));
+        let (code, message) = verdict(&match topic.assignments {
+            Some(assignments) if !assignments.is_empty() => Err(no_assignments()),
+            _ => {
+                submit(call, Command::GrowTopic { name, partitions, validate_only }, deadline).await
+            }
+        });
+        CreatePartitionsTopicResult::default()
+            .with_name(topic.name)
+            .with_error_code(code)
+            .with_error_message(message)
+    });
+    CreatePartitionsResponse::default().with_results(each(results).await)
+}
+
+pub async fn delete<B: Backend>(
+    call: &Call<'_, B>,
+    request: DeleteTopicsRequest,
+) -> DeleteTopicsResponse {
+    let deadline = deadline(request.timeout_ms);
+    let results = distinct(request.topic_names, TopicName::clone).into_iter().map(async |name| {
+        let command = Command::DeleteTopic { name: name.to_string() };
+        let (code, message) = verdict(&submit(call, command, deadline).await);
+        DeletableTopicResult::default()
+            .with_name(Some(name))
+            .with_error_code(code)
+            .with_error_message(message)
+    });
+    DeleteTopicsResponse::default().with_responses(each(results).await)
+}
+
+fn no_assignments() -> Failure {
+    let message =
+        "Weir places partitions itself, on shards; give a partition count and no replicas";
+    Failure::new(Code::InvalidReplicaAssignment, message)
+}

@@ -1,0 +1,161 @@
+//! Which requests Weir serves, at which versions and up to which size, and how each one begins.
+//!
+//! Clients choose features by the advertised ranges, so a change here changes what they send.
+
+use std::ops::{Range, RangeInclusive};
+
+use bytes::{BufMut, Bytes};
+use kafka_protocol::messages::api_versions_response::ApiVersion;
+use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
+
+use crate::Closed;
+use crate::codec::{Malformed, Reader, Writer};
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+const SHORTEST_HEADER: usize = 10;
+
+macro_rules! apis {
+    ($($name:ident: $versions:expr, $flexible_from:expr, $max_bytes:expr;)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        #[expect(clippy::enum_variant_names, reason = "the names are Kafka's")]
+        pub enum Api { $($name),* }
+
+        impl Api {
+            const ALL: &[Self] = &[$(Self::$name),*];
+
+            pub fn key(self) -> ApiKey {
+                match self { $(Self::$name => ApiKey::$name),* }
+            }
+
+            fn versions(self) -> RangeInclusive<i16> {
+                match self { $(Self::$name => $versions),* }
+            }
+
+            fn flexible_from(self) -> i16 {
+                match self { $(Self::$name => $flexible_from),* }
+            }
+
+            fn max_bytes(self) -> usize {
+                match self { $(Self::$name => $max_bytes),* }
+            }
+        }
+    };
+}
+
+apis! {
+    // versions, the first flexible one, the largest frame
+    Produce:                 3..=12,  9, 100 * MIB;
+    Fetch:                   4..=12, 12,   4 * MIB;
+    ListOffsets:             1..=7,   6,   2 * MIB;
+    Metadata:                0..=12,  9,   2 * MIB;
+    OffsetCommit:            2..=8,   8,   4 * MIB;
+    OffsetFetch:             1..=8,   6,   2 * MIB;
+    FindCoordinator:         0..=4,   3,   MIB;
+    JoinGroup:               0..=9,   6,   4 * MIB;
+    Heartbeat:               0..=4,   4,  64 * KIB;
+    LeaveGroup:              0..=5,   4,   MIB;
+    SyncGroup:               0..=5,   4,  16 * MIB;
+    DescribeGroups:          0..=5,   5,   MIB;
+    ListGroups:              0..=5,   3,  64 * KIB;
+    ApiVersions:             0..=3,   3,  64 * KIB;
+    CreateTopics:            2..=7,   5,   MIB;
+    DeleteTopics:            1..=5,   4,   MIB;
+    DeleteRecords:           0..=2,   2,   MIB;
+    InitProducerId:          0..=4,   2,  64 * KIB;
+    OffsetForLeaderEpoch:    2..=4,   4,   2 * MIB;
+    DescribeConfigs:         1..=4,   4,   MIB;
+    AlterConfigs:            0..=2,   2,   MIB;
+    CreatePartitions:        0..=3,   2,   MIB;
+    DeleteGroups:            0..=2,   2,   MIB;
+    IncrementalAlterConfigs: 0..=1,   1,   MIB;
+    OffsetDelete:            0..=0,   i16::MAX, MIB;
+}
+
+impl Api {
+    /// The API of the frame that opens `bytes`, and its size with the size field. Eight bytes are
+    /// enough to say, and to refuse a frame before the rest of it is read.
+    pub fn of_frame(bytes: &[u8]) -> Result<Option<(Self, usize)>, Closed> {
+        let mut opening = Reader::new(bytes, 0, false);
+        let Ok(size) = opening.i32() else { return Ok(None) };
+        if !(SHORTEST_HEADER..=Self::Produce.max_bytes()).contains(&(size as usize)) {
+            return Err(Closed::ImpossibleSize { size });
+        }
+        let (Ok(key), Ok(version)) = (opening.i16(), opening.i16()) else { return Ok(None) };
+        let size = size as usize;
+        let api = Self::ALL.iter().find(|api| api.key() as i16 == key);
+        let &api = api.ok_or(Closed::UnknownApi { key })?;
+        if size > api.max_bytes() {
+            Err(Closed::TooLarge { api: api.key(), size, limit: api.max_bytes() })
+        } else if api.serves(version) || api == Self::ApiVersions {
+            Ok(Some((api, 4 + size)))
+        } else {
+            Err(Closed::UnsupportedVersion { api: api.key(), version })
+        }
+    }
+
+    pub fn serves(self, version: i16) -> bool {
+        self.versions().contains(&version)
+    }
+
+    /// The answer to ApiVersions.
+    pub fn advertise() -> ApiVersionsResponse {
+        let range = |api: &Self| {
+            // Unless Produce v0 is listed, librdkafka silently stops compressing.
+            let oldest = if *api == Self::Produce { 0 } else { *api.versions().start() };
+            ApiVersion::default()
+                .with_api_key(api.key() as i16)
+                .with_min_version(oldest)
+                .with_max_version(*api.versions().end())
+        };
+        ApiVersionsResponse::default().with_api_keys(Self::ALL.iter().map(range).collect())
+    }
+}
+
+/// One whole request, of which only the header has been read.
+pub struct Frame {
+    pub api: Api,
+    pub version: i16,
+    pub bytes: Bytes,
+    correlation: i32,
+    client_id: Range<usize>,
+    body: usize,
+}
+
+impl Frame {
+    pub fn parse(api: Api, bytes: Bytes) -> Result<Self, Malformed> {
+        // The client id keeps its old encoding even at flexible versions.
+        let mut header = Reader::new(&bytes, 6, false);
+        let (version, correlation) = (header.i16()?, header.i32()?);
+        let client_id = header.string()?.unwrap_or_default();
+        let flexible = api.serves(version) && version >= api.flexible_from();
+        let mut header = Reader::new(&bytes, header.position(), flexible);
+        header.end_struct()?;
+        let body = header.position();
+        Ok(Self { api, version, bytes, correlation, client_id, body })
+    }
+
+    pub fn is_flexible(&self) -> bool {
+        self.version >= self.api.flexible_from()
+    }
+
+    pub fn client_id(&self) -> String {
+        String::from_utf8_lossy(&self.bytes[self.client_id.clone()]).into_owned()
+    }
+
+    pub fn body(&self) -> Reader<'_> {
+        Reader::new(&self.bytes, self.body, self.is_flexible())
+    }
+
+    /// Writes the response's header, after a size field that the caller has yet to fill in.
+    pub fn begin_response<'a>(&self, out: &'a mut Vec<u8>) -> Writer<'a> {
+        out.put_i32(0);
+        out.put_i32(self.correlation);
+        let mut writer = Writer::new(out, self.is_flexible());
+        // A client must be able to read this one before it knows which versions we speak.
+        if self.api != Api::ApiVersions {
+            writer.end_struct();
+        }
+        writer
+    }
+}

@@ -1,0 +1,151 @@
+//! One request being answered: who sent it, and the questions that it may put to the node.
+
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
+use weir_catalog::{Command, Outcome, Rejection};
+use weir_group::{GroupReply, GroupRequest};
+use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
+use weir_records::{PartitionId, ProducerId, ShardId};
+
+use crate::api::Frame;
+use crate::codec::{self, put_size};
+use crate::fetch::Session;
+use crate::{Backend, Closed, ConnectionId, Wire};
+
+/// A whole frame, in pieces so that records need not be copied.
+pub type Response = Vec<Bytes>;
+
+/// What is known of the other end of a connection, for as long as it lasts.
+pub struct Client {
+    pub connection: ConnectionId,
+    pub peer: SocketAddr,
+    pub session: RefCell<Option<Session>>,
+}
+
+impl Client {
+    pub fn new(connection: ConnectionId, peer: SocketAddr) -> Self {
+        Self { connection, peer, session: RefCell::default() }
+    }
+}
+
+pub struct Call<'a, B> {
+    pub wire: &'a Wire<B>,
+    pub client: &'a Client,
+    pub frame: Frame,
+}
+
+impl<B: Backend> Call<'_, B> {
+    pub fn version(&self) -> i16 {
+        self.frame.version
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.wire.backend.view()
+    }
+
+    pub fn decode<T: Decodable>(&self) -> Result<T, Closed> {
+        let body = self.frame.bytes.slice(self.frame.body().position()..);
+        codec::decode(body, self.version()).map_err(|_| self.malformed())
+    }
+
+    pub fn malformed(&self) -> Closed {
+        Closed::Malformed { api: self.frame.api.key() }
+    }
+
+    pub fn encode(&self, body: &impl Encodable, version: i16) -> Result<Response, Closed> {
+        let mut out = Vec::with_capacity(64);
+        self.frame.begin_response(&mut out);
+        let api = self.frame.api.key();
+        let encoded = body.encode(&mut out, version);
+        encoded.map_err(|error| Closed::Unencodable { api, reason: error.to_string() })?;
+        Ok(finish(out))
+    }
+
+    pub async fn ask_fetch(&self, fetch: Fetch) -> Vec<Result<Fetched, Refusal>> {
+        match self.wire.backend.ask(Request::Fetch(fetch)).await {
+            Reply::Fetched(fetched) => fetched,
+            other => mismatched(other),
+        }
+    }
+
+    pub async fn ask_lookup(
+        &self,
+        lookups: Vec<(PartitionId, Lookup)>,
+    ) -> Vec<Result<Found, Refusal>> {
+        if lookups.is_empty() {
+            return Vec::new();
+        }
+        match self.wire.backend.ask(Request::Lookup(lookups)).await {
+            Reply::Found(found) => found,
+            other => mismatched(other),
+        }
+    }
+
+    pub async fn ask_shard(
+        &self,
+        shard: ShardId,
+        request: GroupRequest,
+    ) -> Result<GroupReply, Refusal> {
+        match self.wire.backend.ask(Request::Group(shard, request)).await {
+            Reply::Group(reply) => reply,
+            other => mismatched(other),
+        }
+    }
+
+    /// Asks the coordinator of the group that the request names.
+    pub async fn ask_group(&self, request: GroupRequest) -> Result<GroupReply, Refusal> {
+        let shard = request.group().and_then(|group| self.view().catalog.shard_of_group(group));
+        self.ask_shard(shard.ok_or(Refusal::CatchingUp)?, request).await
+    }
+
+    pub async fn ask_catalog(
+        &self,
+        command: Command,
+    ) -> Result<Result<Outcome, Rejection>, Refusal> {
+        match self.wire.backend.ask(Request::Catalog(command)).await {
+            Reply::Catalog(reply) => reply,
+            other => mismatched(other),
+        }
+    }
+
+    pub async fn ask_producer_id(&self) -> Result<ProducerId, Refusal> {
+        match self.wire.backend.ask(Request::ProducerId).await {
+            Reply::ProducerId(reply) => reply,
+            other => mismatched(other),
+        }
+    }
+}
+
+/// Makes a response of bytes that begin with [`Frame::begin_response`].
+pub fn finish(mut out: Vec<u8>) -> Response {
+    let size = out.len();
+    put_size(&mut out, size);
+    vec![out.into()]
+}
+
+/// No client can cause this: the node answers each request with a reply of its kind.
+pub fn mismatched(reply: impl std::fmt::Debug) -> ! {
+    unreachable!("the node answered another kind of request: {reply:?}")
+}
+
+pub fn text(text: impl Into<String>) -> StrBytes {
+    StrBytes::from_string(text.into())
+}
+
+/// A negative time is none at all.
+pub fn millis(millis: i32) -> Duration {
+    Duration::from_millis(millis.try_into().unwrap_or(0))
+}
+
+/// Drops the later of equal items. Otherwise a small request could ask for the same large answer
+/// thousands of times.
+pub fn distinct<T, K: Ord>(mut items: Vec<T>, key: impl Fn(&T) -> K) -> Vec<T> {
+    let mut seen = std::collections::BTreeSet::new();
+    items.retain(|item| seen.insert(key(item)));
+    items
+}

@@ -1,0 +1,233 @@
+//! The primitives of Kafka's encoding, for the few messages that are too hot to build as structs,
+//! and the guard under which the `kafka-protocol` crate decodes the rest.
+//!
+//! Invariant: nothing is allocated for a count that the frame's bytes do not bear out, and no
+//! request has more than [`MAX_ELEMENTS`] in a list.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use kafka_protocol::protocol::Decodable;
+use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
+
+/// Enough to name every partition of a very large cluster at once.
+pub const MAX_ELEMENTS: usize = 1 << 16;
+
+/// The bytes are not the request that their header announced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Malformed;
+
+/// Reads a frame in place. Strings and blobs come back as ranges of it.
+pub struct Reader<'a> {
+    frame: &'a [u8],
+    position: usize,
+    flexible: bool,
+    elements: usize,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(frame: &'a [u8], position: usize, flexible: bool) -> Self {
+        Self { frame, position, flexible, elements: 0 }
+    }
+
+    pub fn position(&self) -> usize {
+        self.position
+    }
+
+    pub fn i16(&mut self) -> Result<i16, Malformed> {
+        self.fixed().map(i16::from_be_bytes)
+    }
+
+    pub fn i32(&mut self) -> Result<i32, Malformed> {
+        self.fixed().map(i32::from_be_bytes)
+    }
+
+    pub fn i64(&mut self) -> Result<i64, Malformed> {
+        self.fixed().map(i64::from_be_bytes)
+    }
+
+    pub fn string(&mut self) -> Result<Option<Range<usize>>, Malformed> {
+        let length = if self.flexible { self.length()? } else { self.i16()?.try_into().ok() };
+        match length {
+            Some(length) if length > i16::MAX as usize => Err(Malformed),
+            length => length.map(|length| self.skip(length)).transpose(),
+        }
+    }
+
+    /// A string that may not be null.
+    pub fn text(&mut self) -> Result<&'a str, Malformed> {
+        str::from_utf8(&self.frame[self.string()?.ok_or(Malformed)?]).map_err(|_| Malformed)
+    }
+
+    pub fn blob(&mut self) -> Result<Option<Range<usize>>, Malformed> {
+        self.length()?.map(|length| self.skip(length)).transpose()
+    }
+
+    /// The length of an array. All of a frame's arrays share one limit.
+    pub fn count(&mut self) -> Result<usize, Malformed> {
+        let count = self.length()?.unwrap_or(0);
+        self.elements = self.elements.saturating_add(count);
+        let fits = self.elements <= MAX_ELEMENTS && count <= self.frame.len() - self.position;
+        fits.then_some(count).ok_or(Malformed)
+    }
+
+    /// Skips the tagged fields that end every struct at a flexible version.
+    pub fn end_struct(&mut self) -> Result<(), Malformed> {
+        if self.flexible {
+            for _ in 0..self.varint()? {
+                let (_tag, size) = (self.varint()?, self.varint()?);
+                self.skip(size)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn skip(&mut self, length: usize) -> Result<Range<usize>, Malformed> {
+        let start = self.position;
+        let end = start.checked_add(length).filter(|&end| end <= self.frame.len());
+        self.position = end.ok_or(Malformed)?;
+        Ok(start..self.position)
+    }
+
+    fn length(&mut self) -> Result<Option<usize>, Malformed> {
+        Ok(if self.flexible { self.varint()?.checked_sub(1) } else { self.i32()?.try_into().ok() })
+    }
+
+    fn varint(&mut self) -> Result<usize, Malformed> {
+        let mut value = 0;
+        for shift in [0, 7, 14, 21, 28] {
+            let [byte] = self.fixed()?;
+            value |= usize::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(Malformed)
+    }
+
+    fn fixed<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
+        self.frame[self.skip(N)?].try_into().map_err(|_| Malformed)
+    }
+}
+
+/// Appends to a response.
+pub struct Writer<'a> {
+    pub out: &'a mut Vec<u8>,
+    flexible: bool,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(out: &'a mut Vec<u8>, flexible: bool) -> Self {
+        Self { out, flexible }
+    }
+
+    pub fn i16(&mut self, value: i16) {
+        self.out.put_i16(value);
+    }
+
+    pub fn i32(&mut self, value: i32) {
+        self.out.put_i32(value);
+    }
+
+    pub fn i64(&mut self, value: i64) {
+        self.out.put_i64(value);
+    }
+
+    pub fn raw(&mut self, bytes: &[u8]) {
+        self.out.extend_from_slice(bytes);
+    }
+
+    pub fn string(&mut self, text: impl AsRef<[u8]>) {
+        let text = text.as_ref();
+        if self.flexible {
+            self.varint(text.len() + 1)
+        } else {
+            self.i16(text.len() as i16)
+        }
+        self.raw(text);
+    }
+
+    pub fn nullable_string(&mut self, text: Option<&str>) {
+        match text {
+            Some(text) => self.string(text),
+            None if self.flexible => self.varint(0),
+            None => self.i16(-1),
+        }
+    }
+
+    /// The length of the array or blob that follows.
+    pub fn count(&mut self, count: usize) {
+        if self.flexible { self.varint(count + 1) } else { self.i32(count as i32) }
+    }
+
+    pub fn end_struct(&mut self) {
+        if self.flexible {
+            self.varint(0);
+        }
+    }
+
+    /// Ends a struct, at a flexible version, with one tagged field.
+    pub fn end_struct_with(&mut self, tag: usize, write: impl FnOnce(&mut Writer)) {
+        let mut field = Vec::new();
+        write(&mut Writer::new(&mut field, true));
+        for number in [1, tag, field.len()] {
+            self.varint(number);
+        }
+        self.raw(&field);
+    }
+
+    fn varint(&mut self, mut value: usize) {
+        while value >= 0x80 {
+            self.out.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.out.push(value as u8);
+    }
+}
+
+/// Fills in the size field of a response that is `size` bytes long, that field included.
+pub fn put_size(response: &mut [u8], size: usize) {
+    response[..4].copy_from_slice(&(size as u32 - 4).to_be_bytes());
+}
+
+pub fn decode<T: Decodable>(body: Bytes, version: i16) -> Result<T, Malformed> {
+    T::decode(&mut Guarded { body, fields: 8 * MAX_ELEMENTS }, version).map_err(|_| Malformed)
+}
+
+/// The library allocates a struct for each element that a count claims, as long as `remaining`
+/// shows a byte for each: a hundred times the frame. So this buffer understates what remains.
+struct Guarded {
+    body: Bytes,
+    /// How many more may be read.
+    fields: usize,
+}
+
+impl Buf for Guarded {
+    fn remaining(&self) -> usize {
+        self.body.len().min(MAX_ELEMENTS).min(self.fields)
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.body[..self.remaining()]
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.fields = self.fields.saturating_sub(1);
+        self.body.advance(count);
+    }
+}
+
+impl ByteBuf for Guarded {
+    fn peek_bytes(&mut self, range: Range<usize>) -> Bytes {
+        self.body.slice(range)
+    }
+
+    /// A copy, or a member's few bytes of metadata would keep their whole frame alive for days.
+    fn get_bytes(&mut self, size: usize) -> Bytes {
+        Bytes::copy_from_slice(&self.body.split_to(size))
+    }
+
+    fn try_get_bytes(&mut self, size: usize) -> Result<Bytes, NotEnoughBytesError> {
+        (size <= self.body.len()).then(|| self.get_bytes(size)).ok_or(NotEnoughBytesError)
+    }
+}

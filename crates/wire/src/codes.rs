@@ -1,0 +1,199 @@
+//! The one place where refusals become Kafka's error codes.
+//!
+//! A code is chosen for what stock clients do on meeting it, which differs from one request to
+//! another: one that a producer retries can throw out of a consumer's `poll()`. No match has a
+//! catch-all arm, so a new refusal forces a decision for each kind of request.
+
+pub use kafka_protocol::ResponseError as Code;
+use weir_catalog::Rejection;
+use weir_group::GroupRefusal;
+use weir_node::Refusal;
+use weir_records::BadBatch;
+
+use crate::produce::Unfit;
+
+/// The only answer to InitProducerId at which every client gives up at once.
+pub const NO_TRANSACTIONS: Code = Code::TransactionalIdAuthorizationFailed;
+
+/// Clients retry this, and keep their position.
+pub const COLD_SEARCH_FAILED: Code = Code::KafkaStorageError;
+
+/// One of this broker's shards could not list its groups.
+pub const LIST_INCOMPLETE: Code = Code::CoordinatorLoadInProgress;
+
+/// The catalog did not answer in time. Admin clients retry this, and none of the likelier codes.
+pub const CATALOG_DOWN: Code = Code::NotController;
+
+/// The number that goes on the wire.
+pub fn of<T>(result: Result<T, Code>) -> i16 {
+    result.err().map_or(0, |code| code.code())
+}
+
+/// With a message, where the code alone would mislead.
+pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
+    match refusal {
+        Refusal::NotLeader | Refusal::NoMajority | Refusal::CatchingUp => {
+            (Code::NotLeaderOrFollower, None)
+        }
+        // Every client retries this one, few refresh their metadata, and it says "not written".
+        Refusal::LogFull => {
+            (Code::NotEnoughReplicas, Some("the log is full until sealing catches up"))
+        }
+        Refusal::QueueFull => (Code::NotEnoughReplicas, Some("the broker is overloaded")),
+        Refusal::ReadOnly => {
+            (Code::NotEnoughReplicas, Some("the cluster is read-only after a restore"))
+        }
+        Refusal::FateUnknown => (Code::RequestTimedOut, None),
+        Refusal::UnknownPartition => (Code::UnknownTopicOrPartition, None),
+        Refusal::OutOfRange => (Code::OffsetOutOfRange, None),
+        Refusal::OutOfOrder => (Code::OutOfOrderSequenceNumber, None),
+        Refusal::UnknownProducer { .. } => (Code::UnknownProducerId, None),
+        Refusal::StaleProducerEpoch => (Code::InvalidProducerEpoch, None),
+    }
+}
+
+pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
+    match unfit {
+        Unfit::UnknownPartition => (Code::UnknownTopicOrPartition, None),
+        Unfit::BadAcks => (Code::InvalidRequiredAcks, None),
+        Unfit::Batch(bad) => (batch(bad), Some(bad.to_string())),
+    }
+}
+
+fn batch(bad: BadBatch) -> Code {
+    match bad {
+        BadBatch::TooLarge | BadBatch::InflatesTooFar => Code::MessageTooLarge,
+        BadBatch::OldFormat => Code::UnsupportedForMessageFormat,
+        // Producers retry this one, as they should if the network did the damage.
+        BadBatch::WrongChecksum => Code::CorruptMessage,
+        BadBatch::UnknownCompression => Code::UnsupportedCompressionType,
+        BadBatch::NotOneBatch
+        | BadBatch::Unreadable
+        | BadBatch::LiesAboutRecords
+        | BadBatch::NegativeSequence
+        | BadBatch::Transactional => Code::InvalidRecord,
+    }
+}
+
+/// The refusals that only a produce can earn.
+macro_rules! about_producers {
+    () => {
+        Refusal::OutOfOrder | Refusal::UnknownProducer { .. } | Refusal::StaleProducerEpoch
+    };
+}
+
+/// The refusals that say nothing of who leads, and that pass.
+macro_rules! for_now {
+    () => {
+        Refusal::LogFull
+            | Refusal::QueueFull
+            | Refusal::ReadOnly
+            | Refusal::FateUnknown
+            | Refusal::CatchingUp
+    };
+}
+
+/// Fetch, ListOffsets and OffsetForLeaderEpoch.
+pub fn read(refusal: Refusal) -> Code {
+    match refusal {
+        Refusal::UnknownPartition => Code::UnknownTopicOrPartition,
+        Refusal::OutOfRange => Code::OffsetOutOfRange,
+        // The one code for "not now" that fails no client's fetch.
+        Refusal::NotLeader | Refusal::NoMajority | for_now!() | about_producers!() => {
+            Code::NotLeaderOrFollower
+        }
+    }
+}
+
+/// Every request to a group but OffsetFetch.
+pub fn coordinator(refusal: Refusal) -> Code {
+    match refusal {
+        Refusal::NotLeader => Code::NotCoordinator,
+        // Not "load in progress": the Java client does not expect that of a heartbeat.
+        Refusal::NoMajority
+        | for_now!()
+        | Refusal::UnknownPartition
+        | Refusal::OutOfRange
+        | about_producers!() => Code::CoordinatorNotAvailable,
+    }
+}
+
+/// Older Java clients do not expect "not available" here.
+pub fn offset_fetch(refusal: Refusal) -> Code {
+    match refusal {
+        Refusal::NotLeader | Refusal::NoMajority => Code::NotCoordinator,
+        for_now!() | Refusal::UnknownPartition | Refusal::OutOfRange | about_producers!() => {
+            Code::CoordinatorLoadInProgress
+        }
+    }
+}
+
+pub fn producer_id(refusal: Refusal) -> Code {
+    match refusal {
+        // The one code that every client retries.
+        Refusal::NotLeader
+        | Refusal::NoMajority
+        | for_now!()
+        | Refusal::UnknownPartition
+        | Refusal::OutOfRange
+        | about_producers!() => Code::CoordinatorLoadInProgress,
+    }
+}
+
+/// FindCoordinator for a transaction. librdkafka, which stops at v2, gives up at one code only. The
+/// Java client would drop our message for that code, but shows it for any that it does not expect.
+pub fn transaction_coordinator(version: i16) -> Code {
+    if version <= 2 { NO_TRANSACTIONS } else { Code::InvalidRequest }
+}
+
+pub fn group(refusal: &GroupRefusal) -> Code {
+    match refusal {
+        GroupRefusal::InvalidGroupId => Code::InvalidGroupId,
+        GroupRefusal::InvalidSessionTimeout => Code::InvalidSessionTimeout,
+        GroupRefusal::InconsistentProtocol => Code::InconsistentGroupProtocol,
+        GroupRefusal::MemberIdRequired(_) => Code::MemberIdRequired,
+        GroupRefusal::UnknownMember => Code::UnknownMemberId,
+        GroupRefusal::IllegalGeneration => Code::IllegalGeneration,
+        GroupRefusal::RebalanceInProgress => Code::RebalanceInProgress,
+        GroupRefusal::FencedInstance => Code::FencedInstanceId,
+        GroupRefusal::UnknownGroup => Code::GroupIdNotFound,
+        GroupRefusal::NotEmpty => Code::NonEmptyGroup,
+        GroupRefusal::Subscribed => Code::GroupSubscribedToTopic,
+        GroupRefusal::MetadataTooLarge => Code::OffsetMetadataTooLarge,
+        GroupRefusal::Backward => Code::PolicyViolation,
+        GroupRefusal::Full => Code::GroupMaxSizeReached,
+        GroupRefusal::Unavailable => Code::CoordinatorNotAvailable,
+    }
+}
+
+pub fn catalog(rejection: &Rejection) -> Code {
+    match rejection {
+        Rejection::NoShardsYet { .. } | Rejection::BacklogFull | Rejection::NotArchivedYet => {
+            CATALOG_DOWN
+        }
+        Rejection::TopicExists(_) => Code::TopicAlreadyExists,
+        Rejection::UnknownTopic(_) => Code::UnknownTopicOrPartition,
+        Rejection::BadTopicName(_) => Code::InvalidTopicException,
+        Rejection::BadPartitionCount { .. } => Code::InvalidPartitions,
+        Rejection::ClusterFull | Rejection::Fenced { .. } => Code::PolicyViolation,
+        Rejection::BadSetting(_) => Code::InvalidConfig,
+        Rejection::StartBeyondEnd { .. } => Code::OffsetOutOfRange,
+        // No command that a Kafka client can cause is rejected so.
+        Rejection::UnknownShard(_)
+        | Rejection::UnknownBroker(_)
+        | Rejection::BadReplicas
+        | Rejection::SeedTaken
+        | Rejection::WrongIncarnation { .. }
+        | Rejection::WrongGeneration { .. }
+        | Rejection::WrongSlot { .. }
+        | Rejection::History(_) => Code::UnknownServerError,
+    }
+}
+
+/// A topic that Metadata could not create on first use.
+pub fn auto_creation(rejection: &Rejection) -> Code {
+    match catalog(rejection) {
+        CATALOG_DOWN | Code::TopicAlreadyExists => Code::LeaderNotAvailable,
+        code => code,
+    }
+}

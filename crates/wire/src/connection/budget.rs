@@ -1,0 +1,139 @@
+//! Bounds the memory that one thread's connections hold, by not reading from them.
+//!
+//! Three rules keep a full budget from stopping those who did not fill it:
+//! - Every connection has a small allowance, so small requests always get through.
+//! - One connection at a time may overdraw, to finish one frame. Otherwise half-read frames could
+//!   fill the budget and wait for each other for ever.
+//! - A client that sits on memory while others need it is cut off.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::ConnectionId;
+
+const ALLOWANCE: usize = 16 << 10;
+
+pub struct Budget {
+    limit: usize,
+    /// Beyond the allowances.
+    used: Cell<usize>,
+    overdrawn: Cell<bool>,
+    waiting: RefCell<BTreeMap<ConnectionId, Waker>>,
+}
+
+impl Budget {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, used: Cell::new(0), overdrawn: Cell::new(false), waiting: RefCell::default() }
+    }
+
+    pub fn room(&self) -> usize {
+        self.limit.saturating_sub(self.used.get())
+    }
+
+    pub(super) fn share(&self, connection: ConnectionId, patience: Duration) -> Share<'_> {
+        let overdraft = Overdraft::None;
+        Share { budget: self, connection, patience, held: 0, in_flight: 0, overdraft, timer: None }
+    }
+
+    fn wake_all(&self) {
+        self.waiting.take().into_values().for_each(Waker::wake);
+    }
+}
+
+/// One connection's part of the budget.
+pub(super) struct Share<'a> {
+    budget: &'a Budget,
+    connection: ConnectionId,
+    patience: Duration,
+    held: usize,
+    in_flight: usize,
+    overdraft: Overdraft,
+    /// Runs while memory is held up by the client.
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Overdraft {
+    None,
+    Reading,
+    /// The frame is whole. The next connection may overdraw when it has been answered.
+    Answering,
+}
+
+impl Share<'_> {
+    /// Reports the bytes of requests that have not yet begun, and of those that have.
+    pub fn hold(&mut self, unread: usize, in_flight: usize) {
+        let (budget, held) = (self.budget, unread + in_flight);
+        let was_full = budget.room() == 0;
+        let others = budget.used.get() - self.held.saturating_sub(ALLOWANCE);
+        budget.used.set(others + held.saturating_sub(ALLOWANCE));
+        (self.held, self.in_flight) = (held, in_flight);
+
+        let repaid = self.overdraft == Overdraft::Answering && in_flight == 0;
+        if repaid {
+            self.overdraft = Overdraft::None;
+            budget.overdrawn.set(false);
+        }
+        if repaid || was_full && budget.room() > 0 {
+            budget.wake_all();
+        }
+    }
+
+    /// The client has finished a frame, or has read enough to be given another response.
+    pub fn client_moved(&mut self) {
+        self.timer = None;
+        if self.overdraft == Overdraft::Reading {
+            self.overdraft = Overdraft::Answering;
+        }
+    }
+
+    /// How much may be read now.
+    pub fn poll_room(&mut self, cx: &mut Context) -> Poll<usize> {
+        let budget = self.budget;
+        if budget.room() > 0 {
+            Poll::Ready(usize::MAX)
+        } else if self.held < ALLOWANCE {
+            Poll::Ready(ALLOWANCE - self.held)
+        } else if self.overdraft == Overdraft::Reading
+            || self.in_flight == 0 && !budget.overdrawn.replace(true)
+        {
+            self.overdraft = Overdraft::Reading;
+            Poll::Ready(usize::MAX)
+        } else {
+            budget.waiting.borrow_mut().insert(self.connection, cx.waker().clone());
+            Poll::Pending
+        }
+    }
+
+    /// Ready when the connection must be closed to free its memory.
+    ///
+    /// A half-read frame counts against its client even while it is we who do not read: a stalled
+    /// client looks no different then, and any of them may be the one that filled the budget.
+    pub fn poll_patience(&mut self, cx: &mut Context, waits_for_client: bool) -> Poll<()> {
+        if !waits_for_client || self.held <= ALLOWANCE && self.overdraft == Overdraft::None {
+            self.timer = None;
+            return Poll::Pending;
+        }
+        let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(self.patience)));
+        loop {
+            ready!(timer.as_mut().poll(cx));
+            if self.budget.room() == 0 {
+                return Poll::Ready(());
+            }
+            timer.as_mut().reset(Instant::now() + self.patience);
+        }
+    }
+}
+
+impl Drop for Share<'_> {
+    fn drop(&mut self) {
+        self.budget.waiting.borrow_mut().remove(&self.connection);
+        self.client_moved();
+        self.hold(0, 0);
+    }
+}

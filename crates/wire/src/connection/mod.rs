@@ -1,0 +1,237 @@
+//! One client's connection: reads requests, keeps them in order, writes their responses.
+//!
+//! A produce goes to the node as soon as it is read, so produces never wait for each other. Any
+//! other request starts when all before it have been answered, as in Kafka: that keeps their order
+//! of effect, and means that a connection builds one large response at a time.
+//!
+//! Invariant: responses leave in the order of their requests.
+
+mod budget;
+mod inbox;
+mod outbox;
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use kafka_protocol::messages::ApiKey;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub use budget::Budget;
+pub use inbox::ReadBuffer;
+
+use crate::api::{Api, Frame};
+use crate::call::{Call, Client};
+use crate::dispatch::{Running, dispatch};
+use crate::produce::{Checking, Producing};
+use crate::{Backend, ConnectionId, Wire};
+use budget::Share;
+use inbox::Inbox;
+use outbox::Outbox;
+
+/// How long a connection may keep the thread before the others get a turn.
+const TURN: Duration = Duration::from_micros(300);
+
+/// What a request costs in flight, here and in the node, besides its own bytes.
+const REQUEST_OVERHEAD: usize = 512;
+
+/// The next response is not built while this much is unsent.
+const UNSENT_LIMIT: usize = 64 << 10;
+
+/// Why the broker closed a connection.
+#[derive(Debug, thiserror::Error)]
+pub enum Closed {
+    #[error("the socket failed: {0}")]
+    Io(#[from] std::io::Error),
+    #[error(
+        "the client announced a frame of {size} bytes; is it speaking TLS or HTTP to this port?"
+    )]
+    ImpossibleSize { size: i32 },
+    #[error("the client asked for API {key}, which Weir does not serve")]
+    UnknownApi { key: i16 },
+    #[error("the client sent {api:?} v{version}, which Weir does not serve; upgrade the client")]
+    UnsupportedVersion { api: ApiKey, version: i16 },
+    #[error("the client sent {size} bytes of {api:?}; the limit is {limit}")]
+    TooLarge { api: ApiKey, size: usize, limit: usize },
+    #[error("the client sent a malformed request, or one with too many elements: {api:?}")]
+    Malformed { api: ApiKey },
+    #[error("a produce with acks=0 failed, and closing is the only way to tell the client")]
+    UnacknowledgedProduceFailed,
+    #[error("the client neither finished its request nor read its responses, and memory ran short")]
+    Stalled,
+    #[error("the response to {api:?} could not be encoded, which is a bug in Weir: {reason}")]
+    Unencodable { api: ApiKey, reason: String },
+}
+
+/// Serves one client until it hangs up (`Ok`) or has to be cut off.
+pub async fn serve<B: Backend>(
+    wire: Rc<Wire<B>>,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    connection: ConnectionId,
+    peer: SocketAddr,
+) -> Result<(), Closed> {
+    let client = Client::new(connection, peer);
+    let mut connection = Connection {
+        wire: &wire,
+        client: &client,
+        stream,
+        share: wire.budget.share(connection, wire.config.patience),
+        inbox: Inbox::default(),
+        checking: None,
+        queue: VecDeque::new(),
+        queued_bytes: 0,
+        outbox: Outbox::default(),
+    };
+    poll_fn(|cx| connection.poll(cx)).await
+}
+
+/// Requests pass through the fields from `inbox` to `outbox` in that order.
+struct Connection<'a, B: Backend, S> {
+    wire: &'a Wire<B>,
+    client: &'a Client,
+    stream: S,
+    share: Share<'a>,
+    inbox: Inbox,
+    /// A produce whose batches take more than one turn to validate. Nothing overtakes it.
+    checking: Option<Box<Checking>>,
+    /// Each with what it counts toward `queued_bytes`.
+    queue: VecDeque<(Queued<'a, B>, usize)>,
+    queued_bytes: usize,
+    outbox: Outbox,
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly all are produces, which a box would slow")]
+enum Queued<'a, B: Backend> {
+    Produce(Producing<B>),
+    /// Does nothing until it is polled, which happens only at the front of the queue.
+    Other(Running<'a>),
+}
+
+impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
+    fn poll(&mut self, cx: &mut Context) -> Poll<Result<(), Closed>> {
+        let turn_ends = Instant::now() + TURN;
+        let turn_is_over = || Instant::now() >= turn_ends;
+        loop {
+            let mut busy = self.accept(&turn_is_over)?;
+            busy |= self.answer(cx, &turn_is_over)?;
+            busy |= self.outbox.send(cx, Pin::new(&mut self.stream))?;
+            match self.receive(cx)? {
+                Poll::Ready(0) => return Poll::Ready(Ok(())),
+                Poll::Ready(_) => busy = true,
+                Poll::Pending => {}
+            }
+            if !busy {
+                break;
+            }
+            if turn_is_over() {
+                cx.waker().wake_by_ref();
+                break;
+            }
+        }
+        let in_flight = self.in_flight();
+        self.share.hold(self.inbox.bytes(), in_flight);
+        let waits_for_client = !self.outbox.is_empty() || self.inbox.is_partial() && in_flight == 0;
+        self.share.poll_patience(cx, waits_for_client).map(|()| Err(Closed::Stalled))
+    }
+
+    /// Moves whole requests from the inbox to the queue. True if it did any work.
+    fn accept(&mut self, turn_is_over: &impl Fn() -> bool) -> Result<bool, Closed> {
+        let mut busy = false;
+        if let Some(checking) = self.checking.take() {
+            self.check(*checking, turn_is_over);
+            busy = true;
+        }
+        while self.checking.is_none()
+            && self.has_room()
+            && !(busy && (self.inbox.is_empty() || turn_is_over()))
+            && let Some(frame) = self.inbox.next()?
+        {
+            self.share.client_moved();
+            self.admit(frame, turn_is_over)?;
+            busy = true;
+        }
+        Ok(busy)
+    }
+
+    /// Every request passes here, in order and before it has had any effect.
+    fn admit(&mut self, frame: Frame, turn_is_over: &impl Fn() -> bool) -> Result<(), Closed> {
+        if frame.api == Api::Produce {
+            let malformed = |_| Closed::Malformed { api: ApiKey::Produce };
+            self.check(Checking::decode(frame).map_err(malformed)?, turn_is_over);
+        } else {
+            let bytes = frame.bytes.len();
+            let running = dispatch(Call { wire: self.wire, client: self.client, frame });
+            self.enqueue(Queued::Other(running), bytes);
+        }
+        Ok(())
+    }
+
+    fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
+        let backend = &self.wire.backend;
+        if checking.advance(backend, turn_is_over) {
+            let bytes = checking.bytes();
+            self.enqueue(Queued::Produce(checking.submit(backend)), bytes);
+        } else {
+            self.checking = Some(Box::new(checking));
+        }
+    }
+
+    fn enqueue(&mut self, request: Queued<'a, B>, bytes: usize) {
+        self.queued_bytes += bytes + REQUEST_OVERHEAD;
+        self.queue.push_back((request, bytes + REQUEST_OVERHEAD));
+    }
+
+    /// Moves the responses that are ready from the queue to the outbox. True if there were any.
+    fn answer(
+        &mut self,
+        cx: &mut Context,
+        turn_is_over: &impl Fn() -> bool,
+    ) -> Result<bool, Closed> {
+        let mut busy = false;
+        while self.outbox.bytes() < UNSENT_LIMIT
+            && let Some((request, bytes)) = self.queue.front_mut()
+        {
+            let answered = match request {
+                Queued::Produce(produce) => produce.poll(cx, self.wire, self.outbox.open())?,
+                Queued::Other(_) if busy && turn_is_over() => break,
+                Queued::Other(running) => running.poll_unpin(cx)?.map(|r| self.outbox.push(r)),
+            };
+            if answered.is_pending() {
+                break;
+            }
+            self.queued_bytes -= *bytes;
+            self.queue.pop_front();
+            self.share.client_moved();
+            busy = true;
+        }
+        if self.queue.is_empty() {
+            self.queue.shrink_to(8);
+        }
+        Ok(busy)
+    }
+
+    /// Reads once, if there is room for more. Zero means that the client has hung up.
+    fn receive(&mut self, cx: &mut Context) -> Result<Poll<usize>, Closed> {
+        self.share.hold(self.inbox.bytes(), self.in_flight());
+        if self.checking.is_some() || !self.has_room() || self.inbox.has_frame()? {
+            return Ok(Poll::Pending);
+        }
+        let Poll::Ready(limit) = self.share.poll_room(cx) else { return Ok(Poll::Pending) };
+        let stream = Pin::new(&mut self.stream);
+        Ok(self.inbox.receive(cx, stream, &self.wire.read_buffer, limit)?)
+    }
+
+    fn has_room(&self) -> bool {
+        self.in_flight() < self.wire.config.connection_bytes
+    }
+
+    fn in_flight(&self) -> usize {
+        let checking = self.checking.as_ref().map_or(0, |checking| checking.bytes());
+        checking + self.queued_bytes + self.outbox.bytes()
+    }
+}

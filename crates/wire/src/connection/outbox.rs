@@ -1,0 +1,107 @@
+//! Responses on their way to the socket. All that are ready leave in one write.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use bytes::{Buf, Bytes};
+use smallvec::SmallVec;
+use tokio::io::AsyncWrite;
+
+use crate::call::Response;
+
+/// The most memory that an idle connection keeps for its next response.
+const KEPT_BYTES: usize = 1 << 10;
+
+/// The most pieces in one vectored write.
+const PIECES: usize = 256;
+
+#[derive(Default)]
+pub struct Outbox {
+    pieces: VecDeque<Bytes>,
+    piece_bytes: usize,
+    /// Follows the pieces. Responses to produces are written straight into it.
+    open: Vec<u8>,
+    /// The stream may be holding bytes back, as TLS does.
+    unflushed: bool,
+}
+
+impl Outbox {
+    pub fn bytes(&self) -> usize {
+        self.piece_bytes + self.open.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes() == 0
+    }
+
+    pub fn open(&mut self) -> &mut Vec<u8> {
+        &mut self.open
+    }
+
+    pub fn push(&mut self, response: Response) {
+        self.close_open();
+        self.piece_bytes += response.iter().map(Bytes::len).sum::<usize>();
+        self.pieces.extend(response.into_iter().filter(|piece| !piece.is_empty()));
+    }
+
+    /// Writes once. True if the stream took anything.
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        mut stream: Pin<&mut impl AsyncWrite>,
+    ) -> io::Result<bool> {
+        let mut sent = false;
+        if !self.is_empty()
+            && let Poll::Ready(count) = self.write(cx, stream.as_mut())?
+        {
+            if count == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            self.forget(count);
+            (sent, self.unflushed) = (true, true);
+        }
+        if self.unflushed && self.is_empty() {
+            self.unflushed = stream.poll_flush(cx)?.is_pending();
+        }
+        Ok(sent)
+    }
+
+    fn write(
+        &mut self,
+        cx: &mut Context,
+        stream: Pin<&mut impl AsyncWrite>,
+    ) -> Poll<io::Result<usize>> {
+        if self.pieces.is_empty() {
+            return stream.poll_write(cx, &self.open);
+        }
+        self.close_open();
+        let pieces = self.pieces.iter().take(PIECES).map(|piece| IoSlice::new(piece));
+        stream.poll_write_vectored(cx, &pieces.collect::<SmallVec<[_; 16]>>())
+    }
+
+    fn forget(&mut self, mut count: usize) {
+        if self.pieces.is_empty() && count == self.open.len() {
+            self.open.clear();
+            self.open.shrink_to(KEPT_BYTES);
+            return;
+        }
+        self.close_open();
+        self.piece_bytes -= count;
+        while let Some(piece) = self.pieces.pop_front_if(|piece| piece.len() <= count) {
+            count -= piece.len();
+        }
+        match self.pieces.front_mut() {
+            Some(piece) => piece.advance(count),
+            None => self.pieces.shrink_to(8),
+        }
+    }
+
+    fn close_open(&mut self) {
+        if !self.open.is_empty() {
+            self.piece_bytes += self.open.len();
+            self.pieces.push_back(std::mem::take(&mut self.open).into());
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Hands each request to the function that answers it.
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use kafka_protocol::messages::{ApiKey, ApiVersionsRequest};
+use kafka_protocol::protocol::{Decodable, Encodable};
+
+use crate::admin::{configs, records, topics};
+use crate::api::Api;
+use crate::call::{Call, Response};
+use crate::codes::Code;
+use crate::groups::{commits, directory, membership};
+use crate::{Backend, Closed, fetch, metadata, offsets, producer_id};
+
+pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
+
+/// Nothing happens, not even decoding, until the result is polled.
+pub fn dispatch<B: Backend>(call: Call<'_, B>) -> Running<'_> {
+    // Boxed when it starts, so that a request that waits its turn costs little more than its frame.
+    async move { start(&call).await }.boxed_local()
+}
+
+fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
+    match call.frame.api {
+        Api::Produce => unreachable!("the connection handles {:?} itself", ApiKey::Produce),
+        Api::Fetch => fetch::fetch(call).boxed_local(),
+        Api::Metadata => metadata::metadata(call).boxed_local(),
+        Api::ApiVersions => async { api_versions(call) }.boxed_local(),
+        Api::InitProducerId => run(call, producer_id::init),
+        Api::ListOffsets => run(call, offsets::list),
+        Api::OffsetForLeaderEpoch => run(call, offsets::for_leader_epoch),
+
+        Api::FindCoordinator => run(call, directory::find_coordinator),
+        Api::ListGroups => run(call, directory::list),
+        Api::DescribeGroups => run(call, directory::describe),
+        Api::DeleteGroups => run(call, directory::delete),
+        Api::JoinGroup => run(call, membership::join),
+        Api::SyncGroup => run(call, membership::sync),
+        Api::Heartbeat => run(call, membership::heartbeat),
+        Api::LeaveGroup => run(call, membership::leave),
+        Api::OffsetCommit => run(call, commits::commit),
+        Api::OffsetFetch => run(call, commits::fetch),
+        Api::OffsetDelete => run(call, commits::delete),
+
+        Api::CreateTopics => run(call, topics::create),
+        Api::CreatePartitions => run(call, topics::grow),
+        Api::DeleteTopics => run(call, topics::delete),
+        Api::DeleteRecords => run(call, records::delete),
+        Api::DescribeConfigs => run(call, configs::describe),
+        Api::AlterConfigs => run(call, configs::replace),
+        Api::IncrementalAlterConfigs => run(call, configs::alter),
+    }
+}
+
+fn run<'a, B: Backend, Asked: Decodable, Answered: Encodable>(
+    call: &'a Call<'a, B>,
+    answer: impl AsyncFnOnce(&'a Call<'a, B>, Asked) -> Answered + 'a,
+) -> Running<'a> {
+    async move { call.encode(&answer(call, call.decode()?).await, call.version()) }.boxed_local()
+}
+
+fn api_versions<B: Backend>(call: &Call<B>) -> Result<Response, Closed> {
+    if Api::ApiVersions.serves(call.version()) {
+        call.decode::<ApiVersionsRequest>()?;
+        return call.encode(&Api::advertise(), call.version());
+    }
+    // Newer clients open with a version that we lack, and count on this answer to step down.
+    let mut refusal = Api::advertise().with_error_code(Code::UnsupportedVersion.code());
+    refusal.api_keys.retain(|range| range.api_key == ApiKey::ApiVersions as i16);
+    call.encode(&refusal, 0)
+}

@@ -1,0 +1,105 @@
+//! Adds records from the bucket to a fetch that the node could not fully serve.
+
+use std::future::{pending, poll_fn};
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use tokio::time::sleep_until;
+use weir_records::batches;
+
+use super::{Limits, Slot, take_warm, warm};
+use crate::Backend;
+use crate::call::Call;
+
+/// Takes the cold reads that are ready. If that leaves the client with nothing, waits for
+/// whichever comes first: one of them, news of a warm partition, or the deadline.
+pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, slots: &mut [Slot], limits: Limits) {
+    let mut room =
+        Room { max_bytes: limits.max_bytes, taken: slots.iter().map(Slot::record_bytes).sum() };
+    let mut reads = Vec::new();
+    for (place, slot) in slots.iter_mut().enumerate().filter(|(_, slot)| slot.is_cold()) {
+        let Some(asked) = slot.outcome.as_ref().ok().map(|served| served.asked) else { continue };
+        if room.taken > 0 && room.left() == 0 {
+            break;
+        }
+        let (backend, max_bytes) = (&call.wire.backend, asked.max_bytes.min(room.left()));
+        let read =
+            backend.read_cold(call.client.connection, asked.partition, asked.offset, max_bytes);
+        // Even if we do not wait for it, this poll starts the download for the client's next fetch.
+        let mut read = Box::pin(read);
+        match read.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(records) => room.give(slot, records),
+            Poll::Pending => reads.push((place, read)),
+        }
+    }
+    if room.taken > 0 || slots.iter().any(|slot| slot.outcome.is_err()) {
+        return;
+    }
+
+    let partitions = warm(slots);
+    let warm_news = async {
+        if partitions.is_empty() {
+            pending::<()>().await;
+        }
+        call.ask_fetch(limits.fetch(partitions)).await
+    };
+    let answers = tokio::select! {
+        biased;
+        () = poll_fn(|cx| poll_reads(cx, &mut reads, slots, &mut room)) => return,
+        () = sleep_until(limits.deadline) => return,
+        answers = warm_news => answers,
+    };
+    take_warm(slots, answers);
+}
+
+/// Ready once any read has brought records. One that fails is forgotten.
+fn poll_reads(
+    cx: &mut Context,
+    reads: &mut Vec<(usize, Pin<Box<impl Future<Output = Option<Vec<Bytes>>>>>)>,
+    slots: &mut [Slot],
+    room: &mut Room,
+) -> Poll<()> {
+    reads.retain_mut(|(place, read)| {
+        read.as_mut().poll(cx).map(|records| room.give(&mut slots[*place], records)).is_pending()
+    });
+    if room.taken > 0 { Poll::Ready(()) } else { Poll::Pending }
+}
+
+struct Room {
+    max_bytes: usize,
+    taken: usize,
+}
+
+impl Room {
+    fn left(&self) -> usize {
+        self.max_bytes.saturating_sub(self.taken)
+    }
+
+    /// Gives the slot the whole batches that fit. The first of a response always does, or a
+    /// consumer whose limit is smaller than a batch would never get past it.
+    fn give(&mut self, slot: &mut Slot, records: Option<Vec<Bytes>>) {
+        let Ok(served) = &mut slot.outcome else { return };
+        let mut left = served.asked.max_bytes.min(self.left());
+        for mut piece in records.into_iter().flatten() {
+            let whole = piece.len();
+            if whole > left {
+                let mut fitting = 0;
+                for size in batches(&piece).map(|batch| batch.bytes().len()) {
+                    if fitting + size > left && self.taken + fitting > 0 {
+                        break;
+                    }
+                    fitting += size;
+                }
+                piece.truncate(fitting);
+            }
+            let size = piece.len();
+            left = left.saturating_sub(size);
+            self.taken += size;
+            served.records.extend((size > 0).then_some(piece));
+            if size < whole {
+                return;
+            }
+        }
+    }
+}

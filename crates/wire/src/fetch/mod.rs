@@ -1,0 +1,160 @@
+//! Fetch: the node serves the tail, the cold reader the rest, and a session spares both ends from
+//! repeating what has not changed.
+//!
+//! Invariant: a cold partition never holds up a warm one, and a failed cold read looks to the
+//! client like no news, so that it asks again at the same offset.
+
+mod cold;
+mod request;
+mod response;
+mod session;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{Instant, sleep_until};
+use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal, View};
+use weir_records::Offset;
+
+pub use session::{Session, Sessions};
+
+use crate::call::{Call, Response};
+use crate::codes::{self, Code};
+use crate::leaders::locate_at;
+use crate::{Backend, Closed};
+use request::{FetchRequest, Wanted};
+
+/// No client waits this long by default. A fetch that does holds memory for as long.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+/// What a fetch may still return when the thread's memory has run out.
+const LEAST_BYTES: usize = 64 << 10;
+
+/// One partition of a fetch, and what will be said of it.
+struct Slot {
+    topic: Rc<str>,
+    wanted: Wanted,
+    outcome: Result<Served, Code>,
+}
+
+struct Served {
+    asked: FetchPartition,
+    start: Offset,
+    end: Offset,
+    records: Vec<Bytes>,
+    /// The records are in the bucket, and have not been read from there.
+    is_cold: bool,
+}
+
+pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    let request = FetchRequest::decode(&call.frame).map_err(|_| call.malformed())?;
+    let deadline = Instant::now() + request.max_wait.min(LONGEST_WAIT);
+    // Fetches that are waiting have not yet taken their share of the room, so each gets a part.
+    let room = (call.wire.budget.room() / 8).max(LEAST_BYTES);
+    let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
+    let limits = Limits { min_bytes: request.min_bytes.min(max_bytes), max_bytes, deadline };
+
+    let wanted = match call.wire.sessions.expand(&mut call.client.session.borrow_mut(), request) {
+        Ok(wanted) => wanted,
+        Err(code) => return Ok(response::refuse(&call.frame, code)),
+    };
+    let mut slots = resolve(&call.view(), wanted);
+    fill(call, &mut slots, limits).await;
+
+    let session = call.client.session.borrow_mut().as_mut().map_or(0, |session| {
+        session.omit_unchanged(&mut slots);
+        session.id()
+    });
+    Ok(response::write(call, session, &slots))
+}
+
+#[derive(Clone, Copy)]
+struct Limits {
+    min_bytes: usize,
+    max_bytes: usize,
+    deadline: Instant,
+}
+
+impl Limits {
+    fn fetch(self, partitions: Vec<FetchPartition>) -> Fetch {
+        let max_wait = self.deadline.saturating_duration_since(Instant::now());
+        Fetch { partitions, min_bytes: self.min_bytes, max_bytes: self.max_bytes, max_wait }
+    }
+}
+
+fn resolve(view: &View, wanted: Vec<(Rc<str>, Wanted)>) -> Vec<Slot> {
+    let mut slots: Vec<Slot> = Vec::with_capacity(wanted.len());
+    let mut known = None;
+    for (topic, wanted) in wanted {
+        if !slots.last().is_some_and(|last| Rc::ptr_eq(&last.topic, &topic)) {
+            known = view.catalog.topic(&topic);
+        }
+        let outcome = locate_at(view, known, wanted.index, wanted.epoch).and_then(|partition| {
+            let offset = u64::try_from(wanted.offset).map_err(|_| Code::OffsetOutOfRange)?;
+            let offset = view.catalog.past_holes(partition, Offset(offset));
+            let asked = FetchPartition { partition, offset, max_bytes: wanted.max_bytes };
+            Ok(Served { asked, start: offset, end: offset, records: Vec::new(), is_cold: false })
+        });
+        slots.push(Slot { topic, wanted, outcome });
+    }
+    slots
+}
+
+async fn fill<B: Backend>(call: &Call<'_, B>, slots: &mut [Slot], mut limits: Limits) {
+    if slots.iter().any(|slot| slot.outcome.is_err()) {
+        // The client has to act on the error, and should not learn of it half a second late.
+        limits.deadline = Instant::now();
+    }
+    let partitions = warm(slots);
+    if partitions.is_empty() {
+        if slots.is_empty() {
+            sleep_until(limits.deadline).await;
+        }
+        return;
+    }
+    take_warm(slots, call.ask_fetch(limits.fetch(partitions)).await);
+    if slots.iter().any(Slot::is_cold) {
+        cold::fill(call, slots, limits).await;
+    }
+}
+
+/// The partitions that the node may be able to serve.
+fn warm(slots: &[Slot]) -> Vec<FetchPartition> {
+    let mut partitions = Vec::with_capacity(slots.len());
+    let served = slots.iter().flat_map(|slot| &slot.outcome);
+    partitions.extend(served.filter(|served| !served.is_cold).map(|served| served.asked));
+    partitions
+}
+
+/// Takes the node's answer for the partitions that [`warm`] listed.
+fn take_warm(slots: &mut [Slot], answers: Vec<Result<Fetched, Refusal>>) {
+    let mut answers = answers.into_iter();
+    for slot in slots.iter_mut().filter(|slot| !slot.is_cold()) {
+        let Ok(served) = &mut slot.outcome else { continue };
+        match answers.next().unwrap_or(Err(Refusal::NotLeader)) {
+            Ok(Fetched { start, end, records }) => {
+                (served.start, served.end) = (start, end);
+                match records {
+                    Records::Tail(records) => served.records = records,
+                    Records::Cold => served.is_cold = true,
+                }
+            }
+            Err(refusal) => slot.outcome = Err(codes::read(refusal)),
+        }
+    }
+}
+
+impl Slot {
+    fn is_cold(&self) -> bool {
+        self.outcome.as_ref().is_ok_and(|served| served.is_cold)
+    }
+
+    fn records(&self) -> &[Bytes] {
+        self.outcome.as_ref().map_or(&[], |served| &served.records)
+    }
+
+    fn record_bytes(&self) -> usize {
+        self.records().iter().map(Bytes::len).sum()
+    }
+}

@@ -1,0 +1,84 @@
+//! Decodes a Fetch, v4 to v12.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::api::Frame;
+use crate::call::millis;
+use crate::codec::{Malformed, Reader};
+
+pub struct FetchRequest {
+    pub max_wait: Duration,
+    pub min_bytes: usize,
+    pub max_bytes: usize,
+    pub session_id: i32,
+    /// -1 asks for no session and 0 for a new one. Each later request of a session counts up.
+    pub session_epoch: i32,
+    /// Neighbours of one topic share its name.
+    pub wanted: Vec<(Rc<str>, Wanted)>,
+    pub forgotten: Vec<(Rc<str>, i32)>,
+}
+
+/// One partition, in the client's words.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    pub index: i32,
+    pub epoch: i32,
+    pub offset: i64,
+    pub max_bytes: usize,
+}
+
+impl FetchRequest {
+    pub fn decode(frame: &Frame) -> Result<Self, Malformed> {
+        let (body, version) = (&mut frame.body(), frame.version);
+        let _replica = body.i32()?;
+        let (max_wait, min_bytes, max_bytes) = (millis(body.i32()?), size(body)?, size(body)?);
+        body.skip(1)?; // The isolation level: without transactions, all is committed.
+        let (session_id, session_epoch) =
+            if version >= 7 { (body.i32()?, body.i32()?) } else { (0, -1) };
+        let wanted = by_topic(body, |body| Wanted::decode(body, version))?;
+        let forgotten = if version >= 7 { by_topic(body, Reader::i32)? } else { Vec::new() };
+        if version >= 11 {
+            let _rack = body.string()?;
+        }
+        body.end_struct()?;
+        Ok(Self { max_wait, min_bytes, max_bytes, session_id, session_epoch, wanted, forgotten })
+    }
+}
+
+impl Wanted {
+    fn decode(body: &mut Reader, version: i16) -> Result<Self, Malformed> {
+        let index = body.i32()?;
+        let epoch = if version >= 9 { body.i32()? } else { -1 };
+        let offset = body.i64()?;
+        // Only Kafka's own replicas use these two.
+        if version >= 12 {
+            let _last_fetched_epoch = body.i32()?;
+        }
+        if version >= 5 {
+            let _log_start = body.i64()?;
+        }
+        let max_bytes = size(body)?;
+        body.end_struct()?;
+        Ok(Self { index, epoch, offset, max_bytes })
+    }
+}
+
+fn by_topic<'a, T>(
+    body: &mut Reader<'a>,
+    partition: impl Fn(&mut Reader<'a>) -> Result<T, Malformed>,
+) -> Result<Vec<(Rc<str>, T)>, Malformed> {
+    let mut all = Vec::new();
+    for _ in 0..body.count()? {
+        let topic = Rc::<str>::from(body.text()?);
+        for _ in 0..body.count()? {
+            all.push((topic.clone(), partition(body)?));
+        }
+        body.end_struct()?;
+    }
+    Ok(all)
+}
+
+fn size(body: &mut Reader) -> Result<usize, Malformed> {
+    Ok(body.i32()?.try_into().unwrap_or(0))
+}

@@ -1,0 +1,154 @@
+//! Finding, listing, describing and deleting groups.
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
+use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
+use kafka_protocol::messages::find_coordinator_response::Coordinator;
+use kafka_protocol::messages::list_groups_response::ListedGroup;
+use kafka_protocol::messages::{
+    DeleteGroupsRequest, DeleteGroupsResponse, DescribeGroupsRequest, DescribeGroupsResponse,
+    FindCoordinatorRequest, FindCoordinatorResponse, GroupId, ListGroupsRequest,
+    ListGroupsResponse,
+};
+use kafka_protocol::protocol::StrBytes;
+use weir_group::{Description, GroupReply, GroupRequest};
+
+use super::{GROUPS_AT_ONCE, ask};
+use crate::call::{Call, distinct, mismatched, text};
+use crate::codes::{self, Code};
+use crate::{Backend, leaders};
+
+/// The kinds of key that have a coordinator.
+const GROUP: i8 = 0;
+const TRANSACTION: i8 = 1;
+
+pub async fn find_coordinator<B: Backend>(
+    call: &Call<'_, B>,
+    request: FindCoordinatorRequest,
+) -> FindCoordinatorResponse {
+    let view = call.view();
+    let find = |key: StrBytes| {
+        let found = match request.key_type {
+            GROUP => {
+                let shard = view.catalog.shard_of_group(&key);
+                let leader = shard.and_then(|shard| leaders::reachable(&view, shard));
+                leader.ok_or((Code::CoordinatorNotAvailable, "the group's shard has no leader yet"))
+            }
+            TRANSACTION => Err((
+                codes::transaction_coordinator(call.version()),
+                "Weir does not support transactions; remove transactional.id",
+            )),
+            _ => Err((Code::InvalidRequest, "Weir coordinates classic consumer groups only")),
+        };
+        let coordinator = Coordinator::default().with_key(key);
+        match found {
+            Ok((leader, broker)) => coordinator
+                .with_node_id(i32::from(leader.broker.0).into())
+                .with_host(text(&broker.kafka.host))
+                .with_port(broker.kafka.port.into())
+                .with_error_message(None),
+            Err((code, message)) => coordinator
+                .with_node_id((-1).into())
+                .with_port(-1)
+                .with_error_code(code.code())
+                .with_error_message(Some(text(message))),
+        }
+    };
+    let response = FindCoordinatorResponse::default();
+    if call.version() >= 4 {
+        return response
+            .with_coordinators(request.coordinator_keys.into_iter().map(find).collect());
+    }
+    let only = find(request.key);
+    response
+        .with_node_id(only.node_id)
+        .with_host(only.host)
+        .with_port(only.port)
+        .with_error_code(only.error_code)
+        .with_error_message(only.error_message)
+}
+
+/// Lists the groups of the shards that this broker leads. Clients ask every broker, and merge.
+pub async fn list<B: Backend>(
+    call: &Call<'_, B>,
+    request: ListGroupsRequest,
+) -> ListGroupsResponse {
+    let (view, me) = (call.view(), call.wire.config.me);
+    // A shard with no leader is asked too, or its groups would be missing and nobody would say so.
+    let mine = view.catalog.shards().keys().filter(|&&shard| match view.leader(shard) {
+        Some(leader) => leader.broker == me,
+        None => view.replicas(shard).contains(&me),
+    });
+    let mut listings = Vec::new();
+    for reply in join_all(mine.map(|&shard| call.ask_shard(shard, GroupRequest::List))).await {
+        match reply {
+            Ok(GroupReply::Listed(listed)) => listings.extend(listed),
+            _ => {
+                return ListGroupsResponse::default()
+                    .with_error_code(codes::LIST_INCOMPLETE.code());
+            }
+        }
+    }
+    let passes = |filter: &[StrBytes], value: &str| {
+        filter.is_empty() || filter.iter().any(|wanted| wanted.eq_ignore_ascii_case(value))
+    };
+    let states = distinct(listings.iter().map(|listing| listing.state.name()).collect(), |&s| s);
+    let states: Vec<_> =
+        states.into_iter().filter(|state| passes(&request.states_filter, state)).collect();
+    let classic = passes(&request.types_filter, "classic");
+    listings.retain(|listing| classic && states.contains(&listing.state.name()));
+    let groups = listings.into_iter().map(|listing| {
+        ListedGroup::default()
+            .with_group_id(text(listing.group).into())
+            .with_protocol_type(text(listing.protocol_type))
+            .with_group_state(listing.state.name().into())
+            .with_group_type("classic".into())
+    });
+    ListGroupsResponse::default().with_groups(groups.collect())
+}
+
+pub async fn describe<B: Backend>(
+    call: &Call<'_, B>,
+    request: DescribeGroupsRequest,
+) -> DescribeGroupsResponse {
+    let groups = distinct(request.groups, GroupId::clone).into_iter().map(async |group| {
+        let described = match ask(call, GroupRequest::Describe { group: group.to_string() }).await {
+            Ok(GroupReply::Described(description)) => described(description),
+            Ok(other) => mismatched(other),
+            Err(code) => DescribedGroup::default().with_error_code(code.code()),
+        };
+        described.with_group_id(group)
+    });
+    DescribeGroupsResponse::default()
+        .with_groups(stream::iter(groups).buffered(GROUPS_AT_ONCE).collect().await)
+}
+
+fn described(group: Description) -> DescribedGroup {
+    let members = group.members.into_iter().map(|member| {
+        DescribedGroupMember::default()
+            .with_member_id(text(member.member))
+            .with_group_instance_id(member.instance.map(text))
+            .with_client_id(text(member.client_id))
+            .with_client_host(text(member.client_host))
+            .with_member_metadata(member.metadata)
+            .with_member_assignment(member.assignment)
+    });
+    DescribedGroup::default()
+        .with_group_state(group.state.name().into())
+        .with_protocol_type(text(group.protocol_type))
+        .with_protocol_data(text(group.protocol))
+        .with_members(members.collect())
+}
+
+pub async fn delete<B: Backend>(
+    call: &Call<'_, B>,
+    request: DeleteGroupsRequest,
+) -> DeleteGroupsResponse {
+    let results = distinct(request.groups_names, GroupId::clone).into_iter().map(async |group| {
+        let reply = ask(call, GroupRequest::Delete { group: group.to_string() }).await;
+        DeletableGroupResult::default().with_group_id(group).with_error_code(codes::of(reply))
+    });
+    DeleteGroupsResponse::default()
+        .with_results(stream::iter(results).buffered(GROUPS_AT_ONCE).collect().await)
+}

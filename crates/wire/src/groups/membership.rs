@@ -1,0 +1,140 @@
+//! Joining a group, staying in it and leaving it.
+
+use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
+use kafka_protocol::messages::leave_group_response::MemberResponse;
+use kafka_protocol::messages::{
+    HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest,
+    LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
+};
+use kafka_protocol::protocol::StrBytes;
+use weir_group::{
+    Caller, GroupGeneration, GroupRefusal, GroupReply, GroupRequest, Heartbeat, Join, Joined,
+    Leave, Leaver, Protocol, SyncGroup,
+};
+
+use super::{ask, ask_each};
+use crate::call::{Call, millis, mismatched, text};
+use crate::{Backend, codes};
+
+pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> JoinGroupResponse {
+    let session_timeout = millis(request.session_timeout_ms);
+    let protocols = request.protocols.into_iter();
+    let join = Join {
+        group: request.group_id.to_string(),
+        member: given(&request.member_id),
+        instance: request.group_instance_id.as_ref().and_then(given),
+        member_id_required: call.version() >= 4,
+        client_id: call.frame.client_id(),
+        client_host: format!("/{}", call.client.peer.ip()),
+        session_timeout,
+        rebalance_timeout: match request.rebalance_timeout_ms {
+            ..0 => session_timeout,
+            timeout => millis(timeout),
+        },
+        protocol_type: request.protocol_type.to_string(),
+        protocols: protocols
+            .map(|p| Protocol { name: p.name.to_string(), metadata: p.metadata })
+            .collect(),
+    };
+    let (code, member) = match call.ask_group(GroupRequest::Join(join)).await {
+        Ok(GroupReply::Joined(joined)) => return welcome(joined),
+        Ok(GroupReply::Refused(refusal)) => match (codes::group(&refusal), refusal) {
+            (code, GroupRefusal::MemberIdRequired(member)) => (code, text(member)),
+            (code, _) => (code, request.member_id),
+        },
+        Ok(other) => mismatched(other),
+        Err(refusal) => (codes::coordinator(refusal), request.member_id),
+    };
+    JoinGroupResponse::default().with_error_code(code.code()).with_member_id(member)
+}
+
+fn welcome(joined: Joined) -> JoinGroupResponse {
+    let members = joined.members.into_iter().map(|member| {
+        JoinGroupResponseMember::default()
+            .with_member_id(text(member.member))
+            .with_group_instance_id(member.instance.map(text))
+            .with_metadata(member.metadata)
+    });
+    JoinGroupResponse::default()
+        .with_generation_id(joined.generation.0)
+        .with_protocol_type(Some(text(joined.protocol_type)))
+        .with_protocol_name(Some(text(joined.protocol)))
+        .with_leader(text(joined.leader))
+        .with_member_id(text(joined.member))
+        .with_members(members.collect())
+}
+
+pub async fn sync<B: Backend>(call: &Call<'_, B>, request: SyncGroupRequest) -> SyncGroupResponse {
+    let assignments = request.assignments.into_iter();
+    let sync = SyncGroup {
+        group: request.group_id.to_string(),
+        caller: caller(&request.member_id, &request.group_instance_id, request.generation_id),
+        protocol_type: request.protocol_type.as_ref().and_then(given),
+        protocol: request.protocol_name.as_ref().and_then(given),
+        assignments: assignments.map(|a| (a.member_id.to_string(), a.assignment)).collect(),
+    };
+    match ask(call, GroupRequest::Sync(sync)).await {
+        Ok(GroupReply::Synced(synced)) => SyncGroupResponse::default()
+            .with_protocol_type(Some(text(synced.protocol_type)))
+            .with_protocol_name(Some(text(synced.protocol)))
+            .with_assignment(synced.assignment),
+        Ok(other) => mismatched(other),
+        Err(code) => SyncGroupResponse::default().with_error_code(code.code()),
+    }
+}
+
+pub async fn heartbeat<B: Backend>(
+    call: &Call<'_, B>,
+    request: HeartbeatRequest,
+) -> HeartbeatResponse {
+    let heartbeat = Heartbeat {
+        group: request.group_id.to_string(),
+        caller: caller(&request.member_id, &request.group_instance_id, request.generation_id),
+    };
+    let reply = ask(call, GroupRequest::Heartbeat(heartbeat)).await;
+    HeartbeatResponse::default().with_error_code(codes::of(reply))
+}
+
+pub async fn leave<B: Backend>(
+    call: &Call<'_, B>,
+    request: LeaveGroupRequest,
+) -> LeaveGroupResponse {
+    let is_batched = call.version() >= 3;
+    let members = if is_batched {
+        let leavers = request.members.iter().map(|leaver| Leaver {
+            member: given(&leaver.member_id),
+            instance: leaver.group_instance_id.as_ref().and_then(given),
+        });
+        leavers.collect()
+    } else {
+        vec![Leaver { member: given(&request.member_id), instance: None }]
+    };
+    let leave = Leave { group: request.group_id.to_string(), members };
+    let response = LeaveGroupResponse::default();
+    match ask_each(call, GroupRequest::Leave(leave)).await {
+        Ok(codes) if is_batched => {
+            let members = request.members.into_iter().zip(codes).map(|(leaver, code)| {
+                MemberResponse::default()
+                    .with_member_id(leaver.member_id)
+                    .with_group_instance_id(leaver.group_instance_id)
+                    .with_error_code(code)
+            });
+            response.with_members(members.collect())
+        }
+        Ok(codes) => response.with_error_code(codes.first().copied().unwrap_or(0)),
+        Err(code) => response.with_error_code(code.code()),
+    }
+}
+
+pub(super) fn caller(member: &StrBytes, instance: &Option<StrBytes>, generation: i32) -> Caller {
+    Caller {
+        member: member.to_string(),
+        instance: instance.as_ref().and_then(given),
+        generation: GroupGeneration(generation),
+    }
+}
+
+/// Clients say "none" with an empty string as often as with a null.
+fn given(text: &StrBytes) -> Option<String> {
+    (!text.is_empty()).then(|| text.to_string())
+}

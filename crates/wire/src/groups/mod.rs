@@ -1,0 +1,34 @@
+//! Consumer groups. Each request goes to the coordinator of the group's shard as it is, with names
+//! turned into ids; nothing about a group is decided here.
+
+pub mod commits;
+pub mod directory;
+pub mod membership;
+
+use weir_group::{GroupReply, GroupRequest};
+
+use crate::Backend;
+use crate::call::{Call, mismatched};
+use crate::codes::{self, Code};
+
+/// How many of the groups that one request names are put to their coordinators at a time.
+const GROUPS_AT_ONCE: usize = 64;
+
+/// The coordinator's reply, or the code of whoever refused.
+async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<GroupReply, Code> {
+    match call.ask_group(request).await.map_err(codes::coordinator)? {
+        GroupReply::Refused(refusal) => Err(codes::group(&refusal)),
+        reply => Ok(reply),
+    }
+}
+
+/// For a request that lists items: the code of each, or of the whole.
+async fn ask_each<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<Vec<i16>, Code> {
+    match ask(call, request).await? {
+        GroupReply::Each(results) => Ok(results
+            .into_iter()
+            .map(|result| codes::of(result.map_err(|r| codes::group(&r))))
+            .collect()),
+        other => mismatched(other),
+    }
+}

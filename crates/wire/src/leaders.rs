@@ -1,0 +1,69 @@
+//! Turns a client's name for a partition into ours, and tells it who leads.
+
+use weir_catalog::{BrokerInfo, Topic};
+use weir_node::{Leader, View};
+use weir_records::{BrokerId, PartitionId, ShardId, Term};
+
+use crate::codec::Writer;
+use crate::codes::Code;
+
+/// The partition of a topic, if this view knows both.
+pub fn locate(topic: Option<&Topic>, index: i32) -> Option<(PartitionId, ShardId)> {
+    let (topic, index) = (topic?, u32::try_from(index).ok()?);
+    Some((PartitionId::new(topic.id, index), *topic.shards.get(index as usize)?))
+}
+
+/// Like [`locate`], for a request that says which leader epoch its client believes in.
+pub fn locate_at(
+    view: &View,
+    topic: Option<&Topic>,
+    index: i32,
+    believed: i32,
+) -> Result<PartitionId, Code> {
+    let (partition, shard) = locate(topic, index).ok_or(Code::UnknownTopicOrPartition)?;
+    if believed < 0 {
+        return Ok(partition);
+    }
+    match believed.cmp(&epoch(view.term(shard))) {
+        std::cmp::Ordering::Less => Err(Code::FencedLeaderEpoch),
+        std::cmp::Ordering::Equal => Ok(partition),
+        std::cmp::Ordering::Greater => Err(Code::UnknownLeaderEpoch),
+    }
+}
+
+/// A leader epoch must never go back, so it stops at the top rather than wrap.
+pub fn epoch(term: Term) -> i32 {
+    term.0.try_into().unwrap_or(i32::MAX)
+}
+
+/// The shard's leader, if a client could reach it.
+pub fn reachable(view: &View, shard: ShardId) -> Option<(Leader, &BrokerInfo)> {
+    let leader = view.leader(shard).filter(|leader| view.is_up(leader.broker))?;
+    Some((leader, view.catalog.brokers().get(&leader.broker)?))
+}
+
+/// Where to send a client that met `code` here (KIP-951). Without it some clients wait seconds
+/// for their next metadata.
+pub fn hint(view: &View, me: BrokerId, code: Code, topic: &str, index: i32) -> Option<Leader> {
+    let (_, shard) = locate(view.catalog.topic(topic), index)?;
+    let (leader, _) = reachable(view, shard)?;
+    let elsewhere = code == Code::NotLeaderOrFollower && leader.broker != me;
+    (elsewhere || code == Code::FencedLeaderEpoch).then_some(leader)
+}
+
+pub fn write_hint(writer: &mut Writer, leader: Leader) {
+    writer.i32(leader.broker.0.into());
+    writer.i32(epoch(leader.term));
+    writer.end_struct();
+}
+
+/// A broker's address, as Metadata and the hints of Produce both give it.
+pub fn write_broker(writer: &mut Writer, id: BrokerId, broker: &BrokerInfo, with_rack: bool) {
+    writer.i32(id.0.into());
+    writer.string(&broker.kafka.host);
+    writer.i32(broker.kafka.port.into());
+    if with_rack {
+        writer.nullable_string(broker.rack.as_deref());
+    }
+    writer.end_struct();
+}

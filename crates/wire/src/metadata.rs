@@ -1,0 +1,223 @@
+//! Metadata: the brokers that are up and who leads each partition, all from the local view.
+//!
+//! Partitions of one shard differ only in their index. So each shard's part is encoded once and
+//! copied for the rest, which leaves nothing worth caching between requests.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kafka_protocol::messages::MetadataRequest;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use tokio::time::timeout;
+use uuid::Uuid;
+use weir_catalog::{Command, Topic};
+use weir_node::View;
+use weir_records::{BrokerId, ShardId, TopicId};
+
+use crate::call::{Call, Response, distinct, finish};
+use crate::codec::Writer;
+use crate::codes::{self, Code};
+use crate::{Backend, Closed, leaders};
+
+/// Clients need Metadata to fail over, so it does not wait long for a catalog that is down.
+const CREATION_WAIT: Duration = Duration::from_secs(1);
+
+/// The rest are created when the client asks again.
+const CREATIONS_PER_REQUEST: usize = 64;
+
+/// Kafka's way of saying that it was not asked, or will not tell, what the client may do.
+const NO_OPERATIONS: i32 = i32::MIN;
+
+pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    let (request, version): (MetadataRequest, _) = (call.decode()?, call.version());
+    // v0 has no null, and asks for every topic with an empty list.
+    let asked = request.topics.filter(|topics| version > 0 || !topics.is_empty());
+    let asked = asked.map(|asked| {
+        distinct(asked, |topic| match topic.topic_id.is_nil() {
+            true => Ok(topic.name.clone()),
+            false => Err(topic.topic_id),
+        })
+    });
+    let may_create = request.allow_auto_topic_creation && call.wire.config.auto_create_topics;
+    let rejected = match &asked {
+        Some(asked) if may_create => create_missing(call, asked).await,
+        _ => BTreeMap::new(),
+    };
+
+    let (view, me) = (call.view(), call.wire.config.me);
+    let caught_up = view.brokers.get(&me).is_some_and(|me| me.ready);
+    let why_missing = |asked: &MetadataRequestTopic| match name_of(asked) {
+        None => Code::UnknownTopicId,
+        Some(_) if caught_up && !may_create => Code::UnknownTopicOrPartition,
+        Some(name) => rejected.get(name).copied().unwrap_or(Code::LeaderNotAvailable),
+    };
+    let mut out = Vec::with_capacity(1 << 10);
+    let writer = call.frame.begin_response(&mut out);
+    let mut page = Page { writer, version, view: &view, shards: BTreeMap::new() };
+    page.cluster(me);
+    match asked {
+        None => {
+            page.writer.count(view.catalog.topics().count());
+            view.catalog.topics().for_each(|topic| page.topic(topic));
+        }
+        Some(asked) => {
+            page.writer.count(asked.len());
+            for asked in &asked {
+                match find(&view, asked) {
+                    Some(topic) => page.topic(topic),
+                    None => page.missing(asked, why_missing(asked)),
+                }
+            }
+        }
+    }
+    page.end();
+    Ok(finish(out))
+}
+
+/// Differs between clusters, and between a topic and a later one of the same name.
+pub fn topic_uuid(view: &View, topic: TopicId) -> Uuid {
+    // The top bit keeps it clear of the small ids that Kafka reserves.
+    Uuid::from_u64_pair(view.catalog.cluster().0, 1 << 63 | u64::from(topic.0))
+}
+
+fn find<'a>(view: &'a View, asked: &MetadataRequestTopic) -> Option<&'a Topic> {
+    if let Some(name) = name_of(asked) {
+        return view.catalog.topic(name);
+    }
+    let id = TopicId(asked.topic_id.as_u64_pair().1 as u32);
+    view.catalog.topic_by_id(id).filter(|_| topic_uuid(view, id) == asked.topic_id)
+}
+
+/// `None` if the topic is asked for by id.
+fn name_of(asked: &MetadataRequestTopic) -> Option<&str> {
+    Some(asked.name.as_ref().filter(|_| asked.topic_id.is_nil())?.as_str())
+}
+
+/// Returns the topics that the catalog rejected. A later view shows what became of the others.
+async fn create_missing<B: Backend>(
+    call: &Call<'_, B>,
+    asked: &[MetadataRequestTopic],
+) -> BTreeMap<String, Code> {
+    let view = call.view();
+    let missing =
+        asked.iter().filter_map(name_of).filter(|name| view.catalog.topic(name).is_none());
+    let creations = missing.take(CREATIONS_PER_REQUEST).map(async |name| {
+        let command = Command::CreateTopic {
+            name: name.to_owned(),
+            partitions: call.wire.config.default_partitions,
+            settings: Vec::new(),
+            validate_only: false,
+        };
+        let rejection =
+            timeout(CREATION_WAIT, call.ask_catalog(command)).await.ok()?.ok()?.err()?;
+        Some((name.to_owned(), codes::auto_creation(&rejection)))
+    });
+    join_all(creations).await.into_iter().flatten().collect()
+}
+
+/// The response as it is written.
+struct Page<'a> {
+    writer: Writer<'a>,
+    version: i16,
+    view: &'a View,
+    /// The error code of each shard's partitions, and their bytes from the leader on.
+    shards: BTreeMap<ShardId, (i16, Vec<u8>)>,
+}
+
+impl Page<'_> {
+    fn cluster(&mut self, me: BrokerId) {
+        let Self { writer, version, view, .. } = self;
+        if *version >= 3 {
+            writer.i32(0); // Throttle time.
+        }
+        let up = || view.catalog.brokers().iter().filter(|&(&id, _)| id == me || view.is_up(id));
+        writer.count(up().count());
+        up().for_each(|(&id, broker)| leaders::write_broker(writer, id, broker, *version >= 1));
+        if *version >= 2 {
+            writer.string(format!("weir-{:016x}", view.catalog.cluster().0));
+        }
+        if *version >= 1 {
+            // Any broker serves admin calls. This choice only has to be up, and to change rarely.
+            let is_ready = |id: &BrokerId| view.brokers.get(id).is_some_and(|broker| broker.ready);
+            writer.i32(up().map(|(&id, _)| id).find(is_ready).unwrap_or(me).0.into());
+        }
+    }
+
+    fn topic(&mut self, topic: &Topic) {
+        self.begin_topic(0, Some(&topic.name), topic_uuid(self.view, topic.id));
+        self.writer.count(topic.shards.len());
+        for (index, &shard) in topic.shards.iter().enumerate() {
+            let encode = || encode_shard(self.view, shard, self.version);
+            let (code, rest) = self.shards.entry(shard).or_insert_with(encode);
+            self.writer.i16(*code);
+            self.writer.i32(index as i32);
+            self.writer.raw(rest);
+        }
+        self.end_topic();
+    }
+
+    fn missing(&mut self, asked: &MetadataRequestTopic, code: Code) {
+        self.begin_topic(
+            code.code(),
+            asked.name.as_ref().map(|name| name.as_str()),
+            asked.topic_id,
+        );
+        self.writer.count(0);
+        self.end_topic();
+    }
+
+    fn begin_topic(&mut self, code: i16, name: Option<&str>, id: Uuid) {
+        self.writer.i16(code);
+        self.writer.nullable_string(name.or((self.version < 12).then_some("")));
+        if self.version >= 10 {
+            self.writer.raw(id.as_bytes());
+        }
+        if self.version >= 1 {
+            self.writer.raw(&[false.into()]); // No topic is internal.
+        }
+    }
+
+    fn end_topic(&mut self) {
+        if self.version >= 8 {
+            self.writer.i32(NO_OPERATIONS);
+        }
+        self.writer.end_struct();
+    }
+
+    fn end(mut self) {
+        if (8..=10).contains(&self.version) {
+            self.writer.i32(NO_OPERATIONS);
+        }
+        self.writer.end_struct();
+    }
+}
+
+fn encode_shard(view: &View, shard: ShardId, version: i16) -> (i16, Vec<u8>) {
+    let leader = leaders::reachable(view, shard).map(|(leader, _)| leader.broker);
+    // While a shard moves, those who hold it may not yet be those who should.
+    let mut replicas = view.replicas(shard).to_vec();
+    replicas.extend(view.in_sync(shard).iter().chain(&leader));
+    let replicas = distinct(replicas, |&id| id);
+    let in_sync = replicas.iter().filter(|id| view.is_up(**id) && view.in_sync(shard).contains(id));
+    let offline = replicas.iter().filter(|id| !view.is_up(**id));
+
+    let mut out = Vec::new();
+    let mut writer = Writer::new(&mut out, version >= 9);
+    writer.i32(leader.map_or(-1, |id| id.0.into()));
+    if version >= 7 {
+        writer.i32(leaders::epoch(view.term(shard)));
+    }
+    write_brokers(&mut writer, replicas.iter());
+    write_brokers(&mut writer, in_sync);
+    if version >= 5 {
+        write_brokers(&mut writer, offline);
+    }
+    writer.end_struct();
+    (if leader.is_some() { 0 } else { Code::LeaderNotAvailable.code() }, out)
+}
+
+fn write_brokers<'a>(writer: &mut Writer, ids: impl Iterator<Item = &'a BrokerId> + Clone) {
+    writer.count(ids.clone().count());
+    ids.for_each(|id| writer.i32(id.0.into()));
+}

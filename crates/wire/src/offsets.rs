@@ -1,0 +1,167 @@
+//! Questions about a partition's offsets: ListOffsets and OffsetForLeaderEpoch.
+//!
+//! Invariant: a search that could not read the bucket is an error to retry, never an answer from
+//! the tail alone.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kafka_protocol::messages::list_offsets_response::{
+    ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
+};
+use kafka_protocol::messages::offset_for_leader_epoch_response::{
+    EpochEndOffset, OffsetForLeaderTopicResult,
+};
+use kafka_protocol::messages::{
+    ListOffsetsRequest, ListOffsetsResponse, OffsetForLeaderEpochRequest,
+    OffsetForLeaderEpochResponse,
+};
+use tokio::time::{Instant, timeout_at};
+use weir_node::{Found, Lookup};
+use weir_records::{PartitionId, RecordTime, Timestamp};
+
+use crate::Backend;
+use crate::call::Call;
+use crate::codes::{self, Code};
+use crate::leaders::{epoch, locate_at};
+
+/// Times that stand for something else.
+const LATEST: i64 = -1;
+const EARLIEST: i64 = -2;
+const NEWEST: i64 = -3;
+
+const SEARCHES_AT_ONCE: usize = 32;
+
+/// Well within the time that clients give a request, so that they hear of it and ask again.
+const SEARCH_TIME: Duration = Duration::from_secs(15);
+
+/// One question about one partition, unless it has been refused already.
+pub type Question = Result<(PartitionId, Lookup), Code>;
+
+pub async fn look_up<B: Backend>(
+    call: &Call<'_, B>,
+    questions: &[Question],
+) -> Vec<Result<Found, Code>> {
+    let mut answers =
+        call.ask_lookup(questions.iter().flatten().copied().collect()).await.into_iter();
+    let answer = |question: &Question| {
+        (*question)?;
+        answers.next().ok_or(Code::NotLeaderOrFollower)?.map_err(codes::read)
+    };
+    questions.iter().map(answer).collect()
+}
+
+pub async fn list<B: Backend>(
+    call: &Call<'_, B>,
+    request: ListOffsetsRequest,
+) -> ListOffsetsResponse {
+    let view = call.view();
+    let mut questions = Vec::new();
+    for topic in &request.topics {
+        let known = view.catalog.topic(&topic.name);
+        questions.extend(topic.partitions.iter().map(|asked| {
+            let partition =
+                locate_at(&view, known, asked.partition_index, asked.current_leader_epoch)?;
+            match asked.timestamp {
+                LATEST | EARLIEST => Ok((partition, Lookup::Bounds)),
+                NEWEST => Ok((partition, Lookup::Newest)),
+                time @ 0.. => Ok((partition, Lookup::Time(Timestamp(time)))),
+                _ => Err(Code::UnsupportedVersion),
+            }
+        }));
+    }
+    let deadline = Instant::now() + SEARCH_TIME;
+    let in_tail = look_up(call, &questions).await;
+    let searches = questions.into_iter().zip(in_tail).map(async |(question, found)| {
+        let ((partition, lookup), found) = (question?, found?);
+        let search = timeout_at(deadline, search(&call.wire.backend, partition, lookup, found));
+        Ok(Found { record: search.await.ok().flatten().ok_or(codes::COLD_SEARCH_FAILED)?, ..found })
+    });
+    let answers: Vec<Result<Found, Code>> =
+        stream::iter(searches).buffered(SEARCHES_AT_ONCE).collect().await;
+
+    let mut answers = answers.into_iter();
+    let topics = request.topics.into_iter().map(|topic| {
+        let partitions = topic.partitions.iter().zip(&mut answers).map(|(asked, answer)| {
+            listed(asked.timestamp, answer, call.version())
+                .with_partition_index(asked.partition_index)
+        });
+        ListOffsetsTopicResponse::default()
+            .with_partitions(partitions.collect())
+            .with_name(topic.name)
+    });
+    ListOffsetsResponse::default().with_topics(topics.collect())
+}
+
+/// Completes the node's answer with the sealed part of the partition. `None` if that failed.
+async fn search(
+    backend: &impl Backend,
+    partition: PartitionId,
+    lookup: Lookup,
+    found: Found,
+) -> Option<Option<RecordTime>> {
+    let sealed = found.start..found.sealed_end;
+    Some(match lookup {
+        Lookup::Bounds => None,
+        _ if sealed.is_empty() => found.record,
+        Lookup::Time(time) => {
+            backend.find_time_cold(partition, sealed, time).await?.or(found.record)
+        }
+        Lookup::Newest => {
+            let cold = backend.newest_cold(partition, sealed).await?;
+            // Of equals this takes the last, which is the one with the lower offset.
+            found.record.into_iter().chain(cold).max_by_key(|record| record.timestamp)
+        }
+    })
+}
+
+fn listed(time: i64, answer: Result<Found, Code>, version: i16) -> ListOffsetsPartitionResponse {
+    let nothing = ListOffsetsPartitionResponse::default();
+    let found = match answer {
+        Ok(found) => found,
+        Err(code) => return nothing.with_error_code(code.code()),
+    };
+    let (offset, timestamp) = match (time, found.record) {
+        (LATEST, _) => (found.end, -1),
+        (EARLIEST, _) => (found.start, -1),
+        (_, Some(record)) => (record.offset, record.timestamp.0),
+        (_, None) => return nothing,
+    };
+    let epoch = if version >= 4 { epoch(found.term) } else { -1 };
+    nothing.with_offset(offset.0 as i64).with_timestamp(timestamp).with_leader_epoch(epoch)
+}
+
+/// A client asks where an epoch ended to learn whether records that it read were taken back. None
+/// ever are, so every epoch reaches as far as the partition does.
+pub async fn for_leader_epoch<B: Backend>(
+    call: &Call<'_, B>,
+    request: OffsetForLeaderEpochRequest,
+) -> OffsetForLeaderEpochResponse {
+    let view = call.view();
+    let mut questions = Vec::new();
+    for topic in &request.topics {
+        let known = view.catalog.topic(&topic.topic);
+        questions.extend(topic.partitions.iter().map(|asked| {
+            Ok((
+                locate_at(&view, known, asked.partition, asked.current_leader_epoch)?,
+                Lookup::Bounds,
+            ))
+        }));
+    }
+    let mut answers = look_up(call, &questions).await.into_iter();
+    let topics = request.topics.into_iter().map(|topic| {
+        let partitions = topic.partitions.iter().zip(&mut answers).map(|(asked, answer)| {
+            let end = EpochEndOffset::default().with_partition(asked.partition);
+            match answer {
+                Ok(found) => {
+                    end.with_leader_epoch(asked.leader_epoch).with_end_offset(found.end.0 as i64)
+                }
+                Err(code) => end.with_error_code(code.code()),
+            }
+        });
+        OffsetForLeaderTopicResult::default()
+            .with_partitions(partitions.collect())
+            .with_topic(topic.topic)
+    });
+    OffsetForLeaderEpochResponse::default().with_topics(topics.collect())
+}

@@ -1,0 +1,270 @@
+//! Produce, the hot path: decoded in place, answered straight into the connection's outbox.
+//!
+//! A request costs one list for the node. Its batches are slices of its frame, and its response
+//! takes the topics' names from there too.
+//!
+//! Invariant: no batch reaches the node unless the whole frame is well formed and that batch valid.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::task::{Context, Poll, ready};
+
+use futures::FutureExt;
+use smallvec::SmallVec;
+use weir_catalog::TimestampType;
+use weir_node::{Appended, Refusal, Reply, Request};
+use weir_records::{BadBatch, Batch, BatchRules, Offset, PartitionId, Timestamp};
+
+use crate::api::Frame;
+use crate::call::mismatched;
+use crate::codec::{Malformed, Writer, put_size};
+use crate::codes::{self, Code};
+use crate::leaders::{self, locate};
+use crate::{Backend, Closed, Wire};
+
+/// What one partition of a request costs in flight, here and in the node, besides its batch.
+const PART_OVERHEAD: usize = 192;
+
+/// A decoded request whose batches are being validated.
+pub struct Checking {
+    request: Produce,
+    checked: usize,
+    valid: Vec<(PartitionId, Batch)>,
+}
+
+/// A request that waits for the node.
+pub struct Producing<B: Backend> {
+    request: Produce,
+    /// `None` if no batch was valid.
+    answer: Option<B::Answer>,
+}
+
+struct Produce {
+    frame: Frame,
+    acks: i16,
+    transactional: bool,
+    parts: SmallVec<[Part; 3]>,
+    /// Read once, and only if a topic stamps its records with it.
+    wall: Option<Timestamp>,
+}
+
+/// One partition of a request. The ranges are of its frame.
+struct Part {
+    topic: Range<usize>,
+    index: i32,
+    batch: Range<usize>,
+    verdict: Result<TimestampType, Unfit>,
+}
+
+/// Why a batch was not passed on to the node.
+#[derive(Clone, Copy, Debug)]
+pub enum Unfit {
+    UnknownPartition,
+    BadAcks,
+    Batch(BadBatch),
+}
+
+impl Checking {
+    pub fn decode(frame: Frame) -> Result<Self, Malformed> {
+        let mut body = frame.body();
+        let transactional = body.string()?.is_some_and(|id| !id.is_empty());
+        let (acks, _timeout) = (body.i16()?, body.i32()?);
+        let mut parts = SmallVec::new();
+        for _ in 0..body.count()? {
+            let name = body.text()?.len();
+            let topic = body.position() - name..body.position();
+            for _ in 0..body.count()? {
+                let (index, batch) = (body.i32()?, body.blob()?.unwrap_or_default());
+                body.end_struct()?;
+                let verdict = Err(Unfit::UnknownPartition);
+                parts.push(Part { topic: topic.clone(), index, batch, verdict });
+            }
+            body.end_struct()?;
+        }
+        body.end_struct()?;
+        let valid = Vec::with_capacity(parts.len());
+        let request = Produce { frame, acks, transactional, parts, wall: None };
+        Ok(Self { request, checked: 0, valid })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.request.frame.bytes.len() + self.request.parts.len() * PART_OVERHEAD
+    }
+
+    /// Validates batches until all are done (true) or the turn is over. A few kilobytes can take
+    /// tens of milliseconds to inflate, and a request may hold thousands of such batches.
+    pub fn advance(&mut self, backend: &impl Backend, turn_is_over: &impl Fn() -> bool) -> bool {
+        let view = backend.view();
+        let Produce { frame, acks, transactional, parts, wall } = &mut self.request;
+        let mut check = |part: &Part| {
+            if !matches!(acks, -1..=1) {
+                return Err(Unfit::BadAcks);
+            } else if *transactional {
+                return Err(Unfit::Batch(BadBatch::Transactional));
+            }
+            let topic = view.catalog.topic(part.topic_in(frame));
+            let (topic, (partition, _)) =
+                topic.zip(locate(topic, part.index)).ok_or(Unfit::UnknownPartition)?;
+            let append_time = match topic.settings.timestamp_type {
+                TimestampType::CreateTime => None,
+                TimestampType::LogAppendTime => Some(*wall.get_or_insert_with(|| backend.wall())),
+            };
+            let rules = BatchRules { max_bytes: topic.settings.max_message_bytes, append_time };
+            let batch = Batch::validate(frame.bytes.slice(part.batch.clone()), rules);
+            self.valid.push((partition, batch.map_err(Unfit::Batch)?));
+            Ok(topic.settings.timestamp_type)
+        };
+        for (done, part) in parts[self.checked..].iter_mut().enumerate() {
+            if done > 0 && turn_is_over() {
+                return false;
+            }
+            part.verdict = check(part);
+            self.checked += 1;
+        }
+        true
+    }
+
+    pub fn submit<B: Backend>(self, backend: &B) -> Producing<B> {
+        let answer = (!self.valid.is_empty()).then(|| backend.ask(Request::Produce(self.valid)));
+        Producing { request: self.request, answer }
+    }
+}
+
+impl<B: Backend> Producing<B> {
+    /// Appends the response to `out` once the node has answered.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        wire: &Wire<B>,
+        out: &mut Vec<u8>,
+    ) -> Poll<Result<(), Closed>> {
+        let results = match &mut self.answer {
+            Some(answer) => match ready!(answer.poll_unpin(cx)) {
+                Reply::Produced(results) => results,
+                other => mismatched(other),
+            },
+            None => Vec::new(),
+        };
+        if self.request.acks != 0 {
+            self.request.respond(results, wire, out);
+        } else if results.iter().flatten().count() < self.request.parts.len() {
+            return Poll::Ready(Err(Closed::UnacknowledgedProduceFailed));
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Produce {
+    fn respond<B: Backend>(
+        &self,
+        results: Vec<Result<Appended, Refusal>>,
+        wire: &Wire<B>,
+        out: &mut Vec<u8>,
+    ) {
+        let (start, version) = (out.len(), self.frame.version);
+        let mut results = results.into_iter();
+        let mut hinted = BTreeMap::new();
+        let mut writer = self.frame.begin_response(out);
+        let topics = || self.parts.chunk_by(|a, b| a.topic == b.topic);
+        writer.count(topics().count());
+        for parts in topics() {
+            writer.string(&self.frame.bytes[parts[0].topic.clone()]);
+            writer.count(parts.len());
+            for part in parts {
+                let outcome = self.outcome(part, &mut results);
+                outcome.write(&mut writer, part.index, version);
+                let hint = outcome.code.filter(|_| version >= 10).and_then(|code| {
+                    let (view, topic) = (wire.backend.view(), part.topic_in(&self.frame));
+                    let leader = leaders::hint(&view, wire.config.me, code, topic, part.index)?;
+                    hinted
+                        .insert(leader.broker, view.catalog.brokers().get(&leader.broker)?.clone());
+                    Some(leader)
+                });
+                match hint {
+                    Some(leader) => writer.end_struct_with(0, |w| leaders::write_hint(w, leader)),
+                    None => writer.end_struct(),
+                }
+            }
+            writer.end_struct();
+        }
+        writer.i32(0); // Throttle time.
+        if hinted.is_empty() {
+            writer.end_struct();
+        } else {
+            writer.end_struct_with(0, |writer| {
+                writer.count(hinted.len());
+                hinted.iter().for_each(|(&id, info)| leaders::write_broker(writer, id, info, true));
+            });
+        }
+        let size = out.len() - start;
+        put_size(&mut out[start..], size);
+    }
+
+    fn outcome(
+        &self,
+        part: &Part,
+        results: &mut impl Iterator<Item = Result<Appended, Refusal>>,
+    ) -> Outcome {
+        let timestamp_type = match part.verdict {
+            Ok(timestamp_type) => timestamp_type,
+            Err(unfit) => {
+                let (code, message) = codes::unfit(unfit);
+                return Outcome { code: Some(code), message, ..Outcome::default() };
+            }
+        };
+        match results.next().unwrap_or(Err(Refusal::FateUnknown)) {
+            Ok(Appended { base, start }) => {
+                let append_time =
+                    self.wall.filter(|_| timestamp_type == TimestampType::LogAppendTime);
+                Outcome { base: Some(base), start: Some(start), append_time, ..Outcome::default() }
+            }
+            Err(refusal) => {
+                // The Java client starts afresh after this refusal only if it is told the start.
+                let start = if let Refusal::UnknownProducer { start } = refusal {
+                    Some(start)
+                } else {
+                    None
+                };
+                let (code, message) = codes::produce(refusal);
+                Outcome {
+                    code: Some(code),
+                    message: message.map(String::from),
+                    start,
+                    ..Outcome::default()
+                }
+            }
+        }
+    }
+}
+
+impl Part {
+    fn topic_in<'a>(&self, frame: &'a Frame) -> &'a str {
+        str::from_utf8(&frame.bytes[self.topic.clone()]).unwrap_or_default()
+    }
+}
+
+/// What the response says of one partition.
+#[derive(Default)]
+struct Outcome {
+    code: Option<Code>,
+    message: Option<String>,
+    base: Option<Offset>,
+    start: Option<Offset>,
+    append_time: Option<Timestamp>,
+}
+
+impl Outcome {
+    fn write(&self, writer: &mut Writer, index: i32, version: i16) {
+        writer.i32(index);
+        writer.i16(self.code.map_or(0, |code| code.code()));
+        writer.i64(self.base.map_or(-1, |base| base.0 as i64));
+        writer.i64(self.append_time.map_or(-1, |time| time.0));
+        if version >= 5 {
+            writer.i64(self.start.map_or(-1, |start| start.0 as i64));
+        }
+        if version >= 8 {
+            writer.count(0); // Errors of single records.
+            writer.nullable_string(self.message.as_deref());
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! InitProducerId: always a new id at epoch 0, and never a transaction.
+
+use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
+
+use crate::Backend;
+use crate::call::Call;
+use crate::codes;
+
+pub async fn init<B: Backend>(
+    call: &Call<'_, B>,
+    request: InitProducerIdRequest,
+) -> InitProducerIdResponse {
+    let granted = match request.transactional_id {
+        Some(id) if !id.is_empty() => Err(codes::NO_TRANSACTIONS),
+        _ => call.ask_producer_id().await.map_err(codes::producer_id),
+    };
+    let response = InitProducerIdResponse::default();
+    match granted {
+        Ok(id) => response.with_producer_id((id.0 as i64).into()),
+        Err(code) => response.with_error_code(code.code()).with_producer_epoch(-1),
+    }
+}
