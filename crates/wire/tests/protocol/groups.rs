@@ -1,0 +1,131 @@
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
+use kafka_protocol::messages::*;
+use weir_catalog::Command;
+use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest};
+use weir_node::{Refusal, Reply, Request};
+use weir_records::Offset;
+
+use crate::client::{Client, name};
+use crate::fake::{Fake, TERM, settle};
+
+pub fn commit(offsets: &[(i32, i64)]) -> OffsetCommitRequest {
+    let partitions = offsets.iter().map(|&(index, offset)| {
+        OffsetCommitRequestPartition::default()
+            .with_partition_index(index)
+            .with_committed_offset(offset)
+    });
+    let topic = OffsetCommitRequestTopic::default()
+        .with_name(name("scans"))
+        .with_partitions(partitions.collect());
+    OffsetCommitRequest::default().with_group_id(name("billing")).with_topics(vec![topic])
+}
+
+pub fn offset_fetch(topic: &str) -> OffsetFetchRequest {
+    let topic =
+        OffsetFetchRequestTopic::default().with_name(name(topic)).with_partition_indexes(vec![0]);
+    OffsetFetchRequest::default().with_group_id(name("billing")).with_topics(Some(vec![topic]))
+}
+
+fn offset_of(fake: &Fake, topic: &str, offset: u64) -> Reply {
+    let committed = Committed { offset: Offset(offset), ..Default::default() };
+    Reply::Group(Ok(GroupReply::Offsets(vec![(fake.partition(topic, 0), Some(committed))])))
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_catalog_that_lags_never_hides_a_committed_offset() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&offset_fetch("late"), 7).await;
+    settle().await;
+    fake.create("late", &[]);
+    fake.answer(offset_of(&fake, "late", 70)).await;
+    assert_eq!(
+        client.receive::<OffsetFetchResponse>().await.topics[0].partitions[0].committed_offset,
+        70
+    );
+
+    // Nor does it answer for a topic with the offset of an earlier one of that name.
+    client.send(&offset_fetch("scans"), 7).await;
+    settle().await;
+    let stale = offset_of(&fake, "scans", 99);
+    fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    fake.create("scans", &[]);
+    fake.answer(stale).await;
+    fake.answer(offset_of(&fake, "scans", 4)).await;
+    assert_eq!(
+        client.receive::<OffsetFetchResponse>().await.topics[0].partitions[0].committed_offset,
+        4
+    );
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_coordinator_that_cannot_answer_never_seems_to_say_no_offset() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    for version in 1..=7 {
+        client.send(&offset_fetch("scans"), version).await;
+        fake.answer(Reply::Group(Err(Refusal::CatchingUp))).await;
+        let response: OffsetFetchResponse = client.receive().await;
+        assert_eq!(response.topics[0].partitions[0].error_code, 14);
+        assert_eq!(response.error_code, if version >= 2 { 14 } else { 0 });
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn commits_on_one_connection_take_effect_in_order_and_each_partition_hears_its_own_fate() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&commit(&[(9, 1), (0, 5), (1, -1), (2, 6)]), 8).await;
+    client.send(&commit(&[(0, 7)]), 8).await;
+    settle().await;
+    assert_eq!(fake.asked.borrow().len(), 1);
+    let reply = GroupReply::Each(vec![Ok(()), Err(GroupRefusal::MetadataTooLarge)]);
+    let Request::Group(_, GroupRequest::Commit(asked)) = fake.answer(Reply::Group(Ok(reply))).await
+    else {
+        panic!()
+    };
+    assert_eq!((asked.caller, asked.offsets[1].1.offset), (None, Offset(6)));
+    fake.answer(Reply::Group(Err(Refusal::FateUnknown))).await;
+    for expected in [&[3, 0, 44, 12][..], &[15]] {
+        let response: OffsetCommitResponse = client.receive().await;
+        assert_eq!(
+            response.topics[0].partitions.iter().map(|p| p.error_code).collect::<Vec<_>>(),
+            expected
+        );
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_newcomer_is_handed_its_member_id() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&JoinGroupRequest::default().with_group_id(name("billing")), 4).await;
+    let refusal = GroupReply::Refused(GroupRefusal::MemberIdRequired("van-1".into()));
+    let Request::Group(_, GroupRequest::Join(join)) = fake.answer(Reply::Group(Ok(refusal))).await
+    else {
+        panic!()
+    };
+    assert!(join.member.is_none() && join.member_id_required);
+    assert_eq!((&*join.client_id, &*join.client_host), ("van", "/10.0.0.9"));
+    let response: JoinGroupResponse = client.receive().await;
+    assert_eq!((response.error_code, &*response.member_id), (79, "van-1"));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_list_of_groups_is_whole_or_an_error() {
+    let fake = Fake::new();
+    let mut client = Client::of(&fake);
+    let in_state = |state| ListGroupsRequest::default().with_states_filter(vec![name(state)]);
+    assert_eq!(client.call(&in_state("STABLE"), 4).await.groups.len(), 2);
+    assert_eq!(client.call(&in_state("Empty"), 4).await.groups.len(), 0);
+
+    fake.move_leaders(None, TERM);
+    fake.by_hand.set(true);
+    client.send(&ListGroupsRequest::default(), 4).await;
+    fake.answer(Reply::Group(Ok(GroupReply::Listed(Vec::new())))).await;
+    fake.answer(Reply::Group(Err(Refusal::NoMajority))).await;
+    assert_eq!(client.receive::<ListGroupsResponse>().await.error_code, 14);
+}

@@ -1,0 +1,14 @@
+//! The protocol as a client sees it: `kafka-protocol` on one end of a pipe, a fake node on the other.
+//!
+//! Time is paused, so a test that would hang instead jumps to its timeout and fails.
+
+mod admin;
+mod bad_input;
+mod client;
+mod fake;
+mod fetch;
+mod groups;
+mod memory;
+mod offsets;
+mod produce;
+mod versions;
