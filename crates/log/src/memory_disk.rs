@@ -179,7 +179,7 @@ impl MemoryDisk {
 }
 
 fn crash() -> io::Error {
-    io::Error::other("the process has crashed")
+    io::Error::new(io::ErrorKind::Interrupted, "the process has crashed")
 }
 
 impl Contents {

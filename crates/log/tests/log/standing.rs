@@ -1,0 +1,96 @@
+//! When a replica may trust its disk (I12, P9).
+
+use weir_log::LogError;
+use weir_log::Standing::{self, Current, Incomplete, Unproven};
+
+use super::*;
+
+pub fn standings(disk: &MemoryDisk) -> [Standing; 2] {
+    let (_, found) = open(disk);
+    [found[&A].standing, found[&B].standing]
+}
+
+#[test]
+fn a_crashed_process_is_current_and_a_rebooted_machine_is_not() {
+    let (disk, _) = seeded();
+    assert_eq!(standings(&disk), [Current, Current]);
+    disk.power_loss();
+    assert_eq!(standings(&disk), [Unproven, Unproven]);
+    open(&disk).0.write(&[(A, Change::Prove)]).unwrap();
+    assert_eq!(standings(&disk), [Current, Unproven]);
+}
+
+#[test]
+fn doubt_outlasts_a_reboot_until_the_replica_is_proven() {
+    let (disk, mut log) = seeded();
+    log.write(&[(A, Change::Doubt)]).unwrap();
+    assert_eq!(standings(&disk), [Incomplete, Current]);
+    disk.power_loss();
+    assert_eq!(standings(&disk), [Incomplete, Unproven]);
+}
+
+#[test]
+fn a_rolled_back_disk_is_never_current() {
+    let (disk, mut log) = seeded();
+    let image = disk.image();
+    log.write(&[(A, vote(2))]).unwrap();
+    disk.roll_back(&image);
+    assert_eq!(standings(&disk), [Incomplete, Unproven]);
+    disk.roll_back(&image);
+    assert_eq!(standings(&disk), [Incomplete, Unproven]);
+}
+
+#[test]
+fn an_image_that_went_further_on_another_timeline_is_not_current() {
+    let (disk, _) = seeded();
+    let fork = disk.image();
+    let write_on = |term, writes| {
+        let (mut log, _) = open(&disk);
+        log.write(&[(A, Change::Prove), (B, Change::Prove)]).unwrap();
+        (1..=writes).for_each(|index| append(&mut log, A, term, index..=index, 10));
+    };
+    for writes in 2..6 {
+        write_on(3, writes);
+        let other = disk.image();
+        disk.roll_back(&fork);
+        write_on(2, 3);
+        disk.roll_back(&other);
+        assert_eq!(standings(&disk), [Incomplete, Unproven]);
+        disk.roll_back(&fork);
+    }
+}
+
+#[test]
+fn a_wiped_disk_holds_nothing_and_does_not_revive_its_image() {
+    let (disk, _) = seeded();
+    let image = disk.image();
+    disk.wipe();
+    assert!(open(&disk).1.is_empty());
+    disk.roll_back(&image);
+    assert_eq!(standings(&disk), [Incomplete, Incomplete]);
+}
+
+#[test]
+fn a_failed_sync_erases_the_mark_and_ends_the_log() {
+    let (disk, mut log) = seeded();
+    disk.fail_next_sync();
+    assert!(matches!(log.write(&[(A, vote(2))]), Err(LogError::SyncFailed { .. })));
+    assert!(matches!(log.write(&[(A, vote(3))]), Err(LogError::Failed)));
+    assert_eq!(standings(&disk), [Unproven, Unproven]);
+}
+
+#[test]
+fn what_a_restart_found_in_the_page_cache_survives_a_power_loss() {
+    for seed in 0..50 {
+        let disk = MemoryDisk::new(seed);
+        let (mut log, _) = open(&disk);
+        super::seed(&mut log);
+        disk.crash_after(0);
+        log.write(&[(A, Change::Append(entries(A, 1, 1..=1, 5000)))]).unwrap_err();
+        disk.restart();
+        let last = open(&disk).1[&A].last;
+        disk.power_loss();
+        let (_, found) = open(&disk);
+        assert_eq!((found[&A].last, found[&A].standing), (last, Unproven));
+    }
+}
