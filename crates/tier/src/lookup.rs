@@ -8,6 +8,7 @@
 //! Invariant: a page that cannot be read fails the search. It is never passed over (I9).
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use weir_records::{Offset, PartitionId, Timestamp};
 
@@ -51,11 +52,21 @@ impl History {
         partition: PartitionId,
         from: Offset,
     ) -> Result<Vec<Extent>, ReadFailure> {
-        let from = from.max(self.swept(partition));
+        self.newest_among(index, partition, from..Offset(u64::MAX)).await
+    }
+
+    /// Like [`Self::newest`], with one more extent if the end falls inside one that may have it.
+    pub async fn newest_among(
+        &self,
+        index: &dyn IndexSource,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+    ) -> Result<Vec<Extent>, ReadFailure> {
+        let from = offsets.start.max(self.swept(partition));
         let mut frontier: Vec<Extent> = self.top_extents(partition).collect();
         let mut found = Vec::new();
         loop {
-            frontier.retain(|extent| extent.end > from);
+            frontier.retain(|extent| extent.end > from && extent.base < offsets.end);
             frontier.sort_by_key(|extent| (extent.max_timestamp, Reverse(extent.base)));
             let Some(best) = frontier.pop() else { return Ok(found) };
             if best.is_pointer() {
@@ -63,7 +74,7 @@ impl History {
                 continue;
             }
             found.push(best);
-            if best.base >= from {
+            if best.base >= from && best.end <= offsets.end {
                 return Ok(found);
             }
         }

@@ -75,7 +75,7 @@ pub enum ReadFailure {
 }
 
 impl ReadFailure {
-    pub(crate) fn of(key: ObjectKey, error: BucketError) -> Self {
+    pub fn of(key: ObjectKey, error: BucketError) -> Self {
         match error {
             BucketError::NotFound => Self::Missing(key),
             error => Self::Bucket(key, error),

@@ -1,0 +1,43 @@
+//! What cold reads may use, and how their memory is divided.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ColdConfig {
+    /// All the memory of cold reads. Only an extent that is by itself too large can exceed it, and
+    /// is then the only one held: refusing it would stop its partition's consumers for good.
+    pub memory: u64,
+    /// A cap on downloads of records, retries and hedges included.
+    pub bytes_per_s: Option<u64>,
+    /// How many blocks are fetched at once. An eighth of it while sealing is behind.
+    pub downloads: usize,
+}
+
+impl Default for ColdConfig {
+    fn default() -> Self {
+        Self { memory: 1 << 30, bytes_per_s: None, downloads: 128 }
+    }
+}
+
+impl ColdConfig {
+    /// Pages of the index have a part of their own, so that records never push them out.
+    pub(crate) fn page_bytes(&self) -> u64 {
+        self.memory / 16
+    }
+
+    pub(crate) fn stream_bytes(&self) -> u64 {
+        self.memory / 16
+    }
+
+    pub(crate) fn block_bytes(&self) -> u64 {
+        self.memory - self.page_bytes() - self.stream_bytes()
+    }
+
+    /// Reading ahead stops when this much is pinned. The rest is kept for readers that are waiting.
+    pub(crate) fn ahead_bytes(&self) -> u64 {
+        self.block_bytes() / 2
+    }
+
+    /// Joining stops here. A longer GET keeps its first extent waiting, and is freed only whole.
+    pub(crate) fn joined_bytes(&self) -> u64 {
+        (self.block_bytes() / 16).min(4 << 20)
+    }
+}

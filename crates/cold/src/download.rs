@@ -1,0 +1,108 @@
+//! Fetches one block: checks every byte, retries what fails and hedges what is slow.
+//!
+//! Invariant: extents succeed or fail one by one, so damage to one never stops its neighbours.
+
+use std::future::pending;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{Instant, sleep, timeout};
+use weir_tier::{BucketError, Extent, ObjectKey, ReadFailure};
+
+use crate::budget::Reservation;
+use crate::cache::Outcome;
+use crate::reader::Shared;
+
+/// Few, because the client is waiting, and will ask again by itself.
+pub(crate) const TRIES: u32 = 4;
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+/// A GET that hangs would otherwise keep its memory and its readers.
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+/// `extents` lie end to end in one object.
+pub(crate) async fn download(
+    shared: &Shared,
+    extents: &[Extent],
+    reservation: Reservation,
+) -> Vec<Outcome> {
+    let object = extents[0].object;
+    let range = extents[0].range().start..extents[extents.len() - 1].range().end;
+    let mut tries = 1;
+    loop {
+        let is_last = tries == TRIES;
+        match get_hedged(shared, object, &range).await {
+            Ok(block) => {
+                let check = |extent: &Extent| {
+                    let place = place_in(&range, extent);
+                    extent.check(block.get(place.clone()).unwrap_or_default()).map(|()| place)
+                };
+                let places: Vec<_> = extents.iter().map(check).collect();
+                if is_last || places.iter().all(Result::is_ok) {
+                    let block = reservation.cover(block);
+                    return places.into_iter().map(|place| Ok(block.slice(place?))).collect();
+                }
+            }
+            Err(failure) if is_last => return vec![Err(failure); extents.len()],
+            Err(_) => {}
+        }
+        back_off(tries).await;
+        tries += 1;
+        shared.meters.retries.add(1);
+        shared.throttle().charge(Instant::now(), range.end - range.start);
+    }
+}
+
+pub(crate) async fn back_off(failures: u32) {
+    sleep(FIRST_PAUSE * 4u32.pow(failures - 1)).await;
+}
+
+pub(crate) async fn within_timeout<T>(
+    object: ObjectKey,
+    read: impl Future<Output = Result<T, ReadFailure>>,
+) -> Result<T, ReadFailure> {
+    let silence = || BucketError::Unavailable(format!("no answer in {TIMEOUT:?}"));
+    timeout(TIMEOUT, read).await.unwrap_or_else(|_| Err(ReadFailure::Bucket(object, silence())))
+}
+
+/// The loser is dropped before this returns, so one reservation covers whichever wins.
+async fn get_hedged(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> Outcome {
+    let (started, bytes) = (Instant::now(), range.end - range.start);
+    let patience = shared.throttle().patience();
+    let hedge = async {
+        sleep(patience).await;
+        if !shared.is_uploading()
+            && shared.throttle().allows_hedge(Instant::now(), bytes)
+            && let Some(_room) = shared.reserve(bytes)
+        {
+            shared.meters.hedges.add(1);
+            shared.throttle().charge(Instant::now(), bytes);
+            if let Ok(block) = get(shared, object, range).await {
+                return block;
+            }
+        }
+        pending().await
+    };
+    let block = tokio::select! {
+        biased;
+        block = get(shared, object, range) => block?,
+        block = hedge => block,
+    };
+    shared.throttle().note_answer(bytes, started.elapsed());
+    Ok(block)
+}
+
+async fn get(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> Result<Bytes, ReadFailure> {
+    shared.meters.gets.add(1);
+    shared.meters.get_bytes.add(range.end - range.start);
+    within_timeout(object, async {
+        let got = shared.bucket.get(&object.to_string(), Some(range.clone())).await;
+        got.map_err(|error| ReadFailure::of(object, error))
+    })
+    .await
+}
+
+fn place_in(block: &Range<u64>, extent: &Extent) -> Range<usize> {
+    let Range { start, end } = extent.range();
+    (start - block.start) as usize..(end - block.start) as usize
+}

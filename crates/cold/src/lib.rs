@@ -1,0 +1,32 @@
+//! Cold reads: sealed records, served from the bucket within a fixed amount of memory.
+//!
+//! A *stream* is one reader going through one partition. It has a *plan*: the extents that come
+//! next. It *claims* the first few, which keeps their *blocks* (a block is what one GET fetches) in
+//! the cache until it has read them. The *schedule* decides whose turn it is, without I/O, and the
+//! *driver* makes the GETs.
+//!
+//! Invariants:
+//! - A read gives exactly the sealed batches from the offset asked for, or fails (I9).
+//! - No GET starts before its memory is reserved, and the reservation lasts until the last
+//!   response that shares its bytes is gone (I5).
+//! - A caller's thread never blocks on the low-priority threads that download (I10).
+
+mod budget;
+mod cache;
+mod config;
+mod download;
+mod driver;
+mod error;
+mod pages;
+mod reader;
+mod schedule;
+mod search;
+mod share;
+mod stats;
+mod stream;
+mod throttle;
+
+pub use config::ColdConfig;
+pub use error::ColdError;
+pub use reader::{ColdReader, ReaderId};
+pub use stats::ColdStats;

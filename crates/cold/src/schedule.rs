@@ -1,0 +1,266 @@
+//! Serves what has arrived, and decides what is fetched next and for whom. No I/O.
+//!
+//! Invariants:
+//! - The first in line is never passed over for want of memory, so a large extent cannot starve.
+//! - Memory comes back without anyone needing more of it: a claim ends when its bytes are served,
+//!   or when its reader has been away for too long. So there is no deadlock.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use tokio::sync::futures::OwnedNotified;
+use tokio::time::Instant;
+use weir_records::{Offset, PartitionId};
+use weir_tier::{Extent, History, ReadFailure};
+
+use crate::budget::Reservation;
+use crate::cache::{BlockId, Cache, weight};
+use crate::pages::CachedOnly;
+use crate::share::{Cursor, Rank, Share};
+use crate::stream::{LONGEST_PLAN, Lookup, Need, Pace, SHORTEST_PLAN, Stream};
+use crate::{ColdConfig, ColdError, ReaderId};
+
+/// A stream that nobody has asked for in this long is closed, and its claims with it.
+const ABANDONED: Duration = Duration::from_secs(10);
+
+pub(crate) struct Schedule {
+    config: ColdConfig,
+    pub cache: Cache,
+    shares: BTreeMap<ReaderId, Share>,
+    line: BTreeSet<(Rank, ReaderId)>,
+    turns: u64,
+    /// The weight of all streams.
+    weight: u64,
+    /// For the driver to run. They count toward `weight`, since they can outlive their streams.
+    searches: VecDeque<Locate>,
+}
+
+pub(crate) struct Read {
+    pub history: Arc<History>,
+    pub reader: ReaderId,
+    pub partition: PartitionId,
+    pub offset: Offset,
+    pub max_bytes: usize,
+}
+
+pub(crate) enum Served {
+    Now(Vec<Bytes>),
+    /// Ask again after this.
+    After(OwnedNotified),
+}
+
+/// A search for a stream's next extents that has to read pages from the bucket.
+pub(crate) struct Locate {
+    pub history: Arc<History>,
+    pub reader: ReaderId,
+    pub partition: PartitionId,
+    pub from: Offset,
+}
+
+pub(crate) struct Grant {
+    pub block: BlockId,
+    pub extents: Vec<Extent>,
+    pub reservation: Reservation,
+}
+
+impl Schedule {
+    pub fn new(config: ColdConfig, cache: Cache) -> Self {
+        let (shares, line, searches) = Default::default();
+        Self { config, cache, shares, line, turns: 0, weight: 0, searches }
+    }
+
+    pub fn read(
+        &mut self,
+        now: Instant,
+        read: &Read,
+        pages: &CachedOnly,
+    ) -> Result<Served, ColdError> {
+        self.with_share(read.reader, |this, share| {
+            let mut stream = match share.take((read.partition, read.offset)) {
+                Some(stream) => stream,
+                None => this.open(now, read, share)?,
+            };
+            stream.last_asked = now;
+            let mut offset = read.offset;
+            let served = this.serve(now, read, &mut stream, &mut offset, pages);
+            match served {
+                Ok(_) => share.put((read.partition, offset), stream, &mut this.cache),
+                Err(_) => stream.close(&mut this.cache),
+            }
+            served
+        })
+    }
+
+    pub fn located(&mut self, locate: &Locate, found: Result<Vec<Extent>, ReadFailure>) {
+        let asked = |s: &Stream| s.lookup == Lookup::Running && s.planned_end == locate.from;
+        self.with_share(locate.reader, |this, share| {
+            let Some(cursor) = share.find(locate.partition, asked) else { return };
+            let Some(mut stream) = share.take(cursor) else { return };
+            stream.lookup = found.map_or_else(Lookup::Failed, |extents| {
+                stream.extend_plan(&extents, this.longest_plan());
+                Lookup::Idle
+            });
+            stream.news.notify_waiters();
+            share.put(cursor, stream, &mut this.cache);
+        });
+    }
+
+    /// The next GET, unless there is none to make or no memory for it.
+    pub fn grant(&mut self, may_read_ahead: bool) -> Option<Grant> {
+        loop {
+            let &((need, ..), reader) = self.line.first()?;
+            let share = &self.shares[&reader];
+            let (cursor, extent) = share.first_in_line()?;
+            let ahead_room = self.config.ahead_bytes().saturating_sub(self.cache.pinned());
+            if need == Need::Ahead && (!may_read_ahead || weight(&[extent]) > ahead_room) {
+                return None;
+            }
+            if self.cache.has(&extent) {
+                self.claim_for(reader, &[cursor]);
+                continue;
+            }
+            let limit = self.config.joined_bytes();
+            let haul = share.haul((cursor, extent), &self.cache, limit, ahead_room);
+            let reservation = self.cache.reserve(weight(&haul.extents))?;
+            let block = self.cache.expect(haul.extents.clone());
+            self.claim_for(reader, &haul.streams);
+            return Some(Grant { block, extents: haul.extents, reservation });
+        }
+    }
+
+    /// Closes the streams whose readers have gone. Returns how many are left.
+    pub fn sweep(&mut self, now: Instant) -> usize {
+        let (mut abandoned, mut left) = (Vec::new(), 0);
+        for (&reader, share) in &self.shares {
+            for (&cursor, stream) in share.streams() {
+                let away = now - stream.last_asked;
+                if away >= ABANDONED {
+                    abandoned.push((reader, cursor));
+                    continue;
+                }
+                left += 1;
+                if away >= ABANDONED / 2 {
+                    // A read that is still waiting now asks again, and so keeps its place in line.
+                    stream.news.notify_waiters();
+                }
+            }
+        }
+        for (reader, cursor) in abandoned {
+            self.with_share(reader, |this, share| share.close(cursor, &mut this.cache));
+        }
+        left
+    }
+
+    pub fn next_search(&mut self) -> Option<Locate> {
+        self.searches.pop_front()
+    }
+
+    /// Roughly the memory of everything but the blocks.
+    pub fn weight(&self) -> u64 {
+        self.weight + (self.searches.len() * size_of::<Locate>()) as u64
+    }
+
+    /// The new stream replaces one of the partition that nobody waits on: its reader has moved.
+    fn open(&mut self, now: Instant, read: &Read, share: &mut Share) -> Result<Stream, ColdError> {
+        let mut pace = Pace::default();
+        let left_behind = share.find(read.partition, |stream| !stream.is_awaited);
+        if let Some(old) = left_behind.and_then(|cursor| share.take(cursor)) {
+            if old.is_near(read.offset) {
+                pace = old.pace;
+            }
+            old.close(&mut self.cache);
+        } else if self.weight() >= self.config.stream_bytes() {
+            return Err(ColdError::Crowded);
+        }
+        Ok(Stream::new(read.offset, pace, self.next_turn(), now))
+    }
+
+    fn serve(
+        &mut self,
+        now: Instant,
+        read: &Read,
+        stream: &mut Stream,
+        offset: &mut Offset,
+        pages: &CachedOnly,
+    ) -> Result<Served, ColdError> {
+        self.plan(read, stream, pages);
+        let batches = stream.serve(&mut self.cache, offset, read.max_bytes)?;
+        stream.is_awaited = batches.is_empty();
+        if stream.is_awaited {
+            if !stream.has_plan() && stream.lookup == Lookup::Idle {
+                return Err(ColdError::NotSealed(read.partition, read.offset));
+            }
+            return Ok(Served::After(stream.news.clone().notified_owned()));
+        }
+        // Another read of the same offset must now open a stream of its own.
+        stream.news.notify_waiters();
+        stream.turn = self.next_turn();
+        if read.reader != ReaderId::SEARCHES {
+            stream.pace.note(now, read.offset, batches.iter().map(|b| b.len() as u64).sum());
+            self.plan(read, stream, pages);
+        }
+        Ok(Served::Now(batches))
+    }
+
+    fn plan(&mut self, read: &Read, stream: &mut Stream, pages: &CachedOnly) {
+        let (partition, from) = (read.partition, stream.planned_end);
+        let longest = self.longest_plan();
+        if !stream.plan_runs_short(longest) || from >= read.history.sealed_end(partition) {
+            return;
+        }
+        match read.history.locate(pages, partition, from).now_or_never() {
+            Some(Ok(extents)) => stream.extend_plan(&extents, longest),
+            Some(Err(failure)) => stream.lookup = Lookup::Failed(failure),
+            None => {
+                stream.lookup = Lookup::Running;
+                let (history, reader) = (read.history.clone(), read.reader);
+                self.searches.push_back(Locate { history, reader, partition, from });
+            }
+        }
+    }
+
+    /// Long plans give way before new streams are refused.
+    fn longest_plan(&self) -> usize {
+        if self.weight() < self.config.stream_bytes() / 2 { LONGEST_PLAN } else { SHORTEST_PLAN }
+    }
+
+    /// Each of these streams claims its next extent, and goes to the back of the line.
+    fn claim_for(&mut self, reader: ReaderId, cursors: &[Cursor]) {
+        self.with_share(reader, |this, share| {
+            for &cursor in cursors {
+                let Some(mut stream) = share.take(cursor) else { continue };
+                stream.claim_next(&mut this.cache);
+                stream.turn = this.next_turn();
+                share.put(cursor, stream, &mut this.cache);
+            }
+        });
+    }
+
+    fn next_turn(&mut self) -> u64 {
+        self.turns += 1;
+        self.turns
+    }
+
+    /// Takes a share out, or makes one, lets `change` at it, and gives it its new place in line.
+    fn with_share<T>(
+        &mut self,
+        reader: ReaderId,
+        change: impl FnOnce(&mut Self, &mut Share) -> T,
+    ) -> T {
+        let mut share = self.shares.remove(&reader).unwrap_or_default();
+        if let Some(rank) = share.rank() {
+            self.line.remove(&(rank, reader));
+        }
+        let weight_before = share.weight();
+        let result = change(self, &mut share);
+        self.weight = self.weight - weight_before + share.weight();
+        self.line.extend(share.rank().map(|rank| (rank, reader)));
+        if share.streams().len() > 0 {
+            self.shares.insert(reader, share);
+        }
+        result
+    }
+}

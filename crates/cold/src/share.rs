@@ -1,0 +1,134 @@
+//! All streams of one reader: the unit among which memory and bandwidth are shared.
+//!
+//! Invariant: a stream is changed only between `take` and `put`, which keep the sums and the queue.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use weir_records::{Offset, PartitionId};
+use weir_tier::Extent;
+
+use crate::cache::{Cache, weight};
+use crate::stream::{Need, Stream};
+
+/// How many streams to either side are asked whether they want a GET's neighbours. Partitions of
+/// other shards lie in between.
+const NEIGHBOURS: usize = 32;
+
+/// A stream is known by the offset that it will serve next, so two reads of one partition at
+/// different places do not disturb each other.
+pub(crate) type Cursor = (PartitionId, Offset);
+
+/// The lowest is served first: whoever waits, then whoever holds least, then in turn.
+pub(crate) type Rank = (Need, u64, u64);
+
+#[derive(Default)]
+pub(crate) struct Share {
+    streams: BTreeMap<Cursor, Stream>,
+    queue: BTreeSet<(Need, u64, Cursor)>,
+    claimed_bytes: u64,
+    weight: u64,
+}
+
+/// The extents of one GET in the object's order, and the streams that they are for.
+pub(crate) struct Haul {
+    pub extents: Vec<Extent>,
+    pub streams: Vec<Cursor>,
+}
+
+impl Share {
+    pub fn take(&mut self, cursor: Cursor) -> Option<Stream> {
+        let stream = self.streams.remove(&cursor)?;
+        if let Some(need) = stream.need() {
+            self.queue.remove(&(need, stream.turn, cursor));
+        }
+        self.claimed_bytes -= stream.claimed_bytes();
+        self.weight -= stream.weight();
+        Some(stream)
+    }
+
+    /// A stream that was at `cursor` already is closed.
+    pub fn put(&mut self, cursor: Cursor, stream: Stream, cache: &mut Cache) {
+        self.close(cursor, cache);
+        if let Some(need) = stream.need() {
+            self.queue.insert((need, stream.turn, cursor));
+        }
+        self.claimed_bytes += stream.claimed_bytes();
+        self.weight += stream.weight();
+        self.streams.insert(cursor, stream);
+    }
+
+    pub fn close(&mut self, cursor: Cursor, cache: &mut Cache) {
+        if let Some(stream) = self.take(cursor) {
+            stream.close(cache);
+        }
+    }
+
+    pub fn streams(&self) -> impl ExactSizeIterator<Item = (&Cursor, &Stream)> {
+        self.streams.iter()
+    }
+
+    pub fn find(&self, partition: PartitionId, is: impl Fn(&Stream) -> bool) -> Option<Cursor> {
+        let mut streams =
+            self.streams.range((partition, Offset(0))..=(partition, Offset(u64::MAX)));
+        streams.find(|(_, stream)| is(stream)).map(|(cursor, _)| *cursor)
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.weight
+    }
+
+    pub fn rank(&self) -> Option<Rank> {
+        self.queue.first().map(|&(need, turn, _)| (need, self.claimed_bytes, turn))
+    }
+
+    /// The stream whose turn it is, and the extent that it wants.
+    pub fn first_in_line(&self) -> Option<(Cursor, Extent)> {
+        let &(_, _, cursor) = self.queue.first()?;
+        Some((cursor, *self.streams[&cursor].unclaimed().next()?))
+    }
+
+    /// Grows a GET for `first` over the adjacent extents that this reader also wants: up to `limit`
+    /// for those that it waits for, and up to `ahead_limit` for the others.
+    pub fn haul(
+        &self,
+        (cursor, first): (Cursor, Extent),
+        cache: &Cache,
+        limit: u64,
+        ahead_limit: u64,
+    ) -> Haul {
+        let mut haul = Haul { extents: vec![first], streams: vec![cursor] };
+        let fits = |haul: &Haul, stream: &Stream, own: u64, extent: &Extent| {
+            let size = weight(&haul.extents) + weight(&[*extent]);
+            let is_awaited = own == 0 && stream.need() == Some(Need::Now);
+            let is_wanted = is_awaited || (size <= ahead_limit && stream.would_join(own));
+            is_wanted && size <= limit && !cache.has(extent)
+        };
+
+        // An object is sorted by partition, as the streams are.
+        for (&at, stream) in self.streams.range(cursor..).take(NEIGHBOURS) {
+            let mut own = if at == cursor { first.bytes } else { 0 };
+            for extent in stream.unclaimed().skip(usize::from(at == cursor)) {
+                let last = haul.extents[haul.extents.len() - 1];
+                if !last.adjoins(extent) || !fits(&haul, stream, own, extent) {
+                    break;
+                }
+                own += extent.bytes;
+                haul.extents.push(*extent);
+                haul.streams.push(at);
+            }
+        }
+        for (&at, stream) in
+            self.streams.range((Unbounded, Excluded(cursor))).rev().take(NEIGHBOURS)
+        {
+            if let Some(extent) = stream.unclaimed().next()
+                && extent.adjoins(&haul.extents[0])
+                && fits(&haul, stream, 0, extent)
+            {
+                haul.extents.insert(0, *extent);
+                haul.streams.push(at);
+            }
+        }
+        haul
+    }
+}

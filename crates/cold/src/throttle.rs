@@ -1,0 +1,60 @@
+//! How fast GETs may start, and when a slow one deserves a second.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// Bandwidth that went unused is kept this long, so that a late timer loses none.
+const BURST: Duration = Duration::from_millis(50);
+/// The share of GETs that count as slow, and of bytes that hedges may add.
+const SLOW_SHARE: f64 = 0.05;
+const MOST_HEDGE_CREDIT: f64 = (16 << 20) as f64;
+const LEAST_PATIENCE: Duration = Duration::from_millis(20);
+
+pub(crate) struct Throttle {
+    bytes_per_s: Option<u64>,
+    /// When the GETs made so far will have been paid for.
+    paid_at: Instant,
+    /// Follows the latency that `SLOW_SHARE` of GETs exceed.
+    patience: Duration,
+    hedge_credit: f64,
+}
+
+impl Throttle {
+    pub fn new(bytes_per_s: Option<u64>, now: Instant) -> Self {
+        Self { bytes_per_s, paid_at: now, patience: Duration::from_millis(150), hedge_credit: 0.0 }
+    }
+
+    /// No new GET starts before this.
+    pub fn opens_at(&self) -> Instant {
+        self.paid_at
+    }
+
+    pub fn charge(&mut self, now: Instant, bytes: u64) {
+        if let Some(rate) = self.bytes_per_s {
+            let unused = now.saturating_duration_since(self.paid_at).saturating_sub(BURST);
+            self.paid_at += unused + Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
+        }
+    }
+
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
+    /// The steps up and down are in the ratio that balances at the percentile wanted.
+    pub fn note_answer(&mut self, bytes: u64, latency: Duration) {
+        let step = if latency > self.patience { 1.0 - SLOW_SHARE } else { -SLOW_SHARE };
+        self.patience = self.patience.mul_f64(1.0 + step / 10.0).max(LEAST_PATIENCE);
+        self.hedge_credit = (self.hedge_credit + bytes as f64 * SLOW_SHARE).min(MOST_HEDGE_CREDIT);
+    }
+
+    /// Credit is earned by answers, so a bucket that is slow for all is not asked twice as much.
+    /// At the bandwidth cap a hedge would only take another reader's turn.
+    pub fn allows_hedge(&mut self, now: Instant, bytes: u64) -> bool {
+        let is_allowed = self.hedge_credit >= bytes as f64 && self.paid_at <= now;
+        if is_allowed {
+            self.hedge_credit -= bytes as f64;
+        }
+        is_allowed
+    }
+}

@@ -1,0 +1,6 @@
+//! What cold reads promise, on a paused clock: times here are the bucket's, not this machine's.
+
+mod answers;
+mod sealed;
+mod sharing;
+mod stage;
