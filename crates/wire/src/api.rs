@@ -14,6 +14,7 @@ use crate::codec::{Malformed, Reader, Writer};
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const SHORTEST_HEADER: usize = 10;
+const LONGEST_CLIENT_ID: usize = 255;
 
 macro_rules! apis {
     ($($name:ident: $versions:expr, $flexible_from:expr, $max_bytes:expr;)*) => {
@@ -139,8 +140,10 @@ impl Frame {
         self.version >= self.api.flexible_from()
     }
 
+    /// Cut short if need be: it is kept with a group's member, and shown to other clients.
     pub fn client_id(&self) -> String {
-        String::from_utf8_lossy(&self.bytes[self.client_id.clone()]).into_owned()
+        let id = &self.bytes[self.client_id.clone()];
+        String::from_utf8_lossy(&id[..id.len().min(LONGEST_CLIENT_ID)]).into_owned()
     }
 
     pub fn body(&self) -> Reader<'_> {

@@ -17,6 +17,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use crate::ConnectionId;
 
 const ALLOWANCE: usize = 16 << 10;
+const LEAST_RESPONSE: usize = 64 << 10;
 
 pub struct Budget {
     limit: usize,
@@ -31,7 +32,13 @@ impl Budget {
         Self { limit, used: Cell::new(0), overdrawn: Cell::new(false), waiting: RefCell::default() }
     }
 
-    pub fn room(&self) -> usize {
+    /// The most that one response should take now. Responses shrink long before the budget is full,
+    /// so that hungry readers leave about half of it to producers.
+    pub fn room_for_response(&self) -> usize {
+        (self.room().saturating_sub(self.limit / 2) / 8).max(LEAST_RESPONSE)
+    }
+
+    fn room(&self) -> usize {
         self.limit.saturating_sub(self.used.get())
     }
 

@@ -11,12 +11,13 @@ use weir_records::batches;
 use super::{Limits, Slot, take_warm, warm};
 use crate::Backend;
 use crate::call::Call;
+use crate::connection::Budget;
 
 /// Takes the cold reads that are ready. If that leaves the client with nothing, waits for
 /// whichever comes first: one of them, news of a warm partition, or the deadline.
 pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, slots: &mut [Slot], limits: Limits) {
-    let mut room =
-        Room { max_bytes: limits.max_bytes, taken: slots.iter().map(Slot::record_bytes).sum() };
+    let taken = slots.iter().map(Slot::record_bytes).sum();
+    let mut room = Room { max_bytes: limits.max_bytes, taken, budget: &call.wire.budget };
     let mut reads = Vec::new();
     for (place, slot) in slots.iter_mut().enumerate().filter(|(_, slot)| slot.is_cold()) {
         let Some(asked) = slot.outcome.as_ref().ok().map(|served| served.asked) else { continue };
@@ -66,14 +67,16 @@ fn poll_reads(
     if room.taken > 0 { Poll::Ready(()) } else { Poll::Pending }
 }
 
-struct Room {
+struct Room<'a> {
     max_bytes: usize,
     taken: usize,
+    /// Asked again each time: hundreds of readers may have begun to wait while it was still empty.
+    budget: &'a Budget,
 }
 
-impl Room {
+impl Room<'_> {
     fn left(&self) -> usize {
-        self.max_bytes.saturating_sub(self.taken)
+        self.max_bytes.min(self.budget.room_for_response()).saturating_sub(self.taken)
     }
 
     /// Gives the slot the whole batches that fit. The first of a response always does, or a

@@ -28,9 +28,6 @@ use request::{FetchRequest, Wanted};
 /// No client waits this long by default. A fetch that does holds memory for as long.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
-/// What a fetch may still return when the thread's memory has run out.
-const LEAST_BYTES: usize = 64 << 10;
-
 /// One partition of a fetch, and what will be said of it.
 struct Slot {
     topic: Rc<str>,
@@ -50,8 +47,7 @@ struct Served {
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let request = FetchRequest::decode(&call.frame).map_err(|_| call.malformed())?;
     let deadline = Instant::now() + request.max_wait.min(LONGEST_WAIT);
-    // Fetches that are waiting have not yet taken their share of the room, so each gets a part.
-    let room = (call.wire.budget.room() / 8).max(LEAST_BYTES);
+    let room = call.wire.budget.room_for_response();
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
     let limits = Limits { min_bytes: request.min_bytes.min(max_bytes), max_bytes, deadline };
 

@@ -4,6 +4,7 @@
 //! over from the beginning or the end, so it must not come from a catalog that merely lags.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::messages::offset_commit_response::{
@@ -183,7 +184,7 @@ async fn read<B: Backend>(
     call: &Call<'_, B>,
     group: &str,
     asked: &Asked,
-) -> Result<(BTreeMap<PartitionId, Committed>, std::sync::Arc<View>), Code> {
+) -> Result<(BTreeMap<PartitionId, Committed>, Arc<View>), Code> {
     let mut partitions = ids(&call.view(), asked);
     loop {
         let request =

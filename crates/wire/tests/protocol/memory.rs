@@ -12,7 +12,7 @@ use weir_records::{BatchBuilder, Compression, Timestamp};
 use weir_wire::{Closed, Wire, WireConfig};
 
 use crate::client::{Client, fetch, frame, produce};
-use crate::fake::{Fake, batch, settle, tail};
+use crate::fake::{Fake, batch, cold, settle, tail};
 
 const MIB: usize = 1 << 20;
 
@@ -108,4 +108,22 @@ async fn a_produce_that_takes_long_to_inflate_lets_others_go_first() {
     assert_eq!(first.responses[0].partition_responses[0].base_offset, 0);
     hog.receive::<ProduceResponse>().await;
     assert_eq!(fake.batches_taken.get(), 21);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn many_readers_of_history_leave_room_for_a_producer() {
+    let fake = Fake::by_hand();
+    fake.cold_read.replace((Duration::from_millis(200), Some(vec![batch(10_000); 100])));
+    let config = WireConfig { thread_bytes: 16 * MIB, ..WireConfig::default() };
+    let wire = Wire::new(fake.clone(), config);
+    let mut readers: Vec<_> = (0..40).map(|_| Client::on(&wire)).collect();
+    for reader in &mut readers {
+        reader.send(&fetch(&[(0, 20)]), 12).await;
+        fake.answer(Reply::Fetched(vec![cold()])).await;
+    }
+    sleep(Duration::from_millis(300)).await;
+
+    let mut producer = Client::on(&wire);
+    flood(&mut producer).await;
+    assert!(fake.asked.borrow().len() * 10_000 > 4 * MIB);
 }
