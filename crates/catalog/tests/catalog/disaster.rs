@@ -1,11 +1,16 @@
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::time::{Instant, sleep_until};
 use weir_catalog::{ArchiveError, Command, Outcome, Rejection, restore};
 use weir_records::{
     BrokerId, Generation, Incarnation, Life, LogIndex, Offset, PartitionId, ShardId,
     UNSEALED_OFFSET_LIMIT as HOLE,
 };
-use weir_tier::{Faults, MemoryBucket, download_checkpoint};
+use weir_tier::{Bucket, BucketError, Faults, Listed, MemoryBucket, download_checkpoint};
 
 use crate::cluster::{Cluster, SHARD, grow, register, settle};
 
@@ -202,4 +207,38 @@ async fn a_revived_shard_starts_past_a_hole_once_that_is_archived_and_spares_the
     settle().await;
     download_checkpoint(&cluster.bucket, &seed.checkpoint.unwrap()).await.unwrap();
     assert_eq!(cluster.restored().await.now().shards()[&SHARD].incarnation, Incarnation(2));
+}
+
+/// Holds every write back until a given time.
+struct Paused(MemoryBucket, Instant);
+
+#[async_trait]
+impl Bucket for Paused {
+    async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+        sleep_until(self.1).await;
+        self.0.create(key, parts).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.0.get(key, range).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError> {
+        self.0.list(prefix, after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        self.0.delete(keys).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_pauses_while_its_slot_is_filled_and_pruned_loses_nothing() {
+    let (old, scans) = sealed(3).await;
+    let _survivor = old.keeper();
+    let paused = Paused(old.bucket.clone(), Instant::now() + Duration::from_secs(300));
+    let (restored, ()) = tokio::join!(restore(&paused, 3, Life(1)), old.seal(SHARD, 60));
+    assert_eq!(old.succeeded_by(restored.unwrap()).read(scans).await.len(), 63);
+    old.seal(SHARD, 1).await;
+    assert_eq!(old.now().fenced_by(), Some(Generation(1)));
 }
