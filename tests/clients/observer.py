@@ -1,0 +1,88 @@
+"""What the cluster holds, learned without the client that is being tested."""
+
+import contextlib
+import socket
+import struct
+from collections import namedtuple
+
+from confluent_kafka import ConsumerGroupState, ConsumerGroupTopicPartitions, KafkaException
+from confluent_kafka.admin import AdminClient
+from kafka.record import MemoryRecords
+
+from cluster import wait_until
+
+Record = namedtuple("Record", "partition offset key value header timestamp")
+CODECS = [None, "gzip", "snappy", "lz4", "zstd"]
+
+
+class Observer:
+    def __init__(self, bootstrap):
+        self.admin = AdminClient({"bootstrap.servers": bootstrap, "log_level": 0})
+
+    def leaders(self, topic):
+        """Each partition's leader, or nothing while the topic is unknown or lacks one."""
+        with contextlib.suppress(KafkaException, KeyError):
+            metadata = self.admin.list_topics(timeout=10)
+            partitions = metadata.topics[topic].partitions
+            return {number: metadata.brokers[each.leader] for number, each in partitions.items()}
+        return {}
+
+    def describe_group(self, group):
+        return self.admin.describe_consumer_groups([group])[group].result()
+
+    def assignments(self, group):
+        """Each member's partitions, or nothing unless the group is stable."""
+        with contextlib.suppress(KafkaException):
+            if (described := self.describe_group(group)).state == ConsumerGroupState.STABLE:
+                return {
+                    member.member_id: {each.partition for each in member.assignment.topic_partitions}
+                    for member in described.members
+                }
+        return {}
+
+    def committed(self, group):
+        answer = self.admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group)])
+        partitions = answer[group].result().topic_partitions
+        return {each.partition: each.offset for each in partitions if each.offset > 0}
+
+    def stored(self, topic):
+        """Every record of the topic in order, and the codecs of the batches that hold them."""
+        return wait_until(lambda: self.try_stored(topic), f"{topic} to be readable")
+
+    def try_stored(self, topic):
+        records, codecs = [], set()
+        leaders = self.leaders(topic)
+        for partition, leader in sorted(leaders.items()):
+            offset, end = 0, 1
+            while offset < end:
+                try:
+                    end, batches = fetch(leader, topic, partition, offset)
+                except OSError:
+                    return None
+                while (batch := batches.next_batch()) is not None:
+                    assert batch.validate_crc()
+                    codecs.add(CODECS[batch.compression_type])
+                    for r in batch:
+                        assert r.offset == offset, f"{topic}/{partition} is not dense"
+                        text = (r.key, r.value, dict(r.headers)["origin"])
+                        records.append(Record(partition, offset, *map(bytes.decode, text), r.timestamp))
+                        offset += 1
+        return (records, codecs) if leaders else None
+
+
+def fetch(broker, topic, partition, offset):
+    """Fetch v4 by hand, since no consumer shows the batches. Returns the end offset and batches."""
+    name = topic.encode()
+    request = struct.pack(">hhih", 1, 4, 0, 0)  # key, version, correlation id, empty client id
+    request += struct.pack(">iiiib", -1, 100, 1, 1 << 20, 0)  # replica, wait, min, max, isolation
+    request += struct.pack(f">ih{len(name)}siiqi", 1, len(name), name, 1, partition, offset, 1 << 20)
+    with socket.create_connection((broker.host, broker.port), timeout=30) as connection:
+        connection.sendall(struct.pack(">i", len(request)) + request)
+        with connection.makefile("rb") as stream:
+            answer = stream.read(int.from_bytes(stream.read(4), "big"))
+    # Skipped: the header, names and counts; then the stable offset, aborted list and size.
+    layout = struct.Struct(f">{22 + len(name)}xhq16x")
+    error, end = layout.unpack_from(answer)
+    if error:
+        raise OSError(f"the fetch was answered with error {error}")
+    return end, MemoryRecords(answer[layout.size :])

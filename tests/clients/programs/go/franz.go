@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+var franzModes = modes{
+	"create": func() {
+		request := kmsg.NewPtrCreateTopicsRequest()
+		request.Topics = []kmsg.CreateTopicsRequestTopic{{Topic: job.Topic, NumPartitions: job.Partitions, ReplicationFactor: -1}}
+		check(kerr.ErrorForCode(must(request.RequestWith(background, franzClient())).Topics[0].ErrorCode))
+	},
+	"delete": func() {
+		request := kmsg.NewPtrDeleteTopicsRequest()
+		request.TopicNames = []string{job.Topic}
+		request.Topics = []kmsg.DeleteTopicsRequestTopic{{Topic: &job.Topic}}
+		check(kerr.ErrorForCode(must(request.RequestWith(background, franzClient())).Topics[0].ErrorCode))
+	},
+	"transact": func() { check(franzClient(kgo.TransactionalID(job.Topic)).BeginTransaction()) },
+	"produce":  franzProduce,
+	"consume":  franzConsume,
+	"seek": func() {
+		from := map[int32]kgo.Offset{job.Partition: kgo.NewOffset().AfterMilli(job.Timestamp)}
+		franzRead(franzClient(kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{job.Topic: from})))
+	},
+}
+
+func franzClient(options ...kgo.Opt) *kgo.Client {
+	return must(kgo.NewClient(append(options, kgo.SeedBrokers(brokers()...))...))
+}
+
+func franzProduce() {
+	var options []kgo.Opt
+	if job.Codec != "" {
+		options = append(options, kgo.ProducerBatchCompression(map[string]kgo.CompressionCodec{
+			"gzip": kgo.GzipCompression(), "snappy": kgo.SnappyCompression(),
+			"lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
+		}[job.Codec]))
+	}
+	client := franzClient(options...)
+	defer client.Close()
+	for line := range inputLines() {
+		var records []*kgo.Record
+		for _, r := range line {
+			records = append(records, &kgo.Record{
+				Topic: job.Topic, Key: []byte(r.Key), Value: []byte(r.Value), Timestamp: time.UnixMilli(r.Timestamp),
+				Headers: []kgo.RecordHeader{{Key: "origin", Value: []byte(r.Header)}},
+			})
+		}
+		for _, sent := range client.ProduceSync(background, records...) {
+			emitOutcome(sent.Record.Key, sent.Record.Partition, sent.Record.Offset, sent.Err)
+		}
+	}
+}
+
+func franzConsume() {
+	options := []kgo.Opt{
+		kgo.ConsumerGroup(job.Group),
+		kgo.ConsumeTopics(job.Topic),
+		kgo.OnPartitionsRevoked(func(_ context.Context, client *kgo.Client, revoked map[string][]int32) {
+			// Setting this hook replaces the default one, which commits.
+			client.CommitUncommittedOffsets(background)
+			emitRevoked(revoked[job.Topic])
+		}),
+	}
+	if job.Assignor == "eager" {
+		options = append(options, kgo.Balancers(kgo.RangeBalancer()))
+	}
+	if job.Instance != "" {
+		options = append(options, kgo.InstanceID(job.Instance))
+	}
+	franzRead(franzClient(options...))
+}
+
+func franzRead(client *kgo.Client) {
+	defer client.Close()
+	for ctx := untilInputEnds(); ; {
+		fetches := client.PollFetches(ctx)
+		for r := range fetches.RecordsAll() {
+			emitRecord(r.Partition, r.Offset, r.Timestamp.UnixMilli(), r.Key, r.Value, r.Headers[0].Value)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		check(fetches.Err())
+	}
+}

@@ -1,0 +1,118 @@
+// Apache Kafka's own Java client, speaking the contract in ../../README.md.
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.*;
+import java.time.Duration;
+import java.util.*;
+import java.util.concurrent.FutureTask;
+import org.apache.kafka.clients.admin.*;
+import org.apache.kafka.clients.consumer.*;
+import org.apache.kafka.clients.producer.*;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.*;
+
+public class JavaClient {
+    static final ObjectMapper JSON = new ObjectMapper();
+    static final Properties settings = new Properties();
+    static JsonNode job;
+    static String topic;
+
+    public static void main(String[] args) throws Exception {
+        job = JSON.readTree(args[0]);
+        topic = job.get("topic").asText();
+        settings.put("bootstrap.servers", job.get("bootstrap").asText());
+        switch (job.get("mode").asText()) {
+            case "create" -> {
+                var created = new NewTopic(topic, Optional.of(job.get("partitions").asInt()), Optional.empty());
+                try (var admin = Admin.create(settings)) { admin.createTopics(List.of(created)).all().get(); }
+            }
+            case "delete" -> {
+                try (var admin = Admin.create(settings)) { admin.deleteTopics(List.of(topic)).all().get(); }
+            }
+            case "transact" -> {
+                settings.put("transactional.id", topic);
+                try (var producer = producer()) { producer.initTransactions(); }
+            }
+            case "produce" -> produce();
+            case "consume" -> consume();
+            case "seek" -> seek();
+            default -> throw new IllegalArgumentException("unknown mode in " + job);
+        }
+    }
+
+    static void produce() throws IOException {
+        settings.put("compression.type", job.path("codec").asText("none"));
+        var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+        try (var producer = producer()) {
+            for (String line; (line = input.readLine()) != null; producer.flush()) {
+                for (var given : JSON.readTree(line)) {
+                    var key = given.get("key").asText();
+                    var record = new ProducerRecord<>(
+                        topic, null, given.get("timestamp").asLong(), key, given.get("value").asText());
+                    record.headers().add("origin", given.get("header").asText().getBytes(UTF_8));
+                    producer.send(record, (at, error) -> emit(error == null
+                        ? Map.of("event", "acked", "key", key, "partition", at.partition(), "offset", at.offset())
+                        : Map.of("event", "failed", "key", key, "error", error.toString())));
+                }
+            }
+        }
+    }
+
+    static void consume() {
+        settings.put("group.id", job.get("group").asText());
+        settings.put("auto.offset.reset", "earliest");
+        if (job.has("instance")) settings.put("group.instance.id", job.get("instance").asText());
+        if (job.path("assignor").asText().equals("cooperative")) {
+            settings.put("partition.assignment.strategy", CooperativeStickyAssignor.class.getName());
+        }
+        try (var consumer = consumer()) {
+            consumer.subscribe(List.of(topic), new ConsumerRebalanceListener() {
+                public void onPartitionsAssigned(Collection<TopicPartition> assigned) {}
+
+                public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
+                    revoked.forEach(each -> emit(Map.of("event", "revoked", "partition", each.partition())));
+                }
+            });
+            readUntilInputEnds(consumer);
+        }
+    }
+
+    static void seek() {
+        var partition = new TopicPartition(topic, job.get("partition").asInt());
+        try (var consumer = consumer()) {
+            var found = consumer.offsetsForTimes(Map.of(partition, job.get("timestamp").asLong()));
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, found.get(partition).offset());
+            readUntilInputEnds(consumer);
+        }
+    }
+
+    static void readUntilInputEnds(Consumer<String, String> consumer) {
+        var input = new FutureTask<>(System.in::readAllBytes);
+        var watcher = new Thread(input);
+        watcher.setDaemon(true);
+        watcher.start();
+        while (!input.isDone()) {
+            for (var record : consumer.poll(Duration.ofMillis(100))) {
+                emit(Map.of("event", "record", "partition", record.partition(), "offset", record.offset(),
+                    "timestamp", record.timestamp(), "key", record.key(), "value", record.value(),
+                    "header", new String(record.headers().lastHeader("origin").value(), UTF_8)));
+            }
+        }
+    }
+
+    static Producer<String, String> producer() {
+        return new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    }
+
+    static Consumer<String, String> consumer() {
+        return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+    }
+
+    static void emit(Map<String, ?> event) {
+        System.out.println(JSON.valueToTree(event).toString());
+    }
+}

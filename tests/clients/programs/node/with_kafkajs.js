@@ -1,0 +1,73 @@
+// KafkaJS, speaking the contract in ../../README.md.
+
+const readline = require("node:readline");
+const { Kafka, CompressionTypes, logLevel } = require("kafkajs");
+
+const job = JSON.parse(process.argv[2]);
+const { topic } = job;
+const kafka = new Kafka({
+  brokers: job.bootstrap.split(","),
+  // Its own logger writes to standard output, which is for events.
+  logLevel: logLevel.WARN,
+  logCreator: () => (entry) => console.error(JSON.stringify(entry.log)),
+});
+
+const emit = (event, fields) => console.log(JSON.stringify({ event, ...fields }));
+
+async function using(client, work) {
+  await client.connect();
+  const result = await work(client);
+  await client.disconnect();
+  return result;
+}
+
+async function produce(producer) {
+  const compression = job.codec ? CompressionTypes[job.codec.toUpperCase()] : CompressionTypes.None;
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    const messages = JSON.parse(line).map(({ header, ...rest }) => ({ ...rest, headers: { origin: header } }));
+    await producer.send({ topic, compression, messages }).then(
+      () => messages.forEach(({ key }) => emit("acked", { key })),
+      (error) => messages.forEach(({ key }) => emit("failed", { key, error: String(error) })),
+    );
+  }
+}
+
+// KafkaJS reads only as a member of a group, so a seek leaves the other partitions at their ends.
+async function read(consumer, seek) {
+  consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || fail(payload.error));
+  await consumer.subscribe({ topic, fromBeginning: !seek });
+  const running = consumer.run({
+    eachMessage: async ({ partition, message }) =>
+      emit("record", {
+        partition,
+        offset: Number(message.offset),
+        timestamp: Number(message.timestamp),
+        key: String(message.key),
+        value: String(message.value),
+        header: String(message.headers.origin),
+      }),
+  });
+  if (seek) consumer.seek({ topic, ...seek });
+  await running;
+  await new Promise((resolve) => process.stdin.on("end", resolve).resume());
+}
+
+function fail(error) {
+  console.error(error);
+  process.exit(1);
+}
+
+const consumer = () => kafka.consumer({ groupId: job.group });
+const modes = {
+  create: () => using(kafka.admin(), (admin) => admin.createTopics({ topics: [{ topic, numPartitions: job.partitions }] })),
+  delete: () => using(kafka.admin(), (admin) => admin.deleteTopics({ topics: [topic] })),
+  transact: () => using(kafka.producer({ transactionalId: topic }), (producer) => producer.transaction()),
+  produce: () => using(kafka.producer(), produce),
+  consume: () => using(consumer(), read),
+  async seek() {
+    const found = await using(kafka.admin(), (admin) => admin.fetchTopicOffsetsByTimestamp(topic, job.timestamp));
+    await using(consumer(), (reader) => read(reader, found.find(({ partition }) => partition === job.partition)));
+  },
+};
+
+modes[job.mode]().then(() => process.stdout.write("", () => process.exit(0)), fail);

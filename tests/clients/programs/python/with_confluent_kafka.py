@@ -1,0 +1,71 @@
+"""confluent-kafka, which is the newest librdkafka."""
+
+import sys
+
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, NewTopic
+from contract import emit, emit_record, emit_revoked, job, parse_records, watch_input
+
+settings = {"bootstrap.servers": job.bootstrap}
+
+
+def create():
+    admin = AdminClient(settings)
+    admin.create_topics([NewTopic(job.topic, job.partitions)])[job.topic].result()
+
+
+def delete():
+    admin = AdminClient(settings)
+    admin.delete_topics([job.topic])[job.topic].result()
+
+
+def transact():
+    Producer(settings | {"transactional.id": job.topic}).init_transactions()
+
+
+def produce():
+    def report(error, record):
+        key = record.key().decode()
+        if error:
+            emit("failed", key=key, error=str(error))
+        else:
+            emit("acked", key=key, partition=record.partition(), offset=record.offset())
+
+    producer = Producer(settings | {"compression.type": job.codec or "none"})
+    for line in sys.stdin:
+        for _, timestamp, fields in parse_records(line):
+            producer.produce(job.topic, timestamp=timestamp, on_delivery=report, **fields)
+        producer.flush()
+
+
+def consume():
+    settings.update({"group.id": job.group, "auto.offset.reset": "earliest"})
+    if job.instance:
+        settings["group.instance.id"] = job.instance
+    if job.assignor == "cooperative":
+        settings["partition.assignment.strategy"] = "cooperative-sticky"
+    consumer = Consumer(settings)
+    consumer.subscribe([job.topic], on_revoke=lambda _, partitions: emit_revoked(partitions))
+    read(consumer)
+
+
+def seek():
+    consumer = Consumer(settings | {"group.id": job.group})
+    wanted = TopicPartition(job.topic, job.partition, job.timestamp)
+    consumer.assign(consumer.offsets_for_times([wanted]))
+    read(consumer)
+
+
+def read(consumer):
+    input_open = watch_input()
+    while input_open():
+        if (record := consumer.poll(0.1)) is None:
+            continue
+        if record.error():
+            raise KafkaException(record.error())
+        place = record.partition(), record.offset(), record.timestamp()[1]
+        emit_record(*place, record.key(), record.value(), record.headers())
+    consumer.close()
+
+
+globals()[job.mode]()

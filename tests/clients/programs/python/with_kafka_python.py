@@ -1,0 +1,76 @@
+"""kafka-python."""
+
+import sys
+
+from contract import emit, emit_record, emit_revoked, job, parse_records, watch_input
+from kafka import ConsumerRebalanceListener, KafkaAdminClient, KafkaConsumer, KafkaProducer
+from kafka import TopicPartition
+from kafka.coordinator.assignors.cooperative_sticky import CooperativeStickyAssignor
+from kafka.errors import KafkaError
+
+settings = {"bootstrap_servers": job.bootstrap.split(",")}
+
+
+def create():
+    KafkaAdminClient(**settings).create_topics({job.topic: {"num_partitions": job.partitions}})
+
+
+def delete():
+    KafkaAdminClient(**settings).delete_topics([job.topic])
+
+
+def transact():
+    KafkaProducer(**settings, transactional_id=job.topic).init_transactions()
+
+
+def produce():
+    producer = KafkaProducer(**settings, compression_type=job.codec)
+    for line in sys.stdin:
+        sent = {
+            key: producer.send(job.topic, timestamp_ms=timestamp, **fields)
+            for key, timestamp, fields in parse_records(line)
+        }
+        for key, future in sent.items():
+            try:
+                at = future.get()
+                emit("acked", key=key, partition=at.partition, offset=at.offset)
+            except KafkaError as error:
+                emit("failed", key=key, error=repr(error))
+    producer.close()
+
+
+class Listener(ConsumerRebalanceListener):
+    def on_partitions_assigned(self, assigned):
+        pass
+
+    def on_partitions_revoked(self, revoked):
+        emit_revoked(revoked)
+
+
+def consume():
+    settings.update(group_id=job.group, group_instance_id=job.instance)
+    if job.assignor == "cooperative":
+        settings["partition_assignment_strategy"] = [CooperativeStickyAssignor]
+    consumer = KafkaConsumer(**settings, auto_offset_reset="earliest")
+    consumer.subscribe([job.topic], listener=Listener())
+    read(consumer)
+
+
+def seek():
+    consumer = KafkaConsumer(**settings)
+    partition = TopicPartition(job.topic, job.partition)
+    consumer.assign([partition])
+    consumer.seek(partition, consumer.offsets_for_times({partition: job.timestamp})[partition].offset)
+    read(consumer)
+
+
+def read(consumer):
+    input_open = watch_input()
+    while input_open():
+        for records in consumer.poll(timeout_ms=1000).values():
+            for r in records:
+                emit_record(r.partition, r.offset, r.timestamp, r.key, r.value, r.headers)
+    consumer.close()
+
+
+globals()[job.mode]()

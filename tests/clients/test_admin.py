@@ -1,0 +1,101 @@
+"""Libraries manage topics, and are told at once of what Weir will not do."""
+
+import pytest
+from confluent_kafka import KafkaError, KafkaException, Producer
+from confluent_kafka.admin import ConfigResource
+
+from cluster import wait_until
+from stock import LIBRDKAFKA, each_client
+from topic import PARTITIONS, check_read_once
+
+
+@each_client(able_to="admin")
+def test_a_topic_deleted_and_created_again_is_a_new_topic(absent_topic, client):
+    topic = absent_topic
+    for count in 100, 40:
+        topic.start(client, "create", partitions=PARTITIONS).finish()
+        topic.wait_for_partitions(PARTITIONS)
+        # The second time, neither the old records nor the group's old offsets may show.
+        stored = topic.produce(client, count=count)
+        consumer = topic.start(client, "consume")
+        check_read_once(stored, consumer)
+        consumer.finish()
+        topic.wait_committed(stored)
+
+        topic.start(client, "delete").finish()
+        topic.wait_for_partitions(0)
+        topic.given.clear()
+        topic.acks.clear()
+
+
+def test_a_development_cluster_creates_a_topic_on_first_use(absent_topic):
+    assert absent_topic.produce(LIBRDKAFKA)
+
+
+@pytest.mark.weir_only
+@each_client(able_to="transactions")
+def test_a_transaction_is_refused_and_not_left_to_time_out(topic, client, tmp_path):
+    with open(tmp_path / "said", "w") as said:
+        assert topic.start(client, "transact", stderr=said).exit_code() != 0
+    said = (tmp_path / "said").read_text().lower()
+    print(said)
+    assert "transaction" in said
+    assert "timeout" not in said and "timed out" not in said
+
+
+@pytest.mark.weir_only
+@pytest.mark.parametrize(
+    "name, value",
+    [
+        ("cleanup.policy", "compact"),
+        ("cleanup.policy", "compact,delete"),
+        ("compression.type", "zstd"),
+        ("segment.bytes", "1048576"),
+        ("unclean.leader.election.enable", "true"),
+    ],
+)
+def test_a_setting_that_would_not_be_honoured_is_refused_by_name(absent_topic, name, value):
+    with pytest.raises(KafkaException) as refusal:
+        absent_topic.create(**{name: value})
+    assert refusal.value.args[0].code() == KafkaError.INVALID_CONFIG
+    assert name in refusal.value.args[0].str()
+    assert not absent_topic.observer.leaders(absent_topic.name)
+
+
+def deliver(topic, value):
+    """Sends one record that claims to be from 1970. Returns the error and the delivered record."""
+    reports = []
+    producer = Producer({"bootstrap.servers": topic.bootstrap})
+    fields = {"key": "k", "headers": {"origin": "test"}, "timestamp": 1}
+    producer.produce(topic.name, value, on_delivery=lambda *report: reports.append(report), **fields)
+    producer.flush()
+    return reports[0]
+
+
+def test_a_batch_over_max_message_bytes_is_refused(absent_topic):
+    topic = absent_topic.create(**{"max.message.bytes": "2000"})
+    assert deliver(topic, "x" * 3000)[0].code() == KafkaError.MSG_SIZE_TOO_LARGE
+    assert deliver(topic, "x" * 1000)[0] is None
+    assert [len(record.value) for record in topic.observer.stored(topic.name)[0]] == [1000]
+
+
+def test_log_append_time_replaces_the_producers_time(absent_topic):
+    topic = absent_topic.create(**{"message.timestamp.type": "LogAppendTime"})
+    _, delivered = deliver(topic, "x")
+    [record], _ = topic.observer.stored(topic.name)
+    assert record.timestamp > topic.epoch
+    assert record.timestamp == delivered.timestamp()[1]
+
+
+@pytest.mark.filterwarnings("ignore:alter_configs")
+def test_the_older_way_to_alter_settings_replaces_them_all(absent_topic):
+    topic = absent_topic.create(**{"retention.bytes": "1000000"})
+    admin = topic.observer.admin
+    resource = ConfigResource("topic", topic.name, set_config={"retention.ms": "86400000"})
+    admin.alter_configs([resource])[resource].result()
+
+    def retention():
+        settings = admin.describe_configs([resource])[resource].result()
+        return settings["retention.ms"].value, settings["retention.bytes"].value
+
+    wait_until(lambda: retention() == ("86400000", "-1"), "the new settings")

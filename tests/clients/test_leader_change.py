@@ -1,0 +1,67 @@
+"""Every client carries on, losing nothing, while each broker in turn is killed and restarted."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster import wait_until
+from stock import each_client
+from topic import Topic, records_of, wait_to_read
+
+pytestmark = pytest.mark.weir_only
+
+
+def keep_sending(topic, client, producer, stop):
+    while not stop.wait(0.02):
+        records = topic.new_records(20)
+        # A client that gives up early has told its caller so, and the caller sends again.
+        while records := topic.send(producer, records):
+            assert not client.has("patience"), producer.events("failed")[-1]
+            if stop.wait(0.1):
+                return records
+    return []
+
+
+@each_client()
+def test_a_client_survives_the_death_of_each_broker(start_cluster, client):
+    cluster = start_cluster()
+    with Topic(cluster.bootstrap).create() as topic, ThreadPoolExecutor() as threads:
+        producer = topic.start(client, "produce", acks="all" if client.name == "kafka-go" else None)
+        consumer = topic.start(client, "consume")
+        stop = threading.Event()
+        sending = threads.submit(keep_sending, topic, client, producer, stop)
+        commits = {}
+
+        def wait_for_progress():
+            """New records are acknowledged and read, and no commit has gone back."""
+            wanted = len(topic.given) + 60
+            wait_until(lambda: sending.done() or len(topic.acks) >= wanted, "acknowledgements")
+            assert not sending.done(), sending.result()
+            acked = {ack["key"] for ack in topic.acks[:]}
+            wait_until(lambda: acked <= {record.key for record in records_of(consumer)}, "the reader")
+            now = topic.observer.committed(topic.group)
+            assert all(now.get(partition, 0) >= offset for partition, offset in commits.items())
+            commits.update(now)
+
+        try:
+            wait_for_progress()
+            # Killing all three is sure to hit each partition's leader and the group's coordinator.
+            for broker in cluster.brokers:
+                broker.kill()
+                wait_for_progress()
+                broker.restart()
+                cluster.wait_in_sync()
+            wait_for_progress()
+        finally:
+            stop.set()
+        if unsent := sending.result():
+            assert not topic.send(producer, unsent)
+        producer.finish()
+
+        stored = topic.check_stored(client, repeats_allowed=not client.idempotent)
+        wait_to_read(stored, consumer)
+        # A consumer that loses its coordinator may go back to its last commit.
+        assert set(records_of(consumer)) == set(stored)
+        consumer.finish()
+        topic.wait_committed(stored)

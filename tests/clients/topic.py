@@ -1,0 +1,139 @@
+"""A topic under test: it starts clients on it, remembers what they were given, and checks it all."""
+
+import itertools
+import random
+import time
+import uuid
+from collections import Counter
+
+from confluent_kafka.admin import NewTopic
+
+from cluster import wait_until
+from observer import Observer, Record
+from stock import Program
+
+PARTITIONS = 4
+
+
+class Topic:
+    def __init__(self, bootstrap):
+        self.bootstrap = bootstrap
+        self.name = f"parcels-{uuid.uuid4().hex[:8]}"
+        self.group = f"readers-of-{self.name}"
+        self.observer = Observer(bootstrap)
+        self.programs = []
+        self.given = {}
+        self.acks = []
+        self.serials = itertools.count()
+        self.epoch = int(time.time() * 1000) - 3_600_000
+
+    def create(self, **settings):
+        topic = NewTopic(self.name, PARTITIONS, config=settings)
+        self.observer.admin.create_topics([topic])[self.name].result()
+        self.wait_for_partitions(PARTITIONS)
+        return self
+
+    def wait_for_partitions(self, count):
+        """Brokers hear of a change one after another, so this asks each of them."""
+        for address in self.bootstrap.split(","):
+            observer = Observer(address)
+            wait_until(lambda: len(observer.leaders(self.name)) == count, f"{count} partitions")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for program in self.programs:
+            program.kill()
+
+    def start(self, client, mode, stderr=None, **fields):
+        job = {"mode": mode, "bootstrap": self.bootstrap, "topic": self.name, "group": self.group}
+        job |= {name: value for name, value in fields.items() if value is not None}
+        self.programs.append(Program(client, job, stderr))
+        return self.programs[-1]
+
+    def new_records(self, count):
+        """Values differ in size and compress well, or clients would not bother to compress them."""
+        records = []
+        for serial in itertools.islice(self.serials, count):
+            chance = random.Random(serial)
+            value = f"{serial} größe 📦 " + f"{chance.random()} " * chance.randint(20, 60)
+            # Time mostly advances but not always, as when the clocks of producers differ.
+            timestamp = self.epoch + 10 * serial + chance.choice([0, 0, 0, -35])
+            records.append({"key": f"k{serial}", "value": value, "header": self.name, "timestamp": timestamp})
+        self.given |= {record["key"]: record for record in records}
+        return records
+
+    def send(self, producer, records):
+        """Returns the records that the client gave up on."""
+        before = len(producer.events("acked", "failed"))
+        producer.tell(records)
+
+        def outcomes():
+            events = producer.events("acked", "failed")[before:]
+            return events if len(events) >= len(records) else None
+
+        events = wait_until(outcomes, f"{producer.name} to send")
+        self.acks += [event for event in events if event["event"] == "acked"]
+        return [self.given[event["key"]] for event in events if event["event"] == "failed"]
+
+    def produce(self, client, rounds=1, count=100, **options):
+        """Returns the whole topic once the new records are in it, each exactly once."""
+        producer = self.start(client, "produce", **options)
+        for _ in range(rounds):
+            assert not self.send(producer, self.new_records(count)), producer.events("failed")[0]
+        producer.finish()
+        # With acks=0, a client is done before the broker is.
+        wait_until(lambda: len(self.observer.stored(self.name)[0]) >= len(self.given), "the records")
+        return self.check_stored(client)
+
+    def check_stored(self, client, repeats_allowed=False):
+        stored, _ = self.observer.stored(self.name)
+        copies = Counter(record.key for record in stored)
+        assert copies.keys() == self.given.keys(), "records were lost or invented"
+        for record in stored:
+            given = self.given[record.key]
+            assert (record.value, record.header) == (given["value"], given["header"])
+            assert record.timestamp == given["timestamp"] or not client.has("timestamps")
+        keys = {(record.partition, record.offset): record.key for record in stored}
+        for ack in self.acks:
+            assert "offset" not in ack or keys[ack["partition"], ack["offset"]] == ack["key"]
+        if not repeats_allowed:
+            assert max(copies.values()) == 1, "records were stored twice"
+            order = [(record.partition, int(record.key[1:])) for record in stored]
+            assert order == sorted(order), "records were stored out of order"
+        return stored
+
+    def wait_for_members(self, count):
+        """Returns each member's partitions, once that many share them all."""
+
+        def shared():
+            assignments = self.observer.assignments(self.group)
+            owned = sorted(partition for each in assignments.values() for partition in each)
+            fair = len(assignments) == count and all(assignments.values())
+            return assignments if fair and owned == list(range(PARTITIONS)) else None
+
+        return wait_until(shared, f"{count} members to share the partitions")
+
+    def wait_committed(self, stored):
+        ends = {record.partition: record.offset + 1 for record in stored}
+        wait_until(lambda: self.observer.committed(self.group) == ends, f"commits of {ends}")
+
+
+def records_of(*consumers):
+    events = [event for consumer in consumers for event in consumer.events("record")]
+    return [Record(*(event[field] for field in Record._fields)) for event in events]
+
+
+def wait_to_read(expected, *consumers):
+    """Waits for the places of `expected` to be read. What was found there is for the caller to check."""
+    places = {record[:2] for record in expected}
+    wait_until(lambda: places <= {record[:2] for record in records_of(*consumers)}, "the records")
+
+
+def check_read_once(expected, *consumers):
+    wait_to_read(expected, *consumers)
+    assert sorted(records_of(*consumers)) == sorted(expected)
+    for consumer in consumers:
+        read = records_of(consumer)
+        assert sorted(read, key=lambda record: record.partition) == sorted(read), "read out of order"
