@@ -86,8 +86,12 @@ pub fn start(args: &Args) -> Result<Vec<SocketAddr>> {
         let cluster = cluster.clone();
         std::thread::spawn(move || {
             runtime.block_on(async {
+                // Offsets need only rise for each producer, even one that reconnects. So each
+                // connection counts for itself, from above where any earlier one will get.
+                let mut first_offset = 0;
                 while let Ok((socket, _)) = listener.accept().await {
-                    tokio::spawn(serve(cluster.clone(), socket));
+                    tokio::spawn(serve(cluster.clone(), socket, first_offset));
+                    first_offset += 1 << 36;
                 }
             });
         });
@@ -108,11 +112,9 @@ struct Cluster {
     topics: RwLock<BTreeMap<TopicName, i32>>,
 }
 
-async fn serve(cluster: Arc<Cluster>, mut socket: TcpStream) -> Result<()> {
+async fn serve(cluster: Arc<Cluster>, mut socket: TcpStream, mut next_offset: i64) -> Result<()> {
     socket.set_nodelay(true)?;
     let (mut received, mut out) = (BytesMut::new(), Vec::new());
-    // Offsets only have to rise for each producer, so a count for the connection will do.
-    let mut next_offset = 0;
     loop {
         received.reserve(16 << 10);
         ensure!(socket.read_buf(&mut received).await? > 0 && received.len() < MAX_REQUEST_BYTES);

@@ -111,6 +111,16 @@ pub async fn create_topics(bench: &Bench) -> Result<()> {
     led.await.context("waiting for the new topics")
 }
 
+/// Waits until every leader answers for its partitions, which in Kafka is long after Metadata
+/// names it, and sees that they are empty.
+pub async fn await_empty_partitions(bench: &Bench) -> Result<()> {
+    let all: Vec<_> = bench.layout.topics.all_partitions().collect();
+    let ends = list_offsets(bench, &all, LATEST, PATIENCE).await?;
+    let is_empty = ends.values().all(|&end| end == Offset(0));
+    ensure!(is_empty, "this run's topics already hold records; give a new --run-id");
+    Ok(())
+}
+
 pub async fn delete_topics(bench: &Bench) -> Result<()> {
     let names = bench.layout.topics.all_names().collect();
     let request = DeleteTopicsRequest::default().with_topic_names(names).with_timeout_ms(25_000);

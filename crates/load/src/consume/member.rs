@@ -237,8 +237,8 @@ impl Member {
     }
 
     fn note(&self, request: &str, error: &anyhow::Error) {
-        // Forming a group takes refusals and rebalances, which are no trouble of the run's.
         let mut tally = self.reader.tally.borrow_mut();
+        // Forming a group takes refusals and rebalances, which are no trouble of the run's.
         let has_started = self.reader.orders.borrow().schedule.is_some();
         match error.downcast_ref::<ResponseError>() {
             Some(code) if !code.is_retriable() && !calls_for_joining(code) => {

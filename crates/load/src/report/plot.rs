@@ -45,8 +45,9 @@ impl Report {
             svg.push(text(LEFT + 4.0, TOP + 14.0, r#"fill="gray""#, "warm-up"));
         }
         for ms in (LOWEST_DECADE..=highest_decade).map(|decade| 10f64.powi(decade)) {
+            let label = if ms < 1e3 { format!("{ms} ms") } else { format!("{} s", ms / 1e3) };
             svg.push(format!(r##"<path d="M{LEFT} {:.1}H{RIGHT}" stroke="#dddddd"/>"##, y(ms)));
-            svg.push(text(LEFT - 6.0, y(ms) + 4.0, r#"text-anchor="end""#, &format!("{ms} ms")));
+            svg.push(text(LEFT - 6.0, y(ms) + 4.0, r#"text-anchor="end""#, &label));
         }
         for second in (0..=length).step_by(length.div_ceil(50) * 5) {
             svg.push(text(

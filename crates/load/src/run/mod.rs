@@ -125,6 +125,9 @@ impl Run<'_> {
         tokio::spawn(Leaders::keep_fresh(bench.clone()));
         eprintln!("run {}: creating {} partitions", outcome.run_id, bench.layout.shares.len());
         admin::create_topics(bench).await?;
+        if !bench.layout.groups.is_empty() {
+            admin::await_empty_partitions(bench).await?;
+        }
         let ids = self.producer_ids().await?;
 
         let readers = self.start_readers();

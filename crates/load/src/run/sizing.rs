@@ -1,5 +1,6 @@
-//! How many threads and sockets a share of a workload needs. The costs are rounded up from what
-//! journal/load-generator.md measured; the report's lag shows whether they were enough.
+//! How many threads and sockets a share of a workload needs. Senders are sized from the floor in
+//! journal/load-generator.md, and the report's lag shows whether they were enough. Readers are an
+//! estimate: too few show as end-to-end latency well above the ack's.
 
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

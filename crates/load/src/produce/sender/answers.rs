@@ -106,12 +106,13 @@ impl Sender<'_> {
         self.producers[route.producer].buffered_bytes -= bytes;
         self.tally.flow.acked_records += dues.len() as u64;
         self.tally.flow.acked_bytes += bytes;
+        let acked = &mut self.acked[route.stamp.partition.slot()];
         for due in dues {
             self.tally.ack.record(now - due);
             if now - due > DELIVERY_TIMEOUT {
                 self.tally.error("produce: delivery timed out", 1);
             }
-            route.acked.add(self.bench.block, route.end, &Stamp { due, ..route.stamp });
+            acked.add(self.bench.block, route.end, &Stamp { due, ..route.stamp });
             route.end.0 += 1;
         }
     }
@@ -139,7 +140,7 @@ impl Sender<'_> {
             _ => {
                 let records = route.stream.settle().len() as u64;
                 route.stream.restart(now + BACK_OFF);
-                route.acked.in_doubt += records;
+                self.acked[answer.partition.slot()].in_doubt += records;
                 self.producers[route.producer].buffered_bytes -=
                     records * u64::from(route.stamp.bytes);
                 self.tally.error(&cause, records);

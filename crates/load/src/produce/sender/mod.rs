@@ -45,6 +45,8 @@ pub struct Sender<'a> {
     links: Vec<Link>,
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     tally: Tally,
+    /// By partition.
+    acked: Vec<Acked>,
     requests: requests::Scratch,
     answers: answers::Scratch,
 }
@@ -69,7 +71,6 @@ struct Route {
     last_ack: Time,
     /// Just past its last acknowledged record.
     end: Offset,
-    acked: Acked,
 }
 
 impl<'a> Sender<'a> {
@@ -98,7 +99,6 @@ impl<'a> Sender<'a> {
                 link: None,
                 last_ack: Time(0),
                 end: Offset(0),
-                acked: Acked::default(),
             }));
             let first_spell = class.outages.map(|outages| arrivals.spell(outages.online));
             producers.push(Producer {
@@ -121,6 +121,7 @@ impl<'a> Sender<'a> {
             links: Vec::new(),
             timers: BinaryHeap::new(),
             tally: Tally::default(),
+            acked: vec![Acked::default(); bench.layout.shares.len()],
             requests: requests::Scratch::new(bench.payloads),
             answers: answers::Scratch::default(),
         })
@@ -277,19 +278,17 @@ impl<'a> Sender<'a> {
     }
 
     fn finish(mut self, now: Time) -> Evidence {
-        let mut evidence = Evidence::default();
-        for mut route in self.routes {
+        for route in self.routes {
             if let Some(&oldest) = route.stream.dues.front() {
                 let gap = now - oldest.max(route.last_ack);
                 self.tally.longest_gap = self.tally.longest_gap.max(gap);
                 self.tally.error("produce: never acknowledged", route.stream.dues.len() as u64);
             }
-            route.acked.in_doubt += route.stream.in_doubt();
-            let acked = [(route.stamp.partition, route.acked)].into();
-            evidence.merge(Evidence { acked, ..Evidence::default() });
+            self.acked[route.stamp.partition.slot()].in_doubt += route.stream.in_doubt();
         }
         self.bench.submit(self.tally);
-        evidence
+        let acked = self.bench.layout.topics.all_partitions().zip(self.acked).collect();
+        Evidence { acked, ..Evidence::default() }
     }
 }
 

@@ -1,0 +1,72 @@
+# The load generator
+
+**Problem.** `peak` is 2M records/s from 300 producers over 2,700 connections, all read back and
+checked, on a machine that also runs nine brokers. The generator may have a third of its 32 cores,
+and its own delays must be small beside a p99 of 10 ms, 5 of which are linger.
+
+All figures are from one 32-core machine over loopback, usually with compilers running beside.
+
+## Choices
+
+Unless a figure is given, the other option was reasoned about and not built.
+
+- **A lean sender, not a stock client.** 300 Java producers are 300 threads and 300 buffers. Ours
+  are a few `mio` loops with Java's rules for linger, batch size, five in flight and retries.
+- **It keeps no bytes.** A record is a function of the run, producer, partition and due time, so a
+  waiting record costs 8 bytes and a retry makes the same batch again. `peak` runs in 52 MB; with
+  the brokers paused for 3 s and 4M records waiting, 103 MB.
+- **Naps, not timers.** `mio` and `tokio` wait in whole milliseconds, a fifth of the linger. When
+  something is due sooner the loop sleeps 100 µs and polls. `timerfd` would be exact but Linux only.
+  The price: an ack is timed up to a nap late, and a broker's reply seldom has to wake a thread.
+- **Consumers are plain async code** on the general codec. They pace themselves: a busier thread
+  sends fewer, fuller fetches. Checking costs 120 ns a 150 B record in batches of 2, 80 ns in 100s.
+- **One Metadata view for a process**, refreshed within 40 ms of an error or of an answer 200 ms
+  overdue, with a 25 ms back-off. Java has one for each client, and waits 100 ms. So a gap here
+  measures the cluster; stock clients see a longer one, and send far more Metadata requests.
+- **Sums, not lists.** Passing each ack to the reader is exact, but is 2M messages a second and
+  cannot cross machines. Instead both sides sum a hash of (offset, record) over blocks of offsets,
+  and the sums are compared at the end. The price: a mismatch names a block, not a record; and a
+  block that holds a record whose fate is unknown cannot be compared. Producers retry until the
+  drain ends, so that is rare, and the report counts it.
+
+## The floor
+
+`weir null-broker --brokers 9`, then `weir bench WORKLOAD --no-read`. Runs of 4 to 6 s.
+
+| | load average | produces/s | generator cores | lag p99 | ack p50 | ack p99 | broker CPU a request |
+|---|---|---|---|---|---|---|---|
+| `peak` | 5 | 402,000 | 5.2 | 0.21 ms | 3.38 ms | 5.39 ms | 9.9 µs |
+| `peak` | 44 | 381,000 | 5.0 | 5.2 ms | 4.40 ms | 14.7 ms | 10.1 µs |
+| `peak` x2 | 25 | 437,000 | 6.6 | 5.2 ms | 3.62 ms | 16.2 ms | 10.8 µs |
+| `bulk` | 25 | 49,000 | 1.1 | 0.30 ms | 0.93 ms | 1.64 ms | 16.4 µs |
+
+So it offers twice the peak, and on a quiet machine adds 0.4 ms to the linger. On a busy one its lag
+is most of the tail: read the lag line before believing a p99. The null broker serves no fetches, so
+reading at the full rate is not measured here.
+
+## Against Kafka's producer-perf
+
+One producer, 10,000 records/s of about 150 B with random keys, 12 partitions, linger 5 ms, on three
+warm Kafka 4.4 brokers without fsync. Two alternating runs of 10 s, after a warm-up.
+
+| | p50 | p99 | p99.9 | requests/s | batches a request |
+|---|---|---|---|---|---|
+| producer-perf (whole ms) | 5, 5 | 10, 11 | 14, 20 | 457, 468 | 4.1, 4.1 |
+| `weir bench` | 4.2, 4.4 | 7.0, 7.2 | 19, 12 | 556, 556 | 4.0, 4.0 |
+
+The shape is the same. Ours sends a fifth more requests, which is harder on a broker, and its p99 is
+3 ms lower. Java's millisecond clock and its hand-off between threads would explain both; that was
+not confirmed. Confirm any claim about latency with a stock client.
+
+With a broker paused for 14 s and another killed, under load, all 1,039,214 records matched, the
+application saw no error, and the longest gap was 11.3 s.
+
+## Mistakes
+
+- The null broker counted offsets from 0 on each connection. The first `fleet` run, whose vans
+  reconnect, failed with offsets acknowledged backward. The checker was right.
+- Load started as soon as Metadata named every leader. With 4,000 partitions Kafka names them long
+  before they serve: 150,000 fetches and 7,800 batches were refused, and the backlog outlasted the
+  run. Now every partition must answer ListOffsets first.
+- Sums were first kept for each producer and partition, so a hot partition's were held 300 times.
+  Noticed on paper; they are now kept for each thread.
