@@ -1,8 +1,37 @@
-//! One whole broker, with no I/O.
+//! One whole broker, with no I/O: events go in, and an [`Outbox`] of things to do comes out.
+//!
+//! A node follows the catalog, hosts the shard replicas that the catalog places on it, and answers
+//! for the shards that it leads. The broker runs it on one thread between real sockets and disks.
+//! The simulator runs the very same code between fake ones.
 
+mod catalog_copy;
+mod config;
+mod confirmations;
+mod directory;
+mod event;
+mod host;
+mod hosting;
+mod job;
+mod lead;
+mod message;
+mod node;
+mod outbox;
+mod producer_ids;
+mod produces;
+mod proposals;
+mod query;
+mod reads;
 mod request;
 mod view;
 
+pub use catalog_copy::first_changes;
+pub use config::NodeConfig;
+pub use event::Event;
+pub use job::{BucketJob, DiskJob, Done};
+pub use message::PeerMessage;
+pub use node::Node;
+pub use outbox::{Flush, FlushId, Outbox};
 pub use request::{Fetch, FetchPartition, Fetched, Found, Lookup, Reply, Request};
 pub use view::{BrokerReport, Leader, LogReport, View};
-pub use weir_shard::{Appended, Records, Refusal};
+pub use weir_replica::{Lane, Timing};
+pub use weir_shard::{Appended, Records, Refusal, SealRules};

@@ -8,11 +8,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::Catalog;
-use weir_records::{BrokerId, LogId, ShardId, Term};
+use weir_log::Membership;
+use weir_records::{BrokerId, LogId, Moment, ShardId, Term};
+use weir_replica::Replica;
 
 #[derive(Clone)]
 pub struct View {
     pub catalog: Arc<Catalog>,
+    /// Until this is true the catalog may be empty or ancient, and no client may be answered (P9).
+    pub caught_up: bool,
     /// What each log's latest leader said of it.
     pub logs: BTreeMap<LogId, LogReport>,
     /// The brokers that are up.
@@ -46,6 +50,20 @@ pub struct BrokerReport {
     pub ready: bool,
     /// What is wrong, in plain words.
     pub troubles: Vec<String>,
+}
+
+impl LogReport {
+    pub(crate) fn of(now: Moment, me: BrokerId, term: Term, replica: &Replica) -> Self {
+        let Membership { voters, learners } = replica.membership();
+        Self {
+            leader: Some(me),
+            term,
+            members: voters.union(learners).copied().collect(),
+            in_sync: replica.in_sync(now),
+            fullness: replica.fullness() as f32,
+            ..Self::default()
+        }
+    }
 }
 
 impl View {

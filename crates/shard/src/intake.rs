@@ -15,9 +15,7 @@ use crate::command;
 const QUEUE_BYTES: usize = 128 << 20;
 const ENTRY_BYTES: usize = 1 << 20;
 
-/// Below this share of the quota, a slow bucket changes nothing for producers.
-const SLOW_FROM: f64 = 0.70;
-/// Above it, producers may use up the room that is left at a rate that would take this long. The
+/// A slowed producer may use up the room that is left at a rate that would take this long. The
 /// log then settles where that rate equals the rate of sealing.
 const SLOW_OVER: Duration = Duration::from_secs(1);
 
@@ -30,6 +28,9 @@ pub enum Room {
 }
 
 impl Room {
+    /// Below this share of the quota, a slow bucket changes nothing for producers.
+    pub const SLOW_FROM: f64 = 0.70;
+
     /// The share of the quota that is still free for this kind of entry.
     pub fn left(self, fullness: f64) -> f64 {
         let limit = match self {
@@ -109,7 +110,7 @@ impl<T> Intake<T> {
             askers.push(next.asker);
         }
         self.bytes -= size;
-        if fullness > SLOW_FROM {
+        if fullness > Room::SLOW_FROM {
             self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
         }
         Some(Packed { data: data.into(), askers })
@@ -154,7 +155,7 @@ mod tests {
     #[test]
     fn producers_are_slowed_to_the_rate_of_sealing() {
         let (fullness, rate) = offer(5_000);
-        assert!((SLOW_FROM..0.88).contains(&fullness), "{fullness}");
+        assert!((Room::SLOW_FROM..0.88).contains(&fullness), "{fullness}");
         assert!((4_500_000..5_500_000).contains(&rate), "{rate}");
     }
 

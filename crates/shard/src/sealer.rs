@@ -27,6 +27,8 @@ pub struct Sealer {
     /// When the open range took its first record.
     dirty_since: Option<Moment>,
     cut_proposed: bool,
+    /// Likewise for each closed range, by its cut, as far as this leader knows.
+    unsealed_since: BTreeMap<LogIndex, Moment>,
     /// By the cut that ends the range.
     stages: BTreeMap<LogIndex, Stage>,
 }
@@ -43,8 +45,10 @@ pub enum SealStep<'a> {
 }
 
 impl Sealer {
-    pub fn new(rules: SealRules) -> Self {
-        Self { rules, dirty_since: None, cut_proposed: false, stages: BTreeMap::new() }
+    pub fn new(now: Moment, rules: SealRules, shard: &Shard) -> Self {
+        let unsealed_since = shard.unsealed().iter().map(|range| (range.to.index, now)).collect();
+        let stages = BTreeMap::new();
+        Self { rules, dirty_since: None, cut_proposed: false, unsealed_since, stages }
     }
 
     /// A cut, if one is due. The caller must propose it.
@@ -64,8 +68,19 @@ impl Sealer {
         Some(Command::Cut { age: age.unwrap_or_default() })
     }
 
-    pub fn cut_applied(&mut self) {
-        (self.cut_proposed, self.dirty_since) = (false, None);
+    pub fn cut_applied(&mut self, now: Moment, to: LogIndex) {
+        self.cut_proposed = false;
+        self.unsealed_since.insert(to, self.dirty_since.take().unwrap_or(now));
+    }
+
+    pub fn sealed(&mut self, through: LogIndex) {
+        self.unsealed_since.retain(|&to, _| to > through);
+        self.stages.retain(|&to, _| to > through);
+    }
+
+    /// When the oldest unsealed record arrived.
+    pub fn unsealed_since(&self) -> Option<Moment> {
+        self.unsealed_since.values().next().copied().or(self.dirty_since)
     }
 
     /// The next thing to do for the ranges beyond `recorded`. Call until it gives `None`.
@@ -76,7 +91,6 @@ impl Sealer {
         recorded: LogIndex,
         retention_class: impl Fn(TopicId) -> u64,
     ) -> Option<SealStep<'a>> {
-        self.stages.retain(|&to, _| to > recorded && shard.range(to).is_some());
         let mut memory = 0;
         let unrecorded = shard.unsealed().iter().filter(|range| range.to.index > recorded);
         for range in unrecorded.take(UPLOADS_AT_ONCE) {

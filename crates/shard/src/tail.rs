@@ -26,7 +26,8 @@ pub struct Tail {
     budget: u64,
     /// The ranges to read back, by their cuts.
     wanted: VecDeque<LogIndex>,
-    reading_back: bool,
+    /// `NEVER` while a range is being read back.
+    read_back_at: Moment,
 }
 
 struct Closed {
@@ -43,7 +44,7 @@ pub struct Loading;
 impl Tail {
     pub fn new(budget: u64) -> Self {
         let (closed, wanted) = Default::default();
-        Self { open: Contents::default(), closed, budget, wanted, reading_back: false }
+        Self { open: Contents::default(), closed, budget, wanted, read_back_at: Moment::START }
     }
 
     #[inline]
@@ -62,7 +63,7 @@ impl Tail {
     /// Drops what nobody reads, and names the next range to read back, if there is room for one.
     pub fn poll(&mut self, now: Moment, shard: &Shard) -> Option<ReadBack> {
         self.closed.retain(|range| now - range.last_read < IDLE_STAY);
-        if self.reading_back {
+        if now < self.read_back_at {
             return None;
         }
         self.wanted.retain(|&to| shard.range(to).is_some());
@@ -70,13 +71,13 @@ impl Tail {
         while self.is_over_budget() {
             self.closed.pop_front_if(|range| now - range.arrived >= LEAST_STAY)?;
         }
-        self.reading_back = true;
+        self.read_back_at = Moment::NEVER;
         Some(ReadBack::of(range))
     }
 
     /// `contents` is `None` if the log could not be read. Whoever still wants it will ask again.
     pub fn read_back(&mut self, now: Moment, to: LogIndex, contents: Option<Contents>) {
-        self.reading_back = false;
+        self.read_back_at = if contents.is_some() { now } else { now + LEAST_STAY };
         self.wanted.retain(|&wanted| wanted != to);
         let closed = |contents| Closed { to, contents, arrived: now, last_read: now };
         self.closed.extend(contents.map(closed));

@@ -1,0 +1,147 @@
+//! This broker's copy of the catalog, and the replica that keeps it up to date.
+//!
+//! The copy only ever shows committed facts, but may show old ones.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_catalog::{Catalog, Founding, Outcome, Rejection};
+use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote, footprint};
+use weir_records::{BrokerId, ClusterId, LogId, LogIndex, Moment, Position, Term, encoding};
+use weir_replica::Replica;
+
+use crate::job::Disk;
+use crate::message::Body;
+use crate::outbox::{Committed, Output};
+use crate::proposals::{Forwarded, Proposal, Proposals, Purpose, Taken};
+use crate::{DiskJob, Leader, NodeConfig, Refusal};
+
+/// The catalog's log is dropped behind a checkpoint as often as this much has been added.
+const CHECKPOINT_EVERY: u64 = 16 << 20;
+
+pub(crate) type Settled = (Purpose, Result<Result<Outcome, Rejection>, Refusal>);
+
+pub(crate) struct CatalogCopy {
+    pub replica: Replica,
+    /// Empty, and of cluster 0, until a checkpoint has been read or received.
+    pub catalog: Arc<Catalog>,
+    pub proposals: Proposals,
+    /// The term that this broker leads, once it has applied all earlier ones.
+    pub leading: Option<Term>,
+    pub has_news: bool,
+    me: BrokerId,
+    taken: Taken,
+    applied: Position,
+    since_checkpoint: u64,
+    checkpoint_every: u64,
+}
+
+/// What founds a cluster, once written to the empty log of broker `me`: a catalog with one voter.
+pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
+    let position = Position { term: Term(1), index: LogIndex(1) };
+    let membership = Membership { voters: [me].into(), ..Membership::default() };
+    let checkpoint = Checkpoint { position, membership, state: catalog.encode() };
+    let vote = Vote { term: position.term, voted_for: None };
+    let changes = [Change::Reset(checkpoint), Change::Vote(vote), Change::Prove];
+    changes.map(|change| (LogId::Catalog, change)).into()
+}
+
+impl CatalogCopy {
+    pub fn open(now: Moment, config: &NodeConfig, recovered: Option<Recovered>) -> Self {
+        let quota = config.catalog_quota();
+        let replica = config.replica(LogId::Catalog, config.life, quota);
+        let unknown = Founding { cluster: ClusterId(0), brokers: 0, shards: 0, replicas: 0 };
+        Self {
+            replica: Replica::open(replica, recovered, now),
+            catalog: Arc::new(Catalog::found(unknown)),
+            proposals: Proposals::new(config.life),
+            leading: None,
+            has_news: true,
+            me: config.me,
+            taken: Taken::default(),
+            applied: Position::default(),
+            since_checkpoint: 0,
+            checkpoint_every: CHECKPOINT_EVERY.min(quota / 4),
+        }
+    }
+
+    /// Applies what is committed, and returns the fates of this broker's own proposals.
+    pub fn poll(&mut self, now: Moment, out: &mut Output) -> Vec<Settled> {
+        let mut settled = Vec::new();
+        for committed in out.poll_replica(now, LogId::Catalog, &mut self.replica) {
+            match committed {
+                Committed::Restore(checkpoint) => self.restore(checkpoint),
+                Committed::Apply(entry) => settled.extend(self.apply(entry)),
+            }
+        }
+        settled.extend(self.proposals.expire(now).map(|(purpose, why)| (purpose, Err(why))));
+
+        let leading = self.replica.leading().filter(|&term| term == self.applied.term);
+        if leading != self.leading {
+            (self.leading, self.taken, self.has_news) = (leading, Taken::default(), true);
+        }
+        if self.since_checkpoint >= self.checkpoint_every {
+            self.since_checkpoint = 0;
+            let job = Disk::EncodeCatalog { at: self.applied, catalog: self.catalog.clone() };
+            out.outbox.disk_jobs.push(DiskJob(job));
+        }
+        settled
+    }
+
+    /// Sends the proposals that are due. Returns whether this broker's own replica took any.
+    pub fn forward(&mut self, now: Moment, leader: Leader, out: &mut Output) -> bool {
+        let due: Vec<_> = self.proposals.due(now, leader.term).collect();
+        let taken_here = leader.broker == self.me && !due.is_empty();
+        for forwarded in due {
+            match leader.broker == self.me {
+                true => self.take(forwarded),
+                false => out.send(leader.broker, Body::Propose(forwarded)),
+            }
+        }
+        taken_here
+    }
+
+    /// Proposes a command if we lead its term. If not, its origin will send it again.
+    pub fn take(&mut self, forwarded: Forwarded) {
+        let Forwarded { term, id, entry } = forwarded;
+        let leads = self.leading == Some(term) && self.replica.leading() == Some(term);
+        // An entry that could not be decoded would stop every broker, again at each restart.
+        let is_sound = || encoding::decode::<Proposal>(&entry).is_ok();
+        if leads && self.replica.fullness() < 0.9 && !self.taken.contains(id) && is_sound() {
+            self.replica.propose(entry).into_iter().for_each(|_| self.taken.insert(id));
+        }
+    }
+
+    pub fn encoded(&mut self, at: Position, state: Bytes) {
+        self.replica.truncate(at, state);
+    }
+
+    /// All registered brokers follow the catalog, and a few of them vote.
+    pub fn wanted_members(&self) -> Membership {
+        let voters = self.catalog.voters();
+        let others = self.catalog.brokers().keys().filter(|broker| !voters.contains(broker));
+        Membership { learners: others.copied().collect(), voters }
+    }
+
+    fn restore(&mut self, checkpoint: Checkpoint) {
+        let catalog = Catalog::decode(&checkpoint.state)
+            .unwrap_or_else(|error| panic!("the catalog's checkpoint is {error}"));
+        self.catalog = Arc::new(catalog);
+        (self.applied, self.since_checkpoint, self.has_news) = (checkpoint.position, 0, true);
+        self.proposals.lose_track();
+    }
+
+    fn apply(&mut self, entry: Entry) -> Option<Settled> {
+        self.proposals.reached(entry.position.term);
+        self.applied = entry.position;
+        self.since_checkpoint += footprint(entry.data.len());
+        if entry.kind == EntryKind::Membership || entry.data.is_empty() {
+            return None;
+        }
+        let Proposal { id, command } = encoding::decode(&entry.data)
+            .unwrap_or_else(|error| panic!("catalog entry {} is {error}", entry.position.index));
+        let outcome = Arc::make_mut(&mut self.catalog).apply(command);
+        self.has_news = true;
+        Some((self.proposals.applied(id)?, Ok(outcome)))
+    }
+}

@@ -1,0 +1,39 @@
+//! What a node is told at start.
+
+use std::time::Duration;
+
+use weir_catalog::BrokerInfo;
+use weir_log::quota_pool;
+use weir_records::{BrokerId, Life, LogId};
+use weir_replica::{ReplicaConfig, Timing};
+use weir_shard::SealRules;
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub me: BrokerId,
+    pub info: BrokerInfo,
+    /// Also the seed of everything that the node draws at random.
+    pub life: Life,
+    pub log_capacity: u64,
+    pub seal: SealRules,
+    pub timing: Timing,
+    /// A busy shard proposes an entry at most this often. An idle one does not wait.
+    pub entry_pace: Duration,
+    /// A consumer that keeps up with a busy partition is answered at most this often.
+    pub fetch_pace: Duration,
+}
+
+impl NodeConfig {
+    pub(crate) fn catalog_quota(&self) -> u64 {
+        (quota_pool(self.log_capacity) / 10).min(256 << 20)
+    }
+
+    /// Shard replicas share evenly what the catalog's leaves.
+    pub(crate) fn shard_quota(&self, replicas: usize) -> u64 {
+        (quota_pool(self.log_capacity) - self.catalog_quota()) / replicas.max(1) as u64
+    }
+
+    pub(crate) fn replica(&self, log: LogId, life: Life, quota: u64) -> ReplicaConfig {
+        ReplicaConfig { log, me: self.me, life, timing: self.timing, quota }
+    }
+}

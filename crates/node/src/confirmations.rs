@@ -1,0 +1,55 @@
+//! Readers that wait for a quorum to confirm that this broker still leads (I4).
+//!
+//! The commit of any entry that is proposed after a reader arrived is such a confirmation. So a
+//! reader waits a moment for the next entry, and only an idle shard spends a round of heartbeats.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use weir_records::Moment;
+use weir_replica::{Replica, Round};
+
+const WAIT_FOR_AN_ENTRY: Duration = Duration::from_millis(2);
+
+pub(crate) struct Confirmations<T> {
+    unasked: Vec<T>,
+    ask_at: Moment,
+    asked: VecDeque<(Round, Vec<T>)>,
+}
+
+impl<T> Confirmations<T> {
+    pub fn new() -> Self {
+        Self { unasked: Vec::new(), ask_at: Moment::NEVER, asked: VecDeque::new() }
+    }
+
+    /// `busy` says that the shard is likely to propose an entry soon.
+    pub fn wait(&mut self, now: Moment, busy: bool, reader: T) {
+        self.ask_at = self.ask_at.min(if busy { now + WAIT_FOR_AN_ENTRY } else { now });
+        self.unasked.push(reader);
+    }
+
+    pub fn ask_at(&self) -> Moment {
+        self.ask_at
+    }
+
+    /// Starts a round for all who have arrived.
+    pub fn ask(&mut self, replica: &mut Replica) {
+        if !self.unasked.is_empty() {
+            self.asked.push_back((replica.confirm(), std::mem::take(&mut self.unasked)));
+            self.ask_at = Moment::NEVER;
+        }
+    }
+
+    pub fn has_confirmed(&self, replica: &Replica) -> bool {
+        self.asked.front().is_some_and(|(round, _)| *round <= replica.confirmed())
+    }
+
+    pub fn next_confirmed(&mut self, replica: &Replica) -> Option<Vec<T>> {
+        let (_, readers) = self.asked.pop_front_if(|(round, _)| *round <= replica.confirmed())?;
+        Some(readers)
+    }
+
+    pub fn abandon(self) -> impl Iterator<Item = T> {
+        self.asked.into_iter().flat_map(|(_, readers)| readers).chain(self.unasked)
+    }
+}

@@ -1,0 +1,80 @@
+//! Who is up and who leads what, as heard from the brokers themselves.
+//!
+//! Invariant (I3): this needs no catalog. Every broker tells every other what it leads, so clients
+//! find a new leader while the catalog is down. A term that was heard of is never unheard.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_records::{BrokerId, LogId, Moment};
+
+use crate::{BrokerReport, Leader, LogReport};
+
+pub(crate) const ANNOUNCE_EVERY: Duration = Duration::from_millis(200);
+const DOWN_AFTER: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Announcement {
+    pub broker: BrokerReport,
+    pub leading: BTreeMap<LogId, LogReport>,
+}
+
+#[derive(Default)]
+pub(crate) struct Directory {
+    pub logs: BTreeMap<LogId, LogReport>,
+    pub brokers: BTreeMap<BrokerId, BrokerReport>,
+    /// Something changed that a client should not have to wait for.
+    pub has_news: bool,
+    last_heard: BTreeMap<BrokerId, Moment>,
+}
+
+impl Directory {
+    pub fn hear(&mut self, now: Moment, from: BrokerId, announcement: Announcement) {
+        self.last_heard.insert(from, now);
+        self.has_news |= self.brokers.insert(from, announcement.broker).is_none();
+        self.unseat(from, |log| !announcement.leading.contains_key(&log));
+        for (log, report) in announcement.leading {
+            let known = self.logs.entry(log).or_default();
+            if report.term >= known.term {
+                // A script may be waiting for "nothing is unsealed" before it destroys the disks.
+                let headline = |r: &LogReport| (r.leader, r.term, r.unsealed_bytes == 0);
+                self.has_news |= headline(known) != headline(&report);
+                *known = report;
+            }
+        }
+    }
+
+    pub fn lose(&mut self, broker: BrokerId) {
+        self.has_news |= self.brokers.remove(&broker).is_some();
+        self.unseat(broker, |_| true);
+        for report in self.logs.values_mut() {
+            report.in_sync.retain(|&voter| voter != broker);
+        }
+    }
+
+    pub fn lose_the_silent(&mut self, now: Moment) {
+        let is_silent = |broker: &BrokerId| now - self.last_heard[broker] >= DOWN_AFTER;
+        let silent: Vec<_> = self.brokers.keys().copied().filter(is_silent).collect();
+        silent.into_iter().for_each(|broker| self.lose(broker));
+    }
+
+    pub fn leader(&self, log: LogId) -> Option<Leader> {
+        let report = self.logs.get(&log)?;
+        Some(Leader { broker: report.leader?, term: report.term })
+    }
+
+    pub fn is_ready(&self, broker: BrokerId) -> bool {
+        self.brokers.get(&broker).is_some_and(|report| report.ready)
+    }
+
+    fn unseat(&mut self, broker: BrokerId, from: impl Fn(LogId) -> bool) {
+        for (&log, report) in &mut self.logs {
+            if report.leader == Some(broker) && from(log) {
+                report.leader = None;
+                report.in_sync.clear();
+                self.has_news = true;
+            }
+        }
+    }
+}

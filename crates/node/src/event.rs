@@ -1,0 +1,24 @@
+//! Everything that can happen to a node.
+
+use weir_records::{BrokerId, LogId, Ticket};
+
+use crate::{Done, FlushId, PeerMessage, Request};
+
+pub enum Event {
+    /// The reply will carry the same ticket.
+    Request(Ticket, Request),
+    Message(BrokerId, PeerMessage),
+    /// Messages can now be sent to this peer.
+    PeerUp(BrokerId),
+    /// The peer's socket closed, which usually means that its process has ended.
+    PeerClosed(BrokerId),
+    /// Every flush up to this one is durable.
+    Flushed(FlushId),
+    Done(Done),
+    /// Something outside the node, named by the first field, has gone wrong or come right.
+    Alarm(&'static str, Option<String>),
+    /// The operator says that this broker's disk is current, for one log or for all.
+    Vouch(Option<LogId>),
+    /// The process is about to stop, and should first hand over whatever it leads.
+    Leave,
+}

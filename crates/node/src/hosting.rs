@@ -1,0 +1,206 @@
+//! Keeps the shard replicas on this broker in step with where the catalog wants them.
+//!
+//! Invariant (P9): a replica starts with an empty log and a vote only if the catalog has just
+//! granted this very process that shard's seed, which it does once. Any other empty replica may
+//! have voted in a life that its disk has forgotten, so it starts mute and rejoins.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_catalog::{Command, ShardInfo};
+use weir_log::{Checkpoint, Membership, Recovered};
+use weir_records::{Incarnation, Life, LogId, Moment, Position, ShardId};
+use weir_replica::{Replica, ReplicaConfig};
+use weir_shard::Shard;
+use weir_tier::ReadFailure;
+
+use crate::host::{Context, Host};
+use crate::job::Transfer;
+use crate::outbox::Output;
+use crate::proposals::Purpose;
+use crate::{BucketJob, NodeConfig};
+
+/// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
+const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
+const DOWNLOAD_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub(crate) type Hosts = BTreeMap<ShardId, Host>;
+
+#[derive(Default)]
+pub(crate) struct Hosting {
+    pub hosts: Hosts,
+    seeds: BTreeMap<LogId, Seed>,
+    replicas_started: u64,
+    next_hand_over: Moment,
+}
+
+/// The steps to a shard's first log. The state is fetched first, so that a grant is never wasted.
+enum Seed {
+    Downloading,
+    DownloadFailed(ReadFailure, Moment),
+    Downloaded(Bytes),
+    Claiming(Bytes),
+}
+
+impl Hosting {
+    /// Starts the replicas that the disk holds. They need no catalog to rejoin their shards.
+    pub fn open(
+        now: Moment,
+        config: &NodeConfig,
+        recovered: BTreeMap<LogId, Recovered>,
+        out: &mut Output,
+    ) -> Self {
+        let mut hosting = Self::default();
+        for (log, recovered) in recovered {
+            let LogId::Shard(id, incarnation) = log else { continue };
+            if let Some(earlier) = hosting.hosts.remove(&id) {
+                out.remove(earlier.log());
+            }
+            hosting.start(config, id, incarnation, |c| Replica::open(c, Some(recovered), now));
+        }
+        hosting
+    }
+
+    pub fn host_of(&mut self, log: LogId) -> Option<&mut Host> {
+        let LogId::Shard(id, incarnation) = log else { return None };
+        self.hosts.get_mut(&id).filter(|host| host.incarnation == incarnation)
+    }
+
+    /// Call only with a catalog that has caught up. `may_seed` says that it is safely replicated.
+    pub fn reconcile(&mut self, cx: &mut Context, may_seed: bool) {
+        for (&id, info) in cx.catalog.shards() {
+            if self.hosts.get(&id).is_some_and(|host| is_dismissed(cx, host, info)) {
+                self.hosts.remove(&id).expect("just found").close(cx);
+                self.share_quota(cx.config);
+            }
+            let log = LogId::Shard(id, info.incarnation);
+            if self.hosts.contains_key(&id) {
+                self.steer(cx, id, info);
+            } else if !info.replicas.contains(&cx.config.me) {
+                self.seeds.remove(&log);
+            } else if info.unseeded.contains(&cx.config.me) {
+                self.advance_seed(cx, log, info, may_seed);
+            } else if !matches!(self.seeds.get(&log), Some(Seed::Claiming(_))) {
+                self.seeds.remove(&log);
+                self.start(cx.config, id, info.incarnation, |c| Replica::open(c, None, cx.now));
+                self.steer(cx, id, info);
+            }
+        }
+    }
+
+    pub fn downloaded(&mut self, now: Moment, log: LogId, state: Result<Bytes, ReadFailure>) {
+        if let Some(seed @ Seed::Downloading) = self.seeds.get_mut(&log) {
+            let failed = |failure| Seed::DownloadFailed(failure, now + DOWNLOAD_AGAIN_AFTER);
+            *seed = state.map_or_else(failed, Seed::Downloaded);
+        }
+    }
+
+    pub fn claimed(&mut self, cx: &mut Context, log: LogId, granted: bool) {
+        let (LogId::Shard(id, incarnation), Some(Seed::Claiming(state))) =
+            (log, self.seeds.remove(&log))
+        else {
+            return;
+        };
+        let info = cx.catalog.shards().get(&id).filter(|info| info.incarnation == incarnation);
+        let Some(info) = info.filter(|_| granted) else { return };
+
+        let position = Position { term: incarnation.first_term(), index: info.seed.index };
+        let membership = Membership { voters: info.seed.voters.clone(), ..Membership::default() };
+        let checkpoint = Checkpoint { position, membership, state };
+        let host = self.start(cx.config, id, incarnation, |c| Replica::seed(c, checkpoint, cx.now));
+        if info.replicas.first() == Some(&cx.config.me) {
+            host.replica.campaign();
+        }
+    }
+
+    pub fn troubles(&self) -> impl Iterator<Item = String> {
+        let seeds = self.seeds.iter().filter_map(|(log, seed)| match seed {
+            Seed::DownloadFailed(why, _) => Some(format!("{log} cannot start: {why}")),
+            _ => None,
+        });
+        let trouble = |host: &Host| Some(format!("{}: {}", host.log(), host.trouble()?));
+        self.hosts.values().filter_map(trouble).chain(seeds)
+    }
+
+    fn advance_seed(&mut self, cx: &mut Context, log: LogId, info: &ShardInfo, may_claim: bool) {
+        let LogId::Shard(shard, incarnation) = log else { return };
+        let begin = |cx: &mut Context| match info.seed.checkpoint {
+            None => Seed::Downloaded(Shard::first_checkpoint()),
+            Some(checkpoint) => {
+                cx.out
+                    .outbox
+                    .bucket_jobs
+                    .push(BucketJob(Transfer::DownloadSeed { log, checkpoint }));
+                Seed::Downloading
+            }
+        };
+        let seed = match self.seeds.remove(&log).unwrap_or_else(|| begin(cx)) {
+            Seed::DownloadFailed(_, retry_at) if cx.now >= retry_at => begin(cx),
+            Seed::Downloaded(state) if may_claim => {
+                let claim = Command::ClaimSeed { shard, incarnation, broker: cx.config.me };
+                cx.proposals.propose(cx.now, claim, Purpose::Seed(log));
+                Seed::Claiming(state)
+            }
+            waiting => waiting,
+        };
+        self.seeds.insert(log, seed);
+    }
+
+    /// Moves the shard's membership and leadership toward what the catalog wants.
+    fn steer(&mut self, cx: &Context, id: ShardId, info: &ShardInfo) {
+        let Some(host) = self.hosts.get_mut(&id).filter(|h| h.incarnation == info.incarnation)
+        else {
+            return;
+        };
+        let voters = info.replicas.iter().copied().collect();
+        host.replica.set_contacts(cx.catalog.brokers().keys().copied().collect());
+        host.replica.set_wanted(Membership { voters, ..Membership::default() });
+
+        let Some(&preferred) = info.replicas.first().filter(|&&b| b != cx.config.me) else {
+            return;
+        };
+        if host.leading_since().is_some_and(|since| cx.now - since >= LEAD_AT_LEAST)
+            && cx.now >= self.next_hand_over
+            && cx.directory.is_ready(preferred)
+            && host.replica.in_sync(cx.now).contains(&preferred)
+        {
+            host.replica.hand_over(Some(preferred));
+            // Each new leader reads a range back from its disk, so go one at a time.
+            self.next_hand_over = cx.now + Duration::from_secs(1);
+        }
+    }
+
+    fn start(
+        &mut self,
+        config: &NodeConfig,
+        id: ShardId,
+        incarnation: Incarnation,
+        replica: impl FnOnce(ReplicaConfig) -> Replica,
+    ) -> &mut Host {
+        // A replica that is removed and later started again must not be taken for its former self.
+        self.replicas_started += 1;
+        let life = Life(config.life.0.wrapping_add(self.replicas_started << 32));
+        let quota = config.shard_quota(self.hosts.len() + 1);
+        let replica = replica(config.replica(LogId::Shard(id, incarnation), life, quota));
+        self.hosts.insert(id, Host::new(id, incarnation, replica, quota));
+        self.share_quota(config);
+        self.hosts.get_mut(&id).expect("just inserted")
+    }
+
+    fn share_quota(&mut self, config: &NodeConfig) {
+        let quota = config.shard_quota(self.hosts.len());
+        self.hosts.values_mut().for_each(|host| host.set_quota(quota));
+    }
+}
+
+/// A log is dropped only if the catalog has replaced it, or if both the catalog and the shard's
+/// leader say that this broker is no longer a member.
+fn is_dismissed(cx: &Context, host: &Host, info: &ShardInfo) -> bool {
+    let me = cx.config.me;
+    let report = cx.directory.logs.get(&host.log()).filter(|report| report.leader.is_some());
+    let is_removed =
+        report.is_some_and(|r| r.term >= host.replica.term() && !r.members.contains(&me));
+    host.incarnation < info.incarnation
+        || (host.incarnation == info.incarnation && !info.replicas.contains(&me) && is_removed)
+}

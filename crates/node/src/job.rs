@@ -1,0 +1,85 @@
+//! Slow work that a node hands out, so that no acknowledgement waits behind it.
+//!
+//! A driver runs each job wherever it likes, and brings back the result as an event.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_catalog::Catalog;
+use weir_log::{Entry, LogReader, ReadError};
+use weir_records::encoding::Undecodable;
+use weir_records::{LogId, LogIndex, Position, Term};
+use weir_replica::ReadId;
+use weir_shard::{Contents, ReadBack};
+use weir_tier::{Attempt, Bucket, BucketError, ObjectRef, RangeName, ReadFailure, Run, Seal};
+
+const READ_BACK_STEP: usize = 4 << 20;
+
+/// Work that blocks its thread.
+pub struct DiskJob(pub(crate) Disk);
+
+/// Work that waits for the bucket.
+pub struct BucketJob(pub(crate) Transfer);
+
+pub struct Done(pub(crate) LogId, pub(crate) Finished);
+
+pub(crate) enum Disk {
+    Entries { log: LogId, id: ReadId, from: LogIndex, through: LogIndex, max_bytes: usize },
+    ReadBack { log: LogId, term: Term, range: ReadBack },
+    EncodeCatalog { at: Position, catalog: Arc<Catalog> },
+}
+
+pub(crate) enum Transfer {
+    Upload { term: Term, name: RangeName, attempt: Attempt, runs: Vec<Run>, checkpoint: Bytes },
+    DownloadSeed { log: LogId, checkpoint: ObjectRef },
+}
+
+pub(crate) enum Finished {
+    Entries(ReadId, Result<Vec<Entry>, ReadError>),
+    ReadBack { term: Term, to: LogIndex, contents: Result<Contents, ReadBackError> },
+    CatalogEncoded(Position, Bytes),
+    Uploaded { term: Term, to: LogIndex, seal: Result<Seal, BucketError> },
+    SeedDownloaded(Result<Bytes, ReadFailure>),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ReadBackError {
+    #[error(transparent)]
+    Log(#[from] ReadError),
+    #[error(transparent)]
+    Entry(#[from] Undecodable),
+}
+
+impl DiskJob {
+    pub fn run(self, reader: &LogReader) -> Done {
+        match self.0 {
+            Disk::Entries { log, id, from, through, max_bytes } => {
+                Done(log, Finished::Entries(id, reader.read(log, from, through, max_bytes)))
+            }
+            Disk::ReadBack { log, term, range } => {
+                let to = range.to;
+                let contents = range.run(|from| Ok(reader.read(log, from, to, READ_BACK_STEP)?));
+                Done(log, Finished::ReadBack { term, to, contents })
+            }
+            Disk::EncodeCatalog { at, catalog } => {
+                Done(LogId::Catalog, Finished::CatalogEncoded(at, catalog.encode()))
+            }
+        }
+    }
+}
+
+impl BucketJob {
+    pub async fn run(self, bucket: &dyn Bucket) -> Done {
+        match self.0 {
+            Transfer::Upload { term, name, attempt, runs, checkpoint } => {
+                let seal = weir_tier::upload(bucket, name, attempt, runs, checkpoint).await;
+                let log = LogId::Shard(name.shard, name.incarnation);
+                Done(log, Finished::Uploaded { term, to: name.to, seal })
+            }
+            Transfer::DownloadSeed { log, checkpoint } => {
+                let state = weir_tier::download_checkpoint(bucket, &checkpoint).await;
+                Done(log, Finished::SeedDownloaded(state))
+            }
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! What a broker does for a shard only while it leads it: serve the tail, seal the ranges, follow
+//! the catalog's briefs and coordinate the groups.
+//!
+//! A lead begins when the first entry of its term is applied, and ends with that term. None of it
+//! needs to outlive it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use weir_catalog::Command as CatalogCommand;
+use weir_group::{ChangeId, Coordinator, GroupEffect, GroupRequest};
+use weir_records::{CatalogVersion, LogId, LogIndex, Moment, ShardId, Term, Ticket};
+use weir_replica::Replica;
+use weir_shard::{Applied, Command, Room, SealStep, Sealer, Shard, Tail};
+use weir_tier::{Attempt, BucketError, RangeName, Seal};
+
+use crate::confirmations::Confirmations;
+use crate::host::Context;
+use crate::job::{Disk, Transfer};
+use crate::proposals::Purpose;
+use crate::reads::ReadKey;
+use crate::{BucketJob, DiskJob, NodeConfig, Refusal, Reply};
+
+pub(crate) struct Lead {
+    pub term: Term,
+    pub since: Moment,
+    pub tail: Tail,
+    pub confirmations: Confirmations<Reader>,
+    sealer: Sealer,
+    uploads: u64,
+    upload_error: Option<BucketError>,
+    brief_proposed: CatalogVersion,
+    coordinator: Coordinator,
+    group_effects: Vec<GroupEffect>,
+    /// Proposed and not yet applied, in the log's order.
+    group_changes: VecDeque<ChangeId>,
+}
+
+pub(crate) enum Reader {
+    Records(ReadKey),
+    Group(Ticket, Box<GroupRequest>),
+}
+
+impl Lead {
+    pub fn new(now: Moment, config: &NodeConfig, term: Term, shard: &Shard) -> Self {
+        Self {
+            term,
+            since: now,
+            tail: Tail::new(config.seal.size / 2),
+            confirmations: Confirmations::new(),
+            sealer: Sealer::new(now, config.seal, shard),
+            uploads: 0,
+            upload_error: None,
+            brief_proposed: shard.adopted(),
+            coordinator: Coordinator::new(shard.groups(), term, now),
+            group_effects: Vec::new(),
+            group_changes: VecDeque::new(),
+        }
+    }
+
+    pub fn confirm_read(&mut self, now: Moment, busy: bool, key: ReadKey) {
+        self.confirmations.wait(now, busy, Reader::Records(key));
+    }
+
+    pub fn group(
+        &mut self,
+        now: Moment,
+        busy: bool,
+        shard: &Shard,
+        ticket: Ticket,
+        request: GroupRequest,
+    ) {
+        if request.is_read() {
+            self.confirmations.wait(now, busy, Reader::Group(ticket, Box::new(request)));
+        } else {
+            self.coordinator.request(now, shard.groups(), ticket, request, &mut self.group_effects);
+        }
+    }
+
+    pub fn applied(&mut self, now: Moment, shard: &Shard, applied: Applied) {
+        match applied {
+            Applied::Cut(to) => {
+                self.tail.cut(now, to);
+                self.sealer.cut_applied(now, to);
+            }
+            Applied::Group(outcome) => {
+                let change = self.group_changes.pop_front().expect("a term has one proposer");
+                let effects = &mut self.group_effects;
+                self.coordinator.applied(now, shard.groups(), change, Some(outcome), effects);
+            }
+            Applied::Sealed(range) => self.sealer.sealed(range.to.index),
+            Applied::Nothing => {}
+        }
+    }
+
+    pub fn uploaded(&mut self, now: Moment, to: LogIndex, seal: Result<Seal, BucketError>) {
+        self.upload_error = seal.as_ref().err().cloned();
+        self.sealer.uploaded(now, to, seal.ok());
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        (log, quota): (LogId, u64),
+        shard: &Shard,
+        replica: &mut Replica,
+    ) {
+        let LogId::Shard(id, incarnation) = log else { return };
+        self.release_readers(cx, id, shard, replica);
+        self.coordinate(cx, shard, replica);
+
+        // The catalog's copy here may be too old to know this incarnation, and then has no say.
+        if cx.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation) {
+            self.follow_the_catalog(cx, id, shard, replica);
+            let generation = cx.catalog.generation();
+            self.seal(cx, shard, |from, to| RangeName {
+                generation,
+                shard: id,
+                incarnation,
+                from,
+                to,
+            });
+        }
+        if replica.takes_proposals()
+            && let Some(cut) = self.sealer.cut_if_due(cx.now, shard, quota)
+        {
+            replica.propose(cut.encode()).expect("it takes proposals");
+        }
+        if let Some(range) = self.tail.poll(cx.now, shard) {
+            cx.out.outbox.disk_jobs.push(DiskJob(Disk::ReadBack { log, term: self.term, range }));
+        }
+    }
+
+    pub fn next_wake(&self, replica: &Replica) -> Moment {
+        if self.confirmations.has_confirmed(replica) || !self.group_effects.is_empty() {
+            return Moment::START;
+        }
+        self.confirmations.ask_at().min(self.coordinator.next_wake())
+    }
+
+    pub fn unsealed_for(&self, now: Moment) -> Duration {
+        self.sealer.unsealed_since().map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn trouble(&self, fullness: f64) -> Option<String> {
+        let effect = (fullness > Room::SLOW_FROM).then(|| {
+            format!("its log is {:.0}% full, so producers are held back", fullness * 100.0)
+        });
+        match (&self.upload_error, effect) {
+            (Some(error), Some(effect)) => Some(format!("cannot seal, and {effect}: {error}")),
+            (Some(error), None) => Some(format!("cannot seal: {error}")),
+            (None, effect) => effect.map(|effect| format!("sealing is behind, and {effect}")),
+        }
+    }
+
+    /// Answers everyone who was waiting for this lead.
+    pub fn abdicate(self, cx: &mut Context, shard: ShardId) {
+        let mut tickets = self.coordinator.abdicate();
+        for reader in self.confirmations.abandon() {
+            match reader {
+                Reader::Records(key) => cx.reads.confirmed(cx.now, key, None),
+                Reader::Group(ticket, _) => tickets.push(ticket),
+            }
+        }
+        for effect in self.group_effects {
+            if let GroupEffect::Reply(ticket, reply) = effect {
+                cx.out.reply(ticket, Reply::Group(Ok(reply)));
+            }
+        }
+        for ticket in tickets {
+            cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)));
+        }
+        cx.reads.lost(cx.now, shard);
+    }
+
+    fn release_readers(&mut self, cx: &mut Context, id: ShardId, shard: &Shard, replica: &Replica) {
+        let confirmed = std::iter::from_fn(|| self.confirmations.next_confirmed(replica));
+        for reader in confirmed.flatten() {
+            match reader {
+                Reader::Records(key) => cx.reads.confirmed(cx.now, key, Some(id)),
+                // Without the names of its newest topics, their offsets would read as "none".
+                Reader::Group(ticket, _) if cx.catalog.version() < shard.adopted() => {
+                    cx.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
+                }
+                Reader::Group(ticket, request) => {
+                    let effects = &mut self.group_effects;
+                    self.coordinator.request(cx.now, shard.groups(), ticket, *request, effects);
+                }
+            }
+        }
+    }
+
+    fn coordinate(&mut self, cx: &mut Context, shard: &Shard, replica: &mut Replica) {
+        self.coordinator.poll(cx.now, shard.groups(), &mut self.group_effects);
+        for effect in std::mem::take(&mut self.group_effects) {
+            match effect {
+                GroupEffect::Reply(ticket, reply) => cx.out.reply(ticket, Reply::Group(Ok(reply))),
+                GroupEffect::Propose(id, change) => {
+                    let has_room = Room::Groups.left(replica.fullness()) > 0.0;
+                    if has_room && replica.propose(Command::Group(change).encode()).is_ok() {
+                        self.group_changes.push_back(id);
+                    } else {
+                        let effects = &mut self.group_effects;
+                        self.coordinator.applied(cx.now, shard.groups(), id, None, effects);
+                    }
+                }
+            }
+        }
+    }
+
+    fn follow_the_catalog(
+        &mut self,
+        cx: &Context,
+        id: ShardId,
+        shard: &Shard,
+        replica: &mut Replica,
+    ) {
+        if cx.catalog.brief_version(id) <= self.brief_proposed || !replica.takes_proposals() {
+            return;
+        }
+        let brief = cx.catalog.brief(id);
+        let frees_room = shard.unsealed().front().is_some_and(|r| r.to.index <= brief.sealed);
+        if frees_room || Room::Topics.left(replica.fullness()) > 0.0 {
+            self.brief_proposed = brief.version;
+            replica.propose(Command::Adopt(brief).encode()).expect("it takes proposals");
+        }
+    }
+
+    fn seal(
+        &mut self,
+        cx: &mut Context,
+        shard: &Shard,
+        name: impl Fn(LogIndex, LogIndex) -> RangeName,
+    ) {
+        let Some(oldest) = shard.unsealed().front() else { return };
+        let recorded = cx.catalog.recorded_end(name(oldest.from, oldest.to.index).shard);
+        // A catalog that lags behind the shard's own brief would hold up the next record.
+        let recorded = recorded.max(oldest.from);
+        let class = |topic| cx.catalog.retention_class(topic);
+        while let Some(step) = self.sealer.poll(cx.now, (shard, &mut self.tail), recorded, class) {
+            match step {
+                SealStep::Upload(range, runs) => {
+                    // A term has one leader, so no one else can ever use this attempt's names.
+                    self.uploads += 1;
+                    let attempt = Attempt(self.term.0 << 32 | self.uploads);
+                    let (name, checkpoint) =
+                        (name(range.from, range.to.index), range.after.clone());
+                    let upload =
+                        Transfer::Upload { term: self.term, name, attempt, runs, checkpoint };
+                    cx.out.outbox.bucket_jobs.push(BucketJob(upload));
+                }
+                SealStep::Record(seal) => {
+                    cx.proposals.propose(cx.now, CatalogCommand::Seal(seal), Purpose::Unwatched);
+                }
+            }
+        }
+    }
+}

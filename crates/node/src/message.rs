@@ -1,0 +1,64 @@
+//! What brokers say to each other.
+//!
+//! The transport may drop, delay, repeat and reorder these. It adds the length and the checksum.
+
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+use weir_records::LogId;
+use weir_records::encoding::{self, Undecodable};
+use weir_replica::{Lane, Message};
+
+use crate::directory::Announcement;
+use crate::proposals::Forwarded;
+
+#[derive(Clone, Debug)]
+pub struct PeerMessage(pub(crate) Body);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Body {
+    Replica(LogId, Message),
+    Announce(Announcement),
+    Propose(Forwarded),
+}
+
+/// A replica's message follows its head as it is, so that entries are never copied.
+#[derive(Serialize, Deserialize)]
+enum Head {
+    Replica(LogId),
+    Announce(Announcement),
+    Propose(Forwarded),
+}
+
+impl PeerMessage {
+    pub fn lane(&self) -> Lane {
+        match &self.0 {
+            Body::Replica(_, message) => message.lane(),
+            Body::Announce(_) => Lane::Control,
+            Body::Propose(_) => Lane::Data,
+        }
+    }
+
+    pub fn encode(self, out: &mut Vec<Bytes>) {
+        let (head, rest) = match self.0 {
+            Body::Replica(log, message) => (Head::Replica(log), Some(message)),
+            Body::Announce(announcement) => (Head::Announce(announcement), None),
+            Body::Propose(forwarded) => (Head::Propose(forwarded), None),
+        };
+        let head = encoding::encode(&head);
+        out.push([&(head.len() as u32).to_le_bytes()[..], &head].concat().into());
+        if let Some(message) = rest {
+            message.encode(out);
+        }
+    }
+
+    pub fn decode(mut bytes: Bytes) -> Result<Self, Undecodable> {
+        let size = bytes.try_get_u32_le().map_err(|_| Undecodable::Malformed)? as usize;
+        let head = encoding::decode(bytes.get(..size).ok_or(Undecodable::Malformed)?)?;
+        bytes.advance(size);
+        Ok(Self(match head {
+            Head::Replica(log) => Body::Replica(log, Message::decode(bytes)?),
+            Head::Announce(announcement) => Body::Announce(announcement),
+            Head::Propose(forwarded) => Body::Propose(forwarded),
+        }))
+    }
+}

@@ -1,0 +1,326 @@
+//! The node itself: it routes each event to the part that it concerns, and polls the parts in order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_catalog::{Command, Outcome};
+use weir_log::Recovered;
+use weir_records::{Batch, BrokerId, LogId, Moment, PartitionId, Ticket};
+use weir_replica::Replica;
+
+use crate::catalog_copy::{CatalogCopy, Settled};
+use crate::directory::{ANNOUNCE_EVERY, Announcement, Directory};
+use crate::host::Context;
+use crate::hosting::Hosting;
+use crate::job::Finished;
+use crate::message::Body;
+use crate::outbox::Output;
+use crate::producer_ids::ProducerIds;
+use crate::produces::Produces;
+use crate::proposals::Purpose;
+use crate::query::Query;
+use crate::reads::Reads;
+use crate::{
+    BrokerReport, Done, Event, LogReport, NodeConfig, Outbox, Refusal, Reply, Request, View,
+};
+
+/// Deadlines that need no precision are checked this often, and have no timers of their own.
+const CHORES_EVERY: Duration = Duration::from_millis(50);
+const REGISTER_EVERY: Duration = Duration::from_millis(500);
+
+pub struct Node {
+    config: NodeConfig,
+    copy: CatalogCopy,
+    hosting: Hosting,
+    directory: Directory,
+    produces: Produces,
+    reads: Reads,
+    producer_ids: ProducerIds,
+    out: Output,
+    peers: BTreeSet<BrokerId>,
+    alarms: BTreeMap<&'static str, String>,
+    /// The catalog's copy has been up to date in this life, so clients may be answered (P9).
+    caught_up: bool,
+    leaving: bool,
+    chores_at: Moment,
+    announce_at: Moment,
+    register_at: Moment,
+}
+
+impl Node {
+    /// `recovered` is what the log holds.
+    pub fn new(now: Moment, config: NodeConfig, mut recovered: BTreeMap<LogId, Recovered>) -> Self {
+        let mut out = Output::default();
+        Self {
+            copy: CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog)),
+            hosting: Hosting::open(now, &config, recovered, &mut out),
+            directory: Directory::default(),
+            produces: Produces::default(),
+            reads: Reads::new(config.fetch_pace),
+            producer_ids: ProducerIds::default(),
+            out,
+            peers: BTreeSet::new(),
+            alarms: BTreeMap::new(),
+            caught_up: false,
+            leaving: false,
+            chores_at: now,
+            announce_at: now,
+            register_at: now,
+            config,
+        }
+    }
+
+    /// Takes note of an event. Most of the work waits for `poll`, where many events share it.
+    pub fn handle(&mut self, now: Moment, event: Event) {
+        match event {
+            Event::Request(ticket, request) => self.request(now, ticket, request),
+            Event::Message(from, message) => self.receive(now, from, message.0),
+            Event::PeerUp(peer) => {
+                self.peers.insert(peer);
+                self.copy.replica.set_contacts(self.peers.clone());
+                self.announce_at = now;
+            }
+            Event::PeerClosed(peer) => {
+                self.directory.lose(peer);
+                self.replicas().for_each(|(_, replica)| replica.peer_closed(now, peer));
+            }
+            Event::Flushed(through) => {
+                while let Some((log, write)) = self.out.next_flushed(through) {
+                    self.replica(log).into_iter().for_each(|replica| replica.written(now, write));
+                }
+            }
+            Event::Done(done) => self.finished(now, done),
+            Event::Alarm(source, Some(trouble)) => drop(self.alarms.insert(source, trouble)),
+            Event::Alarm(source, None) => drop(self.alarms.remove(source)),
+            Event::Vouch(only) => self
+                .replicas()
+                .filter(|(log, _)| only.is_none_or(|only| only == *log))
+                .for_each(|(_, replica)| replica.vouch()),
+            Event::Leave => (self.leaving, self.chores_at, self.announce_at) = (true, now, now),
+        }
+    }
+
+    /// Does all that is due. Call after each batch of events, and no later than `next_wake`.
+    pub fn poll(&mut self, now: Moment) -> &mut Outbox {
+        self.poll_catalog(now);
+        if self.copy.has_news || now >= self.chores_at {
+            self.chores(now);
+        }
+        let (hosting, mut cx) = self.split(now);
+        hosting.hosts.values_mut().for_each(|host| host.poll(&mut cx));
+        cx.reads.poll(now, cx.catalog, &mut hosting.hosts, cx.out);
+
+        if let Some(leader) = self.directory.leader(LogId::Catalog)
+            && self.copy.forward(now, leader, &mut self.out)
+        {
+            self.poll_catalog(now);
+        }
+        self.spread_news(now);
+        &mut self.out.outbox
+    }
+
+    pub fn next_wake(&self, now: Moment) -> Moment {
+        let hosts = self.hosting.hosts.values().map(|host| host.next_wake(now));
+        let own = [self.chores_at, self.reads.next_wake(), self.copy.replica.next_wake()];
+        hosts.chain(own).min().unwrap_or(Moment::NEVER)
+    }
+
+    fn request(&mut self, now: Moment, ticket: Ticket, request: Request) {
+        let query = match request {
+            Request::Produce(batches) => return self.produce(now, ticket, batches),
+            Request::Fetch(fetch) => Query::Fetch(fetch),
+            Request::Lookup(lookups) => Query::lookup(lookups),
+            Request::Group(shard, request) => {
+                let (hosting, mut cx) = self.split(now);
+                return match hosting.hosts.get_mut(&shard) {
+                    Some(host) => host.group(&mut cx, ticket, request),
+                    None => cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
+                };
+            }
+            Request::Catalog(_) if self.copy.proposals.is_full() => {
+                return self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
+            }
+            Request::Catalog(command) => {
+                return self.copy.proposals.propose(now, command, Purpose::Client(ticket));
+            }
+            Request::ProducerId => return self.producer_ids.ask(ticket, &mut self.out),
+        };
+        self.reads.arrive(now, (ticket, query), &self.copy.catalog, &mut self.hosting.hosts);
+    }
+
+    fn produce(&mut self, now: Moment, ticket: Ticket, batches: Vec<(PartitionId, Batch)>) {
+        if batches.is_empty() {
+            return self.out.reply(ticket, Reply::Produced(Vec::new()));
+        }
+        for (slot, (partition, batch)) in self.produces.open(ticket, batches.len()).zip(batches) {
+            let host =
+                self.copy.catalog.shard_of(partition).map(|id| self.hosting.hosts.get_mut(&id));
+            let (slot, refusal) = match host {
+                None => (slot, Refusal::UnknownPartition),
+                Some(None) => (slot, Refusal::NotLeader),
+                Some(Some(host)) => match host.produce(now, partition, batch, slot) {
+                    Ok(()) => continue,
+                    Err(slot) => (slot, Refusal::QueueFull),
+                },
+            };
+            self.produces.settle(slot, Err(refusal), &mut self.out);
+        }
+    }
+
+    fn receive(&mut self, now: Moment, from: BrokerId, body: Body) {
+        match body {
+            Body::Replica(log, message) => {
+                if let Some(replica) = self.replica(log) {
+                    replica.receive(now, from, message);
+                }
+            }
+            Body::Announce(announcement) => self.directory.hear(now, from, announcement),
+            Body::Propose(forwarded) => self.copy.take(forwarded),
+        }
+    }
+
+    fn finished(&mut self, now: Moment, Done(log, finished): Done) {
+        match finished {
+            Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state),
+            Finished::SeedDownloaded(state) => self.hosting.downloaded(now, log, state),
+            Finished::Entries(id, entries) if log == LogId::Catalog => {
+                self.copy.replica.read_done(now, id, entries);
+            }
+            finished => {
+                if let Some(host) = self.hosting.host_of(log) {
+                    host.finished(now, finished);
+                }
+            }
+        }
+    }
+
+    fn poll_catalog(&mut self, now: Moment) {
+        for settled in self.copy.poll(now, &mut self.out) {
+            self.settle(now, settled);
+        }
+        let is_placed = !self.copy.catalog.shards().is_empty();
+        if !self.caught_up && is_placed && self.copy.replica.caught_up() {
+            (self.caught_up, self.copy.has_news, self.announce_at) = (true, true, now);
+        }
+    }
+
+    fn settle(&mut self, now: Moment, (purpose, outcome): Settled) {
+        match purpose {
+            Purpose::Client(ticket) => self.out.reply(ticket, Reply::Catalog(outcome)),
+            Purpose::ProducerIds => {
+                let block = match outcome {
+                    Ok(Ok(Outcome::ProducerIds(block))) => Some(block),
+                    _ => None,
+                };
+                self.producer_ids.reserved(block, &mut self.out);
+            }
+            Purpose::Seed(log) => {
+                let (hosting, mut cx) = self.split(now);
+                hosting.claimed(&mut cx, log, matches!(outcome, Ok(Ok(_))));
+            }
+            Purpose::Unwatched => {}
+        }
+    }
+
+    fn chores(&mut self, now: Moment) {
+        self.chores_at = now + CHORES_EVERY;
+        self.directory.lose_the_silent(now);
+
+        let (me, info) = (self.config.me, &self.config.info);
+        if self.copy.catalog.brokers().get(&me) != Some(info) && now >= self.register_at {
+            self.register_at = now + REGISTER_EVERY;
+            let register = Command::Register { broker: me, info: info.clone() };
+            self.copy.proposals.propose(now, register, Purpose::Unwatched);
+        }
+        if self.producer_ids.start_reserving() {
+            self.copy.proposals.propose(now, Command::ReserveProducerIds, Purpose::ProducerIds);
+        }
+        let wanted = self.copy.wanted_members();
+        let is_replicated = self.copy.replica.membership().voters.len() >= wanted.voters.len();
+        if !wanted.voters.is_empty() {
+            self.copy.replica.set_wanted(wanted);
+        }
+        if self.caught_up {
+            let (hosting, mut cx) = self.split(now);
+            hosting.reconcile(&mut cx, is_replicated);
+        }
+        // A broker that will not answer clients must not keep a shard from them.
+        let (leaving, caught_up) = (self.leaving, self.caught_up);
+        for (log, replica) in self.replicas().filter(|(_, replica)| replica.takes_proposals()) {
+            if leaving || (!caught_up && log != LogId::Catalog) {
+                replica.hand_over(None);
+            }
+        }
+    }
+
+    /// Tells the other brokers what this one leads, and the other threads what it knows.
+    fn spread_news(&mut self, now: Moment) {
+        let was_leading =
+            self.directory.leader(LogId::Catalog).filter(|l| l.broker == self.config.me);
+        let mut is_due =
+            now >= self.announce_at || was_leading.map(|l| l.term) != self.copy.leading;
+        for host in self.hosting.hosts.values_mut() {
+            is_due |= std::mem::take(&mut host.has_news);
+        }
+        if is_due {
+            self.announce(now);
+        }
+        if std::mem::take(&mut self.directory.has_news) | std::mem::take(&mut self.copy.has_news) {
+            self.out.outbox.view = Some(Arc::new(View {
+                catalog: self.copy.catalog.clone(),
+                caught_up: self.caught_up,
+                logs: self.directory.logs.clone(),
+                brokers: self.directory.brokers.clone(),
+            }));
+        }
+    }
+
+    fn announce(&mut self, now: Moment) {
+        let me = self.config.me;
+        let catalog =
+            self.copy.leading.map(|term| LogReport::of(now, me, term, &self.copy.replica));
+        let shards = self.hosting.hosts.values();
+        let shards = shards.filter_map(|host| Some((host.log(), host.report(now, &self.config)?)));
+        let leading = shards.chain(catalog.map(|report| (LogId::Catalog, report))).collect();
+
+        let catalog = self.copy.replica.trouble().map(|trouble| format!("catalog: {trouble}"));
+        let alarms = self.alarms.iter().map(|(source, trouble)| format!("{source}: {trouble}"));
+        let troubles = catalog.into_iter().chain(self.hosting.troubles()).chain(alarms).collect();
+        let broker = BrokerReport { ready: self.caught_up && !self.leaving, troubles };
+
+        let announcement = Announcement { broker, leading };
+        for &peer in &self.peers {
+            self.out.send(peer, Body::Announce(announcement.clone()));
+        }
+        self.directory.hear(now, me, announcement);
+        self.directory.has_news = true;
+        self.announce_at = now + ANNOUNCE_EVERY;
+    }
+
+    fn replica(&mut self, log: LogId) -> Option<&mut Replica> {
+        match log {
+            LogId::Catalog => Some(&mut self.copy.replica),
+            LogId::Shard(..) => self.hosting.host_of(log).map(|host| &mut host.replica),
+        }
+    }
+
+    fn replicas(&mut self) -> impl Iterator<Item = (LogId, &mut Replica)> {
+        let shards = self.hosting.hosts.values_mut().map(|host| (host.log(), &mut host.replica));
+        shards.chain([(LogId::Catalog, &mut self.copy.replica)])
+    }
+
+    fn split(&mut self, now: Moment) -> (&mut Hosting, Context<'_>) {
+        let context = Context {
+            now,
+            config: &self.config,
+            catalog: &self.copy.catalog,
+            directory: &self.directory,
+            proposals: &mut self.copy.proposals,
+            produces: &mut self.produces,
+            reads: &mut self.reads,
+            out: &mut self.out,
+        };
+        (&mut self.hosting, context)
+    }
+}

@@ -1,0 +1,108 @@
+//! Everything that a node wants done.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use weir_log::{Change, Checkpoint, Entry};
+use weir_records::{BrokerId, LogId, Moment, Ticket};
+use weir_replica::{Effect, Replica, WriteId};
+
+use crate::job::Disk;
+use crate::message::Body;
+use crate::{BucketJob, DiskJob, PeerMessage, Reply, View};
+
+/// The driver empties this after each poll.
+#[derive(Default)]
+pub struct Outbox {
+    /// To be published before any of `replies` is delivered, since they may depend on it.
+    pub view: Option<Arc<View>>,
+    pub replies: Vec<(Ticket, Reply)>,
+    pub messages: Vec<(BrokerId, PeerMessage)>,
+    pub flush: Option<Flush>,
+    pub disk_jobs: Vec<DiskJob>,
+    pub bucket_jobs: Vec<BucketJob>,
+}
+
+/// Changes for the log, to be made durable in order, and after those of earlier flushes.
+pub struct Flush {
+    pub id: FlushId,
+    pub changes: Vec<(LogId, Change)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FlushId(u64);
+
+/// The outbox from the inside: it also knows which replica waits for which flush.
+#[derive(Default)]
+pub(crate) struct Output {
+    pub outbox: Outbox,
+    last_flush: FlushId,
+    unflushed: VecDeque<(FlushId, LogId, WriteId)>,
+    effects: Vec<Effect>,
+}
+
+/// What a replica hands to its state machine.
+pub(crate) enum Committed {
+    Restore(Checkpoint),
+    Apply(Entry),
+}
+
+impl Output {
+    pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        self.outbox.replies.push((ticket, reply));
+    }
+
+    pub fn send(&mut self, to: BrokerId, body: Body) {
+        self.outbox.messages.push((to, PeerMessage(body)));
+    }
+
+    /// Passes on a replica's messages, writes and reads, and returns what it has committed.
+    pub fn poll_replica(
+        &mut self,
+        now: Moment,
+        log: LogId,
+        replica: &mut Replica,
+    ) -> Vec<Committed> {
+        let mut effects = std::mem::take(&mut self.effects);
+        let mut committed = Vec::new();
+        replica.poll(now, &mut effects);
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Send(to, message) => self.send(to, Body::Replica(log, message)),
+                Effect::Write(write, change) => {
+                    let flush = self.write(log, change);
+                    self.unflushed.push_back((flush, log, write));
+                }
+                Effect::Read { id, from, through, max_bytes } => {
+                    let read = Disk::Entries { log, id, from, through, max_bytes };
+                    self.outbox.disk_jobs.push(DiskJob(read));
+                }
+                Effect::Restore(checkpoint) => committed.push(Committed::Restore(checkpoint)),
+                Effect::Apply(entry) => committed.push(Committed::Apply(entry)),
+            }
+        }
+        self.effects = effects;
+        committed
+    }
+
+    pub fn remove(&mut self, log: LogId) {
+        // A later replica of the same log must not take this one's writes for its own.
+        self.unflushed.retain(|&(_, writer, _)| writer != log);
+        self.write(log, Change::Remove);
+    }
+
+    /// The next write that `through` has made durable.
+    pub fn next_flushed(&mut self, through: FlushId) -> Option<(LogId, WriteId)> {
+        let (_, log, write) = self.unflushed.pop_front_if(|(flush, ..)| *flush <= through)?;
+        Some((log, write))
+    }
+
+    fn write(&mut self, log: LogId, change: Change) -> FlushId {
+        let flush = self.outbox.flush.get_or_insert_with(|| {
+            self.last_flush.0 += 1;
+            Flush { id: self.last_flush, changes: Vec::new() }
+        });
+        flush.changes.push((log, change));
+        flush.id
+    }
+}

@@ -1,0 +1,163 @@
+//! Answers a fetch or a lookup from the shards that this broker leads, or says what it waits for.
+
+use std::time::Duration;
+
+use weir_catalog::Catalog;
+use weir_records::{Moment, Offset, PartitionId, ShardId, Term};
+use weir_shard::{Bounds, Limit, Loading, Shard, Tail};
+
+use crate::hosting::Hosts;
+use crate::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply};
+
+/// A consumer that is this far behind is catching up, and is never paced.
+const PLENTY: usize = 256 << 10;
+const LONGEST_FETCH_WAIT: Duration = Duration::from_secs(30);
+const LONGEST_LOOKUP_WAIT: Duration = Duration::from_secs(5);
+
+pub(crate) enum Query {
+    Fetch(Fetch),
+    /// Each lookup, and its answer once it has one: they may need different ranges in turn.
+    Lookup(Vec<(PartitionId, Lookup, Option<Result<Found, Refusal>>)>),
+}
+
+pub(crate) enum Wait {
+    Records,
+    Loading,
+}
+
+/// The shards that one read may look at.
+pub(crate) struct Source<'a> {
+    pub now: Moment,
+    pub catalog: &'a Catalog,
+    pub hosts: &'a mut Hosts,
+    pub confirmed: &'a [ShardId],
+}
+
+struct Led<'a> {
+    shard: &'a Shard,
+    tail: &'a mut Tail,
+    term: Term,
+    bounds: Bounds,
+}
+
+impl Query {
+    pub fn lookup(lookups: Vec<(PartitionId, Lookup)>) -> Self {
+        Self::Lookup(lookups.into_iter().map(|(id, lookup)| (id, lookup, None)).collect())
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        let (fetched, looked_up) = match self {
+            Self::Fetch(fetch) => (&fetch.partitions[..], &[][..]),
+            Self::Lookup(lookups) => (&[][..], &lookups[..]),
+        };
+        fetched.iter().map(|wanted| wanted.partition).chain(looked_up.iter().map(|l| l.0))
+    }
+
+    pub fn max_wait(&self) -> Duration {
+        match self {
+            Self::Fetch(fetch) => fetch.max_wait.min(LONGEST_FETCH_WAIT),
+            Self::Lookup(_) => LONGEST_LOOKUP_WAIT,
+        }
+    }
+
+    /// While `paced`, a fetch that would get only a few records waits for a few more.
+    pub fn answer(
+        &mut self,
+        source: &mut Source,
+        waited: Duration,
+        paced: bool,
+    ) -> Result<Reply, Wait> {
+        let may_wait = waited < self.max_wait();
+        match self {
+            Self::Fetch(fetch) => {
+                if may_wait && fetch.min_bytes > 0 {
+                    source.has_enough(fetch, paced)?;
+                }
+                Ok(Reply::Fetched(source.fetch(fetch)))
+            }
+            Self::Lookup(lookups) => {
+                for (partition, lookup, found) in lookups.iter_mut().filter(|l| l.2.is_none()) {
+                    *found = source.look_up(*partition, *lookup).transpose();
+                }
+                if may_wait && lookups.iter().any(|(.., found)| found.is_none()) {
+                    return Err(Wait::Loading);
+                }
+                let found = lookups.iter().map(|l| l.2.unwrap_or(Err(Refusal::CatchingUp)));
+                Ok(Reply::Found(found.collect()))
+            }
+        }
+    }
+}
+
+impl Source<'_> {
+    fn has_enough(&mut self, fetch: &Fetch, paced: bool) -> Result<(), Wait> {
+        let plenty = fetch.min_bytes.max(PLENTY.min(fetch.max_bytes));
+        let mut enough = if paced { plenty } else { fetch.min_bytes };
+        let (now, mut bytes, mut wait) = (self.now, 0, Wait::Records);
+        for wanted in &fetch.partitions {
+            // A refusal is news that should not wait.
+            let Ok(led) = self.led_at(wanted) else { return Ok(()) };
+            if wanted.offset >= led.bounds.end {
+                continue;
+            }
+            match led.tail.bytes_from(now, led.shard, (wanted.partition, wanted.offset), plenty) {
+                Ok(ready) if ready >= wanted.max_bytes => {
+                    (bytes, enough) = (bytes + ready, fetch.min_bytes);
+                }
+                Ok(ready) => bytes += ready,
+                Err(Loading) => wait = Wait::Loading,
+            }
+            if bytes >= enough {
+                return Ok(());
+            }
+        }
+        Err(wait)
+    }
+
+    fn fetch(&mut self, fetch: &Fetch) -> Vec<Result<Fetched, Refusal>> {
+        let (now, mut taken) = (self.now, 0);
+        let fetch_one = |wanted: &FetchPartition| {
+            let Led { shard, tail, bounds: Bounds { start, end }, .. } = self.led_at(wanted)?;
+            let bytes = wanted.max_bytes.min(fetch.max_bytes.saturating_sub(taken));
+            let limit = Limit { bytes, at_least_one: taken == 0 };
+            let records = (wanted.offset < end)
+                .then(|| tail.read(now, shard, (wanted.partition, wanted.offset), limit).ok())
+                .flatten()
+                .unwrap_or(Records::Tail(Vec::new()));
+            if let Records::Tail(slices) = &records {
+                taken += slices.iter().map(|slice| slice.len()).sum::<usize>();
+            }
+            Ok(Fetched { start, end, records })
+        };
+        fetch.partitions.iter().map(fetch_one).collect()
+    }
+
+    /// `None` while a range is loading.
+    fn look_up(&mut self, id: PartitionId, lookup: Lookup) -> Result<Option<Found>, Refusal> {
+        let now = self.now;
+        let Led { shard, tail, term, bounds: Bounds { start, end } } = self.led(id)?;
+        let record = match lookup {
+            Lookup::Bounds => Ok(None),
+            Lookup::Time(time) => tail.find_time(now, shard, (id, start), time),
+            Lookup::Newest => tail.newest(now, shard, (id, start)),
+        };
+        let sealed_end = shard.sealed_end(id).max(start);
+        Ok(record.ok().map(|record| Found { start, sealed_end, end, term, record }))
+    }
+
+    fn led_at(&mut self, wanted: &FetchPartition) -> Result<Led<'_>, Refusal> {
+        let led = self.led(wanted.partition)?;
+        // After a restore, a consumer may be past the end because it read records that are now
+        // lost. Its offset is about to fall in a hole, so it must wait rather than be reset.
+        let end = if led.shard.is_writable() { led.bounds.end } else { Offset(u64::MAX) };
+        (led.bounds.start..=end).contains(&wanted.offset).then_some(led).ok_or(Refusal::OutOfRange)
+    }
+
+    fn led(&mut self, partition: PartitionId) -> Result<Led<'_>, Refusal> {
+        let id = self.catalog.shard_of(partition).ok_or(Refusal::UnknownPartition)?;
+        let host = self.hosts.get_mut(&id).filter(|_| self.confirmed.contains(&id));
+        let (shard, lead) = host.and_then(|host| host.led()).ok_or(Refusal::NotLeader)?;
+        let bounds = shard.bounds(partition).ok_or(Refusal::UnknownPartition)?;
+        Ok(Led { shard, tail: &mut lead.tail, term: lead.term, bounds })
+    }
+}

@@ -1,0 +1,165 @@
+//! Fetches and lookups that are waiting: first for their shards to be confirmed, then for records.
+//!
+//! Invariant (I4): no partition is looked at before a quorum has confirmed its leader since the
+//! read arrived. So a read sees everything that was acknowledged before it began (P6).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use smallvec::SmallVec;
+use weir_catalog::Catalog;
+use weir_records::{Moment, PartitionId, ShardId, Ticket};
+
+use crate::hosting::Hosts;
+use crate::outbox::Output;
+use crate::query::{Query, Source, Wait};
+
+/// How often to look again at a read whose range is on its way from the disk.
+const LOOK_WHILE_LOADING: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ReadKey(usize);
+
+pub(crate) struct Reads {
+    reads: Slab<Read>,
+    due: BTreeSet<(Moment, ReadKey)>,
+    /// The fetches that have found a partition idle, and cost nothing until it is not.
+    watchers: FxHashMap<PartitionId, SmallVec<[ReadKey; 2]>>,
+    pace: Duration,
+}
+
+struct Read {
+    ticket: Ticket,
+    query: Query,
+    arrived: Moment,
+    unconfirmed: usize,
+    confirmed: SmallVec<[ShardId; 4]>,
+    /// `NEVER` until no confirmation is outstanding.
+    due: Moment,
+    last_look: Moment,
+    is_watching: bool,
+}
+
+impl Reads {
+    pub fn new(pace: Duration) -> Self {
+        Self { reads: Slab::new(), due: BTreeSet::new(), watchers: FxHashMap::default(), pace }
+    }
+
+    pub fn arrive(
+        &mut self,
+        now: Moment,
+        (ticket, query): (Ticket, Query),
+        catalog: &Catalog,
+        hosts: &mut Hosts,
+    ) {
+        let mut shards = SmallVec::<[ShardId; 4]>::new();
+        for shard in query.partitions().filter_map(|partition| catalog.shard_of(partition)) {
+            if !shards.contains(&shard) {
+                shards.push(shard);
+            }
+        }
+        let key = ReadKey(self.reads.vacant_key());
+        shards.retain(|shard| hosts.get_mut(shard).is_some_and(|host| host.confirm_read(now, key)));
+        self.reads.insert(Read {
+            ticket,
+            query,
+            arrived: now,
+            unconfirmed: shards.len(),
+            confirmed: SmallVec::new(),
+            due: Moment::NEVER,
+            last_look: now,
+            is_watching: false,
+        });
+        if shards.is_empty() {
+            self.look_by(key, now);
+        }
+    }
+
+    /// One of the read's shards was confirmed, or (`None`) never will be.
+    pub fn confirmed(&mut self, now: Moment, key: ReadKey, shard: Option<ShardId>) {
+        let read = &mut self.reads[key.0];
+        read.confirmed.extend(shard);
+        read.unconfirmed -= 1;
+        if read.unconfirmed == 0 {
+            self.look_by(key, now);
+        }
+    }
+
+    #[inline]
+    pub fn appended(&mut self, partition: PartitionId) {
+        if self.watchers.is_empty() {
+            return;
+        }
+        for key in self.watchers.remove(&partition).into_iter().flatten() {
+            self.look_by(key, self.reads[key.0].last_look + self.pace);
+        }
+    }
+
+    /// Sends the fetches that wait on `shard` to look for its new leader.
+    pub fn lost(&mut self, now: Moment, shard: ShardId) {
+        let waits = |read: &Read| read.unconfirmed == 0 && read.confirmed.contains(&shard);
+        let keys: Vec<_> = self.reads.iter().filter(|(_, r)| waits(r)).map(|(k, _)| k).collect();
+        keys.into_iter().for_each(|key| self.look_by(ReadKey(key), now));
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        self.due.first().map_or(Moment::NEVER, |&(due, _)| due)
+    }
+
+    pub fn poll(&mut self, now: Moment, catalog: &Catalog, hosts: &mut Hosts, out: &mut Output) {
+        while self.next_wake() <= now {
+            let Some((_, key)) = self.due.pop_first() else { break };
+            let read = &mut self.reads[key.0];
+            (read.due, read.last_look) = (Moment::NEVER, now);
+            let (waited, paced) = (now - read.arrived, read.arrived + self.pace);
+            let deadline = read.arrived + read.query.max_wait();
+
+            let mut source = Source { now, catalog, hosts, confirmed: &read.confirmed };
+            match read.query.answer(&mut source, waited, now < paced) {
+                Ok(reply) => out.reply(self.finish(key), reply),
+                Err(Wait::Loading) => self.look_by(key, deadline.min(now + LOOK_WHILE_LOADING)),
+                // On a busy partition the second look finds records, and nothing is ever watched.
+                Err(Wait::Records) if now < paced => self.look_by(key, deadline.min(paced)),
+                Err(Wait::Records) => {
+                    self.watch(key);
+                    self.look_by(key, deadline);
+                }
+            }
+        }
+    }
+
+    fn look_by(&mut self, key: ReadKey, due: Moment) {
+        let read = &mut self.reads[key.0];
+        if due < read.due {
+            self.due.remove(&(read.due, key));
+            self.due.insert((due, key));
+            read.due = due;
+        }
+    }
+
+    fn watch(&mut self, key: ReadKey) {
+        let read = &mut self.reads[key.0];
+        for partition in read.query.partitions() {
+            let watchers = self.watchers.entry(partition).or_default();
+            if !(read.is_watching && watchers.contains(&key)) {
+                watchers.push(key);
+            }
+        }
+        read.is_watching = true;
+    }
+
+    fn finish(&mut self, key: ReadKey) -> Ticket {
+        let read = self.reads.remove(key.0);
+        for partition in read.query.partitions().take_while(|_| read.is_watching) {
+            if let Some(watchers) = self.watchers.get_mut(&partition) {
+                watchers.retain(|watcher| *watcher != key);
+                if watchers.is_empty() {
+                    self.watchers.remove(&partition);
+                }
+            }
+        }
+        read.ticket
+    }
+}
