@@ -1,1 +1,33 @@
-//! Weir's `broker` crate.
+//! A broker process: the threads, sockets, disk and bucket around one [`weir_node::Node`].
+//!
+//! ```text
+//! clients (n threads) ──► node (1 thread, with the peers' sockets) ──► log (1 thread)
+//!    │                       │
+//!    └► cold reads           └► background: uploads, log reads, the keeper, the admin port
+//! ```
+//!
+//! Nothing here decides anything that a promise depends on. It only carries events to the node and
+//! does what the node's outbox says.
+
+mod admin;
+mod broker;
+mod clients;
+mod clock;
+mod desk;
+mod founding;
+mod keeper;
+mod log_thread;
+mod mailbox;
+mod node_thread;
+mod overrides;
+mod peers;
+mod settings;
+mod status;
+mod threads;
+
+pub use admin::{Revive, Vouch};
+pub use broker::run;
+pub use founding::{found, restore};
+pub use overrides::Overrides;
+pub use settings::Settings;
+pub use status::{BrokerStatus, LogStatus, ShardStatus, Status};

@@ -1,0 +1,55 @@
+//! The two acts that begin a cluster. Each writes a first catalog to one broker's empty log, and
+//! the other brokers then join that one.
+//!
+//! Starting a broker never does this. An empty disk alone cannot tell a new cluster from a lost one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use weir_catalog::{Catalog, Founding, check_unused};
+use weir_log::{FileDisk, Log, LogConfig, Recovered};
+use weir_records::{BrokerId, ClusterId, Life, LogId};
+use weir_tier::S3Bucket;
+
+use crate::Settings;
+
+const REPLICAS: u16 = 3;
+
+/// Founds a cluster that places its shards once `brokers` have started.
+pub async fn found(settings: &Settings, brokers: u16, shards: u16) -> Result<Catalog> {
+    ensure!(brokers > 0 && shards > 0, "a cluster needs at least one broker and one shard");
+    let log = open_empty_log(settings)?;
+    check_unused(&S3Bucket::new(&settings.bucket)?).await?;
+    let cluster = ClusterId(rand::random::<u64>().max(1));
+    let replicas = REPLICAS.min(brokers) as u8;
+    begin(settings, log, Catalog::found(Founding { cluster, brokers, shards, replicas }))
+}
+
+/// Begins the next generation of the cluster whose archive is in the bucket.
+pub async fn restore(settings: &Settings, brokers: u16) -> Result<Catalog> {
+    ensure!(brokers > 0, "a cluster needs at least one broker");
+    let log = open_empty_log(settings)?;
+    let bucket = S3Bucket::new(&settings.bucket)?;
+    begin(settings, log, weir_catalog::restore(&bucket, brokers, Life(rand::random())).await?)
+}
+
+pub(crate) fn open_log(settings: &Settings, life: Life) -> Result<(Log, BTreeMap<LogId, Recovered>)> {
+    settings.check()?;
+    let disk = FileDisk::open(&settings.data_dir, settings.log.mark_dir.as_deref())?;
+    let config = LogConfig { broker: BrokerId(settings.id), capacity: settings.log.capacity.0, life };
+    Ok(Log::open(Arc::new(disk), config)?)
+}
+
+fn open_empty_log(settings: &Settings) -> Result<Log> {
+    let (log, recovered) = open_log(settings, Life(rand::random()))?;
+    let dir = settings.data_dir.display();
+    ensure!(recovered.is_empty(), "{dir} already belongs to a cluster; just run `weir broker`");
+    Ok(log)
+}
+
+fn begin(settings: &Settings, mut log: Log, catalog: Catalog) -> Result<Catalog> {
+    let changes = weir_node::first_changes(BrokerId(settings.id), &catalog);
+    log.write(&changes).context("cannot write the first catalog")?;
+    Ok(catalog)
+}

@@ -1,0 +1,37 @@
+//! The thread that writes the log.
+//!
+//! It takes whatever all the replicas have asked for since its last write and makes that durable
+//! with one write. So the slower the disk, the more each fsync carries.
+
+use std::io;
+use std::sync::mpsc::{self, Receiver, Sender};
+
+use weir_log::{Log, LogError};
+use weir_node::{Event, Flush};
+
+use crate::node_thread::NodeHandle;
+
+pub(crate) fn spawn(log: Log, node: NodeHandle) -> io::Result<Sender<Flush>> {
+    let (sender, flushes) = mpsc::channel();
+    std::thread::Builder::new().name("log".into()).spawn(move || {
+        if let Err(error) = run(log, &flushes, &node) {
+            // After a failed fsync nobody knows what the disk holds, so nothing more may be said.
+            tracing::error!("{error}");
+            std::process::exit(1);
+        }
+    })?;
+    Ok(sender)
+}
+
+fn run(mut log: Log, flushes: &Receiver<Flush>, node: &NodeHandle) -> Result<(), LogError> {
+    loop {
+        let first = if log.tidy()? { flushes.try_recv().ok() } else { flushes.recv().ok() };
+        let Some(mut all) = first else { continue };
+        for flush in flushes.try_iter() {
+            all.id = flush.id;
+            all.changes.extend(flush.changes);
+        }
+        log.write(&all.changes)?;
+        node.tell(Event::Flushed(all.id));
+    }
+}

@@ -1,0 +1,145 @@
+//! The thread that turns the node: take the events, poll, do what the outbox says, sleep.
+
+use std::sync::{Arc, mpsc};
+
+use slab::Slab;
+use tokio::runtime::Handle;
+use tokio::sync::{oneshot, watch};
+use tokio::time::sleep_until;
+use weir_log::LogReader;
+use weir_node::{Event, Flush, Node, Outbox, Reply, Request, View};
+use weir_records::Ticket;
+use weir_tier::Bucket;
+
+use crate::clock::Clock;
+use crate::desk::{self, Replies};
+use crate::mailbox::Mailbox;
+use crate::peers::Peers;
+
+/// The node, from any other thread.
+#[derive(Clone)]
+pub(crate) struct NodeHandle {
+    pub inbox: Arc<Mailbox<Input>>,
+    pub views: watch::Receiver<Arc<View>>,
+}
+
+pub(crate) enum Input {
+    Event(Event),
+    /// A rare request, from a thread that has no desk.
+    Ask(Box<Request>, oneshot::Sender<Reply>),
+}
+
+impl NodeHandle {
+    pub fn tell(&self, event: Event) {
+        self.inbox.post([Input::Event(event)]);
+    }
+
+    pub async fn ask(&self, request: Request) -> Reply {
+        let (sender, reply) = oneshot::channel();
+        self.inbox.post([Input::Ask(Box::new(request), sender)]);
+        reply.await.expect("the node answers every request")
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.views.borrow().clone()
+    }
+
+    pub async fn wait_for(&self, mut holds: impl FnMut(&View) -> bool) -> Arc<View> {
+        let mut views = self.views.clone();
+        let view = views.wait_for(|view| holds(view)).await;
+        view.expect("the node outlives the other threads").clone()
+    }
+}
+
+/// Where the contents of the outbox go.
+pub(crate) struct Outlets {
+    pub views: watch::Sender<Arc<View>>,
+    pub desks: Vec<Arc<Replies>>,
+    pub log: mpsc::Sender<Flush>,
+    pub reader: LogReader,
+    pub bucket: Arc<dyn Bucket>,
+    pub background: Handle,
+}
+
+pub(crate) struct NodeThread {
+    handle: NodeHandle,
+    outlets: Outlets,
+    peers: Peers,
+    askers: Slab<oneshot::Sender<Reply>>,
+    /// The replies of this turn, by desk.
+    sorted: Vec<Vec<(Ticket, Reply)>>,
+}
+
+impl NodeThread {
+    pub fn new(handle: NodeHandle, outlets: Outlets, peers: Peers) -> Self {
+        let sorted = outlets.desks.iter().map(|_| Vec::new()).collect();
+        Self { handle, outlets, peers, askers: Slab::new(), sorted }
+    }
+
+    pub async fn run(mut self, mut node: Node, clock: Clock) {
+        let mut inputs = Vec::new();
+        let mut alarm = std::pin::pin!(sleep_until(clock.instant(clock.now()).into()));
+        loop {
+            self.handle.inbox.take(&mut inputs);
+            let now = clock.now();
+            for input in inputs.drain(..) {
+                node.handle(now, self.event(input));
+            }
+            self.empty(node.poll(now));
+
+            let wake = node.next_wake(now);
+            if wake <= now {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            alarm.as_mut().reset(clock.instant(wake).into());
+            tokio::select! {
+                biased;
+                () = self.handle.inbox.arrival() => {}
+                () = &mut alarm => {}
+            }
+        }
+    }
+
+    fn event(&mut self, input: Input) -> Event {
+        match input {
+            Input::Event(event) => event,
+            Input::Ask(request, asker) => {
+                Event::Request(desk::ticket(self.sorted.len(), self.askers.insert(asker)), *request)
+            }
+        }
+    }
+
+    /// The disk comes first, because it is the slowest step of an acknowledgement.
+    fn empty(&mut self, outbox: &mut Outbox) {
+        let Outlets { views, desks, log, reader, bucket, background } = &self.outlets;
+        if let Some(flush) = outbox.flush.take() {
+            log.send(flush).expect("the log's thread ends only with the process");
+        }
+        for (to, message) in outbox.messages.drain(..) {
+            self.peers.send(to, message);
+        }
+        if let Some(view) = outbox.view.take() {
+            self.peers.learn(&view.catalog);
+            views.send_replace(view);
+        }
+        for (ticket, reply) in outbox.replies.drain(..) {
+            let (desk, key) = desk::locate(ticket);
+            match self.sorted.get_mut(desk) {
+                Some(replies) => replies.push((ticket, reply)),
+                None => drop(self.askers.remove(key).send(reply)),
+            }
+        }
+        for (desk, replies) in desks.iter().zip(&mut self.sorted).filter(|(_, r)| !r.is_empty()) {
+            desk.post(replies.drain(..));
+        }
+        for job in outbox.disk_jobs.drain(..) {
+            let (node, reader) = (self.handle.clone(), reader.clone());
+            background.spawn_blocking(move || node.tell(Event::Done(job.run(&reader))));
+        }
+        for job in outbox.bucket_jobs.drain(..) {
+            let (node, bucket) = (self.handle.clone(), bucket.clone());
+            background.spawn(async move { node.tell(Event::Done(job.run(&*bucket).await)) });
+        }
+    }
+}

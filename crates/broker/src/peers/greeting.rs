@@ -1,0 +1,62 @@
+//! What two brokers say first: who they are, and whom else they know.
+
+use std::io;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use weir_records::{BrokerId, ClusterId, encoding};
+
+const MAGIC: [u8; 4] = *b"WEIR";
+const LARGEST: u32 = 1 << 20;
+const PATIENCE: Duration = Duration::from_secs(1);
+/// TCP backs off for minutes across a partition. A fresh connection is back as soon as it heals.
+const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Greeting {
+    /// Zero from a broker with an empty disk.
+    pub cluster: ClusterId,
+    pub broker: BrokerId,
+    pub address: String,
+    pub others: Vec<(BrokerId, String)>,
+}
+
+pub(super) async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::time::timeout(PATIENCE, step).await?
+}
+
+pub(super) async fn exchange(stream: &mut TcpStream, ours: &Greeting) -> io::Result<Greeting> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(&*stream);
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(UNACKNOWLEDGED_FOR))?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
+
+    let body = encoding::encode(ours);
+    stream.write_all(&[&MAGIC[..], &(body.len() as u32).to_be_bytes(), &body].concat()).await?;
+    let theirs = in_time(read(stream)).await?;
+
+    let clusters = [ours.cluster, theirs.cluster];
+    let complaint = if !clusters.contains(&ClusterId(0)) && ours.cluster != theirs.cluster {
+        "belongs to another cluster; correct its `join` or its data_dir"
+    } else if theirs.broker == ours.broker {
+        "has this broker's id; give each broker its own"
+    } else {
+        return Ok(theirs);
+    };
+    tracing::warn!("the broker at {} {complaint}", theirs.address);
+    Err(io::Error::other(complaint))
+}
+
+async fn read(stream: &mut TcpStream) -> io::Result<Greeting> {
+    let (magic, size) = (stream.read_u32().await?, stream.read_u32().await?);
+    if magic.to_be_bytes() != MAGIC || size > LARGEST {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut body = vec![0; size as usize];
+    stream.read_exact(&mut body).await?;
+    encoding::decode(&body).map_err(io::Error::other)
+}

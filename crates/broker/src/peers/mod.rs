@@ -1,0 +1,144 @@
+//! The sockets between brokers. They live on the node's thread, so a message crosses no other.
+//!
+//! Each broker dials every other once for each lane, and sends only on what it dialled. Heartbeats
+//! and votes therefore never wait behind entries. A message that cannot be sent is dropped: the
+//! node expects that, and sends again.
+
+mod frame;
+mod greeting;
+mod link;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use weir_catalog::Catalog;
+use weir_node::{Event, Lane, PeerMessage};
+use weir_records::{BrokerId, CatalogVersion, ClusterId};
+
+use self::frame::FrameReader;
+use self::greeting::Greeting;
+use self::link::Link;
+use crate::node_thread::NodeHandle;
+
+const ASK_AROUND_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+pub(crate) struct Peers(Rc<Shared>);
+
+struct Shared {
+    me: BrokerId,
+    address: String,
+    /// Zero until the catalog is known.
+    cluster: Cell<ClusterId>,
+    catalog_seen: Cell<CatalogVersion>,
+    known: RefCell<BTreeMap<BrokerId, Peer>>,
+    node: NodeHandle,
+}
+
+struct Peer {
+    address: String,
+    /// The peer has given its address itself, which counts for more than hearsay.
+    is_first_hand: bool,
+    links: [Rc<Link>; 3],
+}
+
+impl Peers {
+    /// `join` holds addresses at which to ask for the other brokers.
+    pub fn start(
+        (me, address): (BrokerId, String),
+        listener: TcpListener,
+        join: Vec<String>,
+        node: NodeHandle,
+    ) -> Self {
+        let cluster = Cell::new(node.view().catalog.cluster());
+        let (catalog_seen, known) = Default::default();
+        let peers = Self(Rc::new(Shared { me, address, cluster, catalog_seen, known, node }));
+        spawn_local(peers.clone().accept(listener));
+        for address in join.into_iter().filter(|address| *address != peers.0.address) {
+            spawn_local(peers.clone().ask_around(address));
+        }
+        peers
+    }
+
+    pub fn send(&self, to: BrokerId, message: PeerMessage) {
+        if let Some(peer) = self.0.known.borrow().get(&to) {
+            peer.links[message.lane() as usize].send(message);
+        }
+    }
+
+    pub fn learn(&self, catalog: &Catalog) {
+        self.0.cluster.set(catalog.cluster());
+        if self.0.catalog_seen.replace(catalog.version()) != catalog.version() {
+            for (&broker, info) in catalog.brokers() {
+                self.meet(broker, &info.peer, false);
+            }
+        }
+    }
+
+    fn meet(&self, broker: BrokerId, address: &str, is_first_hand: bool) {
+        if broker == self.0.me {
+            return;
+        }
+        let mut known = self.0.known.borrow_mut();
+        let peer = known.entry(broker).or_insert_with(|| {
+            let lanes = [Lane::Control, Lane::Data, Lane::Bulk];
+            let links = lanes.map(|lane| Link::spawn(self.clone(), broker, lane));
+            Peer { address: address.into(), is_first_hand, links }
+        });
+        if (is_first_hand || !peer.is_first_hand) && peer.address != address {
+            peer.address = address.into();
+        }
+        peer.is_first_hand |= is_first_hand;
+    }
+
+    async fn ask_around(self, address: String) {
+        while self.dial(&address).await.is_err() {
+            sleep(ASK_AROUND_EVERY).await;
+        }
+    }
+
+    async fn dial(&self, address: &str) -> io::Result<(BrokerId, TcpStream)> {
+        let mut stream = greeting::in_time(TcpStream::connect(address)).await?;
+        Ok((self.greet(&mut stream).await?, stream))
+    }
+
+    async fn greet(&self, stream: &mut TcpStream) -> io::Result<BrokerId> {
+        let Shared { me, address, cluster, known, .. } = &*self.0;
+        let others = known.borrow().iter().map(|(&id, peer)| (id, peer.address.clone())).collect();
+        let ours = Greeting { cluster: cluster.get(), broker: *me, address: address.clone(), others };
+        let theirs = greeting::exchange(stream, &ours).await?;
+
+        self.meet(theirs.broker, &theirs.address, true);
+        for (broker, address) in &theirs.others {
+            self.meet(*broker, address, false);
+        }
+        Ok(theirs.broker)
+    }
+
+    async fn accept(self, listener: TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((stream, _)) => drop(spawn_local(self.clone().receive(stream))),
+                Err(_) => sleep(ASK_AROUND_EVERY).await,
+            }
+        }
+    }
+
+    async fn receive(self, mut stream: TcpStream) -> io::Result<()> {
+        let from = self.greet(&mut stream).await?;
+        // It is evidently back, so there is no need to wait before dialling it.
+        self.0.known.borrow()[&from].links.iter().for_each(|link| link.hurry());
+        let mut frames = FrameReader::default();
+        loop {
+            let message = PeerMessage::decode(frames.next(&mut stream).await?);
+            let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
+            self.0.node.tell(Event::Message(from, message.map_err(io::Error::other)?));
+        }
+    }
+}

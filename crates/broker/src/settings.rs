@@ -1,0 +1,221 @@
+//! Everything that an operator can set, with its default.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use weir_catalog::{Address, BrokerInfo};
+use weir_node::{NodeConfig, SealRules, Timing};
+use weir_records::{BrokerId, Life};
+use weir_tier::BucketConfig;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// This broker's number, unique in the cluster.
+    pub id: u16,
+    /// Where the log is kept.
+    pub data_dir: PathBuf,
+    /// Replicas of a shard are spread over racks.
+    pub rack: Option<String>,
+    /// The peer address of any other broker, or of several.
+    pub join: Vec<String>,
+    pub kafka: Listener,
+    pub peer: Listener,
+    pub admin: Listener,
+    pub bucket: BucketConfig,
+    pub log: Log,
+    pub seal: Seal,
+    pub cold: Cold,
+    pub repair: Repair,
+    pub topics: Topics,
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Listener {
+    /// The address to bind.
+    pub listen: Option<SocketAddr>,
+    /// The `host:port` that others are told to use, if not the one that is bound.
+    pub advertise: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Log {
+    /// The most that the log may take on disk.
+    pub capacity: ByteSize,
+    /// A folder in memory that outlives the process but not the machine. By default `/dev/shm`.
+    pub mark_dir: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Seal {
+    /// A range is cut at this size, or sooner if the replica's quota is small.
+    pub size: ByteSize,
+    /// A range is cut at this age.
+    #[serde(with = "humantime_serde")]
+    pub interval: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Cold {
+    /// All the memory of cold reads, cache included.
+    pub memory: ByteSize,
+    /// The most that cold reads may download in a second.
+    pub bandwidth: Option<ByteSize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Repair {
+    /// How long a broker is gone before its replicas are rebuilt elsewhere.
+    #[serde(with = "humantime_serde")]
+    pub after: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Topics {
+    /// Create a topic when a client first names it.
+    pub auto_create: bool,
+    /// For a topic whose creator does not say.
+    pub partitions: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// Threads that serve Kafka connections.
+    pub client_threads: u8,
+    /// A busy shard proposes an entry at most this often.
+    #[serde(with = "humantime_serde")]
+    pub entry_pace: Duration,
+    /// A consumer that keeps up with a busy partition is answered at most this often.
+    #[serde(with = "humantime_serde")]
+    pub fetch_pace: Duration,
+    /// How often retention, deletion and index folds look for work.
+    #[serde(with = "humantime_serde")]
+    pub chore_interval: Duration,
+}
+
+impl Default for Log {
+    fn default() -> Self {
+        Self { capacity: ByteSize::gb(64), mark_dir: None }
+    }
+}
+
+impl Default for Seal {
+    fn default() -> Self {
+        Self { size: ByteSize::mib(256), interval: Duration::from_secs(60) }
+    }
+}
+
+impl Default for Cold {
+    fn default() -> Self {
+        Self { memory: ByteSize::gib(1), bandwidth: None }
+    }
+}
+
+impl Default for Repair {
+    fn default() -> Self {
+        Self { after: Duration::from_secs(5 * 60) }
+    }
+}
+
+impl Default for Topics {
+    fn default() -> Self {
+        Self { auto_create: false, partitions: 1 }
+    }
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            client_threads: (cores / 2).clamp(1, 4) as u8,
+            entry_pace: Duration::from_micros(500),
+            fetch_pace: Duration::from_millis(4),
+            chore_interval: Duration::from_secs(10),
+        }
+    }
+}
+
+impl Settings {
+    pub const KAFKA_PORT: u16 = 9092;
+    pub const PEER_PORT: u16 = 9117;
+    pub const ADMIN_PORT: u16 = 9142;
+
+    pub fn kafka_address(&self) -> SocketAddr {
+        self.kafka.address(Self::KAFKA_PORT)
+    }
+
+    pub fn peer_address(&self) -> SocketAddr {
+        self.peer.address(Self::PEER_PORT)
+    }
+
+    pub fn admin_address(&self) -> SocketAddr {
+        self.admin.address(Self::ADMIN_PORT)
+    }
+
+    pub fn check(&self) -> Result<()> {
+        ensure!(self.data_dir.as_os_str() != "", "set data_dir to a folder for the log");
+        ensure!(self.log.capacity >= ByteSize::mib(16), "set log.capacity to 16MiB or more");
+        ensure!(self.seal.size >= ByteSize::kib(64), "set seal.size to 64KiB or more");
+        ensure!(self.seal.size <= ByteSize::gib(2), "set seal.size to 2GiB or less");
+        ensure!(self.cold.memory >= ByteSize::mib(16), "set cold.memory to 16MiB or more");
+        ensure!(self.topics.partitions > 0, "set topics.partitions to 1 or more");
+        ensure!((1..=64).contains(&self.tuning.client_threads), "set tuning.client_threads to 1-64");
+        ensure!(!self.tuning.chore_interval.is_zero(), "set tuning.chore_interval above zero");
+        self.info().map(drop)
+    }
+
+    pub(crate) fn node(&self, life: Life) -> Result<NodeConfig> {
+        Ok(NodeConfig {
+            me: BrokerId(self.id),
+            info: self.info()?,
+            life,
+            log_capacity: self.log.capacity.0,
+            seal: SealRules { size: self.seal.size.0, interval: self.seal.interval },
+            timing: Timing::default(),
+            entry_pace: self.tuning.entry_pace,
+            fetch_pace: self.tuning.fetch_pace,
+        })
+    }
+
+    fn info(&self) -> Result<BrokerInfo> {
+        Ok(BrokerInfo {
+            kafka: self.kafka.advertised("kafka", Self::KAFKA_PORT)?,
+            peer: self.peer.advertised("peer", Self::PEER_PORT)?.to_string(),
+            admin: self.admin.advertised("admin", Self::ADMIN_PORT)?.to_string(),
+            rack: self.rack.clone(),
+        })
+    }
+}
+
+impl Listener {
+    fn address(&self, default_port: u16) -> SocketAddr {
+        self.listen.unwrap_or(([127, 0, 0, 1], default_port).into())
+    }
+
+    fn advertised(&self, name: &str, default_port: u16) -> Result<Address> {
+        let Some(advertise) = &self.advertise else {
+            let bound = self.address(default_port);
+            ensure!(
+                !bound.ip().is_unspecified(),
+                "nobody can connect to {bound}; set {name}.advertise to this machine's host:port"
+            );
+            return Ok(Address { host: bound.ip().to_string(), port: bound.port() });
+        };
+        let address = advertise.rsplit_once(':').and_then(|(host, port)| {
+            Some(Address { host: host.trim_matches(['[', ']']).into(), port: port.parse().ok()? })
+        });
+        address.with_context(|| format!("set {name}.advertise to host:port, not {advertise:?}"))
+    }
+}

@@ -1,0 +1,118 @@
+//! The whole cluster as one broker sees it: the body of `/v1/status`. Scripts rely on its names.
+
+use serde::{Deserialize, Serialize};
+use weir_node::{LogReport, View};
+use weir_records::{BrokerId, Generation, Incarnation, LogId, ShardId, Term};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The broker that answered has caught up with the catalog.
+    pub caught_up: bool,
+    pub generation: Generation,
+    /// False after a restore, until it is resumed.
+    pub writable: bool,
+    pub catalog: LogStatus,
+    pub brokers: Vec<BrokerStatus>,
+    pub shards: Vec<ShardStatus>,
+    /// What is wrong, in plain words.
+    pub troubles: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogStatus {
+    pub leader: Option<BrokerId>,
+    pub term: Term,
+    pub replicas: Vec<BrokerId>,
+    /// The voters that are up, not mute and caught up.
+    pub in_sync: Vec<BrokerId>,
+    /// The share of its quota that the log takes.
+    pub fullness: f32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub id: ShardId,
+    pub incarnation: Incarnation,
+    #[serde(flatten)]
+    pub log: LogStatus,
+    pub unsealed_bytes: u64,
+    /// The age of the oldest unsealed record.
+    pub unsealed_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BrokerStatus {
+    pub id: BrokerId,
+    pub up: bool,
+    /// It answers clients.
+    pub ready: bool,
+    pub kafka: String,
+    pub admin: String,
+    pub rack: Option<String>,
+}
+
+impl Status {
+    pub(crate) fn of(view: &View) -> Self {
+        let catalog = &view.catalog;
+        let shards = catalog.shards().iter().map(|(&id, info)| {
+            let report = view.shard(id).cloned().unwrap_or_default();
+            ShardStatus {
+                id,
+                incarnation: info.incarnation,
+                unsealed_bytes: report.unsealed_bytes,
+                unsealed_ms: report.unsealed_ms,
+                log: LogStatus::of(report, info.replicas.clone()),
+            }
+        });
+        let brokers = catalog.brokers().iter().map(|(&id, info)| BrokerStatus {
+            id,
+            up: view.is_up(id),
+            ready: view.brokers.get(&id).is_some_and(|report| report.ready),
+            kafka: info.kafka.to_string(),
+            admin: format!("http://{}", info.admin),
+            rack: info.rack.clone(),
+        });
+        let report = view.logs.get(&LogId::Catalog).cloned().unwrap_or_default();
+        let mut status = Self {
+            caught_up: view.caught_up,
+            generation: catalog.generation(),
+            writable: catalog.is_writable(),
+            catalog: LogStatus::of(report, catalog.voters().into_iter().collect()),
+            brokers: brokers.collect(),
+            shards: shards.collect(),
+            troubles: Vec::new(),
+        };
+        status.troubles = status.troubles(view);
+        status
+    }
+
+    fn troubles(&self, view: &View) -> Vec<String> {
+        let mut troubles = Vec::new();
+        if !self.caught_up {
+            troubles.push("this broker has not caught up with the cluster, and serves no client".into());
+        }
+        if !self.writable {
+            troubles.push("the cluster is read-only after a restore; run `weir resume`".into());
+        }
+        for broker in self.brokers.iter().filter(|broker| !broker.up) {
+            troubles.push(format!("broker {} is down or cut off", broker.id));
+        }
+        if self.catalog.leader.is_none() {
+            troubles.push("the catalog has no leader: topics cannot change, and nothing is sealed".into());
+        }
+        for shard in self.shards.iter().filter(|shard| shard.log.leader.is_none()) {
+            troubles.push(format!("shard {} has no leader, so its partitions are refused", shard.id));
+        }
+        for (id, report) in &view.brokers {
+            troubles.extend(report.troubles.iter().map(|trouble| format!("broker {id}: {trouble}")));
+        }
+        troubles
+    }
+}
+
+impl LogStatus {
+    fn of(report: LogReport, replicas: Vec<BrokerId>) -> Self {
+        let LogReport { leader, term, in_sync, fullness, .. } = report;
+        Self { leader, term, replicas, in_sync, fullness }
+    }
+}
