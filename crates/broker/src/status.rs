@@ -86,6 +86,16 @@ impl Status {
         status
     }
 
+    pub fn shard(&self, id: ShardId) -> Option<&ShardStatus> {
+        self.shards.iter().find(|shard| shard.id == id)
+    }
+
+    /// Every log has a leader, and all its replicas in sync.
+    pub fn is_whole(&self) -> bool {
+        let mut logs = self.shards.iter().map(|shard| &shard.log).chain([&self.catalog]);
+        self.caught_up && logs.all(|log| log.leader.is_some() && log.in_sync.len() >= log.replicas.len())
+    }
+
     fn troubles(&self, view: &View) -> Vec<String> {
         let mut troubles = Vec::new();
         if !self.caught_up {

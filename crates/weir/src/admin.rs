@@ -1,0 +1,69 @@
+//! A client of a broker's admin port.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use weir_broker::{Settings, Status};
+
+use crate::dev::ClusterFile;
+
+#[derive(clap::Args)]
+pub struct AdminArgs {
+    /// Any broker's admin port [default: those of `weir dev` in --dir, or http://127.0.0.1:9142]
+    #[arg(long, value_name = "URL")]
+    admin: Option<String>,
+    /// The folder of a running `weir dev`
+    #[arg(long, default_value = ".weir")]
+    dir: PathBuf,
+}
+
+pub struct Admin {
+    url: String,
+    client: reqwest::Client,
+}
+
+impl AdminArgs {
+    /// The first broker that answers, and what it says.
+    pub async fn reach(&self) -> Result<(Admin, Status)> {
+        let urls = match (&self.admin, ClusterFile::read(&self.dir)) {
+            (Some(url), _) => vec![url.clone()],
+            (None, Some(dev)) => dev.brokers.into_iter().map(|broker| broker.admin).collect(),
+            (None, None) => vec![format!("127.0.0.1:{}", Settings::ADMIN_PORT)],
+        };
+        let mut outcome = Err(anyhow::anyhow!("no broker is known; give --admin"));
+        for url in urls {
+            let admin = Admin::new(&url)?;
+            outcome = admin.status().await.map(|status| (admin, status));
+            if outcome.as_ref().is_ok_and(|(_, status)| status.caught_up) {
+                break;
+            }
+        }
+        outcome
+    }
+}
+
+impl Admin {
+    pub fn new(url: &str) -> Result<Self> {
+        let scheme = if url.contains("://") { "" } else { "http://" };
+        let client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?;
+        Ok(Self { url: format!("{scheme}{}", url.trim_end_matches('/')), client })
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        let get = async { self.client.get(format!("{}/v1/status", self.url)).send().await?.json().await };
+        get.await.with_context(|| self.advice())
+    }
+
+    pub async fn post(&self, action: &str, body: &impl Serialize) -> Result<()> {
+        let request = self.client.post(format!("{}/v1/{action}", self.url)).json(body);
+        let response = request.send().await.with_context(|| self.advice())?;
+        ensure!(response.status().is_success(), "{}", response.text().await?);
+        Ok(())
+    }
+
+    fn advice(&self) -> String {
+        format!("no broker answers at {}; give --admin the admin port of a running one", self.url)
+    }
+}

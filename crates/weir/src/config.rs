@@ -1,0 +1,25 @@
+//! The flags that say how a broker is configured.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use weir_broker::{Overrides, Settings};
+
+#[derive(clap::Args)]
+pub struct ConfigArgs {
+    /// The broker's TOML file. WEIR_* variables, such as WEIR_LOG_CAPACITY, override it
+    #[arg(long, value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Overrides the file and the variables
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub set: Vec<String>,
+}
+
+impl ConfigArgs {
+    pub fn settings(&self) -> Result<Settings> {
+        let mut overrides = self.config.as_deref().map(Overrides::read).transpose()?.unwrap_or_default();
+        overrides.apply_environment()?;
+        overrides.apply_assignments(&self.set)?;
+        overrides.settings()
+    }
+}

@@ -1,0 +1,145 @@
+//! Where `weir dev` puts each process's files and ports.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use weir_broker::{Overrides, Settings};
+use weir_local_s3::{ACCESS_KEY, BUCKET, LocalS3, SECRET_KEY};
+use weir_tier::BucketConfig;
+
+pub struct Layout {
+    pub dir: PathBuf,
+    pub brokers: u16,
+    port: u16,
+}
+
+/// Ports come in four blocks of equal size.
+#[derive(Clone, Copy)]
+enum Block {
+    Kafka,
+    Peer,
+    Admin,
+    Bucket,
+}
+
+impl Layout {
+    pub fn new(dir: &Path, brokers: Option<u16>, port: u16) -> Result<Self> {
+        std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let mut layout = Self { dir: dir.canonicalize()?, brokers: 0, port };
+        let had = (0..).take_while(|&id| layout.config(id).exists()).count() as u16;
+        layout.brokers = brokers.unwrap_or(if had > 0 { had } else { 3 });
+        ensure!(port.checked_add(4 * layout.block_size()).is_some(), "give a lower --port");
+        Ok(layout)
+    }
+
+    /// Serves the bucket in a `weir dev` folder from this process, and points `config` at it.
+    pub async fn serve_bucket(dir: &Path, config: &mut BucketConfig) -> Result<LocalS3> {
+        let dir = dir.join("bucket");
+        ensure!(dir.is_dir(), "there is no {}; give --config or --dir", dir.display());
+        let served = LocalS3::start(&dir)?;
+        *config = BucketConfig {
+            endpoint: Some(served.url().to_string()),
+            name: BUCKET.into(),
+            access_key: Some(ACCESS_KEY.into()),
+            secret_key: Some(SECRET_KEY.into()),
+            ..config.clone()
+        };
+        Ok(served)
+    }
+
+    pub fn check_ports(&self) -> Result<()> {
+        let blocks = [Block::Kafka, Block::Peer, Block::Admin];
+        let of_brokers = (0..self.brokers).flat_map(|id| blocks.map(|block| self.address(block, id)));
+        for address in of_brokers.chain([self.bucket_address()]) {
+            let advice = || format!("{address} is taken; stop what uses it, or give another --port");
+            TcpListener::bind(address).with_context(advice)?;
+        }
+        Ok(())
+    }
+
+    /// What an earlier run was told with `--set` stays in force.
+    pub fn write_configs(&self, assignments: &[String]) -> Result<Vec<Settings>> {
+        let mut shared = match self.config(0).exists() {
+            true => Overrides::read(&self.config(0))?,
+            false => self.defaults()?,
+        };
+        shared.set("bucket.endpoint", self.bucket_url())?;
+        shared.apply_assignments(assignments)?;
+        let peers = (0..self.brokers.min(5)).map(|id| self.address(Block::Peer, id).to_string());
+        shared.set("join", peers.collect::<Vec<_>>())?;
+
+        let write = |id: u16| {
+            let mut own = shared.clone();
+            own.set("id", i64::from(id))?;
+            own.set("data_dir", text(&self.dir.join(format!("broker-{id}")))?)?;
+            own.set("kafka.listen", self.address(Block::Kafka, id).to_string())?;
+            own.set("peer.listen", self.address(Block::Peer, id).to_string())?;
+            own.set("admin.listen", self.address(Block::Admin, id).to_string())?;
+            let settings = own.settings()?;
+            settings.check()?;
+            std::fs::write(self.config(id), own.to_toml())?;
+            Ok(settings)
+        };
+        (0..self.brokers).map(write).collect()
+    }
+
+    fn defaults(&self) -> Result<Overrides> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from) as i64;
+        let mut defaults = Overrides::default();
+        defaults.set("log.capacity", "4GB")?;
+        defaults.set("seal.interval", "5s")?;
+        defaults.set("topics.auto_create", true)?;
+        defaults.set("tuning.client_threads", (cores * 2 / 3 / i64::from(self.brokers)).clamp(1, 4))?;
+        defaults.set("bucket.name", BUCKET)?;
+        defaults.set("bucket.access_key", ACCESS_KEY)?;
+        defaults.set("bucket.secret_key", SECRET_KEY)?;
+        Ok(defaults)
+    }
+
+    pub fn bucket_command(&self) -> Result<Vec<String>> {
+        let (dir, listen) = (text(&self.bucket_dir())?, self.bucket_address().to_string());
+        weir(&["bucket", "--dir", &dir, "--listen", &listen])
+    }
+
+    pub fn broker_command(&self, id: u16) -> Result<Vec<String>> {
+        weir(&["broker", "--config", &text(&self.config(id))?])
+    }
+
+    pub fn bucket_dir(&self) -> PathBuf {
+        self.dir.join("bucket")
+    }
+
+    pub fn bucket_address(&self) -> SocketAddr {
+        self.address(Block::Bucket, 0)
+    }
+
+    pub fn bucket_url(&self) -> String {
+        format!("http://{}", self.bucket_address())
+    }
+
+    pub fn log(&self, process: &str) -> PathBuf {
+        self.dir.join(format!("{process}.log"))
+    }
+
+    fn config(&self, id: u16) -> PathBuf {
+        self.dir.join(format!("broker-{id}.toml"))
+    }
+
+    fn address(&self, block: Block, id: u16) -> SocketAddr {
+        ([127, 0, 0, 1], self.port + block as u16 * self.block_size() + id).into()
+    }
+
+    fn block_size(&self) -> u16 {
+        self.brokers.max(Settings::PEER_PORT - Settings::KAFKA_PORT)
+    }
+}
+
+fn weir(arguments: &[&str]) -> Result<Vec<String>> {
+    let program = text(&std::env::current_exe()?)?;
+    Ok([program].into_iter().chain(arguments.iter().map(|&argument| argument.into())).collect())
+}
+
+fn text(path: &Path) -> Result<String> {
+    path.to_str().map(String::from).with_context(|| format!("{} is not UTF-8", path.display()))
+}

@@ -1,0 +1,151 @@
+//! `weir dev`: a bucket and a few brokers on this machine, each a process of its own.
+//!
+//! It does what an operator would: write the configurations, found the cluster once, and start the
+//! brokers. It restarts nothing, so that scripts can kill a broker and see what follows.
+
+mod children;
+mod cluster_file;
+mod layout;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tokio::net::TcpStream;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
+use weir_broker::{Settings, Status};
+
+pub use self::cluster_file::ClusterFile;
+pub use self::layout::Layout;
+
+use self::children::Children;
+use self::cluster_file::{BrokerEntry, BucketEntry};
+use crate::admin::Admin;
+
+const LOOK_EVERY: Duration = Duration::from_millis(25);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// [default: as many as --dir has, or 3]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    brokers: Option<u16>,
+    /// For a new cluster [default: one for each broker]
+    #[arg(long)]
+    shards: Option<u16>,
+    /// Where everything is kept. It is used again at the next start
+    #[arg(long, default_value = ".weir")]
+    dir: PathBuf,
+    /// Broker i serves Kafka on this port plus i
+    #[arg(long, default_value_t = Settings::KAFKA_PORT)]
+    port: u16,
+    /// A setting for every broker
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Rebuild the cluster from the bucket alone, read-only until `weir resume`
+    #[arg(long)]
+    restore: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let layout = Layout::new(&args.dir, args.brokers, args.port)?;
+    let mut children = Children::default();
+    let outcome = tokio::select! {
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+        failed = serve(&args, &layout, &mut children) => failed,
+    };
+    children.stop().await;
+    outcome
+}
+
+async fn serve(args: &Args, layout: &Layout, children: &mut Children) -> Result<()> {
+    layout.check_ports()?;
+    ClusterFile::remove(&layout.dir)?;
+    let settings = layout.write_configs(&args.set)?;
+
+    let command = layout.bucket_command()?;
+    let pid = children.start("the bucket", &command, &layout.log("bucket"))?;
+    let bucket = BucketEntry { pid, url: layout.bucket_url(), dir: layout.bucket_dir(), command };
+    while TcpStream::connect(layout.bucket_address()).await.is_err() {
+        children.expect_alive()?;
+        sleep(LOOK_EVERY).await;
+    }
+    begin(args, layout, &settings).await?;
+
+    let mut brokers = Vec::new();
+    for Settings { id, data_dir, .. } in settings.iter().cloned() {
+        let command = layout.broker_command(id)?;
+        let pid = children.start(&format!("broker {id}"), &command, &layout.log(&format!("broker-{id}")))?;
+        let settings = &settings[usize::from(id)];
+        let (kafka, admin) = (settings.kafka_address(), format!("http://{}", settings.admin_address()));
+        brokers.push(BrokerEntry { id, pid, kafka: kafka.to_string(), admin, data_dir, command });
+    }
+    let status = wait_until_ready(&brokers, children).await?;
+
+    let bootstrap = brokers.iter().map(|broker| &*broker.kafka).collect::<Vec<_>>().join(",");
+    let cluster = ClusterFile { bootstrap, bucket, brokers };
+    cluster.write(&layout.dir)?;
+    welcome(&cluster, &status, layout);
+    loop {
+        if let Err(death) = children.expect_alive() {
+            eprintln!("{death}");
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Founds or restores the cluster, unless some broker already has a log.
+async fn begin(args: &Args, layout: &Layout, settings: &[Settings]) -> Result<()> {
+    let is_used = |broker: &&Settings| broker.data_dir.read_dir().is_ok_and(|mut d| d.next().is_some());
+    match (settings.iter().find(is_used), args.restore) {
+        (Some(_), false) => {}
+        (Some(broker), true) => bail!(
+            "{} still holds a log; --restore is for when every broker's disk is gone",
+            broker.data_dir.display()
+        ),
+        (None, true) => drop(weir_broker::restore(&settings[0], layout.brokers).await?),
+        (None, false) => {
+            let shards = args.shards.unwrap_or(layout.brokers);
+            let founded = weir_broker::found(&settings[0], layout.brokers, shards).await;
+            founded.context("cannot found a cluster (to rebuild one from its bucket, add --restore)")?;
+        }
+    }
+    Ok(())
+}
+
+/// Until every broker answers clients and sees a leader for everything.
+async fn wait_until_ready(brokers: &[BrokerEntry], children: &mut Children) -> Result<Status> {
+    let mut last = None;
+    for broker in brokers {
+        let admin = Admin::new(&broker.admin)?;
+        for look in 1.. {
+            children.expect_alive()?;
+            last = admin.status().await.ok();
+            if last.as_ref().is_some_and(Status::is_whole) && TcpStream::connect(&broker.kafka).await.is_ok() {
+                break;
+            }
+            if let Some(status) = last.as_ref().filter(|_| look % 400 == 0) {
+                eprintln!("Still waiting: {}", status.troubles.join("; "));
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+    last.context("no broker answered")
+}
+
+fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout) {
+    let ClusterFile { bootstrap, brokers, .. } = cluster;
+    let (first, dir) = (&brokers[0], layout.dir.display());
+    println!("Weir is ready: {} brokers and {} shards, in {dir}.\n", brokers.len(), status.shards.len());
+    println!("  bootstrap  {bootstrap}");
+    println!("  produce    echo hello | kcat -b {} -P -t scans", first.kafka);
+    println!("  consume    kcat -b {} -C -t scans -e", first.kafka);
+    println!("  look       weir status --admin {}\n", first.admin);
+    if !status.writable {
+        println!("It is read-only until: weir resume --admin {}\n", first.admin);
+    }
+    println!("Ctrl-C stops it.");
+}

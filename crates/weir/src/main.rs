@@ -1,0 +1,99 @@
+//! The `weir` command. Each subcommand lives in the module of its name.
+
+mod admin;
+mod begin;
+mod config;
+mod dev;
+mod recover;
+mod status;
+mod verify;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A Kafka-compatible broker that acknowledges from a quorum log and keeps history in a bucket.
+#[derive(Parser)]
+#[command(name = "weir", version, after_help = "Example:\n  weir dev")]
+enum Command {
+    /// Start a local bucket and a cluster, to try Weir or to test against it
+    #[command(after_help = "Example:\n  weir dev --brokers 3 --set log.capacity=1GB")]
+    Dev(dev::Args),
+    /// Run one broker
+    #[command(after_help = "Example:\n  weir broker --config /etc/weir/broker.toml")]
+    Broker(config::ConfigArgs),
+    /// Found a new cluster. Run it once, for one broker, before that broker first starts
+    #[command(after_help = "Example:\n  weir found --config broker.toml --brokers 9 --shards 10")]
+    Found(begin::FoundArgs),
+    /// Run the local S3-like store
+    #[command(after_help = "Example:\n  weir bucket --dir /tmp/bucket --listen 127.0.0.1:9000")]
+    Bucket(weir_local_s3::Args),
+    /// Show brokers, shards, sealing and what is wrong
+    #[command(after_help = "Example:\n  weir status --admin http://127.0.0.1:9142")]
+    Status(status::Args),
+    /// Offer a workload to any Kafka-compatible cluster, and check every answer
+    #[command(after_help = "Example:\n  weir bench peak --bootstrap 127.0.0.1:9092 --scale 0.1")]
+    Bench(Box<weir_load::Args>),
+    /// Run a broker that answers at once and stores nothing, as the floor for benchmarks
+    #[command(after_help = "Example:\n  weir null-broker --brokers 9")]
+    NullBroker(weir_load::null_broker::Args),
+    /// Audit a bucket, with no broker running
+    #[command(after_help = "Example:\n  weir verify --config broker.toml")]
+    Verify(verify::Args),
+    /// Begin a new, read-only cluster from a bucket alone. Run it once, in place of `found`
+    #[command(after_help = "Example:\n  weir restore --config broker.toml --brokers 9")]
+    Restore(begin::RestoreArgs),
+    /// Let a restored cluster take writes, past a hole in every partition
+    #[command(after_help = "Example:\n  weir resume --admin http://127.0.0.1:9142")]
+    Resume(admin::AdminArgs),
+    /// Start a shard again from the bucket, giving up whatever of it was not sealed
+    #[command(after_help = "Example:\n  weir revive --shard 4 --lose-unsealed-records")]
+    Revive(recover::ReviveArgs),
+    /// Declare that a broker's disk is current, so that it stops waiting for a missing peer
+    #[command(after_help = "Example:\n  weir vouch --broker 2")]
+    Vouch(recover::VouchArgs),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    let filter = EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| "warn,weir=info".into());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    logs.with_ansi(std::io::stderr().is_terminal()).with_target(false).init();
+    #[allow(deprecated, reason = "it is how rustls 0.23 is told to use ring")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+
+    match run(command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("weir: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Dev(args) => block_on(dev::run(args)),
+        Command::Broker(args) => weir_broker::run(&args.settings()?),
+        Command::Found(args) => block_on(begin::found(args)),
+        Command::Bucket(args) => weir_local_s3::run(args),
+        Command::Status(args) => block_on(status::run(args)),
+        Command::Bench(args) => weir_load::run(*args),
+        Command::NullBroker(args) => weir_load::null_broker::run(args),
+        Command::Verify(args) => block_on(verify::run(args)),
+        Command::Restore(args) => block_on(begin::restore(args)),
+        Command::Resume(args) => block_on(recover::resume(args)),
+        Command::Revive(args) => block_on(recover::revive(args)),
+        Command::Vouch(args) => block_on(recover::vouch(args)),
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}

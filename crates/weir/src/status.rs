@@ -1,0 +1,76 @@
+//! `weir status`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use weir_broker::{LogStatus, Status};
+use weir_records::BrokerId;
+
+use crate::admin::AdminArgs;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    admin: AdminArgs,
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (_, status) = args.admin.reach().await?;
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&status)?);
+    } else {
+        print_brokers(&status);
+        print_logs(&status);
+        print_troubles(&status);
+    }
+    Ok(())
+}
+
+fn print_brokers(status: &Status) {
+    println!("{:<9}{:<11}{:<24}RACK", "BROKER", "STATE", "KAFKA");
+    for broker in &status.brokers {
+        let state = match (broker.up, broker.ready) {
+            (true, true) => "up",
+            (true, false) => "not ready",
+            (false, _) => "down",
+        };
+        let rack = broker.rack.as_deref().unwrap_or("-");
+        println!("{:<9}{state:<11}{:<24}{rack}", broker.id, broker.kafka);
+    }
+}
+
+fn print_logs(status: &Status) {
+    let row = |name: &str, log: &LogStatus, unsealed: &str| {
+        let leader = log.leader.map_or("none".into(), |leader| leader.to_string());
+        let (replicas, in_sync) = (list(&log.replicas), list(&log.in_sync));
+        let used = format!("{:.0}%", log.fullness * 100.0);
+        println!("{name:<9}{leader:<8}{:<10}{replicas:<11}{in_sync:<11}{used:<10}{unsealed}", log.term);
+    };
+    println!("\nSHARD    LEADER  TERM      REPLICAS   IN SYNC    LOG USED  UNSEALED");
+    row("catalog", &status.catalog, "");
+    for shard in &status.shards {
+        let age = humantime::format_duration(Duration::from_secs(shard.unsealed_ms / 1000));
+        let unsealed = match shard.unsealed_bytes {
+            0 => "nothing".into(),
+            bytes => format!("{}, the oldest for {age}", ByteSize(bytes).display().si()),
+        };
+        row(&shard.id.to_string(), &shard.log, &unsealed);
+    }
+}
+
+fn print_troubles(status: &Status) {
+    println!();
+    if status.troubles.is_empty() {
+        println!("All is well.");
+    }
+    for trouble in &status.troubles {
+        println!("! {trouble}");
+    }
+}
+
+fn list(brokers: &[BrokerId]) -> String {
+    brokers.iter().map(BrokerId::to_string).collect::<Vec<_>>().join(",")
+}
