@@ -55,7 +55,12 @@ pub fn run(settings: &Settings) -> Result<()> {
     let mut client_threads = Vec::new();
     for (number, replies) in desks.iter().enumerate() {
         let to_node = (handle.clone(), Arc::clone(replies));
-        client_threads.push(clients::spawn_thread(number, to_node, cold.clone(), wire_config(settings))?);
+        client_threads.push(clients::spawn_thread(
+            number,
+            to_node,
+            cold.clone(),
+            wire_config(settings),
+        )?);
     }
     let outlets = Outlets {
         views,
@@ -72,7 +77,8 @@ pub fn run(settings: &Settings) -> Result<()> {
         NodeThread::new(to_node, outlets, peers).run(node, clock).await;
     })?;
 
-    let chores = KeeperConfig { chore_interval: settings.tuning.chore_interval, ..Default::default() };
+    let chores =
+        KeeperConfig { chore_interval: settings.tuning.chore_interval, ..Default::default() };
     background.spawn(keeper::run(me, handle.clone(), bucket, chores));
     background.spawn(watch_cold_reads(me, handle.clone(), cold, settings.seal.interval));
     background.spawn(axum::serve(admin_listener, admin::routes(handle.clone())).into_future());

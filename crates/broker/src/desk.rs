@@ -131,7 +131,8 @@ impl Backend for Desk {
         offset: Offset,
         max_bytes: usize,
     ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
-        let read = self.cold.read(self.history(), ReaderId(connection.0), partition, offset, max_bytes);
+        let read =
+            self.cold.read(self.history(), ReaderId(connection.0), partition, offset, max_bytes);
         async { read.await.ok() }
     }
 

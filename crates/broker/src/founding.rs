@@ -34,10 +34,14 @@ pub async fn restore(settings: &Settings, brokers: u16) -> Result<Catalog> {
     begin(settings, log, weir_catalog::restore(&bucket, brokers, Life(rand::random())).await?)
 }
 
-pub(crate) fn open_log(settings: &Settings, life: Life) -> Result<(Log, BTreeMap<LogId, Recovered>)> {
+pub(crate) fn open_log(
+    settings: &Settings,
+    life: Life,
+) -> Result<(Log, BTreeMap<LogId, Recovered>)> {
     settings.check()?;
     let disk = FileDisk::open(&settings.data_dir, settings.log.mark_dir.as_deref())?;
-    let config = LogConfig { broker: BrokerId(settings.id), capacity: settings.log.capacity.0, life };
+    let config =
+        LogConfig { broker: BrokerId(settings.id), capacity: settings.log.capacity.0, life };
     Ok(Log::open(Arc::new(disk), config)?)
 }
 

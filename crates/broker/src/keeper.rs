@@ -12,7 +12,12 @@ use weir_tier::Bucket;
 use crate::clock;
 use crate::node_thread::NodeHandle;
 
-pub(crate) async fn run(me: BrokerId, node: NodeHandle, bucket: Arc<dyn Bucket>, config: KeeperConfig) {
+pub(crate) async fn run(
+    me: BrokerId,
+    node: NodeHandle,
+    bucket: Arc<dyn Bucket>,
+    config: KeeperConfig,
+) {
     let leads = |view: &View| view.catalog_leader() == Some(me);
     loop {
         node.wait_for(leads).await;

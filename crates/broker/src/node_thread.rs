@@ -26,7 +26,7 @@ pub(crate) struct NodeHandle {
 pub(crate) enum Input {
     Event(Event),
     /// A rare request, from a thread that has no desk.
-    Ask(Box<Request>, oneshot::Sender<Reply>),
+    Ask(Request, oneshot::Sender<Reply>),
 }
 
 impl NodeHandle {
@@ -36,7 +36,7 @@ impl NodeHandle {
 
     pub async fn ask(&self, request: Request) -> Reply {
         let (sender, reply) = oneshot::channel();
-        self.inbox.post([Input::Ask(Box::new(request), sender)]);
+        self.inbox.post([Input::Ask(request, sender)]);
         reply.await.expect("the node answers every request")
     }
 
@@ -105,7 +105,7 @@ impl NodeThread {
         match input {
             Input::Event(event) => event,
             Input::Ask(request, asker) => {
-                Event::Request(desk::ticket(self.sorted.len(), self.askers.insert(asker)), *request)
+                Event::Request(desk::ticket(self.sorted.len(), self.askers.insert(asker)), request)
             }
         }
     }

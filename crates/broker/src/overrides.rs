@@ -104,9 +104,10 @@ fn known_keys() -> Vec<String> {
 
 fn flatten(table: Table) -> Vec<(String, Value)> {
     let leaves = |(key, value): (String, Value)| match value {
-        Value::Table(inner) => {
-            flatten(inner).into_iter().map(|(name, value)| (format!("{key}.{name}"), value)).collect()
-        }
+        Value::Table(inner) => flatten(inner)
+            .into_iter()
+            .map(|(name, value)| (format!("{key}.{name}"), value))
+            .collect(),
         value => vec![(key, value)],
     };
     table.into_iter().flat_map(leaves).collect()
@@ -118,7 +119,8 @@ mod tests {
 
     fn assign(assignments: &[&str]) -> Result<Settings> {
         let mut overrides = Overrides::default();
-        overrides.apply_assignments(&assignments.iter().map(|a| a.to_string()).collect::<Vec<_>>())?;
+        overrides
+            .apply_assignments(&assignments.iter().map(|a| a.to_string()).collect::<Vec<_>>())?;
         overrides.settings()
     }
 

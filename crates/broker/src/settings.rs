@@ -171,7 +171,10 @@ impl Settings {
         ensure!(self.seal.size <= ByteSize::gib(2), "set seal.size to 2GiB or less");
         ensure!(self.cold.memory >= ByteSize::mib(16), "set cold.memory to 16MiB or more");
         ensure!(self.topics.partitions > 0, "set topics.partitions to 1 or more");
-        ensure!((1..=64).contains(&self.tuning.client_threads), "set tuning.client_threads to 1-64");
+        ensure!(
+            (1..=64).contains(&self.tuning.client_threads),
+            "set tuning.client_threads to 1-64"
+        );
         ensure!(!self.tuning.chore_interval.is_zero(), "set tuning.chore_interval above zero");
         self.info().map(drop)
     }

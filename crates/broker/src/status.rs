@@ -93,13 +93,16 @@ impl Status {
     /// Every log has a leader, and all its replicas in sync.
     pub fn is_whole(&self) -> bool {
         let mut logs = self.shards.iter().map(|shard| &shard.log).chain([&self.catalog]);
-        self.caught_up && logs.all(|log| log.leader.is_some() && log.in_sync.len() >= log.replicas.len())
+        self.caught_up
+            && logs.all(|log| log.leader.is_some() && log.in_sync.len() >= log.replicas.len())
     }
 
     fn troubles(&self, view: &View) -> Vec<String> {
         let mut troubles = Vec::new();
         if !self.caught_up {
-            troubles.push("this broker has not caught up with the cluster, and serves no client".into());
+            troubles.push(
+                "this broker has not caught up with the cluster, and serves no client".into(),
+            );
         }
         if !self.writable {
             troubles.push("the cluster is read-only after a restore; run `weir resume`".into());
@@ -108,13 +111,17 @@ impl Status {
             troubles.push(format!("broker {} is down or cut off", broker.id));
         }
         if self.catalog.leader.is_none() {
-            troubles.push("the catalog has no leader: topics cannot change, and nothing is sealed".into());
+            troubles.push(
+                "the catalog has no leader: topics cannot change, and nothing is sealed".into(),
+            );
         }
         for shard in self.shards.iter().filter(|shard| shard.log.leader.is_none()) {
-            troubles.push(format!("shard {} has no leader, so its partitions are refused", shard.id));
+            troubles
+                .push(format!("shard {} has no leader, so its partitions are refused", shard.id));
         }
         for (id, report) in &view.brokers {
-            troubles.extend(report.troubles.iter().map(|trouble| format!("broker {id}: {trouble}")));
+            troubles
+                .extend(report.troubles.iter().map(|trouble| format!("broker {id}: {trouble}")));
         }
         troubles
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::{Command, ShardInfo};
+use weir_catalog::{Command, Outcome, Rejection, ShardInfo};
 use weir_log::{Checkpoint, Membership, Recovered};
 use weir_records::{Incarnation, Life, LogId, Moment, Position, ShardId};
 use weir_replica::{Replica, ReplicaConfig};
@@ -23,7 +23,7 @@ use crate::{BucketJob, NodeConfig};
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
 const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
-const DOWNLOAD_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(crate) type Hosts = BTreeMap<ShardId, Host>;
 
@@ -39,7 +39,8 @@ pub(crate) struct Hosting {
 enum Seed {
     Downloading,
     DownloadFailed(ReadFailure, Moment),
-    Downloaded(Bytes),
+    /// To be claimed at that moment.
+    Downloaded(Bytes, Moment),
     Claiming(Bytes),
 }
 
@@ -91,19 +92,25 @@ impl Hosting {
 
     pub fn downloaded(&mut self, now: Moment, log: LogId, state: Result<Bytes, ReadFailure>) {
         if let Some(seed @ Seed::Downloading) = self.seeds.get_mut(&log) {
-            let failed = |failure| Seed::DownloadFailed(failure, now + DOWNLOAD_AGAIN_AFTER);
-            *seed = state.map_or_else(failed, Seed::Downloaded);
+            let failed = |failure| Seed::DownloadFailed(failure, now + TRY_AGAIN_AFTER);
+            *seed = state.map_or_else(failed, |state| Seed::Downloaded(state, now));
         }
     }
 
-    pub fn claimed(&mut self, cx: &mut Context, log: LogId, granted: bool) {
-        let (LogId::Shard(id, incarnation), Some(Seed::Claiming(state))) =
-            (log, self.seeds.remove(&log))
-        else {
+    /// `outcome` is `None` if the claim's fate is unknown.
+    pub fn claimed(
+        &mut self,
+        cx: &mut Context,
+        log: LogId,
+        outcome: Option<Result<Outcome, Rejection>>,
+    ) {
+        let LogId::Shard(id, incarnation) = log else { return };
+        let Some(Seed::Claiming(state)) = self.seeds.remove(&log) else { return };
+        let info = cx.catalog.shards().get(&id).filter(|info| info.incarnation == incarnation);
+        let (Some(info), Some(Ok(_granted))) = (info, outcome) else {
+            self.seeds.insert(log, Seed::Downloaded(state, cx.now + TRY_AGAIN_AFTER));
             return;
         };
-        let info = cx.catalog.shards().get(&id).filter(|info| info.incarnation == incarnation);
-        let Some(info) = info.filter(|_| granted) else { return };
 
         let position = Position { term: incarnation.first_term(), index: info.seed.index };
         let membership = Membership { voters: info.seed.voters.clone(), ..Membership::default() };
@@ -126,7 +133,7 @@ impl Hosting {
     fn advance_seed(&mut self, cx: &mut Context, log: LogId, info: &ShardInfo, may_claim: bool) {
         let LogId::Shard(shard, incarnation) = log else { return };
         let begin = |cx: &mut Context| match info.seed.checkpoint {
-            None => Seed::Downloaded(Shard::first_checkpoint()),
+            None => Seed::Downloaded(Shard::first_checkpoint(), cx.now),
             Some(checkpoint) => {
                 cx.out
                     .outbox
@@ -137,7 +144,7 @@ impl Hosting {
         };
         let seed = match self.seeds.remove(&log).unwrap_or_else(|| begin(cx)) {
             Seed::DownloadFailed(_, retry_at) if cx.now >= retry_at => begin(cx),
-            Seed::Downloaded(state) if may_claim => {
+            Seed::Downloaded(state, claim_at) if may_claim && cx.now >= claim_at => {
                 let claim = Command::ClaimSeed { shard, incarnation, broker: cx.config.me };
                 cx.proposals.propose(cx.now, claim, Purpose::Seed(log));
                 Seed::Claiming(state)

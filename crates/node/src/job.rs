@@ -10,7 +10,7 @@ use weir_log::{Entry, LogReader, ReadError};
 use weir_records::encoding::Undecodable;
 use weir_records::{LogId, LogIndex, Position, Term};
 use weir_replica::ReadId;
-use weir_shard::{Contents, ReadBack};
+use weir_shard::{Contents, ReadBack, Shard};
 use weir_tier::{Attempt, Bucket, BucketError, ObjectRef, RangeName, ReadFailure, Run, Seal};
 
 const READ_BACK_STEP: usize = 4 << 20;
@@ -77,7 +77,10 @@ impl BucketJob {
                 Done(log, Finished::Uploaded { term, to: name.to, seal })
             }
             Transfer::DownloadSeed { log, checkpoint } => {
-                let state = weir_tier::download_checkpoint(bucket, &checkpoint).await;
+                let sealed = weir_tier::download_checkpoint(bucket, &checkpoint).await;
+                let unreadable = |why| ReadFailure::Unreadable(checkpoint.key, why);
+                let state =
+                    sealed.and_then(|s| Shard::first_checkpoint_after(&s).map_err(unreadable));
                 Done(log, Finished::SeedDownloaded(state))
             }
         }

@@ -16,8 +16,14 @@ const LONGEST_LOOKUP_WAIT: Duration = Duration::from_secs(5);
 
 pub(crate) enum Query {
     Fetch(Fetch),
-    /// Each lookup, and its answer once it has one: they may need different ranges in turn.
-    Lookup(Vec<(PartitionId, Lookup, Option<Result<Found, Refusal>>)>),
+    Lookup(Vec<Search>),
+}
+
+/// Searches may need different ranges in turn, so each keeps its answer once it has one.
+pub(crate) struct Search {
+    partition: PartitionId,
+    lookup: Lookup,
+    found: Option<Result<Found, Refusal>>,
 }
 
 pub(crate) enum Wait {
@@ -42,7 +48,8 @@ struct Led<'a> {
 
 impl Query {
     pub fn lookup(lookups: Vec<(PartitionId, Lookup)>) -> Self {
-        Self::Lookup(lookups.into_iter().map(|(id, lookup)| (id, lookup, None)).collect())
+        let search = |(partition, lookup)| Search { partition, lookup, found: None };
+        Self::Lookup(lookups.into_iter().map(search).collect())
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
@@ -50,7 +57,10 @@ impl Query {
             Self::Fetch(fetch) => (&fetch.partitions[..], &[][..]),
             Self::Lookup(lookups) => (&[][..], &lookups[..]),
         };
-        fetched.iter().map(|wanted| wanted.partition).chain(looked_up.iter().map(|l| l.0))
+        fetched
+            .iter()
+            .map(|wanted| wanted.partition)
+            .chain(looked_up.iter().map(|search| search.partition))
     }
 
     pub fn max_wait(&self) -> Duration {
@@ -75,14 +85,14 @@ impl Query {
                 }
                 Ok(Reply::Fetched(source.fetch(fetch)))
             }
-            Self::Lookup(lookups) => {
-                for (partition, lookup, found) in lookups.iter_mut().filter(|l| l.2.is_none()) {
-                    *found = source.look_up(*partition, *lookup).transpose();
+            Self::Lookup(searches) => {
+                for search in searches.iter_mut().filter(|search| search.found.is_none()) {
+                    search.found = source.look_up(search.partition, search.lookup).transpose();
                 }
-                if may_wait && lookups.iter().any(|(.., found)| found.is_none()) {
+                if may_wait && searches.iter().any(|search| search.found.is_none()) {
                     return Err(Wait::Loading);
                 }
-                let found = lookups.iter().map(|l| l.2.unwrap_or(Err(Refusal::CatchingUp)));
+                let found = searches.iter().map(|s| s.found.unwrap_or(Err(Refusal::CatchingUp)));
                 Ok(Reply::Found(found.collect()))
             }
         }

@@ -47,12 +47,14 @@ impl AdminArgs {
 impl Admin {
     pub fn new(url: &str) -> Result<Self> {
         let scheme = if url.contains("://") { "" } else { "http://" };
-        let client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?;
+        let client =
+            reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?;
         Ok(Self { url: format!("{scheme}{}", url.trim_end_matches('/')), client })
     }
 
     pub async fn status(&self) -> Result<Status> {
-        let get = async { self.client.get(format!("{}/v1/status", self.url)).send().await?.json().await };
+        let get =
+            async { self.client.get(format!("{}/v1/status", self.url)).send().await?.json().await };
         get.await.with_context(|| self.advice())
     }
 

@@ -45,13 +45,18 @@ pub async fn restore(RestoreArgs { config, brokers, json }: RestoreArgs) -> Resu
     let catalog = weir_broker::restore(&config.settings()?, brokers).await?;
     progress.finish_and_clear();
 
-    let (cluster, generation, topics) = (catalog.cluster(), catalog.generation(), catalog.topics().count());
+    let (cluster, generation, topics) =
+        (catalog.cluster(), catalog.generation(), catalog.topics().count());
     if json {
         println!("{}", json!({"cluster": cluster, "generation": generation, "topics": topics}));
     } else {
         println!("Restored cluster {cluster} as generation {generation}, with {topics} topics.");
-        println!("Stop every broker of the old generation: they can still acknowledge, but not seal.");
-        println!("Then run `weir broker` on all {brokers} brokers, and `weir resume` to allow writes.");
+        println!(
+            "Stop every broker of the old generation: they can still acknowledge, but not seal."
+        );
+        println!(
+            "Then run `weir broker` on all {brokers} brokers, and `weir resume` to allow writes."
+        );
     }
     Ok(())
 }

@@ -17,7 +17,8 @@ pub struct ConfigArgs {
 
 impl ConfigArgs {
     pub fn settings(&self) -> Result<Settings> {
-        let mut overrides = self.config.as_deref().map(Overrides::read).transpose()?.unwrap_or_default();
+        let mut overrides =
+            self.config.as_deref().map(Overrides::read).transpose()?.unwrap_or_default();
         overrides.apply_environment()?;
         overrides.apply_assignments(&self.set)?;
         overrides.settings()

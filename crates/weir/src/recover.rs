@@ -51,7 +51,8 @@ pub async fn revive(args: ReviveArgs) -> Result<()> {
         "this loses whatever shard {shard} acknowledged but had not sealed; if its brokers cannot \
          be brought back, add --lose-unsealed-records"
     );
-    let among = status.brokers.iter().filter(|broker| broker.ready).map(|broker| broker.id).collect();
+    let among =
+        status.brokers.iter().filter(|broker| broker.ready).map(|broker| broker.id).collect();
     admin.post("revive", &Revive { shard, incarnation: before.incarnation, among }).await?;
     let is_led = |status: &Status| status.shard(shard).is_some_and(|s| s.log.leader.is_some());
     wait_until(&admin, is_led).await?;

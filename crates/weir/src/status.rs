@@ -47,7 +47,10 @@ fn print_logs(status: &Status) {
         let leader = log.leader.map_or("none".into(), |leader| leader.to_string());
         let (replicas, in_sync) = (list(&log.replicas), list(&log.in_sync));
         let used = format!("{:.0}%", log.fullness * 100.0);
-        println!("{name:<9}{leader:<8}{:<10}{replicas:<11}{in_sync:<11}{used:<10}{unsealed}", log.term);
+        println!(
+            "{name:<9}{leader:<8}{:<10}{replicas:<11}{in_sync:<11}{used:<10}{unsealed}",
+            log.term
+        );
     };
     println!("\nSHARD    LEADER  TERM      REPLICAS   IN SYNC    LOG USED  UNSEALED");
     row("catalog", &status.catalog, "");

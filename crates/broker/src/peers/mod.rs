@@ -111,7 +111,8 @@ impl Peers {
     async fn greet(&self, stream: &mut TcpStream) -> io::Result<BrokerId> {
         let Shared { me, address, cluster, known, .. } = &*self.0;
         let others = known.borrow().iter().map(|(&id, peer)| (id, peer.address.clone())).collect();
-        let ours = Greeting { cluster: cluster.get(), broker: *me, address: address.clone(), others };
+        let ours =
+            Greeting { cluster: cluster.get(), broker: *me, address: address.clone(), others };
         let theirs = greeting::exchange(stream, &ours).await?;
 
         self.meet(theirs.broker, &theirs.address, true);

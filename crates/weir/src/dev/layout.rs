@@ -50,9 +50,11 @@ impl Layout {
 
     pub fn check_ports(&self) -> Result<()> {
         let blocks = [Block::Kafka, Block::Peer, Block::Admin];
-        let of_brokers = (0..self.brokers).flat_map(|id| blocks.map(|block| self.address(block, id)));
+        let of_brokers =
+            (0..self.brokers).flat_map(|id| blocks.map(|block| self.address(block, id)));
         for address in of_brokers.chain([self.bucket_address()]) {
-            let advice = || format!("{address} is taken; stop what uses it, or give another --port");
+            let advice =
+                || format!("{address} is taken; stop what uses it, or give another --port");
             TcpListener::bind(address).with_context(advice)?;
         }
         Ok(())
@@ -90,7 +92,8 @@ impl Layout {
         defaults.set("log.capacity", "4GB")?;
         defaults.set("seal.interval", "5s")?;
         defaults.set("topics.auto_create", true)?;
-        defaults.set("tuning.client_threads", (cores * 2 / 3 / i64::from(self.brokers)).clamp(1, 4))?;
+        defaults
+            .set("tuning.client_threads", (cores * 2 / 3 / i64::from(self.brokers)).clamp(1, 4))?;
         defaults.set("bucket.name", BUCKET)?;
         defaults.set("bucket.access_key", ACCESS_KEY)?;
         defaults.set("bucket.secret_key", SECRET_KEY)?;

@@ -78,9 +78,14 @@ async fn serve(args: &Args, layout: &Layout, children: &mut Children) -> Result<
     let mut brokers = Vec::new();
     for Settings { id, data_dir, .. } in settings.iter().cloned() {
         let command = layout.broker_command(id)?;
-        let pid = children.start(&format!("broker {id}"), &command, &layout.log(&format!("broker-{id}")))?;
+        let pid = children.start(
+            &format!("broker {id}"),
+            &command,
+            &layout.log(&format!("broker-{id}")),
+        )?;
         let settings = &settings[usize::from(id)];
-        let (kafka, admin) = (settings.kafka_address(), format!("http://{}", settings.admin_address()));
+        let (kafka, admin) =
+            (settings.kafka_address(), format!("http://{}", settings.admin_address()));
         brokers.push(BrokerEntry { id, pid, kafka: kafka.to_string(), admin, data_dir, command });
     }
     let status = wait_until_ready(&brokers, children).await?;
@@ -99,7 +104,8 @@ async fn serve(args: &Args, layout: &Layout, children: &mut Children) -> Result<
 
 /// Founds or restores the cluster, unless some broker already has a log.
 async fn begin(args: &Args, layout: &Layout, settings: &[Settings]) -> Result<()> {
-    let is_used = |broker: &&Settings| broker.data_dir.read_dir().is_ok_and(|mut d| d.next().is_some());
+    let is_used =
+        |broker: &&Settings| broker.data_dir.read_dir().is_ok_and(|mut d| d.next().is_some());
     match (settings.iter().find(is_used), args.restore) {
         (Some(_), false) => {}
         (Some(broker), true) => bail!(
@@ -110,7 +116,9 @@ async fn begin(args: &Args, layout: &Layout, settings: &[Settings]) -> Result<()
         (None, false) => {
             let shards = args.shards.unwrap_or(layout.brokers);
             let founded = weir_broker::found(&settings[0], layout.brokers, shards).await;
-            founded.context("cannot found a cluster (to rebuild one from its bucket, add --restore)")?;
+            founded.context(
+                "cannot found a cluster (to rebuild one from its bucket, add --restore)",
+            )?;
         }
     }
     Ok(())
@@ -124,7 +132,9 @@ async fn wait_until_ready(brokers: &[BrokerEntry], children: &mut Children) -> R
         for look in 1.. {
             children.expect_alive()?;
             last = admin.status().await.ok();
-            if last.as_ref().is_some_and(Status::is_whole) && TcpStream::connect(&broker.kafka).await.is_ok() {
+            if last.as_ref().is_some_and(Status::is_whole)
+                && TcpStream::connect(&broker.kafka).await.is_ok()
+            {
                 break;
             }
             if let Some(status) = last.as_ref().filter(|_| look % 400 == 0) {
@@ -139,7 +149,11 @@ async fn wait_until_ready(brokers: &[BrokerEntry], children: &mut Children) -> R
 fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout) {
     let ClusterFile { bootstrap, brokers, .. } = cluster;
     let (first, dir) = (&brokers[0], layout.dir.display());
-    println!("Weir is ready: {} brokers and {} shards, in {dir}.\n", brokers.len(), status.shards.len());
+    println!(
+        "Weir is ready: {} brokers and {} shards, in {dir}.\n",
+        brokers.len(),
+        status.shards.len()
+    );
     println!("  bootstrap  {bootstrap}");
     println!("  produce    echo hello | kcat -b {} -P -t scans", first.kafka);
     println!("  consume    kcat -b {} -C -t scans -e", first.kafka);
