@@ -95,7 +95,7 @@ impl Replica {
         if !store.exists() || !store.holds(stretch.after) || stretch.after.index < store.commit {
             return;
         }
-        let (held, fitting) = store.fit(&stretch.entries);
+        let (held, fitting) = store.fit(&stretch.entries, store.space.reserve() / 2);
         let Some(copying) = self.copying(nonce).filter(|copying| copying.reached == stretch.after)
         else {
             return;

@@ -229,6 +229,10 @@ impl Replica {
             // Of two that stand at once, one must give way.
             let later = self.now + timing.round_trip() * 3;
             self.election.stand_at = self.election.stand_at.max(later);
+            if self.raft.state == StateRole::PreCandidate {
+                self.step_down();
+                self.election.stand_at = later;
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use weir_records::{BrokerId, LogIndex, Term};
 use crate::Replica;
 use crate::config::FOLLOWER_BACKLOG_BYTES;
 use crate::library::{message, stub};
-use crate::message::{Alive, Body, Heartbeat, Stretch};
+use crate::message::{Alive, Append, Body, Heartbeat, Stretch};
 
 impl Replica {
     pub(crate) fn on_heartbeat(&mut self, from: BrokerId, heartbeat: Heartbeat) {
@@ -34,14 +34,8 @@ impl Replica {
         self.send(from, Body::Alive(alive));
     }
 
-    pub(crate) fn on_append(
-        &mut self,
-        from: BrokerId,
-        term: Term,
-        commit: LogIndex,
-        stretch: Stretch,
-    ) {
-        let Stretch { after, mut entries } = stretch;
+    pub(crate) fn on_append(&mut self, from: BrokerId, append: Append) {
+        let Append { term, base, commit, stretch: Stretch { after, mut entries } } = append;
         let (store, committed) = (self.store(), self.store().committed());
         // No leader sends these, and the library would panic on them.
         if (after.index >= committed.index && after.term < committed.term && term >= self.term())
@@ -50,7 +44,11 @@ impl Replica {
             return;
         }
         if term >= self.term() && store.holds(after) && !entries.is_empty() {
-            let (held, fitting) = store.fit(&entries);
+            // A follower may have to lead, so it keeps room for that. And it does not fill up on
+            // entries that its leader has already dropped: the leader's checkpoint will free it.
+            let spare =
+                if store.base() < base { self.config.quota / 8 } else { store.space.reserve() / 2 };
+            let (held, fitting) = store.fit(&entries, spare);
             self.is_full = fitting < entries.len();
             entries.truncate(if self.writes.backlog < FOLLOWER_BACKLOG_BYTES {
                 fitting

@@ -173,7 +173,7 @@ impl Replica {
         }
     }
 
-    /// A follower may fill its log to the brim and then be elected. It could not propose the entry
+    /// A follower with a small quota may fill up and then be elected. It could not propose the entry
     /// that frees it, but a voter with room can.
     fn hand_over_if_full(&mut self) {
         let scant = self.config.quota / 128;

@@ -13,7 +13,7 @@ use weir_log::{Change, Entry, EntryKind, Vote};
 use weir_records::{BrokerId, LogIndex, Position, Term};
 
 use crate::Replica;
-use crate::message::{Ballot, Body, Stretch};
+use crate::message::{Append, Ballot, Body, Stretch};
 use crate::store::Store;
 
 /// The window that matters is in bytes, and is kept in `replication`.
@@ -262,7 +262,12 @@ impl Replica {
                     Some(_) => std::mem::take(offered),
                 };
                 let stretch = Stretch { after: position, entries };
-                Body::Append { term, commit: LogIndex(message.commit), stretch }
+                Body::Append(Append {
+                    term,
+                    base: self.store().base(),
+                    commit: LogIndex(message.commit),
+                    stretch,
+                })
             }
             MessageType::MsgAppendResponse if message.reject => {
                 let hint = Position { index: LogIndex(message.reject_hint), ..position };

@@ -41,10 +41,12 @@ impl Replica {
         let is_for_me = message.receiver == Some(self.config.life);
         match message.body {
             Body::Challenge(challenge) => {
-                self.post(from, Some(message.sender), Body::Proof(challenge));
+                // Ours goes first. The peer speaks as soon as it has our proof, and would not be
+                // heard if its own came after that.
                 if !is_adopted {
                     self.challenge(from);
                 }
+                self.post(from, Some(message.sender), Body::Proof(challenge));
             }
             Body::Proof(_) if is_for_me && is_adopted => self.proved_alive(from),
             Body::Proof(challenge) if is_for_me => self.adopt(from, message.sender, challenge),

@@ -60,11 +60,7 @@ pub(crate) enum Body {
 
     Heartbeat(Heartbeat),
     Alive(Alive),
-    Append {
-        term: Term,
-        commit: LogIndex,
-        stretch: Stretch,
-    },
+    Append(Append),
     Appended {
         term: Term,
         through: LogIndex,
@@ -101,6 +97,15 @@ pub(crate) enum Ballot {
     Real,
     /// Called by the leader itself, so nobody waits for that leader to fall silent.
     HandOver,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub term: Term,
+    /// The index of the leader's checkpoint.
+    pub base: LogIndex,
+    pub commit: LogIndex,
+    pub stretch: Stretch,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -169,7 +174,7 @@ type Label = (Term, EntryKind, usize);
 impl Message {
     pub fn lane(&self) -> Lane {
         match self.body {
-            Body::Append { .. } => Lane::Data,
+            Body::Append(_) => Lane::Data,
             Body::Install { .. } | Body::CopiedCheckpoint(..) | Body::CopiedEntries { .. } => {
                 Lane::Bulk
             }
@@ -180,7 +185,7 @@ impl Message {
     /// Appends the frame's parts to `out`.
     pub fn encode(&self, out: &mut Vec<Bytes>) {
         let (entries, state): (&[Entry], _) = match &self.body {
-            Body::Append { stretch, .. } | Body::CopiedEntries { stretch, .. } => {
+            Body::Append(Append { stretch, .. }) | Body::CopiedEntries { stretch, .. } => {
                 (&stretch.entries, None)
             }
             Body::Install { checkpoint, .. } | Body::CopiedCheckpoint(_, checkpoint) => {
@@ -204,7 +209,7 @@ impl Message {
         let (sender, receiver, mut body, labels): (_, _, Body, Vec<Label>) =
             encoding::decode(&head)?;
         match &mut body {
-            Body::Append { stretch, .. } | Body::CopiedEntries { stretch, .. } => {
+            Body::Append(Append { stretch, .. }) | Body::CopiedEntries { stretch, .. } => {
                 stretch.fill(&labels, &mut bytes)?;
             }
             Body::Install { checkpoint, .. } | Body::CopiedCheckpoint(_, checkpoint) => {
@@ -253,7 +258,9 @@ impl Body {
             | Self::Heartbeat(Heartbeat { term, .. })
             | Self::Alive(Alive { term, .. })
             | Self::Appended { term, .. } => is_term(*term),
-            Self::Append { term, stretch, .. } => is_term(*term) && stretch.last().term <= *term,
+            Self::Append(Append { term, stretch, .. }) => {
+                is_term(*term) && stretch.last().term <= *term
+            }
             Self::Mismatch { term, hint, .. } => is_term(*term) && is_plausible(*hint),
             Self::Install { term, checkpoint } => {
                 is_term(*term) && checkpoint.is_well_formed() && checkpoint.position.term <= *term

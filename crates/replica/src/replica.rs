@@ -140,7 +140,7 @@ impl Replica {
             Body::Vote { term, ballot, granted } => self.on_vote(from, term, ballot, granted),
             Body::Stand { term } => self.on_stand(from, term),
             Body::Heartbeat(heartbeat) => self.on_heartbeat(from, heartbeat),
-            Body::Append { term, commit, stretch } => self.on_append(from, term, commit, stretch),
+            Body::Append(append) => self.on_append(from, append),
             Body::Install { term, checkpoint } => self.on_install(from, term, checkpoint.into()),
             Body::Alive(alive) => self.on_alive(from, alive),
             Body::Appended { term, through } => self.on_appended(from, term, through),

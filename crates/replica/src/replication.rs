@@ -12,7 +12,7 @@ use weir_records::{BrokerId, LogIndex, Moment, Position, Term};
 
 use crate::config::WINDOW_BYTES;
 use crate::library::message;
-use crate::message::Body;
+use crate::message::{Append, Body};
 use crate::reads::Reader;
 use crate::tail::cost;
 use crate::{Replica, Round};
@@ -158,7 +158,7 @@ impl Replica {
     pub(crate) fn clear_for_sending(&mut self, peer: BrokerId, body: &Body) -> bool {
         let (now, timing) = (self.now, self.config.timing);
         match body {
-            Body::Append { commit, stretch, .. } => {
+            Body::Append(Append { commit, stretch, .. }) => {
                 let last = stretch.last().index;
                 let is_pipelined = self.state_of(peer) == Some(ProgressState::Replicate);
                 let is_withheld = self.is_withheld(peer, last);

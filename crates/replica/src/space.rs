@@ -36,9 +36,13 @@ impl Space {
         self.limit.saturating_sub(self.used)
     }
 
-    /// The last of the room is for new leaders' first entries.
     pub fn room_for_proposals(&self) -> u64 {
-        self.room().saturating_sub((self.quota / 64).min(1 << 20))
+        self.room().saturating_sub(self.reserve())
+    }
+
+    /// The last of the room, which is for new leaders' first entries.
+    pub fn reserve(&self) -> u64 {
+        (self.quota / 64).min(1 << 20)
     }
 
     /// The room there would be with the log cut after `index`.

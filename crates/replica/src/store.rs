@@ -110,15 +110,15 @@ impl Store {
     }
 
     /// How many of these consecutive entries the log holds already, and how many it would hold
-    /// after taking as many as its quota allows.
-    pub fn fit(&self, entries: &[Entry]) -> (usize, usize) {
+    /// after taking as many as leave `spare` bytes free. Only a leader's first entry may use those.
+    pub fn fit(&self, entries: &[Entry], spare: u64) -> (usize, usize) {
         let held = entries.iter().take_while(|entry| self.holds(entry.position)).count();
         let Some(first) = entries.get(held) else { return (held, held) };
         let room = self.space.room_after(LogIndex(first.position.index.0 - 1));
         let mut bytes = 0;
         let fitting = entries[held..].iter().take_while(|entry| {
             bytes += cost(entry);
-            bytes <= room
+            bytes + if entry.data.is_empty() { 0 } else { spare } <= room
         });
         (held, held + fitting.count())
     }

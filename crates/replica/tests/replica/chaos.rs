@@ -171,6 +171,14 @@ fn no_committed_entry_is_lost_no_confirmation_is_stale_and_calm_brings_progress(
     assert!(reads > 0 && confirmations > 0, "the load exercised nothing");
 }
 
+/// In each of these, followers once filled up and the log stopped for good.
+#[test]
+fn seeds_that_once_failed() {
+    for seed in [4828, 7271, 10687, 11155, 15084] {
+        Chaos::run(seed);
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     assert_eq!(Chaos::run(7), Chaos::run(7));

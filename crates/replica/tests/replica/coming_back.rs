@@ -142,6 +142,10 @@ fn damage_found_by_a_read_is_repaired_from_a_peer() {
 fn an_acknowledgement_from_an_earlier_life_commits_nothing() {
     let mut cluster = Cluster::of_three();
     cluster.tapped = Some(Vec::new());
+    // So that what is delayed includes this life's answer to a challenge.
+    cluster.kill(B);
+    cluster.start(B);
+    cluster.run(20);
     cluster.cuts.extend([(B, A), (A, C)]);
     let x = cluster.propose(A, 10).unwrap();
     cluster.run(20);
@@ -161,18 +165,20 @@ fn an_acknowledgement_from_an_earlier_life_commits_nothing() {
 #[test]
 fn a_commit_made_between_two_answers_is_still_copied() {
     let mut cluster = Cluster::of_three();
+    let before_x = cluster.brokers[B].disk.image();
     cluster.tapped = Some(Vec::new());
     cluster.brokers[A].stalled_until = u64::MAX;
     cluster.cuts.insert((A, C));
     let x = cluster.propose(A, 10).unwrap();
     cluster.run(20);
-    let delayed = cluster.tapped.take().unwrap();
+    let delayed = cluster.tapped.replace(Vec::new()).unwrap();
 
-    // C answers the emptied B before x reaches it. A has not heard of B's new life, so it counts
+    // C answers the rolled-back B before x reaches it. A has not heard of B's new life, so it counts
     // the old one, commits, and dies before its own disk has x.
-    cluster.restart_with(B, Disk::default());
+    cluster.restart_with(B, before_x);
     cluster.cuts.insert((B, A));
     cluster.run(20);
+    let first_round = cluster.tapped.take().unwrap();
     cluster.cuts.extend([(B, C), (C, B)]);
     for (from, to, frame) in delayed.into_iter().filter(|(_, to, _)| *to == C) {
         cluster.deliver(from, to, frame);
@@ -183,8 +189,31 @@ fn a_commit_made_between_two_answers_is_still_copied() {
     cluster.isolate(C);
     cluster.cuts.remove(&(B, A));
 
+    // Both have now answered once. A duplicate of C's answer must not pass for its second.
+    cluster.run(100);
+    for (from, to, frame) in first_round.into_iter().filter(|(from, to, _)| (*from, *to) == (C, B))
+    {
+        cluster.deliver(from, to, frame);
+    }
     cluster.run(2000);
     assert!(cluster.replica(B).is_mute());
     cluster.cuts.clear();
     cluster.run_until(2000, |cluster| cluster.has_applied(B, x));
+}
+
+#[test]
+fn a_rejoined_replica_counts_as_having_voted_in_the_highest_term() {
+    let mut cluster = Cluster::of_three();
+    // C stands in a term that no log shows. For all B knows, it has voted in it.
+    cluster.cuts.extend([(C, A), (C, B)]);
+    cluster.replica(A).hand_over(Some(id(C)));
+    cluster.run(20);
+    let term = cluster.replica(C).term();
+    assert!(term > cluster.replica(A).term());
+
+    cluster.restart_with(B, Disk::default());
+    cluster.cuts.remove(&(C, B));
+    cluster.run_until(100, |cluster| cluster.brokers[B].disk.is_marked);
+    let vote = cluster.brokers[B].disk.recover().unwrap().vote;
+    assert_eq!((vote.term, vote.voted_for), (term, Some(id(B))));
 }

@@ -122,3 +122,15 @@ fn under_load_confirmation_and_commit_cost_no_messages_and_almost_no_writes() {
     assert!(cluster.tally.writes - before.writes <= 3 * (500 + 11));
     assert_eq!(cluster.tally.reads, 0);
 }
+
+#[test]
+fn a_vote_counts_only_once_it_is_durable() {
+    let mut cluster = Cluster::of_three();
+    cluster.brokers[C].stalled_until = cluster.millis + 2000;
+    cluster.kill(A);
+    for _ in 0..1990 {
+        cluster.run(1);
+        assert_eq!(cluster.leader(), None);
+    }
+    cluster.commit(10);
+}

@@ -1,6 +1,7 @@
 //! Changing who holds a log.
 
 use crate::cluster::{A, B, C, Cluster, D, membership};
+use crate::disk::Disk;
 
 #[test]
 fn a_log_founded_on_one_broker_grows_to_three_voters_and_ninety_learners() {
@@ -49,4 +50,23 @@ fn a_disk_from_before_a_change_of_members_asks_the_new_ones_and_not_the_removed(
     assert!(cluster.replica(B).is_mute());
     cluster.start(D);
     cluster.run_until(200, |cluster| !cluster.replica(B).is_mute());
+}
+
+#[test]
+fn a_new_voter_cannot_commit_with_the_leader_behind_the_backs_of_the_old_ones() {
+    let mut cluster = Cluster::new(1, 3, &[A, B]);
+    cluster.want(membership(&[A, B], &[C]));
+    cluster.run(200);
+    cluster.cuts.insert((A, B));
+    cluster.want(membership(&[A, B, C], &[]));
+    cluster.run(20);
+    cluster.propose(A, 10).unwrap();
+    cluster.run(200);
+
+    // A forgets the promotion, and B, the only voter that A knows to ask, never heard of it.
+    cluster.isolate(C);
+    cluster.cuts.remove(&(A, B));
+    cluster.restart_with(A, Disk::default());
+    cluster.commit(10);
+    cluster.commit(10);
 }

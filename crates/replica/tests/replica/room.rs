@@ -60,3 +60,17 @@ fn a_laggard_is_served_from_the_disk_or_with_the_checkpoint() {
         assert_eq!(cluster.tally.reads == 0, truncates);
     }
 }
+
+#[test]
+fn a_leader_that_was_elected_with_a_full_log_hands_over_to_one_with_room() {
+    let mut cluster = Cluster::of_three();
+    while cluster.propose(A, 100).is_some() {
+        cluster.run(1);
+    }
+    cluster.run(100);
+    cluster.truncate(C);
+    cluster.kill(A);
+    cluster.run_until(100, |cluster| cluster.leader() == Some(B));
+    cluster.run_until(100, |cluster| cluster.leader() == Some(C));
+    cluster.commit(1000);
+}
