@@ -258,6 +258,8 @@ impl Run {
         self.disk.disarm();
         let files = self.disk.files();
         let (name, size) = &files[self.rng.random_range(0..files.len())];
+        // A segment is empty if the process died making it.
+        let size = (*size).max(1);
         match (self.rng.random_range(0..6), self.image.take()) {
             (0, Some((image, states))) => {
                 self.disk.roll_back(&image);
@@ -265,8 +267,8 @@ impl Run {
                 return Fault::RollBack;
             }
             (1, _) => self.disk.remove_file(name),
-            (2, _) => self.disk.truncate_file(name, self.rng.random_range(0..*size)),
-            _ => self.disk.flip_bit(name, self.rng.random_range(0..*size)),
+            (2, _) => self.disk.truncate_file(name, self.rng.random_range(0..size)),
+            _ => self.disk.flip_bit(name, self.rng.random_range(0..size)),
         }
         Fault::Damage
     }
