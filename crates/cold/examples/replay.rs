@@ -25,6 +25,9 @@ use weir_local_s3::{ACCESS_KEY, BUCKET, Faults, Latency, LocalS3, SECRET_KEY};
 use weir_records::{Offset, PartitionId, batches};
 use weir_tier::{BucketConfig, FANOUT, History, S3Bucket};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const TOPICS: u32 = 40;
 const PARTITIONS: u32 = 10;
 
@@ -38,8 +41,8 @@ struct Args {
     /// Of 256 MiB each, in the temporary directory
     #[arg(long, default_value_t = 12)]
     ranges: u64,
-    /// What each reader of a crowd takes, in MB/s
-    #[arg(long, default_value_t = 1.65)]
+    /// What a crowd takes in all, in MB/s. Each reader's pace is in proportion to its topic
+    #[arg(long, default_value_t = 330.0)]
     pace: f64,
 }
 
@@ -106,11 +109,14 @@ fn replays(args: &Args, scenario: Scenario, history: &History) -> Vec<Replay> {
         Scenario::Topics => (TOPICS, 1, f64::INFINITY),
         Scenario::Crowd => (TOPICS, 5, args.pace * 1e6),
     };
+    let all: u64 = history.partitions().map(|(_, end)| end.0).sum();
     let replay = |topic, part: u64| {
         let partitions = history.partitions().filter(|(id, _)| id.topic.0 == topic);
         let mark = |end: Offset, part| Offset(end.0 * part / parts);
         let cursors = partitions.map(|(id, end)| (id, mark(end, part), mark(end, part + 1)));
-        Replay { cursors: cursors.collect(), bytes_per_s }
+        let cursors: Vec<_> = cursors.collect();
+        let own: u64 = cursors.iter().map(|(_, from, stop)| stop.0 - from.0).sum();
+        Replay { cursors, bytes_per_s: bytes_per_s * own as f64 / all as f64 }
     };
     (0..topics * parts as u32).map(|n| replay(n % topics, (n / topics).into())).collect()
 }
