@@ -42,7 +42,7 @@ impl Search {
         let rank = |record: &RecordTime| (record.timestamp, Reverse(record.offset));
         let (pages, offsets) = (self.reader.pages(), self.offsets.clone());
         let mut newest = None;
-        for extent in self.history.newest_among(pages, self.partition, offsets).await? {
+        for extent in self.history.newest(pages, self.partition, offsets).await? {
             let bytes = self.load(&extent).await?;
             for batch in batches(&bytes) {
                 let at_best = (batch.max_timestamp(), Reverse(batch.base_offset()));

@@ -44,19 +44,9 @@ impl History {
         Ok(self.search(index, partition, matches).await?.first().copied())
     }
 
-    /// At most two extents, in order, one of which has the first record with the highest timestamp
-    /// from `from` on. There are two when `from` falls inside an extent that may have it.
+    /// At most three extents, one of which has the first record with the highest timestamp among
+    /// `offsets`. There are several when a bound falls inside an extent that may have it.
     pub async fn newest(
-        &self,
-        index: &dyn IndexSource,
-        partition: PartitionId,
-        from: Offset,
-    ) -> Result<Vec<Extent>, ReadFailure> {
-        self.newest_among(index, partition, from..Offset(u64::MAX)).await
-    }
-
-    /// Like [`Self::newest`], with one more extent if the end falls inside one that may have it.
-    pub async fn newest_among(
         &self,
         index: &dyn IndexSource,
         partition: PartitionId,

@@ -102,7 +102,7 @@ async fn mutated_histories_seals_and_keys_cause_no_panic() {
     for _ in 0..10_000 {
         if let Ok(history) = decode::<History>(&mutate(&history, rng)) {
             let _ = history.locate(&index, partition(1), Offset(3)).await;
-            let _ = history.newest(&index, partition(1), Offset(3)).await;
+            let _ = history.newest(&index, partition(1), Offset(3)..Offset(u64::MAX)).await;
             let _ = history.start_for_size(&index, partition(1), Offset(3), 500).await;
             let _ = sweep(&world.bucket, &history, SHARD, &|_| Some(Offset(9)), 9).await;
         }

@@ -187,7 +187,7 @@ async fn check_lookups(world: &World, partition: PartitionId, rng: &mut StdRng) 
         let first = rest.iter().find(|extent| extent.max_timestamp >= time).copied();
         assert_eq!(history.find_time(&index, partition, from, time).await, Ok(first));
 
-        let newest = history.newest(&index, partition, from).await.unwrap();
+        let newest = history.newest(&index, partition, from..Offset(u64::MAX)).await.unwrap();
         let whole = &rest[usize::from(rest[0].base < from)..];
         for candidates in [rest, whole] {
             let best = candidates.iter().rev().max_by_key(|extent| extent.max_timestamp);
