@@ -171,7 +171,7 @@ fn measure(
         "  {:.2} CPU seconds per GB on the cold threads",
         per_gb(cpu_micros.load(Relaxed)) / 1e6
     );
-    println!("  longest fetch: {:.0?}", longest_waits.into_iter().max().unwrap_or_default());
+    println!("  longest fetch: {:.1?}", longest_waits.into_iter().max().unwrap_or_default());
     Ok(())
 }
 
