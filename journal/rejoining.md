@@ -47,4 +47,4 @@ a proof overtook the counter-challenge, so the first message after every handsha
 **Known limits.**
 - A sole voter is its own majority. It asks its contacts and learners for 300 ms, in case its disk is from before the log
   grew, and then starts alone.
-- The membership rules above are argued and tested with seeds and stories, not model-checked.
+- Withholding the promotion was not enough: [the model](model-checking.md) found other ways round it.

@@ -88,6 +88,13 @@ impl Census {
         })
     }
 
+    /// Its promotion may not have reached the old voters, who can settle that without it. A sole
+    /// voter cannot, but is its own majority.
+    pub fn is_promoting(&self, broker: BrokerId) -> bool {
+        let old = &self.settled.voters;
+        old.len() > 1 && !old.contains(&broker) && self.voters().contains(&broker)
+    }
+
     pub fn highest_term(&self) -> Term {
         self.counted().map(|(_, answer)| answer.term).max().unwrap_or_default()
     }

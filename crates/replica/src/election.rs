@@ -237,7 +237,7 @@ impl Replica {
     }
 
     pub(crate) fn on_vote(&mut self, from: BrokerId, term: Term, ballot: Ballot, granted: bool) {
-        if granted && !self.is_log_durable() {
+        if granted && (!self.is_log_durable() || self.is_vote_premature(from)) {
             return;
         }
         let kind = match ballot {

@@ -28,7 +28,8 @@ impl Replica {
         let mut next = present.clone();
         let everyone = self.wanted.voters.union(&self.wanted.learners);
         next.learners = everyone.filter(|broker| !next.voters.contains(broker)).copied().collect();
-        if let Some(ready) = self.next_to_promote(present) {
+        let ready = self.next_to_promote(present);
+        if let Some(ready) = ready {
             next.learners.remove(&ready);
             next.voters.insert(ready);
         } else if let Some(leaving) = self.next_to_remove(present) {
@@ -39,7 +40,9 @@ impl Replica {
             // copy it could neither stand nor vote for a shorter log.
             next.voters.remove(&leaving);
         }
-        if next != *present {
+        if next != *present && self.takes_proposals() {
+            // The library would commit at once whatever the leader shares with the new voter.
+            ready.into_iter().for_each(|ready| self.reset_progress(ready));
             // If this is refused, a later poll tries again.
             let _ = self.propose_as(EntryKind::Membership, encoding::encode(&next));
         }
@@ -71,19 +74,31 @@ impl Replica {
         (live > (present.voters.len() - 1) / 2).then_some(leaving)
     }
 
-    /// A learner is sent the entry that promotes it only once a majority of the old voters holds
-    /// it. Otherwise the leader could lose its disk, and then rejoin by asking the old voters, none
-    /// of whom knows of the new one that it has voted for or committed with.
-    pub(crate) fn is_withheld(&self, peer: BrokerId, index: LogIndex) -> bool {
-        let store = self.store();
-        let Some(pending) = store.pending_membership().filter(|&at| at <= index) else {
+    /// A learner that is being promoted is sent nothing, and counts for nothing, until a majority of
+    /// the old voters holds the promotion. Otherwise the leader could lose its disk, and then rejoin
+    /// by asking the old voters, none of whom knows of the new one that it has committed with.
+    pub(crate) fn is_withheld(&self, peer: BrokerId) -> bool {
+        let (Some((at, old)), Some(leadership)) = (self.promotion_of(peer), &self.leadership)
+        else {
             return false;
         };
-        let old: &BTreeSet<_> = &store.membership_at(LogIndex(pending.0 - 1)).voters;
-        let holders = old.iter().filter(|&&voter| self.matched(voter) >= pending).count();
-        store.membership().voters.contains(&peer)
-            && !old.contains(&peer)
-            && holders <= old.len() / 2
+        // As with any commit, only an entry of this term makes sure that they will keep it.
+        let owed = at.max(leadership.first);
+        old.iter().filter(|&&voter| self.matched(voter) >= owed).count() <= old.len() / 2
+    }
+
+    /// Likewise, a term must not be won without a majority of the old voters. If they are odd in
+    /// number, every majority of the new ones includes one.
+    pub(crate) fn is_vote_premature(&self, peer: BrokerId) -> bool {
+        self.promotion_of(peer).is_some_and(|(_, old)| old.len().is_multiple_of(2))
+    }
+
+    /// If the peer's promotion is not known to be committed: where it is, and who voted before.
+    fn promotion_of(&self, peer: BrokerId) -> Option<(LogIndex, &BTreeSet<BrokerId>)> {
+        let store = self.store();
+        let at = store.pending_membership()?;
+        let old = &store.membership_at(LogIndex(at.0 - 1)).voters;
+        (store.membership().voters.contains(&peer) && !old.contains(&peer)).then_some((at, old))
     }
 
     /// If the peer is no voter, arranges to tell it so once a quorum has confirmed this leader.

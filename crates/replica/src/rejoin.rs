@@ -162,6 +162,10 @@ impl Replica {
             self.rejoin.iter_mut().for_each(|rejoin| rejoin.began = self.now);
             return;
         }
+        // A copy would bring it the entry that a leader withholds.
+        if census.is_promoting(me) && !rejoin.is_vouched {
+            return;
+        }
         // Not even the operator's word lets the log end before what has been applied from it.
         if (census.lost_majority().is_none() || rejoin.is_vouched) && best.index >= self.applied {
             self.be_admitted(census.highest_term(), None, source, best);

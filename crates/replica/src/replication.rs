@@ -151,7 +151,7 @@ impl Replica {
         let (follower, progress) = (self.follower(peer)?, self.progress(peer)?);
         let next = LogIndex(progress.next_idx);
         let is_open = follower.in_flight_bytes < WINDOW_BYTES && !progress.is_paused();
-        (is_open && self.is_live(peer) && !self.is_withheld(peer, next)).then_some(next)
+        (is_open && self.is_live(peer) && !self.is_withheld(peer)).then_some(next)
     }
 
     /// Books a message that the library wants sent, or holds it back as if it had been lost.
@@ -161,7 +161,7 @@ impl Replica {
             Body::Append(Append { commit, stretch, .. }) => {
                 let last = stretch.last().index;
                 let is_pipelined = self.state_of(peer) == Some(ProgressState::Replicate);
-                let is_withheld = self.is_withheld(peer, last);
+                let is_withheld = self.is_withheld(peer);
                 let Some(follower) = self.follower_mut(peer) else { return false };
                 follower.told = follower.told.max(last.min(*commit));
                 if is_pipelined && !stretch.entries.is_empty() {
@@ -185,7 +185,7 @@ impl Replica {
     }
 
     pub(crate) fn on_appended(&mut self, from: BrokerId, term: Term, through: LogIndex) {
-        if term == self.term() && through > self.store().last.index {
+        if term == self.term() && (through > self.store().last.index || self.is_withheld(from)) {
             return;
         }
         let mut appended = message(MessageType::MsgAppendResponse, from, term);

@@ -71,6 +71,8 @@ pub struct Cluster {
     /// One-way links that lose everything.
     pub cuts: BTreeSet<(usize, usize)>,
     pub lost_lane: Option<Lane>,
+    /// A broker that gets nothing on one lane.
+    pub starved: Option<(usize, Lane)>,
     /// Set this to collect every frame that is sent.
     pub tapped: Option<Vec<(usize, usize, Bytes)>>,
     pub ledger: Ledger,
@@ -89,6 +91,7 @@ impl Cluster {
             weather: Weather::default(),
             cuts: BTreeSet::new(),
             lost_lane: None,
+            starved: None,
             tapped: None,
             ledger: Ledger::default(),
             tally: Tally::default(),
@@ -309,7 +312,9 @@ impl Cluster {
         self.tally.messages += 1;
         self.tally.trace = self.tally.trace.rotate_left(1) ^ crc32c(&frame);
         self.tapped.iter_mut().for_each(|tapped| tapped.push((from, to, frame.clone())));
-        let is_lost = self.cuts.contains(&(from, to)) || self.lost_lane == Some(message.lane());
+        let is_lost = self.cuts.contains(&(from, to))
+            || self.lost_lane == Some(message.lane())
+            || self.starved == Some((to, message.lane()));
         if is_lost || self.rng.random_bool(self.weather.drop) {
             return;
         }

@@ -8,4 +8,5 @@ mod framing;
 mod leading;
 mod ledger;
 mod members;
+mod promotion;
 mod room;
