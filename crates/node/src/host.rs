@@ -60,6 +60,8 @@ pub(crate) struct Host {
     in_flight: VecDeque<InFlight>,
     next_entry_at: Moment,
     stepped_down_at: Moment,
+    /// A term that it won with a log that ends before the shard's recorded history.
+    outdated_in: Option<Term>,
 }
 
 struct InFlight {
@@ -82,6 +84,7 @@ impl Host {
             in_flight: VecDeque::new(),
             next_entry_at: Moment::START,
             stepped_down_at: Moment::START,
+            outdated_in: None,
         }
     }
 
@@ -149,6 +152,7 @@ impl Host {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.apply_committed(cx);
+        self.step_down_if_outdated(cx);
         let log = self.log();
         if let Some(lead) = &mut self.lead {
             // Before any batch, so that a partition exists by the time that its first one applies.
@@ -177,6 +181,10 @@ impl Host {
     }
 
     pub fn trouble(&self) -> Option<String> {
+        if self.outdated_in.is_some() && self.outdated_in == self.replica.leading() {
+            let why = "its log ends before what the bucket holds, so its disks are old copies";
+            return Some(format!("{why}; put the newer ones back, or revive the shard"));
+        }
         let own = self.replica.trouble().map(|trouble| trouble.to_string());
         own.or_else(|| self.lead.as_ref()?.trouble(self.replica.fullness()))
     }
@@ -297,6 +305,15 @@ impl Host {
             None => (WAIT_FOR_A_LEADER, Refusal::NoMajority),
         };
         cx.produces.refuse(self.intake.expire(cx.now, patience), refusal, cx.out);
+    }
+
+    /// A true leader has applied every cut that was recorded. One that has not was deposed, or was
+    /// elected by disks that all went back in time, and would hand out sealed offsets again (P3).
+    fn step_down_if_outdated(&mut self, cx: &mut Context) {
+        if self.lead.is_some() && cx.catalog.recorded_end(self.id) > self.shard.last_cut() {
+            self.outdated_in = self.replica.leading();
+            self.step_down(cx);
+        }
     }
 
     fn step_down(&mut self, cx: &mut Context) {

@@ -123,8 +123,9 @@ impl Lead {
         }
         if replica.takes_proposals()
             && let Some(cut) = self.sealer.cut_if_due(cx.now, shard, quota)
+            && replica.propose(cut.encode()).is_err()
         {
-            replica.propose(cut.encode()).expect("it takes proposals");
+            self.sealer.cut_refused();
         }
         if let Some(range) = self.tail.poll(cx.now, shard) {
             cx.out.outbox.disk_jobs.push(DiskJob(Disk::ReadBack { log, term: self.term, range }));
@@ -220,9 +221,9 @@ impl Lead {
         }
         let brief = cx.catalog.brief(id);
         let frees_room = shard.unsealed().front().is_some_and(|r| r.to.index <= brief.sealed);
-        if frees_room || Room::Topics.left(replica.fullness()) > 0.0 {
-            self.brief_proposed = brief.version;
-            replica.propose(Command::Adopt(brief).encode()).expect("it takes proposals");
+        let (version, is_welcome) = (brief.version, Room::Topics.left(replica.fullness()) > 0.0);
+        if (frees_room || is_welcome) && replica.propose(Command::Adopt(brief).encode()).is_ok() {
+            self.brief_proposed = version;
         }
     }
 

@@ -102,7 +102,8 @@ impl Proposals {
 
     /// An entry of `term` was applied, so nothing more of any earlier term will be.
     pub fn reached(&mut self, term: Term) {
-        for pending in self.pending.values_mut() {
+        // One of which we have lost track keeps its term, and expires with its fate unknown.
+        for pending in self.pending.values_mut().filter(|p| p.deadline > Moment::START) {
             if pending.offered_to.take_if(|offered| *offered < term).is_some() {
                 pending.send_at = Moment::START;
             }
@@ -153,5 +154,20 @@ impl Taken {
         if numbers.len() > Self::REMEMBERED {
             numbers.pop_first();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_command_that_a_checkpoint_may_hold_is_never_called_unwritten() {
+        let (mut proposals, now) = (Proposals::new(Life(1)), Moment::START);
+        proposals.propose(now, Command::Resume, Purpose::Unwatched);
+        assert_eq!(proposals.due(now, Term(1)).count(), 1);
+        proposals.lose_track();
+        proposals.reached(Term(2));
+        assert!(proposals.expire(now).eq([(Purpose::Unwatched, Refusal::FateUnknown)]));
     }
 }

@@ -68,6 +68,11 @@ impl Sealer {
         Some(Command::Cut { age: age.unwrap_or_default() })
     }
 
+    /// The log had no room for it.
+    pub fn cut_refused(&mut self) {
+        self.cut_proposed = false;
+    }
+
     pub fn cut_applied(&mut self, now: Moment, to: LogIndex) {
         self.cut_proposed = false;
         self.unsealed_since.insert(to, self.dirty_since.take().unwrap_or(now));

@@ -151,6 +151,11 @@ impl Shard {
         self.ledger.writable
     }
 
+    /// Where the open range begins.
+    pub fn last_cut(&self) -> LogIndex {
+        self.open.from
+    }
+
     pub fn unsealed(&self) -> &VecDeque<Range> {
         &self.unsealed
     }

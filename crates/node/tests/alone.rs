@@ -1,0 +1,127 @@
+//! A cluster of one broker, for what needs no second one to go wrong.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_catalog::{Catalog, Command, Founding};
+use weir_log::{Change, Log, LogConfig, MemoryDisk};
+use weir_node::*;
+use weir_records::*;
+use weir_tier::MemoryBucket;
+
+const ME: BrokerId = BrokerId(0);
+const CAPACITY: u64 = 1 << 20;
+const SHARD: ShardId = ShardId(0);
+const SCANS: PartitionId = PartitionId::new(TopicId(0), 0);
+
+struct Broker {
+    disk: MemoryDisk,
+    log: Log,
+    node: Node,
+    now: Moment,
+    view: Option<Arc<View>>,
+    written: Vec<(LogId, Change)>,
+    replies: BTreeMap<Ticket, Reply>,
+}
+
+fn open(disk: &MemoryDisk, life: Life) -> (Log, BTreeMap<LogId, weir_log::Recovered>) {
+    Log::open(Arc::new(disk.clone()), LogConfig { broker: ME, capacity: CAPACITY, life }).unwrap()
+}
+
+impl Broker {
+    async fn found() -> Self {
+        let founding = Founding { cluster: ClusterId(1), brokers: 1, shards: 1, replicas: 1 };
+        let disk = MemoryDisk::new(1);
+        open(&disk, Life(1)).0.write(&first_changes(ME, &Catalog::found(founding))).unwrap();
+        let mut broker = Self::start(disk, Life(2)).await;
+        broker.create("scans", 1).await;
+        broker
+    }
+
+    async fn start(disk: MemoryDisk, life: Life) -> Self {
+        let (log, recovered) = open(&disk, life);
+        let config = NodeConfig {
+            me: ME,
+            info: Default::default(),
+            life,
+            log_capacity: CAPACITY,
+            seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
+            timing: Timing::default(),
+            entry_pace: Duration::ZERO,
+            fetch_pace: Duration::ZERO,
+        };
+        let (now, written, replies) = (Moment::START, Vec::new(), BTreeMap::new());
+        let node = Node::new(now, config, recovered);
+        let mut broker = Self { disk, log, node, now, view: None, written, replies };
+        broker.run().await;
+        broker
+    }
+
+    /// For long enough that every request is answered, and every range recorded.
+    async fn run(&mut self) {
+        for _ in 0..500 {
+            self.now = self.now + Duration::from_millis(10);
+            let outbox = std::mem::take(self.node.poll(self.now));
+            self.view = outbox.view.or(self.view.take());
+            self.replies.extend(outbox.replies);
+            if let Some(flush) = outbox.flush {
+                self.log.write(&flush.changes).unwrap();
+                self.written.extend(flush.changes);
+                self.node.handle(self.now, Event::Flushed(flush.id));
+            }
+            for job in outbox.disk_jobs {
+                self.node.handle(self.now, Event::Done(job.run(&self.log.reader())));
+            }
+            for job in outbox.bucket_jobs {
+                self.node.handle(self.now, Event::Done(job.run(&MemoryBucket::new(1)).await));
+            }
+        }
+    }
+
+    async fn ask(&mut self, request: Request) -> Reply {
+        self.node.handle(self.now, Event::Request(Ticket(0), request));
+        self.run().await;
+        self.replies.remove(&Ticket(0)).expect("every request is answered")
+    }
+
+    async fn create(&mut self, name: &str, partitions: u32) {
+        let (name, settings) = (name.into(), Vec::new());
+        let create = Command::CreateTopic { name, partitions, settings, validate_only: false };
+        assert!(matches!(self.ask(Request::Catalog(create)).await, Reply::Catalog(Ok(Ok(_)))));
+    }
+
+    async fn produce(&mut self) -> Result<Offset, Refusal> {
+        let batch = BatchBuilder::default().record(Timestamp(1), b"scan").build();
+        match self.ask(Request::Produce(vec![(SCANS, batch)])).await {
+            Reply::Produced(results) => results[0].map(|appended| appended.base),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_whose_every_log_ends_before_its_recorded_history_stops() {
+    let mut broker = Broker::found().await;
+    let old_log = broker.written.iter().filter(|(log, _)| *log != LogId::Catalog);
+    let old_log: Vec<_> = old_log.cloned().collect();
+    assert_eq!(broker.produce().await, Ok(Offset(0)));
+    assert_eq!(broker.produce().await, Ok(Offset(1)));
+    assert!(broker.view.as_ref().unwrap().catalog.recorded_end(SHARD) > LogIndex(0));
+
+    broker.log.write(&old_log).unwrap();
+    let mut broker = Broker::start(broker.disk, Life(3)).await;
+    assert_eq!(broker.produce().await, Err(Refusal::NoMajority));
+    let bounds = broker.ask(Request::Lookup(vec![(SCANS, Lookup::Bounds)])).await;
+    assert!(matches!(&bounds, Reply::Found(found) if found[0].is_err()), "{bounds:?}");
+    assert!(broker.view.unwrap().brokers[&ME].troubles.concat().contains("revive"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_brief_that_does_not_fit_in_the_log_stops_nothing_else() {
+    let mut broker = Broker::found().await;
+    for topic in 0..8 {
+        broker.create(&format!("wide-{topic}"), 10_000).await;
+    }
+    assert_eq!(broker.produce().await, Ok(Offset(0)));
+}
