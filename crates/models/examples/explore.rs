@@ -1,0 +1,55 @@
+//! Runs a model with bounds of your choice, and perhaps without some of its rules.
+//!
+//! ```text
+//! explore THREADS rejoining REPLICAS VOTERS TERMS ENTRIES CHANGES LOSSES RESTARTS [RULE...]
+//! explore THREADS sealing RANGES COMMANDS DEEDS RESTORES [RULE...]
+//! ```
+
+use std::fmt::Debug;
+
+use weir_models::explore;
+use weir_models::rejoining::{self, Rejoining};
+use weir_models::sealing::{self, Sealing};
+
+fn main() {
+    let words: Vec<String> = std::env::args().collect();
+    let number = |at: usize| words[at].parse::<u8>().expect("a bound is a small number");
+    let count = |at| usize::from(number(at));
+    let finding = match words.get(2).map(String::as_str) {
+        Some("rejoining") => {
+            let model = Rejoining {
+                replicas: count(3),
+                voters: count(4),
+                terms: number(5),
+                entries: number(6),
+                changes: count(7),
+                losses: number(8),
+                restarts: number(9),
+                without: words[10..]
+                    .iter()
+                    .map(|name| named(&rejoining::Rule::ALL, name))
+                    .collect(),
+            };
+            let expects_a_flaw = !model.without.is_empty();
+            explore(model, count(1), expects_a_flaw)
+        }
+        Some("sealing") => {
+            let model = Sealing {
+                ranges: number(3),
+                commands: count(4),
+                deeds: count(5),
+                restores: number(6) > 0,
+                without: words[7..].iter().map(|name| named(&sealing::Rule::ALL, name)).collect(),
+            };
+            let expects_a_flaw = !model.without.is_empty();
+            explore(model, count(1), expects_a_flaw)
+        }
+        _ => return eprintln!("see the top of {} for the arguments", file!()),
+    };
+    println!("{}: {finding:?}", words[2..].join(" "));
+}
+
+fn named<R: Copy + Debug>(rules: &[R], name: &str) -> R {
+    let found = rules.iter().find(|rule| format!("{rule:?}") == name);
+    *found.unwrap_or_else(|| panic!("the rules are {rules:?}"))
+}

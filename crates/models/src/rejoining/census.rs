@@ -1,0 +1,61 @@
+//! What a mute replica has heard. It follows `census.rs` of the replica.
+
+use super::log::{MOST_REPLICAS, Position, Set};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Electorate {
+    pub as_of: u8,
+    pub voters: Set,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Testimony {
+    pub term: u8,
+    pub last: Option<Position>,
+    pub settled: Electorate,
+    pub pending: Option<Electorate>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Census {
+    pub answers: [Option<Testimony>; MOST_REPLICAS],
+    pub settled: Electorate,
+    /// Who had answered before this round began.
+    pub fenced: Set,
+}
+
+impl Census {
+    pub fn record(&mut self, from: usize, testimony: Testimony) {
+        let rank = |electorate: Electorate| (electorate.voters.count() > 0, electorate.as_of);
+        if rank(testimony.settled) > rank(self.settled) {
+            self.settled = testimony.settled;
+        }
+        // What it says is settled has been taken in, and would only tell equal states apart.
+        self.answers[from] = Some(Testimony { settled: Electorate::default(), ..testimony });
+    }
+
+    pub fn next_round(&mut self) {
+        for (replica, answer) in self.answers.iter_mut().enumerate() {
+            if answer.take().is_some() {
+                self.fenced = self.fenced.with(replica);
+            }
+        }
+    }
+
+    pub fn voters(&self) -> Set {
+        let pending = self.answers.iter().flatten().filter_map(|answer| answer.pending);
+        let undecided = pending.filter(|pending| pending.as_of > self.settled.as_of);
+        undecided.fold(self.settled.voters, |all, pending| Set(all.0 | pending.voters.0))
+    }
+
+    /// The highest term, the best log and who has it. `None` until every voter has answered.
+    pub fn verdict(&self) -> Option<(u8, Position, usize)> {
+        let (mut term, mut best) = (0, None);
+        for voter in self.voters().iter() {
+            let answer = self.answers[voter]?;
+            term = term.max(answer.term);
+            best = best.max(answer.last.map(|last| (last, voter)));
+        }
+        best.map(|(last, source)| (term, last, source))
+    }
+}
