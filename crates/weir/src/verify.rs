@@ -26,7 +26,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let mut config = args.config.settings()?.bucket;
     let _serving: Option<LocalS3> = match config.name.is_empty() {
-        true => Some(Layout::serve_bucket(&args.dir, &mut config).await?),
+        true => Layout::reach_bucket(&args.dir, &mut config)?,
         false => None,
     };
     let progress = ProgressBar::new_spinner();

@@ -8,6 +8,8 @@ use weir_broker::{Overrides, Settings};
 use weir_local_s3::{ACCESS_KEY, BUCKET, LocalS3, SECRET_KEY};
 use weir_tier::BucketConfig;
 
+use super::ClusterFile;
+
 pub struct Layout {
     pub dir: PathBuf,
     pub brokers: u16,
@@ -33,13 +35,18 @@ impl Layout {
         Ok(layout)
     }
 
-    /// Serves the bucket in a `weir dev` folder from this process, and points `config` at it.
-    pub async fn serve_bucket(dir: &Path, config: &mut BucketConfig) -> Result<LocalS3> {
-        let dir = dir.join("bucket");
-        ensure!(dir.is_dir(), "there is no {}; give --config or --dir", dir.display());
-        let served = LocalS3::start(&dir)?;
+    /// Points `config` at the bucket of a `weir dev` folder. If that is not running, this process
+    /// serves it for as long as the result is kept.
+    pub fn reach_bucket(dir: &Path, config: &mut BucketConfig) -> Result<Option<LocalS3>> {
+        let objects = dir.join("bucket");
+        ensure!(objects.is_dir(), "there is no {}; give --config or --dir", objects.display());
+        // The folder's lock is the proof that its bucket runs. An open port may be someone else's.
+        let (endpoint, served) = match LocalS3::start(&objects) {
+            Ok(served) => (served.url().to_string(), Some(served)),
+            Err(locked) => (ClusterFile::read(dir).ok_or(locked)?.bucket.url, None),
+        };
         *config = BucketConfig {
-            endpoint: Some(served.url().to_string()),
+            endpoint: Some(endpoint),
             name: BUCKET.into(),
             access_key: Some(ACCESS_KEY.into()),
             secret_key: Some(SECRET_KEY.into()),
