@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use weir_catalog::{Catalog, Founding, check_unused};
 use weir_log::{FileDisk, Log, LogConfig, Recovered};
 use weir_records::{BrokerId, ClusterId, Life, LogId};
-use weir_tier::S3Bucket;
+use weir_tier::{S3Bucket, probe};
 
 use crate::Settings;
 
@@ -20,7 +20,9 @@ const REPLICAS: u16 = 3;
 pub async fn found(settings: &Settings, brokers: u16, shards: u16) -> Result<Catalog> {
     ensure!(brokers > 0 && shards > 0, "a cluster needs at least one broker and one shard");
     let log = open_empty_log(settings)?;
-    check_unused(&S3Bucket::new(&settings.bucket)?).await?;
+    let bucket = S3Bucket::new(&settings.bucket)?;
+    check_unused(&bucket).await?;
+    probe(&bucket).await?;
     let cluster = ClusterId(rand::random::<u64>().max(1));
     let replicas = REPLICAS.min(brokers) as u8;
     begin(settings, log, Catalog::found(Founding { cluster, brokers, shards, replicas }))
@@ -32,6 +34,12 @@ pub async fn restore(settings: &Settings, brokers: u16) -> Result<Catalog> {
     let log = open_empty_log(settings)?;
     let bucket = S3Bucket::new(&settings.bucket)?;
     begin(settings, log, weir_catalog::restore(&bucket, brokers, Life(rand::random())).await?)
+}
+
+/// Whether the broker's `data_dir` holds any replica. Files alone do not say so: a founding that was
+/// refused leaves some, and so does a broker that started and found no cluster.
+pub fn holds_log(settings: &Settings) -> Result<bool> {
+    Ok(settings.data_dir.exists() && !open_log(settings, Life(rand::random()))?.1.is_empty())
 }
 
 pub(crate) fn open_log(

@@ -104,8 +104,8 @@ async fn serve(args: &Args, layout: &Layout, children: &mut Children) -> Result<
 
 /// Founds or restores the cluster, unless some broker already has a log.
 async fn begin(args: &Args, layout: &Layout, settings: &[Settings]) -> Result<()> {
-    let is_used =
-        |broker: &&Settings| broker.data_dir.read_dir().is_ok_and(|mut d| d.next().is_some());
+    // A log that will not open is left to its broker, which says why.
+    let is_used = |broker: &&Settings| weir_broker::holds_log(broker).unwrap_or(true);
     match (settings.iter().find(is_used), args.restore) {
         (Some(_), false) => {}
         (Some(broker), true) => bail!(
