@@ -19,13 +19,15 @@ use weir_wire::WireConfig;
 use crate::clock::Clock;
 use crate::node_thread::{NodeHandle, NodeThread, Outlets};
 use crate::peers::Peers;
-use crate::{Settings, admin, clients, founding, keeper, log_thread, threads};
+use crate::{Settings, admin, clients, founding, keeper, log_thread, threads, troubles};
 
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(1);
 /// After handing over, so that clients are told where to go instead of finding a closed socket.
 const REDIRECT_FOR: Duration = Duration::from_millis(300);
 /// Downloads give way once an unsealed record is this much older than a cut would have made it.
 const SEALING_IS_BEHIND_AFTER: Duration = Duration::from_secs(5);
+/// A search lists the whole bucket, and an orphan costs only its storage.
+const CHORES_PER_SEARCH_FOR_ORPHANS: u32 = 6;
 
 /// Runs a broker until it is told to stop by SIGTERM or Ctrl-C.
 pub fn run(settings: &Settings) -> Result<()> {
@@ -77,9 +79,8 @@ pub fn run(settings: &Settings) -> Result<()> {
         NodeThread::new(to_node, outlets, peers).run(node, clock).await;
     })?;
 
-    let chores =
-        KeeperConfig { chore_interval: settings.tuning.chore_interval, ..Default::default() };
-    background.spawn(keeper::run(me, handle.clone(), bucket, chores));
+    background.spawn(keeper::run(me, handle.clone(), bucket, keeper_config(settings)));
+    background.spawn(troubles::log(me, handle.clone()));
     background.spawn(watch_cold_reads(me, handle.clone(), cold, settings.seal.interval));
     background.spawn(axum::serve(admin_listener, admin::routes(handle.clone())).into_future());
     tracing::info!(broker = %me, "started");
@@ -129,6 +130,12 @@ fn bind(address: SocketAddr, name: &str) -> Result<TcpSocket> {
     let advice = || format!("cannot listen on {address}; free that port or change {name}.listen");
     socket.bind(address).with_context(advice)?;
     Ok(socket)
+}
+
+fn keeper_config(settings: &Settings) -> KeeperConfig {
+    let chore_interval = settings.tuning.chore_interval;
+    let orphan_interval = chore_interval.saturating_mul(CHORES_PER_SEARCH_FOR_ORPHANS);
+    KeeperConfig { chore_interval, orphan_interval, ..KeeperConfig::default() }
 }
 
 fn cold_config(settings: &Settings) -> ColdConfig {

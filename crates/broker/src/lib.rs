@@ -24,10 +24,11 @@ mod peers;
 mod settings;
 mod status;
 mod threads;
+mod troubles;
 
 pub use admin::{Revive, Vouch};
 pub use broker::run;
-pub use founding::{found, restore};
+pub use founding::{found, holds_log, restore};
 pub use overrides::Overrides;
 pub use settings::Settings;
 pub use status::{BrokerStatus, LogStatus, ShardStatus, Status};

@@ -126,7 +126,7 @@ impl Hosting {
             Seed::DownloadFailed(why, _) => Some(format!("{log} cannot start: {why}")),
             _ => None,
         });
-        let trouble = |host: &Host| Some(format!("{}: {}", host.log(), host.trouble()?));
+        let trouble = |host: &Host| Some(format!("shard {}: {}", host.id, host.trouble()?));
         self.hosts.values().filter_map(trouble).chain(seeds)
     }
 

@@ -62,7 +62,7 @@ impl S3Bucket {
     /// Sends no request: a broker must start while the bucket is down.
     pub fn new(config: &BucketConfig) -> Result<Self, BucketError> {
         if config.name.is_empty() {
-            return Err(BucketError::Misconfigured("it has no name".into()));
+            return Err(BucketError::Misconfigured("set bucket.name".into()));
         }
         // This fails only if a provider is already installed, which serves as well.
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
