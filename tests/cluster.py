@@ -7,6 +7,8 @@ import contextlib
 import json
 import os
 import random
+import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -38,6 +40,14 @@ def http(url, method="GET", body=None):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with direct.open(request, timeout=10) as answer:
         return answer.read().decode()
+
+
+def weir(*arguments, succeeds=True, **options):
+    """Runs a command to its end, and returns its output, or its complaint if it is meant to fail."""
+    command = [WEIR, *map(str, arguments)]
+    ran = subprocess.run(command, capture_output=True, text=True, timeout=300, **options)
+    assert ran.returncode in ([0] if succeeds else [1, 2]), f"{command}\n{ran.stdout}{ran.stderr}"
+    return ran.stdout if succeeds else ran.stdout + ran.stderr
 
 
 def claim_ports():
@@ -101,6 +111,20 @@ class Broker(Process):
     def status(self):
         return json.loads(http(f"{self.admin}/v1/status"))
 
+    def wipe(self):
+        shutil.rmtree(self.data_dir)
+
+    def disk_bytes(self):
+        total = 0
+        for file in self.data_dir.iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                total += file.stat().st_size
+        return total
+
+    def peak_memory(self):
+        lines = Path(f"/proc/{self.pid}/status").read_text().splitlines()
+        return next(int(line.split()[1]) << 10 for line in lines if line.startswith("VmHWM"))
+
 
 class Bucket(Process):
     def __init__(self, description, log):
@@ -115,6 +139,12 @@ class Bucket(Process):
     def stats(self):
         return json.loads(http(f"{self.url}/_weir/stats"))
 
+    def files(self, pattern="*.data-*"):
+        """The files of the objects whose keys end so, oldest range first."""
+        # Unlike a glob, a walk does not mind a folder that is deleted under it.
+        files = [Path(folder, name) for folder, _, names in os.walk(self.dir) for name in names]
+        return sorted((file for file in files if file.match(pattern)), key=lambda file: file.name)
+
 
 class Cluster:
     """`weir dev` in `directory`. It keeps its ports from `stop` to the next `start`."""
@@ -124,11 +154,14 @@ class Cluster:
         self.claim, self.port = claim_ports()
         self.flags = [f"--dir={self.dir}", f"--port={self.port}", f"--brokers={brokers}"]
         self.flags += [f"--shards={shards}"] if shards else []
-        self.flags += [f"--set={key}={value}" for key, value in (settings or {}).items()]
+        # Not in /dev/shm, where they would outlive the test.
+        self.marks = self.dir / "marks"
+        settings = {"log.mark_dir": self.marks, **(settings or {})}
+        self.flags += [f"--set={key}={value}" for key, value in settings.items()]
         self.dev, self.bootstrap, self.bucket, self.brokers = None, None, None, []
 
     def start(self, *more_flags):
-        self.dir.mkdir(parents=True, exist_ok=True)
+        self.marks.mkdir(parents=True, exist_ok=True)
         described = self.dir / "cluster.json"
         described.unlink(missing_ok=True)
         with open(self.dir / "dev.log", "ab") as log:
@@ -182,6 +215,31 @@ class Cluster:
 
     def status(self):
         return wait_until(self.statuses, "the brokers to report their status")[0]
+
+    def leader(self, shard=0):
+        def known():
+            leader = self.status()["shards"][shard]["leader"]
+            return leader is not None and self.brokers[leader].pid and self.brokers[leader]
+
+        return wait_until(known, f"shard {shard} to have a leader")
+
+    def wait_for_trouble(self, pattern):
+        """Waits until `weir status` tells the operator something that matches."""
+
+        def is_told():
+            said = subprocess.run([WEIR, "status", f"--dir={self.dir}"], capture_output=True)
+            return re.search(f"^! .*{pattern}", said.stdout.decode(), re.MULTILINE)
+
+        wait_until(is_told, f"weir status to say {pattern!r}")
+
+    def verify(self):
+        return json.loads(weir("verify", "--json", f"--dir={self.dir}"))
+
+    def lose_marks(self, *brokers):
+        """What a reboot does."""
+        for broker in brokers:
+            (mark,) = self.marks.glob(f"weir-{broker.id}-*")
+            mark.unlink()
 
     def wait_for_all(self, condition, what):
         """Waits until `condition(status)` holds on every broker that is up."""

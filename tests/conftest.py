@@ -14,11 +14,11 @@ def start_cluster(tmp_path):
     numbers = itertools.count()
     with contextlib.ExitStack() as stack:
 
-        def start(**options):
+        def start(*flags, **options):
             cluster = stack.enter_context(Cluster(tmp_path / f"weir-{next(numbers)}", **options))
             # pytest shows what was printed only if the test fails.
             stack.callback(lambda: print(cluster.logs()))
-            return cluster.start()
+            return cluster.start(*flags)
 
         yield start
 

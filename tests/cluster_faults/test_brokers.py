@@ -1,0 +1,161 @@
+"""Brokers are killed and paused under a real client. That may cost time, never a right answer."""
+
+import signal
+
+import pytest
+from confluent_kafka import KafkaException
+from confluent_kafka.admin import NewTopic
+
+import raw_kafka
+from cluster import wait_until
+from traffic import MB, Topic
+
+SMALL_LOG = {"log.capacity": "256MiB", "seal.interval": "1s"}
+
+
+def shard_apart_from_the_catalog(cluster):
+    """A shard of which the catalog's majority holds no replica, and the brokers of that majority."""
+    status = cluster.status()
+    for shard in status["shards"]:
+        if len(others := set(status["catalog"]["replicas"]) - set(shard["replicas"])) >= 2:
+            return shard, [cluster.brokers[id] for id in others]
+    pytest.fail("every shard shares a majority with the catalog")
+
+
+def test_more_than_the_log_holds_reads_back_before_and_after_every_broker_is_killed(start_cluster):
+    cluster = start_cluster(settings={"log.capacity": "256MiB"})
+    topic = Topic(cluster, partitions=12, record_size=10_000)
+    topic.write(40_000)
+
+    def check_that_the_old_part_comes_from_the_bucket():
+        before = cluster.bucket.stats()["get_bytes"]
+        topic.check()
+        assert cluster.bucket.stats()["get_bytes"] - before >= 400 * MB - (256 << 20)
+        assert all(broker.disk_bytes() <= 256 << 20 for broker in cluster.brokers)
+
+    check_that_the_old_part_comes_from_the_bucket()
+    for broker in cluster.brokers:
+        broker.kill()
+    for broker in cluster.brokers:
+        broker.restart()
+    check_that_the_old_part_comes_from_the_bucket()
+    assert all(0 in offsets for offsets in topic.acknowledged.values())
+    assert cluster.bucket.stats()["overwrites"] == 0
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM], ids=lambda how: how.name)
+def test_ending_a_leader_under_an_idempotent_producer_loses_and_duplicates_nothing(
+    start_cluster, how
+):
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    topic = Topic(cluster, partitions=16, record_size=200)
+    with topic.writing(per_second=5000, at_most=2_000_000, **{"linger.ms": 0}):
+        for _ in range(5):
+            leader = cluster.leader()
+            leader.kill(how)
+            topic.wait_for_progress()
+            leader.restart()
+            cluster.wait_in_sync()
+    topic.check()
+
+
+@pytest.mark.parametrize("fate", ["paused", "killed"])
+def test_a_leader_stopped_between_upload_and_record_leaves_no_duplicate_gap_or_overwrite(
+    start_cluster, fate
+):
+    # The search for orphans would remove the evidence.
+    cluster = start_cluster(
+        brokers=5, shards=2, settings=SMALL_LOG | {"tuning.chore_interval": "1h"}
+    )
+    shard, catalog_majority = shard_apart_from_the_catalog(cluster)
+    topic = Topic(cluster, partitions=800)
+    topic.keep_to_shard(shard)
+    assert len(topic.partitions) == 400
+    topic.write(4000)
+    cluster.wait_sealed()
+
+    # With no catalog to record it, the next range gets as far as the bucket and no further.
+    recorded = cluster.bucket.files("*.checkpoint")
+    for broker in catalog_majority:
+        broker.kill()
+    leader = cluster.leader(shard["id"])
+    topic.write(4000)
+    wait_until(lambda: cluster.verify()["pending"] >= 2, "an upload that is not recorded")
+    unrecorded = {file.name for file in set(cluster.bucket.files("*.checkpoint")) - set(recorded)}
+    assert unrecorded and cluster.verify()["records"] == 4000
+
+    leader.pause() if fate == "paused" else leader.kill()
+    wait_until(lambda: cluster.leader(shard["id"]) is not leader, "a new leader")
+    for broker in catalog_majority:
+        broker.restart()
+    topic.write(4000)
+    cluster.wait_sealed()
+    leader.resume() if fate == "paused" else leader.restart()
+    cluster.wait_in_sync()
+    topic.write(4000)
+    cluster.wait_sealed()
+
+    topic.check()
+    report = cluster.verify()
+    assert report["records"] == 16_000
+    assert unrecorded <= {key.split("/")[-1] for key in report["orphan_keys"]}
+    assert cluster.bucket.stats()["overwrites"] == 0
+
+
+@pytest.mark.parametrize("fate", ["paused", "killed"])
+def test_without_a_majority_nothing_is_acknowledged_and_service_resumes_by_itself(
+    start_cluster, fate
+):
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    topic, probed = Topic(cluster), Topic(cluster, "probed")
+    producer = topic.producer()
+    topic.send(producer, 1000)
+    topic.settle(producer)
+
+    survivor = cluster.leader()
+    others = [broker for broker in cluster.brokers if broker is not survivor]
+    for broker in others:
+        broker.pause() if fate == "paused" else broker.kill()
+    topic.send(producer, 1000)
+    for _ in range(5):
+        assert raw_kafka.probe(survivor, probed) in raw_kafka.RETRIABLE
+        producer.poll(0.5)
+    assert (topic.count(), topic.failures) == (1000, [])
+    assert not any(topic.read(seconds=2)[partition] for partition in topic.partitions)
+    cluster.wait_for_trouble("shard 0 has no leader")
+
+    others[0].resume() if fate == "paused" else others[0].restart()
+    topic.settle(producer)
+    if fate == "paused":
+        others[1].resume()
+    topic.check()
+
+
+def test_produces_fetches_and_failover_carry_on_without_the_catalog(start_cluster):
+    cluster = start_cluster(brokers=5, shards=2, settings=SMALL_LOG)
+    shard, catalog_majority = shard_apart_from_the_catalog(cluster)
+    topic = Topic(cluster, partitions=8)
+    topic.keep_to_shard(shard)
+    topic.write(2000)
+    cluster.wait_sealed()
+
+    for broker in catalog_majority:
+        broker.kill()
+    cluster.wait_for_trouble("the catalog has no leader")
+    with topic.writing():
+        leader = cluster.leader(shard["id"])
+        leader.kill()
+        topic.wait_for_progress()
+    topic.check()
+    admin = topic.admin()
+    with pytest.raises(KafkaException):
+        admin.create_topics([NewTopic("late", 1)], request_timeout=3, operation_timeout=2)[
+            "late"
+        ].result()
+
+    for broker in [leader, *catalog_majority]:
+        broker.restart()
+    cluster.wait_in_sync()
+    cluster.wait_sealed()
+    assert cluster.verify()["records"] == topic.count()
+    topic.check()

@@ -1,0 +1,110 @@
+"""A bucket that is damaged, wrongly set up or not really S3 gives an alarm, and never wrong data."""
+
+import os
+
+import pytest
+
+from cluster import wait_until, weir
+from traffic import Topic
+
+QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms"}
+
+
+def restart_brokers(cluster, *flags):
+    """This also empties their caches."""
+    for broker in cluster.brokers:
+        broker.kill()
+    for broker in cluster.brokers:
+        broker.command = [*broker.command[:4], *flags]
+        broker.restart()
+    cluster.wait_in_sync()
+
+
+def flip_a_bit(file):
+    with open(file, "r+b") as opened:
+        at = file.stat().st_size // 2
+        os.pwrite(opened.fileno(), bytes([os.pread(opened.fileno(), 1, at)[0] ^ 1]), at)
+
+
+@pytest.mark.parametrize("harm", [flip_a_bit, os.remove], ids=["damaged", "missing"])
+def test_a_bad_object_is_named_and_stops_readers_until_it_is_put_back(start_cluster, harm):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    topic = Topic(cluster, partitions=1)
+    for _ in range(3):
+        topic.write(1000)
+        cluster.wait_sealed()
+    files = cluster.bucket.files()
+    victim = files[len(files) // 2]
+    whole = victim.read_bytes()
+    cluster.bucket.kill()
+    harm(victim)
+    assert victim.name in weir("verify", f"--dir={cluster.dir}", succeeds=False)
+    cluster.bucket.restart()
+    restart_brokers(cluster)
+
+    found = wait_until(lambda: topic.read(seconds=4)[0], "the records before the bad object")
+    assert (
+        len(found) < 3000
+        and list(found.items()) == list(topic.acknowledged[0].items())[: len(found)]
+    )
+    cluster.wait_for_trouble(victim.name)
+
+    cluster.bucket.kill()
+    victim.parent.mkdir(parents=True, exist_ok=True)
+    victim.write_bytes(whole)
+    cluster.bucket.restart()
+    topic.check()
+    assert cluster.verify()["records"] == 3000
+
+
+def test_corrupt_and_failing_gets_never_become_wrong_data(start_cluster):
+    cluster = start_cluster(settings=QUICK | {"seal.size": "256KiB"})
+    topic = Topic(cluster, partitions=12)
+    topic.write(10_000)
+    cluster.wait_sealed()
+    restart_brokers(cluster)
+    cluster.bucket.set_faults(corrupt_get_rate=0.3, error_rate=0.1)
+    topic.check()
+    assert cluster.bucket.stats()["get_bytes"] > 10_000 * topic.record_size
+
+
+MISTAKES = {
+    "bucket.secret_key=wrong": "check the access key and secret key",
+    "bucket.name=absent": "bucket absent does not exist; create it",
+}
+
+
+@pytest.mark.parametrize("mistake", MISTAKES)
+def test_a_wrong_bucket_setting_is_explained_and_loses_nothing(start_cluster, tmp_path, mistake):
+    cluster, advice = start_cluster(shards=1, settings=QUICK), MISTAKES[mistake]
+    config = [f"--config={cluster.dir}/broker-0.toml", f"--set={mistake}"]
+    elsewhere = [f"--set=data_dir={tmp_path}/new"]
+    for command in [["verify"], ["found", *elsewhere], ["restore", *elsewhere]]:
+        assert advice in weir(*command, *config, succeeds=False)
+
+    topic = Topic(cluster)
+    restart_brokers(cluster, f"--set={mistake}")
+    cluster.wait_for_trouble(advice)
+    wait_until(lambda: advice in cluster.logs(), "the advice to be logged")
+    topic.write(1000)
+    topic.check()
+
+    restart_brokers(cluster)
+    cluster.wait_sealed()
+    assert cluster.verify()["records"] == 1000
+
+
+def test_a_bucket_that_ignores_create_only_is_not_sealed_to(start_cluster, tmp_path, moto):
+    cluster = start_cluster(shards=1, settings=QUICK | moto.settings)
+    topic = Topic(cluster)
+    moto.honours_create_only = False
+    restart_brokers(cluster)
+    topic.write(1000)
+    cluster.wait_for_trouble("not safe to seal to")
+    wait_until(
+        lambda: cluster.status()["shards"][0]["unsealed_ms"] > 3000, "the range to be overdue"
+    )
+    topic.check()
+
+    found = ["found", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={tmp_path}/new"]
+    assert "If-None-Match" in weir(*found, "--set=bucket.prefix=other", succeeds=False)

@@ -1,0 +1,162 @@
+"""The bucket is enough by itself (P2), and no offset is ever handed out twice (P3)."""
+
+import time
+
+import raw_kafka
+from cluster import wait_until, weir
+from traffic import MB, Topic
+
+QUICK = {"log.capacity": "128MiB", "seal.interval": "300ms", "tuning.chore_interval": "200ms"}
+HOLE = 1 << 32
+
+
+def ends(topic):
+    return {partition: max(topic.acknowledged[partition]) + 1 for partition in topic.partitions}
+
+
+def lose_every_disk_and_restore(cluster):
+    brokers = cluster.brokers
+    cluster.stop()
+    for broker in brokers:
+        broker.wipe()
+    assert "--restore" in weir("dev", *cluster.flags, succeeds=False)
+    cluster.start("--restore")
+
+
+def write_what_will_be_lost(cluster, topic):
+    """Returns the sealed ends, and the ends that consumers may have seen."""
+    cluster.wait_sealed()
+    sealed = ends(topic)
+    cluster.bucket.set_faults(down=True)
+    topic.write(400)
+    seen = ends(topic)
+    topic.forget(lambda partition, offset: offset >= sealed[partition])
+    return sealed, seen
+
+
+def assert_continues_past(seen, topic):
+    before = ends(topic)
+    topic.write(400)
+    for partition in topic.partitions:
+        first = min(
+            offset for offset in topic.acknowledged[partition] if offset >= before[partition]
+        )
+        assert first >= max(seen[partition], before[partition] + HOLE)
+
+
+def test_a_restore_gives_every_sealed_record_and_reuses_no_offset_even_twice(start_cluster):
+    cluster = start_cluster(settings=QUICK)
+    topic = Topic(cluster, partitions=8)
+    for _ in range(2):
+        cluster.bucket.set_faults(error_rate=0.2, lost_reply_rate=0.2, late_put_rate=0.1)
+        with topic.writing():
+            for broker in cluster.brokers:
+                time.sleep(0.7)
+                broker.kill()
+                broker.restart()
+                cluster.wait_in_sync()
+        committed = ends(topic)[0]
+        topic.commit("readers", committed)
+        # A range that is cut after the commit, on whichever shard holds the group.
+        topic.write(400)
+        sealed, seen = write_what_will_be_lost(cluster, topic)
+        assert cluster.bucket.stats()["overwrites"] == 0
+
+        lose_every_disk_and_restore(cluster)
+        topic.check(dense=False)
+        assert cluster.verify()["records"] == topic.count()
+        assert {partition: topic.bounds(partition)[1] for partition in sealed} == sealed
+        assert topic.committed("readers") == committed
+        cluster.wait_for_trouble("read-only.*weir resume")
+        for broker in cluster.brokers:
+            assert raw_kafka.probe(broker, topic) in raw_kafka.RETRIABLE
+
+        weir("resume", f"--dir={cluster.dir}")
+        assert_continues_past(seen, topic)
+        topic.check(dense=False)
+
+
+def test_offsets_that_were_only_ever_unsealed_are_not_reused_by_a_second_restore(start_cluster):
+    cluster = start_cluster(settings=QUICK)
+    topic = Topic(cluster)
+    topic.write(400)
+    for _ in range(2):
+        _, seen = write_what_will_be_lost(cluster, topic)
+        lose_every_disk_and_restore(cluster)
+        weir("resume", f"--dir={cluster.dir}")
+    assert min(seen.values()) > HOLE
+    assert_continues_past(seen, topic)
+    topic.check(dense=False)
+
+
+def test_survivors_of_the_old_cluster_change_nothing_that_the_new_one_reads(start_cluster):
+    old = start_cluster(settings=QUICK)
+    topic, stray = Topic(old), Topic(old, "stray")
+    topic.write(4000)
+    old.wait_sealed()
+
+    new = start_cluster("--restore", settings=QUICK | {"bucket.endpoint": old.bucket.url})
+    stray.write(1000)
+    admin = topic.admin()
+    admin.delete_topics([topic.name])[topic.name].result()
+    old.wait_for_trouble("was restored from this cluster's bucket")
+    # Long enough for the survivors' chores to have run many times.
+    time.sleep(3)
+
+    topic.cluster = stray.cluster = new
+    topic.check()
+    assert not any(stray.read().values())
+    weir("resume", f"--dir={new.dir}")
+    topic.write(1000)
+    new.wait_sealed()
+    topic.check(dense=False)
+    assert old.verify()["records"] == 5000
+
+
+def test_a_shard_whose_majority_is_gone_stops_until_it_is_revived(start_cluster):
+    cluster = start_cluster(brokers=5, shards=2, settings=QUICK)
+    status = cluster.status()
+    shard = next(s for s in status["shards"] if {3, 4} <= set(s["replicas"]))
+    topic = Topic(cluster, partitions=8)
+    topic.keep_to_shard(shard)
+    topic.write(4000)
+    _, seen = write_what_will_be_lost(cluster, topic)
+    revive = ["revive", f"--shard={shard['id']}", f"--dir={cluster.dir}"]
+    assert "needs no revival" in weir(*revive, "--lose-unsealed-records", succeeds=False)
+
+    survivor = next(cluster.brokers[id] for id in shard["replicas"] if id < 3)
+    for broker in [survivor, *cluster.brokers[3:]]:
+        broker.kill()
+    for broker in cluster.brokers[3:]:
+        broker.wipe()
+    # The bucket starts again without its faults, and without any upload that was on its way.
+    cluster.bucket.kill()
+    for process in [cluster.bucket, survivor, *cluster.brokers[3:]]:
+        process.restart()
+    cluster.wait_for_trouble("a majority has empty or damaged disks.*revive")
+    assert "--lose-unsealed-records" in weir(*revive, succeeds=False)
+
+    weir(*revive, "--lose-unsealed-records")
+    assert_continues_past(seen, topic)
+    topic.check(dense=False)
+    cluster.wait_in_sync()
+    cluster.wait_sealed()
+    assert cluster.verify()["records"] == topic.count()
+
+
+def test_sealing_deletion_and_restore_work_on_an_s3_that_is_not_ours(start_cluster, moto):
+    cluster = start_cluster(settings=QUICK | moto.settings)
+    topic, doomed = Topic(cluster), Topic(cluster, "doomed", config={"retention.ms": "86400000"})
+    topic.write(4000)
+    doomed.write(4000)
+    cluster.wait_sealed()
+    admin = doomed.admin()
+    admin.delete_topics([doomed.name])[doomed.name].result()
+    wait_until(lambda: moto.stored() < 5 * MB, "the bucket to shrink")
+
+    lose_every_disk_and_restore(cluster)
+    topic.check()
+    weir("resume", f"--dir={cluster.dir}")
+    assert_continues_past(ends(topic), topic)
+    cluster.wait_sealed()
+    assert "4400 records" in weir("verify", f"--config={cluster.dir}/broker-0.toml")

@@ -1,0 +1,51 @@
+"""Replay takes only the memory that it is given, and shares it."""
+
+import json
+
+from cluster import weir
+from traffic import MB
+
+COLD_MEMORY = 32 * MB
+# The connections of 200 groups, the answers on their way to them, and what the allocator keeps.
+OUTSIDE_THE_READER = 100 * MB
+WARMUP_S = 20
+WANTED_MB_PER_S = 80
+
+WORKLOAD = f"""
+warmup = "{WARMUP_S}s"
+duration = "12s"
+
+[topics]
+count = 40
+partitions = 2
+
+[producers.hubs]
+count = 8
+records_per_s = 16_000
+record_bytes = 1000
+linger = "5ms"
+
+[consumers.replay]
+groups = 200
+topics_each = 1
+replay = {{ pace = 1.0, seek_within = 0.4 }}
+"""
+
+
+def test_200_groups_replay_within_cold_memory_and_none_is_starved(start_cluster, tmp_path):
+    settings = {"log.capacity": "256MiB", "seal.size": "8MiB", "seal.interval": "2s"}
+    cluster = start_cluster(brokers=1, settings=settings | {"cold.memory": COLD_MEMORY})
+    cluster.bucket.set_faults(latency_ms={"p50": 20, "p99": 100})
+    (tmp_path / "replay.toml").write_text(WORKLOAD)
+    bench = ["bench", tmp_path / "replay.toml", f"--cluster={cluster.dir}", "--json"]
+    report = json.loads(weir(*bench, f"--save={tmp_path}/outcome.json"))
+    seconds = json.loads((tmp_path / "outcome.json").read_text())["seconds"]
+    before_the_replay = max(second["broker_rss_bytes"] for second in seconds[:WARMUP_S])
+    grown = cluster.brokers[0].peak_memory() - before_the_replay
+
+    allowed = COLD_MEMORY + OUTSIDE_THE_READER
+    assert report["bucket"]["get_bytes"] > 2 * allowed, "too little came from the bucket to tell"
+    assert grown < allowed
+    # The groups are alike, so a starved one falls far below the mean, however slow the machine.
+    mean_pace = report["replay"]["mb_per_s"] / WANTED_MB_PER_S
+    assert report["replay"]["slowest_pace"] > mean_pace / 4

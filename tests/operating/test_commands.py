@@ -1,0 +1,229 @@
+"""The commands, files and ports that scripts rely on."""
+
+import contextlib
+import json
+import re
+import signal
+import socket
+import time
+import tomllib
+import types
+
+import pytest
+
+from cluster import WEIR, Process, claim_ports, http, wait_until, weir
+from traffic import Topic
+
+SMALL = {"log.capacity": "64MiB", "seal.interval": "1s"}
+PROMISED = {"dev", "broker", "bucket", "status", "bench", "verify", "restore", "resume"}
+
+
+def test_every_command_has_help_with_an_example():
+    commands = set(re.findall(r"^  ([a-z-]+)  ", weir("--help"), re.MULTILINE)) - {"help"}
+    assert commands >= PROMISED
+    for command in commands:
+        assert re.search(rf"Examples?:\n +weir {command}", weir(command, "--help")), command
+
+
+@pytest.mark.parametrize(
+    ("arguments", "advice"),
+    [
+        ("broker --config=absent.toml", "give --config"),
+        ("broker", "set data_dir"),
+        ("broker --set=log.capcity=1GB", "did you mean log.capacity?"),
+        ("broker --set=seal.interval=soon", "seal.interval"),
+        ("broker --set=data_dir=log --set=log.mark_dir=.", "bucket.name"),
+        ("dev --set=cold.memroy=1GB", "did you mean cold.memory?"),
+        ("dev --set=log.capacity=1kB", "set log.capacity to"),
+        ("dev --shards=0 --set=log.mark_dir=.", "shard"),
+        ("dev --restore --set=log.mark_dir=.", "holds no archive"),
+        ("bucket --dir=bucket --listen=192.0.2.1:9", "--listen"),
+        ("status --admin=127.0.0.1:9", "give --admin"),
+        ("resume --admin=127.0.0.1:9", "give --admin"),
+        ("vouch --admin=127.0.0.1:9", "give --admin"),
+        ("revive --shard=0 --admin=127.0.0.1:9", "give --admin"),
+        ("verify", "give --config or --dir"),
+        ("restore", "set data_dir"),
+        ("found", "set data_dir"),
+        ("bench peak", "--bootstrap"),
+        ("bench nonsense --bootstrap=127.0.0.1:9", "peak"),
+    ],
+)
+def test_a_command_that_fails_says_what_to_do(tmp_path, arguments, advice):
+    claim, port = claim_ports()
+    with claim:
+        ports = [f"--port={port}"] if arguments.startswith("dev") else []
+        assert advice in weir(*arguments.split(), *ports, succeeds=False, cwd=tmp_path)
+
+
+def test_set_overrides_a_variable_which_overrides_the_file(tmp_path):
+    def complaint(text, *flags, **variables):
+        (tmp_path / "broker.toml").write_text(f'data_dir = "log"\n{text}')
+        options = {"succeeds": False, "cwd": tmp_path, "env": variables}
+        return weir("broker", "--config=broker.toml", *flags, **options)
+
+    # Settings are checked in order, so the complaint shows whether the first was overridden.
+    both_wrong = 'log.capacity = "1kB"\ncold.memory = "1kB"'
+    assert "set log.capacity" in complaint(both_wrong)
+    assert "set cold.memory" in complaint(both_wrong, WEIR_LOG_CAPACITY="1GB")
+    assert "set log.capacity" in complaint(
+        both_wrong, "--set=log.capacity=1kB", WEIR_LOG_CAPACITY="1GB"
+    )
+    assert "WEIR_SEAL_INTERVAL" in complaint(both_wrong, WEIR_SEAL_INTERVAL="soon")
+    assert "did you mean seal.size?" in complaint('[seal]\nsiez = "1MB"')
+
+
+@pytest.mark.parametrize("brokers", [1, 3, 5])
+def test_dev_describes_a_cluster_that_is_ready(start_cluster, brokers):
+    cluster = start_cluster(brokers=brokers, shards=4, settings=SMALL)
+    ids, port = list(range(brokers)), cluster.port
+    assert cluster.bootstrap == ",".join(f"127.0.0.1:{port + id}" for id in ids)
+    assert len({process.pid for process in [cluster.bucket, *cluster.brokers]}) == brokers + 1
+    for url in [cluster.bucket.url, *(broker.admin for broker in cluster.brokers)]:
+        assert port < int(url.rsplit(":", 1)[1]) <= port + 100
+    wait_until(lambda: f"kcat -b 127.0.0.1:{port}" in cluster.logs(), "a line to paste")
+
+    for broker in cluster.brokers:
+        status = broker.status()
+        assert status["catalog"]["leader"] in status["catalog"]["in_sync"]
+        assert [(seen["id"], seen["up"]) for seen in status["brokers"]] == [
+            (id, True) for id in ids
+        ]
+        assert [shard["id"] for shard in status["shards"]] == [0, 1, 2, 3]
+        for shard in status["shards"]:
+            assert shard["leader"] in shard["replicas"] and shard["term"] > 0
+            assert sorted(shard["replicas"]) == shard["in_sync"] and len(shard["in_sync"]) == min(
+                brokers, 3
+            )
+        assert http(f"{broker.admin}/healthz") and http(f"{broker.admin}/readyz")
+
+    topic = Topic(cluster, partitions=8)
+    topic.write(2000)
+    cluster.wait_sealed()
+    topic.check()
+    stats = cluster.bucket.stats()
+    assert {"objects", "bytes", "puts", "gets", "put_bytes", "get_bytes", "overwrites"} <= set(
+        stats
+    )
+    assert "All is well" in weir("status", f"--admin={cluster.brokers[0].admin}")
+    assert len(json.loads(weir("status", "--json", f"--dir={cluster.dir}"))["shards"]) == 4
+
+
+def test_unsealed_bytes_counts_an_acknowledged_record_until_it_is_sealed(start_cluster):
+    cluster = start_cluster(shards=1, settings=SMALL)
+    topic = Topic(cluster)
+    cluster.bucket.set_faults(down=True)
+    topic.write(1000)
+    cluster.wait_for_all(
+        lambda status: 1_000_000 <= status["shards"][0]["unsealed_bytes"] < 1_100_000, "the count"
+    )
+    cluster.bucket.set_faults()
+    cluster.wait_sealed()
+    assert cluster.verify()["records"] == 1000
+
+
+@pytest.mark.parametrize("brokers", [1, 3])
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGINT], ids=lambda how: how.name)
+def test_dev_stops_all_its_children_and_reuses_its_data(start_cluster, how, brokers):
+    cluster = start_cluster(brokers=brokers, settings=SMALL)
+    topic = Topic(cluster)
+    topic.write(1000)
+    assert "--port" in weir("dev", *cluster.flags, succeeds=False)
+    assert (cluster.dir / "cluster.json").exists()
+
+    cluster.dev.send_signal(how)
+    assert cluster.dev.wait() == 0
+    assert not any(process.running() for process in [cluster.bucket, *cluster.brokers])
+    cluster.start()
+    topic.write(1000)
+    topic.check()
+
+
+def test_dev_neither_restarts_a_child_nor_exits_with_it(start_cluster):
+    cluster = start_cluster(settings=SMALL)
+    for process in [cluster.brokers[0], cluster.bucket]:
+        process.kill()
+    cluster.wait_for_all(lambda status: not status["brokers"][0]["up"], "the death to be noticed")
+    cluster.wait_for_all(
+        lambda status: all(0 not in shard["in_sync"] for shard in status["shards"]), "the same"
+    )
+    time.sleep(1)
+    assert cluster.dev.poll() is None
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection(("127.0.0.1", cluster.port))
+
+
+def test_a_command_needs_no_environment_and_never_founds_a_cluster(start_cluster):
+    cluster = start_cluster(settings=SMALL)
+    topic = Topic(cluster)
+    topic.write(1000)
+    for process in [*cluster.brokers, cluster.bucket]:
+        process.kill()
+        process.command = ["env", "--ignore-environment", "--chdir=/", *process.command]
+    cluster.brokers[0].wipe()
+    for process in [cluster.bucket, *cluster.brokers]:
+        process.restart()
+    cluster.wait_in_sync()
+    topic.check()
+
+    for broker in cluster.brokers:
+        broker.kill()
+        broker.wipe()
+    for broker in cluster.brokers:
+        broker.restart()
+    time.sleep(2)
+    for status in wait_until(cluster.statuses, "the brokers to start"):
+        assert status["catalog"]["leader"] is None and not status["shards"]
+    cluster.wait_for_trouble("has no log")
+
+
+def test_a_broker_refuses_a_data_dir_that_is_not_its_own(start_cluster):
+    cluster = start_cluster(settings=SMALL)
+    first, second, _ = cluster.brokers
+    second.kill()
+    mistaken = [*second.command[1:], f"--set=data_dir={first.data_dir}"]
+    assert "in use by another process" in weir(*mistaken, succeeds=False)
+    first.kill()
+    before = {file: file.read_bytes() for file in first.data_dir.iterdir()}
+    assert "belongs to broker 0, but this is broker 1" in weir(*mistaken, succeeds=False)
+    assert before == {file: file.read_bytes() for file in first.data_dir.iterdir()}
+
+
+def test_a_cluster_is_founded_by_hand_once(start_cluster, tmp_path):
+    lender = start_cluster(brokers=1, settings=SMALL)
+    claim, port = claim_ports()
+    lent = tomllib.loads((lender.dir / "broker-0.toml").read_text())["bucket"]
+    bucket = "\n".join(f'{key} = "{value}"' for key, value in lent.items())
+    configs = [tmp_path / f"{id}.toml" for id in range(3)]
+    for id, config in enumerate(configs):
+        config.write_text(f"""
+            id = {id}
+            data_dir = "{tmp_path}/{id}"
+            join = ["127.0.0.1:{port + 10}"]
+            kafka.listen = "127.0.0.1:{port + id}"
+            peer.listen = "127.0.0.1:{port + 10 + id}"
+            admin.listen = "127.0.0.1:{port + 20 + id}"
+            log = {{ capacity = "64MiB", mark_dir = "{tmp_path}" }}
+            [bucket]
+            {bucket}
+            prefix = "by-hand"
+        """)
+    weir("found", f"--config={configs[0]}", "--brokers=3", "--shards=2")
+    assert "already belongs" in weir("found", f"--config={configs[0]}", succeeds=False)
+
+    commands = [[WEIR, "broker", f"--config={config}"] for config in configs]
+    brokers = [
+        Process({"pid": None, "command": command}, lender.dir / "by-hand.log")
+        for command in commands
+    ]
+    with claim, contextlib.ExitStack() as stack:
+        for broker in reversed(brokers):
+            broker.restart()
+            stack.callback(broker.kill)
+        topic = Topic(types.SimpleNamespace(bootstrap=f"127.0.0.1:{port + 2}"))
+        topic.write(1000)
+        topic.check()
+        # Production creates no topic on first use.
+        assert topic.admin().list_topics("unasked", timeout=30).topics["unasked"].error
+        again = ["found", f"--config={configs[1]}", f"--set=data_dir={tmp_path}/again"]
+        assert "the bucket is in use" in weir(*again, succeeds=False)

@@ -1,0 +1,89 @@
+"""Kafka's protocol by hand, to see the error codes that a real client hides, and to say what none would."""
+
+import contextlib
+import socket
+import struct
+
+PRODUCE, FETCH, METADATA = 0, 1, 3
+CORRUPT_MESSAGE, NOT_LEADER, REQUEST_TIMED_OUT, MESSAGE_TOO_LARGE = 2, 6, 7, 10
+NOT_ENOUGH_REPLICAS, INVALID_RECORD = 19, 87
+# The codes on which every stock producer tries again.
+RETRIABLE = {5, NOT_LEADER, REQUEST_TIMED_OUT, NOT_ENOUGH_REPLICAS, 20}
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc ^ 0xFFFFFFFF
+
+
+def varint(number):
+    number, encoded = number << 1 ^ number >> 63, b""
+    while number > 0x7F:
+        number, encoded = number >> 7, encoded + bytes([number & 0x7F | 0x80])
+    return encoded + bytes([number])
+
+
+def string(text):
+    return struct.pack(">h", len(text)) + text.encode()
+
+
+def sized(data):
+    return struct.pack(">i", len(data)) + data
+
+
+def record(value, delta=0):
+    body = b"\0\0" + varint(delta) + varint(-1) + varint(len(value)) + value + b"\0"
+    return varint(len(body)) + body
+
+
+def batch(records, count=1, codec=0):
+    now = 4_000_000_000_000
+    checked = struct.pack(">hiqqqhii", codec, count - 1, now, now, -1, -1, -1, count) + records
+    return struct.pack(">q", 0) + sized(struct.pack(">ibI", -1, 2, crc32c(checked)) + checked)
+
+
+def frame(api, version, body):
+    return sized(struct.pack(">hhi", api, version, 1) + string("raw") + body)
+
+
+def produce_frame(topic, partition, records):
+    head = struct.pack(">hhii", -1, -1, 10_000, 1) + string(topic)
+    return frame(PRODUCE, 3, head + struct.pack(">ii", 1, partition) + sized(records))
+
+
+def produce_error(topic, answer):
+    return struct.unpack_from(">h", answer, 4 + 4 + len(string(topic)) + 4 + 4)[0]
+
+
+def connect(address):
+    host, port = address.split(":")
+    return socket.create_connection((host, int(port)), timeout=60)
+
+
+def receive(stream):
+    """The next answer, or None if the broker has closed the connection."""
+    with contextlib.suppress(ConnectionError):
+        if len(size := stream.read(4)) == 4:
+            return stream.read(struct.unpack(">i", size)[0])
+
+
+def exchange(address, data):
+    with connect(address) as connection, contextlib.suppress(ConnectionError):
+        connection.sendall(data)
+        return receive(connection.makefile("rb"))
+
+
+def produce(broker, topic, partition, records):
+    """The error code, or None if the broker takes no connections or closes this one."""
+    answer = exchange(broker.kafka, produce_frame(topic, partition, records))
+    return answer and produce_error(topic, answer)
+
+
+def probe(broker, topic):
+    """The answer to one produce outside the topic's account, or None if the broker does not listen."""
+    with contextlib.suppress(ConnectionRefusedError):
+        return produce(broker, topic.name, topic.partitions[0], batch(record(b"a probe")))
