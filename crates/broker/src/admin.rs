@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use weir_catalog::Command;
 use weir_node::{Event, Reply, Request};
-use weir_records::{BrokerId, Incarnation, LogId, ShardId};
+use weir_records::{BrokerId, Incarnation, LogId, PartitionId, ShardId};
 
 use crate::Status;
 use crate::node_thread::NodeHandle;
@@ -29,6 +29,29 @@ pub struct Revive {
     pub among: BTreeSet<BrokerId>,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Drain {
+    pub broker: BrokerId,
+    #[serde(default)]
+    pub undo: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AddShards {
+    pub total: u16,
+    /// The brokers that may be given them. If there are none, all may.
+    #[serde(default)]
+    pub among: BTreeSet<BrokerId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MovePartition {
+    pub topic: String,
+    pub partition: u32,
+    /// `None` cancels the partition's move.
+    pub to: Option<ShardId>,
+}
+
 type Answer = (StatusCode, String);
 
 pub(crate) fn routes(node: NodeHandle) -> Router {
@@ -39,6 +62,10 @@ pub(crate) fn routes(node: NodeHandle) -> Router {
         .route("/v1/resume", post(resume))
         .route("/v1/revive", post(revive))
         .route("/v1/vouch", post(vouch))
+        .route("/v1/drain", post(drain))
+        .route("/v1/shards", post(add_shards))
+        .route("/v1/move", post(move_partition))
+        .route("/v1/topics/{topic}/shards", get(shards_of))
         .with_state(node)
 }
 
@@ -64,6 +91,42 @@ async fn revive(State(node): State<NodeHandle>, Json(revive): Json<Revive>) -> A
 
 async fn vouch(State(node): State<NodeHandle>, Json(Vouch { log }): Json<Vouch>) {
     node.tell(Event::Vouch(log));
+}
+
+async fn drain(
+    State(node): State<NodeHandle>,
+    Json(Drain { broker, undo }): Json<Drain>,
+) -> Answer {
+    propose(&node, if undo { Command::Undrain(broker) } else { Command::Drain(broker) }).await
+}
+
+async fn add_shards(State(node): State<NodeHandle>, Json(add): Json<AddShards>) -> Answer {
+    propose(&node, Command::AddShards { total: add.total, among: add.among }).await
+}
+
+async fn move_partition(
+    State(node): State<NodeHandle>,
+    Json(asked): Json<MovePartition>,
+) -> Answer {
+    let catalog = node.view().catalog.clone();
+    let partition = catalog.topic(&asked.topic).map(|it| PartitionId::new(it.id, asked.partition));
+    let Some(partition) = partition.filter(|&it| catalog.shard_of(it).is_some()) else {
+        let missing = format!("there is no partition {}/{}", asked.topic, asked.partition);
+        return (StatusCode::NOT_FOUND, missing);
+    };
+    match (asked.to, catalog.moves().get(&partition)) {
+        (Some(to), _) => propose(&node, Command::Move { partitions: vec![partition], to }).await,
+        (None, Some(it)) => propose(&node, Command::CancelMove { partition, id: it.id }).await,
+        (None, None) => (StatusCode::OK, String::new()),
+    }
+}
+
+/// By partition.
+async fn shards_of(
+    State(node): State<NodeHandle>,
+    Path(topic): Path<String>,
+) -> Result<Json<Vec<ShardId>>, StatusCode> {
+    node.view().catalog.topic(&topic).map(|it| Json(it.shards.clone())).ok_or(StatusCode::NOT_FOUND)
 }
 
 async fn propose(node: &NodeHandle, command: Command) -> Answer {

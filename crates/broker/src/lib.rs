@@ -11,6 +11,7 @@
 
 mod admin;
 mod broker;
+mod changes;
 mod clients;
 mod clock;
 mod desk;
@@ -26,8 +27,9 @@ mod status;
 mod threads;
 mod troubles;
 
-pub use admin::{Revive, Vouch};
+pub use admin::{AddShards, Drain, MovePartition, Revive, Vouch};
 pub use broker::run;
+pub use changes::MoveStatus;
 pub use founding::{found, holds_log, restore};
 pub use overrides::Overrides;
 pub use settings::Settings;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use weir_catalog::{Address, BrokerInfo};
-use weir_node::{NodeConfig, SealRules, Timing};
+use weir_node::{NodeConfig, PlanRules, SealRules, Timing};
 use weir_records::{BrokerId, Life};
 use weir_tier::BucketConfig;
 
@@ -31,6 +31,7 @@ pub struct Settings {
     pub seal: Seal,
     pub cold: Cold,
     pub repair: Repair,
+    pub balance: Balance,
     pub topics: Topics,
     pub tuning: Tuning,
 }
@@ -82,6 +83,18 @@ pub struct Repair {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
+pub struct Balance {
+    /// Move partitions between shards to even out the brokers' load.
+    pub partitions: bool,
+    /// How long a broker carries too much before any are moved.
+    #[serde(with = "humantime_serde")]
+    pub after: Duration,
+    /// A broker that is sent no more than this in a second never carries too much.
+    pub above: ByteSize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Topics {
     /// Create a topic when a client first names it.
     pub auto_create: bool,
@@ -125,7 +138,14 @@ impl Default for Cold {
 
 impl Default for Repair {
     fn default() -> Self {
-        Self { after: Duration::from_secs(5 * 60) }
+        Self { after: PlanRules::default().repair_after }
+    }
+}
+
+impl Default for Balance {
+    fn default() -> Self {
+        let PlanRules { moves_partitions, balance_after, balance_above, .. } = PlanRules::default();
+        Self { partitions: moves_partitions, after: balance_after, above: ByteSize(balance_above) }
     }
 }
 
@@ -187,6 +207,12 @@ impl Settings {
             log_capacity: self.log.capacity.0,
             seal: SealRules { size: self.seal.size.0, interval: self.seal.interval },
             timing: Timing::default(),
+            plan: PlanRules {
+                repair_after: self.repair.after,
+                moves_partitions: self.balance.partitions,
+                balance_after: self.balance.after,
+                balance_above: self.balance.above.0,
+            },
             entry_pace: self.tuning.entry_pace,
             fetch_pace: self.tuning.fetch_pace,
         })

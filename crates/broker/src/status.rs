@@ -1,8 +1,11 @@
 //! The whole cluster as one broker sees it: the body of `/v1/status`. Scripts rely on its names.
 
 use serde::{Deserialize, Serialize};
+use weir_catalog::Rejection;
 use weir_node::{LogReport, View};
 use weir_records::{BrokerId, Generation, Incarnation, LogId, ShardId, Term};
+
+use crate::changes::{self, MoveStatus};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -14,6 +17,9 @@ pub struct Status {
     pub catalog: LogStatus,
     pub brokers: Vec<BrokerStatus>,
     pub shards: Vec<ShardStatus>,
+    pub moves: Vec<MoveStatus>,
+    /// What is being drained or moved, in plain words.
+    pub changes: Vec<String>,
     /// What is wrong, in plain words.
     pub troubles: Vec<String>,
 }
@@ -35,6 +41,10 @@ pub struct ShardStatus {
     pub incarnation: Incarnation,
     #[serde(flatten)]
     pub log: LogStatus,
+    /// Who has the log now. While a replica moves, this differs from `replicas`.
+    pub members: Vec<BrokerId>,
+    /// Produced, over the last few seconds.
+    pub bytes_per_s: u64,
     pub unsealed_bytes: u64,
     /// The age of the oldest unsealed record.
     pub unsealed_ms: u64,
@@ -46,6 +56,7 @@ pub struct BrokerStatus {
     pub up: bool,
     /// It answers clients.
     pub ready: bool,
+    pub draining: bool,
     pub kafka: String,
     pub admin: String,
     pub rack: Option<String>,
@@ -59,6 +70,8 @@ impl Status {
             ShardStatus {
                 id,
                 incarnation: info.incarnation,
+                members: report.members.clone(),
+                bytes_per_s: report.traffic.as_ref().map_or(0, |traffic| traffic.rate),
                 unsealed_bytes: report.unsealed_bytes,
                 unsealed_ms: report.unsealed_ms,
                 log: LogStatus::of(report, info.replicas.clone()),
@@ -68,6 +81,7 @@ impl Status {
             id,
             up: view.is_up(id),
             ready: view.brokers.get(&id).is_some_and(|report| report.ready),
+            draining: catalog.is_draining(id),
             kafka: info.kafka.to_string(),
             admin: format!("http://{}", info.admin),
             rack: info.rack.clone(),
@@ -80,6 +94,8 @@ impl Status {
             catalog: LogStatus::of(report, catalog.voters().into_iter().collect()),
             brokers: brokers.collect(),
             shards: shards.collect(),
+            moves: changes::moves(view),
+            changes: changes::in_words(view),
             troubles: Vec::new(),
         };
         status.troubles = status.troubles(view);
@@ -119,7 +135,11 @@ impl Status {
             troubles
                 .push(format!("shard {} has no leader, so its partitions are refused", shard.id));
         }
-        for (id, report) in &view.brokers {
+        for (&id, report) in &view.brokers {
+            if view.catalog.is_retired(id) {
+                troubles.push(Rejection::Retired(id).to_string());
+                continue;
+            }
             troubles
                 .extend(report.troubles.iter().map(|trouble| format!("broker {id}: {trouble}")));
         }

@@ -24,9 +24,10 @@ impl Catalog {
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
+        let shards = self.open_shards();
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
-        topics.grow(id, partitions, self.shards.keys().copied());
+        topics.grow(id, partitions, &shards);
         self.all_briefed = now;
         Ok(Accepted::Changed(Outcome::Created(id), Reveals::Nothing))
     }
@@ -38,6 +39,7 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         let id = self.topics.existing(name)?.id;
         Arc::make_mut(&mut self.topics).delete(id);
+        self.forget_moves(|_, partition| partition.topic == id);
         self.all_briefed = now;
         Ok(Accepted::DONE)
     }
@@ -56,7 +58,8 @@ impl Catalog {
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
-        Arc::make_mut(&mut self.topics).grow(id, partitions, self.shards.keys().copied());
+        let shards = self.open_shards();
+        Arc::make_mut(&mut self.topics).grow(id, partitions, &shards);
         self.all_briefed = now;
         Ok(Accepted::DONE)
     }

@@ -54,7 +54,7 @@ impl Catalog {
         now: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         match command {
-            Command::Register { broker, info } => Ok(self.register(broker, info)),
+            Command::Register { broker, info } => self.register(broker, info),
             Command::ClaimSeed { shard, incarnation, broker } => {
                 self.claim_seed(shard, incarnation, broker)
             }
@@ -91,6 +91,15 @@ impl Catalog {
                 Arc::make_mut(&mut self.history).release(&release);
                 Ok(Accepted::DONE)
             }
+            Command::ChooseVoters(voters) => self.choose_voters(voters),
+            Command::Drain(broker) => self.drain(broker),
+            Command::Undrain(broker) => self.undrain(broker),
+            Command::Retire(broker) => self.retire(broker),
+            Command::AddShards { total, among } => self.add_shards(total, &among, now),
+            Command::Move { partitions, to } => self.begin_moves(partitions, to, now),
+            Command::CancelMove { partition, id } => self.cancel_move(partition, id, now),
+            Command::HandOver(hand_over) => self.hand_over(hand_over, now),
+            Command::Arrived { partition, id } => Ok(self.arrived(partition, id)),
         }
     }
 
@@ -117,6 +126,7 @@ impl Catalog {
             match reveals {
                 Reveals::Nothing => {}
                 Reveals::Holes => self.all_briefed = now,
+                Reveals::Moves => self.reveal_moves(now),
                 Reveals::Sealed(shard, to) => {
                     if let Some(progress) = self.progress_mut(shard) {
                         (progress.sealed, progress.briefed) = (to, now);

@@ -40,6 +40,7 @@ pub(crate) enum Reveals {
     Nothing,
     Sealed(ShardId, LogIndex),
     Holes,
+    Moves,
 }
 
 impl Backlog {

@@ -3,10 +3,13 @@
 //! Local copies of the catalog lag, each by its own amount, so a shard's state machine never looks
 //! at one. Its leader copies the brief into the shard's log whenever it changes (I1).
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_records::{CatalogVersion, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId};
 
-use crate::Catalog;
+use crate::{Catalog, Move, MoveId, Tenure};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Brief {
@@ -22,6 +25,15 @@ pub struct Brief {
     pub topics: Vec<TopicId>,
     /// This shard's partitions, sorted.
     pub partitions: Vec<PartitionBrief>,
+    /// Those of them that are moving.
+    pub passages: BTreeMap<PartitionId, Passage>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Passage {
+    Leaving(MoveId),
+    /// With the producers that the source knew.
+    Arriving(Bytes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +43,7 @@ pub struct PartitionBrief {
     pub start: Offset,
     /// The next offset is at least this: the end of the last archived hole.
     pub floor: Offset,
+    pub tenure: Tenure,
 }
 
 impl Catalog {
@@ -44,9 +57,16 @@ impl Catalog {
                     id,
                     start: span.start,
                     floor: span.floor(archived),
+                    tenure: topic.tenures[id.index as usize],
                 },
             ));
         }
+        let passage = |it: &Move| match &it.producers {
+            None if it.from == shard && it.id.0 <= archived => Some(Passage::Leaving(it.id)),
+            Some(producers) if it.to == shard => Some(Passage::Arriving(producers.clone())),
+            _ => None,
+        };
+        let passages = self.moves.iter().filter_map(|(&id, it)| Some((id, passage(it)?))).collect();
         let progress = self.progress(shard);
         Brief {
             version: self.brief_version(shard),
@@ -55,6 +75,7 @@ impl Catalog {
             writable: self.is_writable() && progress.revived <= archived,
             topics: self.topics.ids().to_vec(),
             partitions,
+            passages,
         }
     }
 

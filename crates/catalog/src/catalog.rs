@@ -3,7 +3,7 @@
 //! A copy is made after every command, for other threads to read. So every large part is behind
 //! an `Arc`, and a command copies only the parts that it changes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,10 +16,11 @@ use weir_records::{
 use weir_tier::History;
 
 use crate::backlog::Backlog;
+use crate::roster::Roster;
 use crate::shards::Progress;
 use crate::span::Span;
 use crate::topics::Topics;
-use crate::{BrokerInfo, ShardInfo, SlotNumber, Topic, placement};
+use crate::{BrokerInfo, Move, ShardInfo, SlotNumber, Topic};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Catalog {
@@ -27,10 +28,12 @@ pub struct Catalog {
     pub(crate) generation: Generation,
     pub(crate) version: CatalogVersion,
     pub(crate) brokers: Arc<BTreeMap<BrokerId, BrokerInfo>>,
+    pub(crate) roster: Arc<Roster>,
     pub(crate) shards: Arc<BTreeMap<ShardId, ShardInfo>>,
     /// By shard, placed or not.
     pub(crate) progress: Arc<Vec<Progress>>,
     pub(crate) topics: Arc<Topics>,
+    pub(crate) moves: Arc<BTreeMap<PartitionId, Move>>,
     pub(crate) history: Arc<History>,
     pub(crate) next_producer: ProducerId,
     /// When something last changed that is in every shard's brief.
@@ -45,6 +48,7 @@ pub struct Founding {
     pub cluster: ClusterId,
     /// How many must register before the shards are placed.
     pub brokers: u16,
+    /// More may be added, but only these hold consumer groups.
     pub shards: u16,
     pub replicas: u8,
 }
@@ -78,9 +82,11 @@ impl Catalog {
             generation: Generation(0),
             version: CatalogVersion(0),
             brokers: Arc::default(),
+            roster: Arc::default(),
             shards: Arc::default(),
             progress: Arc::new(vec![Progress::default(); founding.shards.into()]),
             topics: Arc::default(),
+            moves: Arc::default(),
             history: Arc::default(),
             next_producer: ProducerId(0),
             all_briefed: CatalogVersion(0),
@@ -117,12 +123,6 @@ impl Catalog {
 
     pub fn brokers(&self) -> &BTreeMap<BrokerId, BrokerInfo> {
         &self.brokers
-    }
-
-    /// Who should vote in the catalog's own log; every other broker is a learner. Empty until a
-    /// broker has registered.
-    pub fn voters(&self) -> BTreeSet<BrokerId> {
-        placement::voters(&self.brokers)
     }
 
     /// Empty until the founding number of brokers has registered, after a restore too.

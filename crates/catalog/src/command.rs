@@ -10,7 +10,7 @@ use weir_records::{
 use weir_tier::{Fold, HistoryRefusal, Release, Seal};
 
 use crate::topics::{MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
-use crate::{BadSetting, BrokerInfo, SlotNumber};
+use crate::{BadSetting, BrokerInfo, HandOver, MAX_MOVES, MAX_SHARDS, MoveId, SlotNumber};
 
 /// The archive keeps these for good, by their position in this list: add new ones at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,6 +84,36 @@ pub enum Command {
     Fold(Fold),
     /// The keeper's: these objects are deleted.
     Release(Release),
+    /// The planner's: who should vote in the catalog's own log.
+    ChooseVoters(BTreeSet<BrokerId>),
+    /// Has the planner take everything off a broker, and then retire it.
+    Drain(BrokerId),
+    /// Takes a broker back, whether it is draining or already retired.
+    Undrain(BrokerId),
+    /// The planner's: this drained broker is no longer one of the cluster's.
+    Retire(BrokerId),
+    AddShards {
+        /// So that asking twice adds them once.
+        total: u16,
+        /// As in `Revive`.
+        among: BTreeSet<BrokerId>,
+    },
+    /// Begins to move these partitions. One that is already there, or on its way, is passed over.
+    Move {
+        partitions: Vec<PartitionId>,
+        to: ShardId,
+    },
+    /// Too late once the partition has been handed over.
+    CancelMove {
+        partition: PartitionId,
+        id: MoveId,
+    },
+    HandOver(HandOver),
+    /// The target has the partition, and its producers, in its own log.
+    Arrived {
+        partition: PartitionId,
+        id: MoveId,
+    },
 }
 
 impl Command {
@@ -97,6 +127,9 @@ impl Command {
                 | Self::Seal(_)
                 | Self::Resume
                 | Self::Revive { .. }
+                | Self::ChooseVoters(_)
+                | Self::CancelMove { .. }
+                | Self::HandOver(_)
         )
     }
 }
@@ -158,6 +191,25 @@ pub enum Rejection {
     WrongSlot { next: SlotNumber },
     #[error(transparent)]
     History(#[from] HistoryRefusal),
+
+    #[error("broker {0} was drained and retired; stop it, or run `weir drain --broker {0} --undo`")]
+    Retired(BrokerId),
+    #[error("broker {0} is not draining, or still holds something")]
+    NotDrained(BrokerId),
+    #[error("that would leave {staying} brokers for {needed} replicas; add a broker first")]
+    TooFewBrokers { staying: usize, needed: usize },
+    #[error("a cluster has at most {MAX_SHARDS} shards")]
+    TooManyShards,
+    #[error("the cluster is read-only after a restore; run `weir resume` first")]
+    ReadOnly,
+    #[error("there is no partition {0}")]
+    UnknownPartition(PartitionId),
+    #[error("partition {0} is on its way to another shard; wait for that, or cancel it")]
+    AlreadyMoving(PartitionId),
+    #[error("at most {MAX_MOVES} partitions move at a time; wait for some to arrive")]
+    TooManyMoves,
+    #[error("that move of partition {0} has been cancelled, or handed over")]
+    NotLeaving(PartitionId),
 }
 
 impl Rejection {

@@ -9,6 +9,7 @@
 //! | offset | `UNSEALED_OFFSET_LIMIT` | the shard refuses more |
 //! | topic id, producer id | one, or one block, per unarchived command | the backlog is bounded |
 //! | incarnation | not at all | no seed is granted before it is archived |
+//! | leader epoch | one move of a partition | no source freezes before its move is archived |
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -33,7 +34,7 @@ impl Catalog {
         (self.version, self.all_briefed) = (now, now);
         self.generation = self.generation.next();
         self.founding.brokers = brokers;
-        (self.brokers, self.shards) = Default::default();
+        (self.brokers, self.roster, self.shards, self.moves) = Default::default();
         for progress in Arc::make_mut(&mut self.progress) {
             let incarnation = progress.incarnation.next();
             *progress = Progress { incarnation, revived: now, briefed: now, ..*progress };
@@ -73,9 +74,7 @@ impl Catalog {
         now: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.check_incarnation(shard, incarnation)?;
-        self.check_registered(among)?;
-        let mut hosts = (*self.brokers).clone();
-        hosts.retain(|broker, _| among.is_empty() || among.contains(broker));
+        let hosts = self.hosts(among)?;
         let others = self.shards.iter().filter(|(other, _)| **other != shard);
         let held = others.flat_map(|(_, info)| info.replicas.iter().copied());
         let replicas = placement::place(&hosts, held, 1, self.founding.replicas.into()).concat();
@@ -86,6 +85,7 @@ impl Catalog {
         }
         self.sow(shard, replicas);
         self.make_holes(|_, on| on == shard, now);
+        self.forget_moves(|catalog, partition| catalog.shard_of(partition) == Some(shard));
         Ok(Accepted::Changed(Outcome::Done, Reveals::Holes))
     }
 

@@ -16,8 +16,10 @@ mod catalog;
 mod command;
 mod disaster;
 mod keeper;
+mod moves;
 mod placement;
 mod restore;
+mod roster;
 mod settings;
 mod shards;
 mod span;
@@ -25,15 +27,16 @@ mod topics;
 mod verify;
 
 pub use archive::{ArchiveError, SlotNumber};
-pub use brief::{Brief, PartitionBrief};
+pub use brief::{Brief, PartitionBrief, Passage};
 pub use broker::{Address, BrokerInfo};
 pub use catalog::{Catalog, Founding};
 pub use command::{Command, Outcome, Rejection};
 pub use keeper::{KeeperConfig, Seat, keep};
+pub use moves::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, Tenure};
 pub use restore::{check_unused, restore};
 pub use settings::{
     BadSetting, MAX_MESSAGE_BYTES, Setting, SettingKind, TimestampType, TopicSettings,
 };
-pub use shards::{Seed, ShardInfo};
+pub use shards::{MAX_SHARDS, Seed, ShardInfo};
 pub use topics::{MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS, Topic};
 pub use verify::{Report, verify};

@@ -1,4 +1,4 @@
-//! Chooses brokers for the catalog's voters and for shards' replicas.
+//! Chooses the catalog's first voters, and brokers for the replicas of new shards.
 //!
 //! Racks come first: two replicas share one only if there is no other way. Within that, replicas
 //! and preferred leaders are spread evenly. Every broker computes the same answer.
@@ -13,8 +13,11 @@ use crate::BrokerInfo;
 const BROKERS_FOR_FIVE_VOTERS: usize = 20;
 
 pub(crate) fn voters(brokers: &BTreeMap<BrokerId, BrokerInfo>) -> BTreeSet<BrokerId> {
-    let wanted = if brokers.len() >= BROKERS_FOR_FIVE_VOTERS { 5 } else { 3 };
-    ring(brokers).iter().take(wanted).map(|host| host.id).collect()
+    ring(brokers).iter().take(voters_for(brokers.len())).map(|host| host.id).collect()
+}
+
+pub(crate) fn voters_for(brokers: usize) -> usize {
+    if brokers >= BROKERS_FOR_FIVE_VOTERS { 5 } else { 3 }
 }
 
 /// The replicas of each of `shards` new shards, preferred leader first. `held` names a broker

@@ -11,6 +11,8 @@ use crate::apply::Accepted;
 use crate::backlog::Reveals;
 use crate::{BrokerInfo, Catalog, Outcome, Rejection, placement};
 
+pub const MAX_SHARDS: u16 = 1024;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardInfo {
     pub incarnation: Incarnation,
@@ -43,20 +45,63 @@ pub(crate) struct Progress {
 }
 
 impl Catalog {
-    pub(crate) fn register(&mut self, broker: BrokerId, info: BrokerInfo) -> Accepted {
+    pub(crate) fn register(
+        &mut self,
+        broker: BrokerId,
+        info: BrokerInfo,
+    ) -> Result<Accepted, Rejection> {
+        if self.is_retired(broker) {
+            return Err(Rejection::Retired(broker));
+        }
         if self.brokers.get(&broker) == Some(&info) {
-            return Accepted::Unchanged;
+            return Ok(Accepted::Unchanged);
         }
         Arc::make_mut(&mut self.brokers).insert(broker, info);
+        // Later on the planner chooses, since it knows who is up.
+        if self.shards.is_empty() {
+            Arc::make_mut(&mut self.roster).voters = placement::voters(&self.brokers);
+        }
         if self.shards.is_empty() && self.brokers.len() >= self.founding.brokers.into() {
-            let (shards, replicas) = (self.founding.shards.into(), self.founding.replicas.into());
+            let (shards, replicas) = (self.progress.len(), self.founding.replicas.into());
             for (shard, replicas) in
                 (0..).zip(placement::place(&self.brokers, [], shards, replicas))
             {
                 self.sow(ShardId(shard), replicas);
             }
         }
-        Accepted::DONE
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn add_shards(
+        &mut self,
+        total: u16,
+        among: &BTreeSet<BrokerId>,
+        now: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        self.check_placed()?;
+        let (hosts, first) = (self.hosts(among)?, self.progress.len());
+        if usize::from(total) <= first {
+            return Ok(Accepted::Unchanged);
+        }
+        if total > MAX_SHARDS {
+            return Err(Rejection::TooManyShards);
+        }
+        let held = self.shards.values().flat_map(|info| info.replicas.iter().copied());
+        let (added, replicas) = (usize::from(total) - first, self.founding.replicas.into());
+        let placed = placement::place(&hosts, held, added, replicas);
+
+        // Like a revived shard, a new one is not seeded before the archive knows of it.
+        let progress = Progress { revived: now, briefed: now, ..Progress::default() };
+        Arc::make_mut(&mut self.progress).resize(total.into(), progress);
+        (first as u16..).zip(placed).for_each(|(id, replicas)| self.sow(ShardId(id), replicas));
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Holes))
+    }
+
+    /// Where new partitions go: not to a shard that waits for the archive, if there is any other.
+    pub(crate) fn open_shards(&self) -> Vec<ShardId> {
+        let is_open = |id: &ShardId| self.progress(*id).revived <= self.archive.through;
+        let (open, waiting): (Vec<_>, _) = self.shards.keys().copied().partition(is_open);
+        if open.is_empty() { waiting } else { open }
     }
 
     /// Starts the shard's present incarnation on these brokers, from its recorded end.

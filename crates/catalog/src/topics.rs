@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use weir_records::{Offset, PartitionId, ShardId, TopicId};
 
 use crate::span::Span;
-use crate::{Rejection, TopicSettings};
+use crate::{Rejection, Tenure, TopicSettings};
 
 pub const MAX_TOPICS: usize = 10_000;
 pub const MAX_PARTITIONS_PER_TOPIC: u32 = 10_000;
@@ -24,6 +24,8 @@ pub struct Topic {
     pub name: String,
     /// By partition.
     pub shards: Vec<ShardId>,
+    /// By partition.
+    pub tenures: Vec<Tenure>,
     pub settings: TopicSettings,
     /// By partition.
     pub(crate) spans: Vec<Span>,
@@ -106,17 +108,19 @@ impl Topics {
     pub fn create(&mut self, name: &str, settings: TopicSettings) -> TopicId {
         let id = self.next_id;
         self.next_id = id.next();
-        let (name, shards, spans) = (name.to_owned(), Vec::new(), Vec::new());
-        self.insert(Arc::new(Topic { id, name, shards, settings, spans, fresh_start: Offset(0) }));
+        let (name, (shards, tenures, spans, fresh_start)) = (name.to_owned(), Default::default());
+        self.insert(Arc::new(Topic { id, name, shards, tenures, settings, spans, fresh_start }));
         id
     }
 
     /// Each new partition goes to the shard that has the fewest of this topic's, so that a busy
     /// topic uses every shard; among those, to the one that has the fewest of all.
-    pub fn grow(&mut self, id: TopicId, partitions: u32, shards: impl Iterator<Item = ShardId>) {
+    pub fn grow(&mut self, id: TopicId, partitions: u32, shards: &[ShardId]) {
         let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
-        let mut own: BTreeMap<ShardId, u32> = shards.map(|shard| (shard, 0)).collect();
-        topic.shards.iter().for_each(|&shard| *own.entry(shard).or_default() += 1);
+        let mut own: BTreeMap<ShardId, u32> = shards.iter().map(|&shard| (shard, 0)).collect();
+        for &shard in &topic.shards {
+            own.entry(shard).and_modify(|count| *count += 1);
+        }
         let mut emptiest: BinaryHeap<_> = own
             .into_iter()
             .map(|(shard, own)| {
@@ -128,10 +132,19 @@ impl Topics {
             let Reverse((own, all, shard)) = *top;
             *top = Reverse((own + 1, all + 1, shard));
             topic.shards.push(shard);
+            topic.tenures.push(Tenure::default());
             topic.spans.push(Span::starting_at(topic.fresh_start));
         }
         self.partitions_on
             .extend(emptiest.into_iter().map(|Reverse((_, all, shard))| (shard, all)));
+    }
+
+    pub fn transfer(&mut self, partition: PartitionId, to: ShardId, tenure: Tenure) {
+        let Some(topic) = self.get_mut(partition.topic) else { return };
+        let from = std::mem::replace(&mut topic.shards[partition.index as usize], to);
+        topic.tenures[partition.index as usize] = tenure;
+        self.partitions_on.entry(from).and_modify(|count| *count -= 1);
+        *self.partitions_on.entry(to).or_default() += 1;
     }
 
     pub fn delete(&mut self, id: TopicId) {

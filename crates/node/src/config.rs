@@ -8,6 +8,8 @@ use weir_records::{BrokerId, Life, LogId};
 use weir_replica::{ReplicaConfig, Timing};
 use weir_shard::SealRules;
 
+use crate::PlanRules;
+
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     pub me: BrokerId,
@@ -17,6 +19,7 @@ pub struct NodeConfig {
     pub log_capacity: u64,
     pub seal: SealRules,
     pub timing: Timing,
+    pub plan: PlanRules,
     /// A busy shard proposes an entry at most this often. An idle one does not wait.
     pub entry_pace: Duration,
     /// A consumer that keeps up with a busy partition is answered at most this often.

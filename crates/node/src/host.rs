@@ -176,6 +176,7 @@ impl Host {
         Some(LogReport {
             unsealed_bytes: self.unsealed_bytes(),
             unsealed_ms: lead.unsealed_for(now).as_millis() as u64,
+            traffic: lead.meter.traffic.clone(),
             ..LogReport::of(now, config.me, lead.term, &self.replica)
         })
     }
@@ -233,9 +234,12 @@ impl Host {
                 cx.reads.appended(partition);
             }
             if let Some(slot) = slots.next() {
-                let result = match verdict {
-                    Verdict::Appended(at) | Verdict::Duplicate(at) => Ok(at),
-                    Verdict::Refused(refusal) => Err(refusal),
+                let result = match (verdict, &mut self.lead) {
+                    (Verdict::Appended(at, _) | Verdict::Duplicate(at), _) => Ok(at),
+                    (Verdict::Refused(Refusal::NotLeader), Some(lead)) => {
+                        return lead.mover.hold(cx.now, partition, slot);
+                    }
+                    (Verdict::Refused(refusal), _) => Err(refusal),
                 };
                 cx.produces.settle(slot, result, cx.out);
             }

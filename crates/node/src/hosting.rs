@@ -3,6 +3,9 @@
 //! Invariant (P9): a replica starts with an empty log and a vote only if the catalog has just
 //! granted this very process that shard's seed, which it does once. Any other empty replica may
 //! have voted in a life that its disk has forgotten, so it starts mute and rejoins.
+//!
+//! Invariant (I11): the replicas share one budget, so a new one starts only once the others have
+//! shrunk to the smaller share.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,6 +34,9 @@ pub(crate) type Hosts = BTreeMap<ShardId, Host>;
 pub(crate) struct Hosting {
     pub hosts: Hosts,
     seeds: BTreeMap<LogId, Seed>,
+    /// How many replicas share the budget: those that run, and those that are about to.
+    shares: usize,
+    awaits_room: bool,
     replicas_started: u64,
     next_hand_over: Moment,
 }
@@ -70,10 +76,10 @@ impl Hosting {
 
     /// Call only with a catalog that has caught up. `may_seed` says that it is safely replicated.
     pub fn reconcile(&mut self, cx: &mut Context, may_seed: bool) {
+        let has_room = self.make_room(cx);
         for (&id, info) in cx.catalog.shards() {
             if self.hosts.get(&id).is_some_and(|host| is_dismissed(cx, host, info)) {
                 self.hosts.remove(&id).expect("just found").close(cx);
-                self.share_quota(cx.config);
             }
             let log = LogId::Shard(id, info.incarnation);
             if self.hosts.contains_key(&id) {
@@ -81,8 +87,8 @@ impl Hosting {
             } else if !info.replicas.contains(&cx.config.me) {
                 self.seeds.remove(&log);
             } else if info.unseeded.contains(&cx.config.me) {
-                self.advance_seed(cx, log, info, may_seed);
-            } else if !matches!(self.seeds.get(&log), Some(Seed::Claiming(_))) {
+                self.advance_seed(cx, log, info, may_seed && has_room);
+            } else if has_room && !matches!(self.seeds.get(&log), Some(Seed::Claiming(_))) {
                 self.seeds.remove(&log);
                 self.start(cx.config, id, info.incarnation, |c| Replica::open(c, None, cx.now));
                 self.steer(cx, id, info);
@@ -127,7 +133,21 @@ impl Hosting {
             _ => None,
         });
         let trouble = |host: &Host| Some(format!("shard {}: {}", host.id, host.trouble()?));
-        self.hosts.values().filter_map(trouble).chain(seeds)
+        let room = "a new replica waits for sealing to make room in the log";
+        let room = self.awaits_room.then(|| room.to_owned());
+        self.hosts.values().filter_map(trouble).chain(seeds).chain(room)
+    }
+
+    /// Returns whether the replicas that the catalog wants here may start.
+    fn make_room(&mut self, cx: &Context) -> bool {
+        let is_here = |(id, info): &(&ShardId, &ShardInfo)| {
+            info.replicas.contains(&cx.config.me) || self.hosts.contains_key(id)
+        };
+        self.shares = cx.catalog.shards().iter().filter(is_here).count();
+        self.share_quota(cx.config);
+        let has_room = self.hosts.values().all(|host| host.replica.is_within_quota());
+        self.awaits_room = !has_room && self.shares > self.hosts.len();
+        has_room
     }
 
     fn advance_seed(&mut self, cx: &mut Context, log: LogId, info: &ShardInfo, may_claim: bool) {
@@ -188,7 +208,7 @@ impl Hosting {
         // A replica that is removed and later started again must not be taken for its former self.
         self.replicas_started += 1;
         let life = Life(config.life.0.wrapping_add(self.replicas_started << 32));
-        let quota = config.shard_quota(self.hosts.len() + 1);
+        let quota = config.shard_quota(self.shares.max(self.hosts.len() + 1));
         let replica = replica(config.replica(LogId::Shard(id, incarnation), life, quota));
         self.hosts.insert(id, Host::new(id, incarnation, replica, quota));
         self.share_quota(config);
@@ -196,18 +216,19 @@ impl Hosting {
     }
 
     fn share_quota(&mut self, config: &NodeConfig) {
-        let quota = config.shard_quota(self.hosts.len());
+        let quota = config.shard_quota(self.shares.max(self.hosts.len()));
         self.hosts.values_mut().for_each(|host| host.set_quota(quota));
     }
 }
 
 /// A log is dropped only if the catalog has replaced it, or if both the catalog and the shard's
-/// leader say that this broker is no longer a member.
+/// leader say that this broker is no longer a member. An announcement alone may be old, or tell of a
+/// removal that never commits.
 fn is_dismissed(cx: &Context, host: &Host, info: &ShardInfo) -> bool {
     let me = cx.config.me;
     let report = cx.directory.logs.get(&host.log()).filter(|report| report.leader.is_some());
-    let is_removed =
-        report.is_some_and(|r| r.term >= host.replica.term() && !r.members.contains(&me));
+    let is_removed = host.replica.is_dismissed()
+        && report.is_some_and(|r| r.term >= host.replica.term() && !r.members.contains(&me));
     host.incarnation < info.incarnation
         || (host.incarnation == info.incarnation && !info.replicas.contains(&me) && is_removed)
 }

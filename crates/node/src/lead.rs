@@ -17,8 +17,10 @@ use weir_tier::{Attempt, BucketError, RangeName, Seal};
 use crate::confirmations::Confirmations;
 use crate::host::Context;
 use crate::job::{Disk, Transfer};
+use crate::mover::Mover;
 use crate::proposals::Purpose;
 use crate::reads::ReadKey;
+use crate::traffic::Meter;
 use crate::{BucketJob, DiskJob, NodeConfig, Refusal, Reply};
 
 pub(crate) struct Lead {
@@ -26,6 +28,8 @@ pub(crate) struct Lead {
     pub since: Moment,
     pub tail: Tail,
     pub confirmations: Confirmations<Reader>,
+    pub mover: Mover,
+    pub meter: Meter,
     sealer: Sealer,
     uploads: u64,
     upload_error: Option<BucketError>,
@@ -48,6 +52,8 @@ impl Lead {
             since: now,
             tail: Tail::new(config.seal.size / 2),
             confirmations: Confirmations::new(),
+            mover: Mover::new(now, shard),
+            meter: Meter::new(now, shard),
             sealer: Sealer::new(now, config.seal, shard),
             uploads: 0,
             upload_error: None,
@@ -88,7 +94,10 @@ impl Lead {
                 let effects = &mut self.group_effects;
                 self.coordinator.applied(now, shard.groups(), change, Some(outcome), effects);
             }
-            Applied::Sealed(range) => self.sealer.sealed(range.to.index),
+            Applied::Sealed(range) => {
+                self.sealer.sealed(range.to.index);
+                self.mover.sealed(now, range.to.index);
+            }
             Applied::Nothing => {}
         }
     }
@@ -108,6 +117,8 @@ impl Lead {
         let LogId::Shard(id, incarnation) = log else { return };
         self.release_readers(cx, id, shard, replica);
         self.coordinate(cx, shard, replica);
+        self.mover.poll(cx, (id, self.term), shard, replica);
+        self.meter.poll(cx.now, shard);
 
         // The catalog's copy here may be too old to know this incarnation, and then has no say.
         if cx.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation) {
@@ -171,6 +182,7 @@ impl Lead {
         for ticket in tickets {
             cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)));
         }
+        cx.produces.refuse(self.mover.abdicate(), Refusal::NotLeader, cx.out);
         cx.reads.lost(cx.now, shard);
     }
 

@@ -16,6 +16,7 @@ use crate::hosting::Hosting;
 use crate::job::Finished;
 use crate::message::Body;
 use crate::outbox::Output;
+use crate::planner::Planner;
 use crate::producer_ids::ProducerIds;
 use crate::produces::Produces;
 use crate::proposals::Purpose;
@@ -37,6 +38,7 @@ pub struct Node {
     produces: Produces,
     reads: Reads,
     producer_ids: ProducerIds,
+    planner: Planner,
     out: Output,
     peers: BTreeSet<BrokerId>,
     alarms: BTreeMap<&'static str, String>,
@@ -59,6 +61,7 @@ impl Node {
             produces: Produces::default(),
             reads: Reads::new(config.fetch_pace),
             producer_ids: ProducerIds::default(),
+            planner: Planner::new(config.me, config.plan),
             out,
             peers: BTreeSet::new(),
             alarms: BTreeMap::new(),
@@ -219,7 +222,7 @@ impl Node {
                 let (hosting, mut cx) = self.split(now);
                 hosting.claimed(&mut cx, log, outcome.ok());
             }
-            Purpose::Unwatched => {}
+            Purpose::Plan | Purpose::Unwatched => {}
         }
     }
 
@@ -228,12 +231,13 @@ impl Node {
         self.directory.lose_the_silent(now);
 
         let (me, info) = (self.config.me, &self.config.info);
-        if self.copy.catalog.brokers().get(&me) != Some(info) && now >= self.register_at {
+        let is_known = self.copy.catalog.brokers().get(&me) == Some(info) || self.is_retired();
+        if !is_known && now >= self.register_at {
             self.register_at = now + REGISTER_EVERY;
             let register = Command::Register { broker: me, info: info.clone() };
             self.copy.proposals.propose(now, register, Purpose::Unwatched);
         }
-        if self.producer_ids.start_reserving() {
+        if !self.is_retired() && self.producer_ids.start_reserving() {
             self.copy.proposals.propose(now, Command::ReserveProducerIds, Purpose::ProducerIds);
         }
         let wanted = self.copy.wanted_members();
@@ -244,6 +248,12 @@ impl Node {
         if self.caught_up {
             let (hosting, mut cx) = self.split(now);
             hosting.reconcile(&mut cx, is_replicated);
+        }
+        if self.planner.is_due(now) && !self.copy.proposals.has(Purpose::Plan) {
+            for step in self.planner.plan(now, &self.view()) {
+                tracing::info!(?step, "planned");
+                self.copy.proposals.propose(now, step, Purpose::Plan);
+            }
         }
         // A broker that will not answer clients must not keep a shard from them.
         let (leaving, caught_up) = (self.leaving, self.caught_up);
@@ -267,13 +277,26 @@ impl Node {
             self.announce(now);
         }
         if std::mem::take(&mut self.directory.has_news) | std::mem::take(&mut self.copy.has_news) {
-            self.out.outbox.view = Some(Arc::new(View {
-                catalog: self.copy.catalog.clone(),
-                caught_up: self.caught_up,
-                logs: self.directory.logs.clone(),
-                brokers: self.directory.brokers.clone(),
-            }));
+            self.out.outbox.view = Some(Arc::new(self.view()));
         }
+    }
+
+    fn view(&self) -> View {
+        View {
+            catalog: self.copy.catalog.clone(),
+            caught_up: self.caught_up && !self.is_retired(),
+            logs: self.directory.logs.clone(),
+            brokers: self.directory.brokers.clone(),
+        }
+    }
+
+    /// A retired broker no longer follows the catalog, and may never get the entry that says so.
+    fn is_retired(&self) -> bool {
+        let (me, catalog) = (self.config.me, &self.copy.catalog);
+        let is_left_out = |report: &LogReport| !report.members.contains(&me);
+        catalog.is_retired(me)
+            || (catalog.is_draining(me)
+                && self.directory.logs.get(&LogId::Catalog).is_some_and(is_left_out))
     }
 
     fn announce(&mut self, now: Moment) {
@@ -287,7 +310,8 @@ impl Node {
         let catalog = self.copy.replica.trouble().map(|trouble| format!("catalog: {trouble}"));
         let alarms = self.alarms.iter().map(|(source, trouble)| format!("{source}: {trouble}"));
         let troubles = catalog.into_iter().chain(self.hosting.troubles()).chain(alarms).collect();
-        let broker = BrokerReport { ready: self.caught_up && !self.leaving, troubles };
+        let ready = self.caught_up && !self.leaving && !self.is_retired();
+        let broker = BrokerReport { ready, troubles };
 
         let announcement = Announcement { broker, leading };
         for &peer in &self.peers {

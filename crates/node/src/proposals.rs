@@ -46,6 +46,8 @@ pub(crate) enum Purpose {
     Client(Ticket),
     ProducerIds,
     Seed(LogId),
+    /// The planner makes no new plan while a step of the last may still take effect.
+    Plan,
     /// The proposer watches the catalog, and proposes again if it must.
     Unwatched,
 }
@@ -71,6 +73,10 @@ impl Proposals {
 
     pub fn is_full(&self) -> bool {
         self.pending.len() >= MOST_PENDING
+    }
+
+    pub fn has(&self, purpose: Purpose) -> bool {
+        self.pending.values().any(|pending| pending.purpose == purpose)
     }
 
     pub fn propose(&mut self, now: Moment, command: Command, purpose: Purpose) {

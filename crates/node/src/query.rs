@@ -167,7 +167,10 @@ impl Source<'_> {
         let id = self.catalog.shard_of(partition).ok_or(Refusal::UnknownPartition)?;
         let host = self.hosts.get_mut(&id).filter(|_| self.confirmed.contains(&id));
         let (shard, lead) = host.and_then(|host| host.led()).ok_or(Refusal::NotLeader)?;
-        let bounds = shard.bounds(partition).ok_or(Refusal::UnknownPartition)?;
-        Ok(Led { shard, tail: &mut lead.tail, term: lead.term, bounds })
+        // Unless the ledger and the catalog agree, one of them has yet to hear of a move.
+        let tenure =
+            shard.tenure(partition).filter(|&it| Some(it) == self.catalog.tenure(partition));
+        let (tenure, bounds) = tenure.zip(shard.bounds(partition)).ok_or(Refusal::NotLeader)?;
+        Ok(Led { shard, tail: &mut lead.tail, term: tenure.shift.epoch(lead.term), bounds })
     }
 }

@@ -67,6 +67,7 @@ pub struct Found {
     pub start: Offset,
     pub sealed_end: Offset,
     pub end: Offset,
+    /// The partition's leader epoch.
     pub term: Term,
     /// The answer among offsets from `sealed_end` on. Earlier ones must be searched in the bucket.
     pub record: Option<RecordTime>,

@@ -9,8 +9,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Catalog;
 use weir_log::Membership;
-use weir_records::{BrokerId, LogId, Moment, ShardId, Term};
+use weir_records::{BrokerId, LogId, Moment, PartitionId, ShardId, Term};
 use weir_replica::Replica;
+
+use crate::Traffic;
 
 #[derive(Clone)]
 pub struct View {
@@ -42,6 +44,8 @@ pub struct LogReport {
     pub unsealed_ms: u64,
     /// The share of its quota that the log takes.
     pub fullness: f32,
+    /// `None` for the catalog, and until a new leader has measured it.
+    pub traffic: Option<Traffic>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -76,6 +80,12 @@ impl View {
     pub fn term(&self, shard: ShardId) -> Term {
         let first = || self.catalog.shards().get(&shard).map(|info| info.incarnation.first_term());
         self.shard(shard).map(|report| report.term).or_else(first).unwrap_or_default()
+    }
+
+    /// The partition's leader epoch. It never falls, not even when the partition changes shards.
+    pub fn epoch(&self, partition: PartitionId) -> Option<Term> {
+        let term = self.term(self.catalog.shard_of(partition)?);
+        Some(self.catalog.tenure(partition)?.shift.epoch(term))
     }
 
     pub fn replicas(&self, shard: ShardId) -> &[BrokerId] {

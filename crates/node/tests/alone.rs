@@ -48,6 +48,7 @@ impl Broker {
             log_capacity: CAPACITY,
             seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
             timing: Timing::default(),
+            plan: weir_node::PlanRules::default(),
             entry_pace: Duration::ZERO,
             fetch_pace: Duration::ZERO,
         };

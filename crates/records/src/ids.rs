@@ -44,7 +44,7 @@ number! {
     LogIndex(u64)
 }
 number! {
-    /// A log has at most one leader in each term. Kafka clients see it as the leader epoch.
+    /// A log has at most one leader in each term. A partition's leader epoch follows it.
     Term(u64)
 }
 number! {

@@ -205,6 +205,11 @@ impl Replica {
         self.store_mut().space.set_quota(bytes);
     }
 
+    /// False while a higher quota than the one that was last set is still in force.
+    pub fn is_within_quota(&self) -> bool {
+        self.store().space.limit() <= self.config.quota
+    }
+
     pub fn leading(&self) -> Option<Term> {
         self.leadership.as_ref().map(|_| self.term())
     }

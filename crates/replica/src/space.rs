@@ -32,6 +32,10 @@ impl Space {
         self.used
     }
 
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
     pub fn room(&self) -> u64 {
         self.limit.saturating_sub(self.used)
     }

@@ -25,6 +25,10 @@ pub enum Command {
     /// Brings the catalog's facts into the log, so that all replicas learn them at the same index.
     Adopt(Brief),
     Group(GroupChange),
+    /// Stops the partitions that are leaving, and ends the open range.
+    Freeze,
+    /// Lets those go on that are not yet sealed.
+    Thaw,
 }
 
 impl Command {

@@ -16,8 +16,8 @@ impl Contents {
     /// Keeps the batch if it was appended, in an entry of `term`.
     #[inline]
     pub(crate) fn keep(&mut self, id: PartitionId, batch: BatchView, verdict: Verdict, term: Term) {
-        if let Verdict::Appended(appended) = verdict {
-            self.runs.entry(id).or_default().append(batch, appended.base, term);
+        if let Verdict::Appended(appended, shift) = verdict {
+            self.runs.entry(id).or_default().append(batch, appended.base, shift.epoch(term));
             self.bytes += batch.bytes().len() as u64;
         }
     }

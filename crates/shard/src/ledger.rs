@@ -6,23 +6,26 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use weir_catalog::Brief;
+use weir_catalog::{Brief, EpochShift, PartitionBrief, Passage, Tenure};
 use weir_group::Groups;
 use weir_records::{
     BatchView, CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, Timestamp, TopicId,
-    UNSEALED_OFFSET_LIMIT,
+    UNSEALED_OFFSET_LIMIT, encoding,
 };
 
 use crate::producers::{Admission, Producers, Uptime};
-use crate::{Appended, Refusal};
+use crate::{Appended, Departures, Refusal};
 
 /// A day, as in Kafka.
 const PRODUCER_LIFETIME: Uptime = Uptime(24 * 60 * 60);
 /// A cut keeps this many of the most recently seen producers, counted once for each partition that
 /// they write to. That is under 10 MB.
 pub(crate) const PRODUCERS_KEPT: usize = 100_000;
+/// A partition's producers move with it, through the catalog. This many are under 1 MB.
+const PRODUCERS_MOVED: usize = 8192;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
@@ -30,6 +33,7 @@ pub(crate) struct Ledger {
     pub writable: bool,
     pub groups: Groups,
     pub producer_count: usize,
+    pub departures: Departures,
     topics: Vec<TopicId>,
     partitions: FxHashMap<PartitionId, Partition>,
     uptime: Uptime,
@@ -44,6 +48,32 @@ struct Partition {
     start: Offset,
     open: Span,
     producers: Producers,
+    tenure: Tenure,
+    /// Since this replica last read a checkpoint. It only ever tells the planner a rate.
+    #[serde(skip)]
+    bytes_taken: u64,
+}
+
+impl Partition {
+    /// A partition that is new, or has just moved here.
+    fn new(told: &PartitionBrief, passage: Option<&Passage>, now: Uptime) -> Self {
+        let handed_over = match passage {
+            Some(Passage::Arriving(producers)) => encoding::decode(producers).ok(),
+            Some(Passage::Leaving(_)) | None => None,
+        };
+        let mut producers: Producers = handed_over.unwrap_or_else(|| {
+            let mut unknown = Producers::default();
+            // The log that it first arrived in was lost, and its producers with it.
+            if told.tenure.moves > 0 {
+                unknown.forget_all();
+            }
+            unknown
+        });
+        producers.seen_at(now);
+        // A hole since it arrived is left to `adopt`, which then forgets the producers.
+        let open = Span::empty(if told.tenure.moves > 0 { told.tenure.from } else { told.floor });
+        Self { start: told.start, open, producers, tenure: told.tenure, bytes_taken: 0 }
+    }
 }
 
 /// What one range holds of one partition.
@@ -70,7 +100,8 @@ pub struct Bounds {
 /// What became of a committed batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    Appended(Appended),
+    /// The shift says which leader epoch to stamp on it.
+    Appended(Appended, EpochShift),
     /// An earlier copy was appended, there.
     Duplicate(Appended),
     Refused(Refusal),
@@ -89,8 +120,14 @@ impl Ledger {
     #[inline]
     pub fn append(&mut self, id: PartitionId, batch: BatchView) -> Verdict {
         let Some(partition) = self.partitions.get_mut(&id) else {
-            return Verdict::Refused(Refusal::UnknownPartition);
+            // If its topic is alive, it has moved away or is about to arrive.
+            let is_alive = self.topics.binary_search(&id.topic).is_ok();
+            let refusal = if is_alive { Refusal::NotLeader } else { Refusal::UnknownPartition };
+            return Verdict::Refused(refusal);
         };
+        if self.departures.is_frozen(id) {
+            return Verdict::Refused(Refusal::NotLeader);
+        }
         let (start, base, count) = (partition.start, partition.open.end, batch.record_count());
         if !self.writable {
             return Verdict::Refused(Refusal::ReadOnly);
@@ -114,7 +151,31 @@ impl Ledger {
         partition.open.end = base + count.into();
         partition.open.newest = partition.open.newest.max(batch.max_timestamp());
         self.records += u64::from(count);
-        Verdict::Appended(Appended { base, start })
+        partition.bytes_taken += batch.bytes().len() as u64;
+        Verdict::Appended(Appended { base, start }, partition.tenure.shift)
+    }
+
+    pub fn bytes_taken(&self) -> impl Iterator<Item = (PartitionId, u64)> {
+        self.partitions.iter().map(|(&id, partition)| (id, partition.bytes_taken))
+    }
+
+    pub fn tenure(&self, id: PartitionId) -> Option<Tenure> {
+        self.partitions.get(&id).map(|partition| partition.tenure)
+    }
+
+    pub fn can_move(&self, id: PartitionId) -> bool {
+        self.partitions.get(&id).is_some_and(|it| it.producers.len() <= PRODUCERS_MOVED)
+    }
+
+    pub fn luggage(&self, id: PartitionId) -> Option<(Offset, Bytes)> {
+        let partition = self.partitions.get(&id)?;
+        Some((partition.open.end, encoding::encode(&partition.producers)))
+    }
+
+    pub fn freeze(&mut self, cut: LogIndex) {
+        let mut departures = std::mem::take(&mut self.departures);
+        departures.freeze(cut, |id| self.can_move(id));
+        self.departures = departures;
     }
 
     /// Ends the open range at `index`, and says what it holds.
@@ -161,16 +222,19 @@ impl Ledger {
         let live = |topic: TopicId| brief.topics.binary_search(&topic).is_ok();
         if !self.topics.iter().copied().all(live) {
             self.groups.retain_topics(live);
-            self.partitions.retain(|id, _| live(id.topic));
         }
         self.topics = brief.topics;
 
+        // One with another tenure has left and come back, between two briefs or two checkpoints.
+        self.partitions.retain(|id, partition| {
+            let told = brief.partitions.binary_search_by_key(id, |told| told.id);
+            told.is_ok_and(|at| brief.partitions[at].tenure == partition.tenure)
+        });
+        self.departures.adopt(&brief.passages, brief.sealed);
+
         for told in brief.partitions {
-            let partition = self.partitions.entry(told.id).or_insert_with(|| Partition {
-                start: told.start,
-                open: Span::empty(told.floor),
-                producers: Producers::default(),
-            });
+            let new = || Partition::new(&told, brief.passages.get(&told.id), self.uptime);
+            let partition = self.partitions.entry(told.id).or_insert_with(new);
             if told.floor > partition.open.end {
                 partition.open = Span::empty(told.floor);
                 partition.producers.forget_all();

@@ -7,6 +7,7 @@
 mod answer;
 mod command;
 mod contents;
+mod departures;
 mod intake;
 mod ledger;
 mod producers;
@@ -19,6 +20,7 @@ mod tail;
 pub use answer::{Appended, Records, Refusal};
 pub use command::Command;
 pub use contents::Contents;
+pub use departures::{Departure, Departures};
 pub use intake::{Intake, Packed, Room};
 pub use ledger::{Bounds, Verdict};
 pub use read_back::ReadBack;

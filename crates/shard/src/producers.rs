@@ -88,6 +88,11 @@ impl Producers {
         self.known.shrink_to(self.known.len() * 2);
     }
 
+    /// Each shard has an uptime of its own, so producers that come from another start afresh.
+    pub fn seen_at(&mut self, now: Uptime) {
+        self.known.values_mut().for_each(|producer| producer.last_seen = now);
+    }
+
     /// After unsealed records were lost, any producer may have written batches that we never saw.
     pub fn forget_all(&mut self) {
         *self = Self { known: FxHashMap::default(), forgotten_through: Some(ProducerId(u64::MAX)) };

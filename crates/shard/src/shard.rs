@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use weir_catalog::Tenure;
 use weir_group::{GroupOutcome, Groups};
 use weir_log::{Entry, EntryKind, footprint};
 use weir_records::encoding::{self, Undecodable};
@@ -15,7 +16,7 @@ use weir_records::{BatchView, CatalogVersion, LogIndex, Offset, PartitionId, Pos
 
 use crate::command::{self, Decoded};
 use crate::ledger::{Ledger, PRODUCERS_KEPT, Span};
-use crate::{Bounds, Command, Verdict};
+use crate::{Bounds, Command, Departure, Departures, Verdict};
 
 pub struct Shard {
     ledger: Ledger,
@@ -95,7 +96,7 @@ impl Shard {
             Decoded::Batches(body) => {
                 for (partition, batch) in command::addressed(body) {
                     let verdict = self.ledger.append(partition, batch);
-                    if let Verdict::Appended(_) = verdict {
+                    if let Verdict::Appended(..) = verdict {
                         self.open.record_bytes += batch.bytes().len() as u64;
                         self.open.dirty = true;
                     }
@@ -118,6 +119,14 @@ impl Shard {
                 self.open.dirty = true;
                 Applied::Group(self.ledger.groups.apply(&change))
             }
+            Decoded::Command(Command::Freeze) => {
+                self.ledger.freeze(entry.position.index);
+                self.cut(entry.position, Duration::ZERO)
+            }
+            Decoded::Command(Command::Thaw) => {
+                self.ledger.departures.thaw();
+                Applied::Nothing
+            }
         })
     }
 
@@ -132,6 +141,37 @@ impl Shard {
 
     pub fn bounds(&self, partition: PartitionId) -> Option<Bounds> {
         self.ledger.bounds(partition)
+    }
+
+    /// Which of the partition's stays on this shard the ledger holds, if any. `None` also once it is
+    /// released, since another shard may then have later records.
+    pub fn tenure(&self, partition: PartitionId) -> Option<Tenure> {
+        let is_released =
+            matches!(self.departures().get(partition), Some((_, Departure::Released)));
+        self.ledger.tenure(partition).filter(|_| !is_released)
+    }
+
+    pub fn departures(&self) -> &Departures {
+        &self.ledger.departures
+    }
+
+    pub fn takes_records_of(&self, partition: PartitionId) -> bool {
+        self.bounds(partition).is_some() && !self.departures().is_frozen(partition)
+    }
+
+    /// False if it has too many producers to carry along.
+    pub fn can_move(&self, partition: PartitionId) -> bool {
+        self.ledger.can_move(partition)
+    }
+
+    /// What a partition takes to another shard: its next offset and its producers.
+    pub fn luggage(&self, partition: PartitionId) -> Option<(Offset, Bytes)> {
+        self.ledger.luggage(partition)
+    }
+
+    /// A count for each partition that only rises, from no particular start.
+    pub fn bytes_taken(&self) -> impl Iterator<Item = (PartitionId, u64)> {
+        self.ledger.bytes_taken()
     }
 
     /// The partition's first offset that is still in the log.

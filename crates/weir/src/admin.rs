@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use weir_broker::{Settings, Status};
+use weir_records::ShardId;
 
 use crate::dev::ClusterFile;
 
@@ -53,8 +55,17 @@ impl Admin {
     }
 
     pub async fn status(&self) -> Result<Status> {
+        self.get("status").await
+    }
+
+    /// By partition.
+    pub async fn shards_of(&self, topic: &str) -> Result<Vec<ShardId>> {
+        self.get(&format!("topics/{topic}/shards")).await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         let get =
-            async { self.client.get(format!("{}/v1/status", self.url)).send().await?.json().await };
+            async { self.client.get(format!("{}/v1/{path}", self.url)).send().await?.json().await };
         get.await.with_context(|| self.advice())
     }
 

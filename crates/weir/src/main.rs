@@ -5,6 +5,7 @@ mod begin;
 mod config;
 mod dev;
 mod recover;
+mod reshape;
 mod status;
 mod verify;
 
@@ -37,6 +38,15 @@ enum Command {
     /// Show brokers, shards, sealing and what is wrong
     #[command(after_help = "Example:\n  weir status --admin http://127.0.0.1:9142")]
     Status(status::Args),
+    /// Take everything off a broker and retire it, so that it can be switched off
+    #[command(after_help = "Example:\n  weir drain --broker 4")]
+    Drain(reshape::DrainArgs),
+    /// Add shards, so that more brokers can lead one
+    #[command(after_help = "Example:\n  weir add-shards --total 12")]
+    AddShards(reshape::AddShardsArgs),
+    /// Move a partition to another shard. Its history is not copied
+    #[command(after_help = "Example:\n  weir move --topic scans --partition 7 --to 2")]
+    Move(reshape::MoveArgs),
     /// Offer a workload to any Kafka-compatible cluster, and check every answer
     #[command(after_help = "Example:\n  weir bench peak --bootstrap 127.0.0.1:9092 --scale 0.1")]
     Bench(Box<weir_load::Args>),
@@ -84,6 +94,9 @@ fn run(command: Command) -> Result<()> {
         Command::Found(args) => block_on(begin::found(args)),
         Command::Bucket(args) => weir_local_s3::run(args),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Drain(args) => block_on(reshape::drain(args)),
+        Command::AddShards(args) => block_on(reshape::add_shards(args)),
+        Command::Move(args) => block_on(reshape::move_partition(args)),
         Command::Bench(args) => weir_load::run(*args),
         Command::NullBroker(args) => weir_load::null_broker::run(args),
         Command::Verify(args) => block_on(verify::run(args)),

@@ -52,7 +52,7 @@ pub async fn revive(args: ReviveArgs) -> Result<()> {
          be brought back, add --lose-unsealed-records"
     );
     let among =
-        status.brokers.iter().filter(|broker| broker.ready).map(|broker| broker.id).collect();
+        status.brokers.iter().filter(|it| it.ready && !it.draining).map(|it| it.id).collect();
     admin.post("revive", &Revive { shard, incarnation: before.incarnation, among }).await?;
     let is_led = |status: &Status| status.shard(shard).is_some_and(|s| s.log.leader.is_some());
     wait_until(&admin, is_led).await?;

@@ -33,6 +33,7 @@ fn print_brokers(status: &Status) {
     println!("{:<9}{:<11}{:<24}RACK", "BROKER", "STATE", "KAFKA");
     for broker in &status.brokers {
         let state = match (broker.up, broker.ready) {
+            (true, true) if broker.draining => "draining",
             (true, true) => "up",
             (true, false) => "not ready",
             (false, _) => "down",
@@ -66,6 +67,9 @@ fn print_logs(status: &Status) {
 
 fn print_troubles(status: &Status) {
     println!();
+    for change in &status.changes {
+        println!("> {change}");
+    }
     if status.troubles.is_empty() {
         println!("All is well.");
     }

@@ -186,7 +186,16 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::WrongIncarnation { .. }
         | Rejection::WrongGeneration { .. }
         | Rejection::WrongSlot { .. }
-        | Rejection::History(_) => Code::UnknownServerError,
+        | Rejection::History(_)
+        | Rejection::Retired(_)
+        | Rejection::NotDrained(_)
+        | Rejection::TooFewBrokers { .. }
+        | Rejection::TooManyShards
+        | Rejection::ReadOnly
+        | Rejection::UnknownPartition(_)
+        | Rejection::AlreadyMoving(_)
+        | Rejection::TooManyMoves
+        | Rejection::NotLeaving(_) => Code::UnknownServerError,
     }
 }
 

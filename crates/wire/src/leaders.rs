@@ -20,11 +20,11 @@ pub fn locate_at(
     index: i32,
     believed: i32,
 ) -> Result<PartitionId, Code> {
-    let (partition, shard) = locate(topic, index).ok_or(Code::UnknownTopicOrPartition)?;
+    let (partition, _) = locate(topic, index).ok_or(Code::UnknownTopicOrPartition)?;
     if believed < 0 {
         return Ok(partition);
     }
-    match believed.cmp(&epoch(view.term(shard))) {
+    match believed.cmp(&epoch(view.epoch(partition).unwrap_or_default())) {
         std::cmp::Ordering::Less => Err(Code::FencedLeaderEpoch),
         std::cmp::Ordering::Equal => Ok(partition),
         std::cmp::Ordering::Greater => Err(Code::UnknownLeaderEpoch),
@@ -45,8 +45,8 @@ pub fn reachable(view: &View, shard: ShardId) -> Option<(Leader, &BrokerInfo)> {
 /// Where to send a client that met `code` here (KIP-951). Without it some clients wait seconds
 /// for their next metadata.
 pub fn hint(view: &View, me: BrokerId, code: Code, topic: &str, index: i32) -> Option<Leader> {
-    let (_, shard) = locate(view.catalog.topic(topic), index)?;
-    let (leader, _) = reachable(view, shard)?;
+    let (partition, shard) = locate(view.catalog.topic(topic), index)?;
+    let leader = Leader { term: view.epoch(partition)?, ..reachable(view, shard)?.0 };
     let elsewhere = code == Code::NotLeaderOrFollower && leader.broker != me;
     (elsewhere || code == Code::FencedLeaderEpoch).then_some(leader)
 }

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use uuid::Uuid;
 use weir_catalog::{Command, Topic};
 use weir_node::View;
-use weir_records::{BrokerId, ShardId, TopicId};
+use weir_records::{BrokerId, ShardId, Term, TopicId};
 
 use crate::call::{Call, Response, distinct, finish};
 use crate::codec::Writer;
@@ -122,7 +122,14 @@ struct Page<'a> {
     version: i16,
     view: &'a View,
     /// The error code of each shard's partitions, and their bytes from the leader on.
-    shards: BTreeMap<ShardId, (i16, Vec<u8>)>,
+    shards: BTreeMap<ShardId, EncodedShard>,
+}
+
+struct EncodedShard {
+    code: i16,
+    leader: i32,
+    term: Term,
+    rest: Vec<u8>,
 }
 
 impl Page<'_> {
@@ -147,12 +154,16 @@ impl Page<'_> {
     fn topic(&mut self, topic: &Topic) {
         self.begin_topic(0, Some(&topic.name), topic_uuid(self.view, topic.id));
         self.writer.count(topic.shards.len());
-        for (index, &shard) in topic.shards.iter().enumerate() {
-            let encode = || encode_shard(self.view, shard, self.version);
-            let (code, rest) = self.shards.entry(shard).or_insert_with(encode);
-            self.writer.i16(*code);
+        for (index, (&id, tenure)) in topic.shards.iter().zip(&topic.tenures).enumerate() {
+            let encode = || encode_shard(self.view, id, self.version);
+            let shard = self.shards.entry(id).or_insert_with(encode);
+            self.writer.i16(shard.code);
             self.writer.i32(index as i32);
-            self.writer.raw(rest);
+            self.writer.i32(shard.leader);
+            if self.version >= 7 {
+                self.writer.i32(leaders::epoch(tenure.shift.epoch(shard.term)));
+            }
+            self.writer.raw(&shard.rest);
         }
         self.end_topic();
     }
@@ -193,7 +204,7 @@ impl Page<'_> {
     }
 }
 
-fn encode_shard(view: &View, shard: ShardId, version: i16) -> (i16, Vec<u8>) {
+fn encode_shard(view: &View, shard: ShardId, version: i16) -> EncodedShard {
     let leader = leaders::reachable(view, shard).map(|(leader, _)| leader.broker);
     // While a shard moves, those who hold it may not yet be those who should.
     let mut replicas = view.replicas(shard).to_vec();
@@ -202,19 +213,16 @@ fn encode_shard(view: &View, shard: ShardId, version: i16) -> (i16, Vec<u8>) {
     let in_sync = replicas.iter().filter(|id| view.is_up(**id) && view.in_sync(shard).contains(id));
     let offline = replicas.iter().filter(|id| !view.is_up(**id));
 
-    let mut out = Vec::new();
-    let mut writer = Writer::new(&mut out, version >= 9);
-    writer.i32(leader.map_or(-1, |id| id.0.into()));
-    if version >= 7 {
-        writer.i32(leaders::epoch(view.term(shard)));
-    }
+    let mut rest = Vec::new();
+    let mut writer = Writer::new(&mut rest, version >= 9);
     write_brokers(&mut writer, replicas.iter());
     write_brokers(&mut writer, in_sync);
     if version >= 5 {
         write_brokers(&mut writer, offline);
     }
     writer.end_struct();
-    (if leader.is_some() { 0 } else { Code::LeaderNotAvailable.code() }, out)
+    let code = if leader.is_some() { 0 } else { Code::LeaderNotAvailable.code() };
+    EncodedShard { code, leader: leader.map_or(-1, |id| id.0.into()), term: view.term(shard), rest }
 }
 
 fn write_brokers<'a>(writer: &mut Writer, ids: impl Iterator<Item = &'a BrokerId> + Clone) {

@@ -58,5 +58,9 @@ async fn read(stream: &mut TcpStream) -> io::Result<Greeting> {
     }
     let mut body = vec![0; size as usize];
     stream.read_exact(&mut body).await?;
-    encoding::decode(&body).map_err(io::Error::other)
+    let greeting = encoding::decode(&body);
+    let peer = stream.peer_addr()?;
+    greeting
+        .inspect_err(|why| tracing::warn!(%peer, "a greeting is {why}"))
+        .map_err(io::Error::other)
 }

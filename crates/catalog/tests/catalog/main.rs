@@ -4,6 +4,8 @@ mod archive;
 mod cluster;
 mod deletion;
 mod disaster;
+mod formats;
+mod moves;
 mod placement;
 mod storm;
 mod topics;

@@ -79,7 +79,12 @@ impl Fake {
         let brokers =
             BTreeMap::from(ids.map(|id| (id, BrokerReport { ready: true, ..Default::default() })));
         let fake = Self(Rc::new(State {
-            view: RefCell::new(Arc::new(View { catalog: Arc::new(catalog), logs, brokers })),
+            view: RefCell::new(Arc::new(View {
+                catalog: Arc::new(catalog),
+                caught_up: true,
+                logs,
+                brokers,
+            })),
             by_hand: Cell::new(false),
             asked: RefCell::default(),
             batches_taken: Cell::new(0),

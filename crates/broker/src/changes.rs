@@ -1,0 +1,63 @@
+//! The changes of shape that are under way, for `/v1/status`: drains, replicas and partitions.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use weir_node::View;
+use weir_records::{BrokerId, ShardId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MoveStatus {
+    pub topic: String,
+    pub partition: u32,
+    pub from: ShardId,
+    pub to: ShardId,
+    /// It can no longer be cancelled.
+    pub handed_over: bool,
+}
+
+impl fmt::Display for MoveStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { topic, partition, from, to, handed_over } = self;
+        let stage = if *handed_over { "handed over" } else { "being sealed" };
+        write!(f, "partition {topic}/{partition} moves from shard {from} to {to}: {stage}")
+    }
+}
+
+pub(crate) fn moves(view: &View) -> Vec<MoveStatus> {
+    let moves = view.catalog.moves().iter().filter_map(|(partition, it)| {
+        Some(MoveStatus {
+            topic: view.catalog.topic_by_id(partition.topic)?.name.clone(),
+            partition: partition.index,
+            from: it.from,
+            to: it.to,
+            handed_over: it.producers.is_some(),
+        })
+    });
+    moves.collect()
+}
+
+/// All of them, in plain words.
+pub(crate) fn in_words(view: &View) -> Vec<String> {
+    let catalog = &view.catalog;
+    let draining = catalog.brokers().keys().filter(|&&broker| catalog.is_draining(broker));
+    let mut changes: Vec<_> =
+        draining.map(|broker| format!("broker {broker} is draining")).collect();
+    for (&id, info) in catalog.shards() {
+        let Some(report) = view.shard(id).filter(|report| report.leader.is_some()) else {
+            continue;
+        };
+        let outside = |these: &[BrokerId], of: &[BrokerId]| -> Vec<_> {
+            these.iter().filter(|it| !of.contains(it)).map(BrokerId::to_string).collect()
+        };
+        let leaving = outside(&report.members, &info.replicas).join(", ");
+        let coming = outside(&info.replicas, &report.in_sync).join(", ");
+        changes.extend(match (leaving.is_empty(), coming.is_empty()) {
+            (false, false) => Some(format!("shard {id} moves from broker {leaving} to {coming}")),
+            (false, true) => Some(format!("shard {id} leaves broker {leaving}")),
+            (true, _) => None,
+        });
+    }
+    changes.extend(moves(view).iter().map(MoveStatus::to_string));
+    changes
+}

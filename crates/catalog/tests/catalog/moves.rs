@@ -1,0 +1,107 @@
+use weir_catalog::{Command, HandOver, Passage, Rejection};
+use weir_records::{
+    Incarnation, Offset, PartitionId, ShardId, Term, UNSEALED_OFFSET_LIMIT as HOLE,
+};
+
+use crate::cluster::{Cluster, SHARD as SOURCE, settle};
+
+const TARGET: ShardId = ShardId(1);
+const TERM: Term = Term(5000);
+
+/// A partition with five sealed records, whose move has begun and is not archived.
+async fn moving() -> (Cluster, PartitionId) {
+    let cluster = Cluster::found(2);
+    let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.ms", "-1")]), 0);
+    cluster.seal(SOURCE, 5).await;
+    archive(&cluster).await;
+    cluster.apply(Command::Move { partitions: vec![scans], to: TARGET }).unwrap();
+    (cluster, scans)
+}
+
+async fn archive(cluster: &Cluster) {
+    let _keeper = cluster.keeper();
+    settle().await;
+}
+
+fn hand_over(cluster: &Cluster, partition: PartitionId, end: u64) -> Command {
+    let (id, producers) = (cluster.now().moves()[&partition].id, "producers".into());
+    Command::HandOver(HandOver { partition, id, end: Offset(end), term: TERM, producers })
+}
+
+/// The lowest epoch that the partition can have from now on, and its next offset.
+fn first(cluster: &Cluster, partition: PartitionId) -> (Term, u64) {
+    let brief = cluster.now().brief(cluster.now().shard_of(partition).unwrap());
+    let told = brief.partitions[0];
+    (told.tenure.shift.epoch(brief.incarnation.first_term()), told.floor.max(told.tenure.from).0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_is_handed_over_once_at_its_sealed_end_and_its_history_reads_on() {
+    let (cluster, scans) = moving().await;
+    assert!(cluster.now().brief(SOURCE).passages.is_empty());
+    archive(&cluster).await;
+    assert!(matches!(cluster.now().brief(SOURCE).passages[&scans], Passage::Leaving(_)));
+
+    assert_eq!(cluster.apply(hand_over(&cluster, scans, 6)), Err(Rejection::NotLeaving(scans)));
+    cluster.apply(hand_over(&cluster, scans, 5)).unwrap();
+    assert_eq!(cluster.apply(hand_over(&cluster, scans, 5)), Err(Rejection::NotLeaving(scans)));
+    let id = cluster.now().moves()[&scans].id;
+    assert!(cluster.apply(Command::CancelMove { partition: scans, id }).is_err());
+
+    assert!(cluster.now().brief(SOURCE).partitions.is_empty());
+    assert_eq!(cluster.now().brief(TARGET).passages[&scans], Passage::Arriving("producers".into()));
+    assert!(matches!(first(&cluster, scans), (epoch, 5) if epoch > TERM));
+    cluster.seal(TARGET, 4).await;
+    archive(&cluster).await;
+    assert!(cluster.read(scans).await.into_keys().eq((0..9).map(Offset)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_never_heard_of_a_hand_over_reuses_no_offset_or_epoch() {
+    let (old, scans) = moving().await;
+    archive(&old).await;
+    old.apply(hand_over(&old, scans, 5)).unwrap();
+
+    let new = old.restored().await;
+    assert!(new.now().moves().is_empty());
+    new.apply(Command::Resume).unwrap();
+    archive(&new).await;
+    assert_eq!(new.now().shard_of(scans), Some(SOURCE));
+    assert_eq!(first(&new, scans).1, 5 + HOLE);
+    assert!(first(&new, scans).0 > first(&old, scans).0 + 1_000_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reviving_either_end_of_a_move_makes_a_hole_only_where_records_may_be_lost() {
+    for (handed_over, revived) in [(false, SOURCE), (false, TARGET), (true, SOURCE), (true, TARGET)]
+    {
+        let (cluster, scans) = moving().await;
+        archive(&cluster).await;
+        let late = hand_over(&cluster, scans, 5);
+        if handed_over {
+            cluster.apply(late.clone()).unwrap();
+        }
+        let holder = cluster.now().shard_of(scans).unwrap();
+        let (incarnation, among) = (Incarnation(0), [].into());
+        cluster.apply(Command::Revive { shard: revived, incarnation, among }).unwrap();
+        archive(&cluster).await;
+
+        assert_eq!(cluster.apply(late).is_ok(), !handed_over && revived == TARGET);
+        assert_eq!(first(&cluster, scans).1, if revived == holder { 5 + HOLE } else { 5 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn added_shards_take_no_group_and_outlive_a_restore() {
+    let old = Cluster::found(2);
+    let homes = |cluster: &Cluster| -> Vec<_> {
+        (0..50).map(|group| cluster.now().shard_of_group(&group.to_string())).collect()
+    };
+    let before = homes(&old);
+    for _ in 0..2 {
+        old.apply(Command::AddShards { total: 5, among: [].into() }).unwrap();
+    }
+    archive(&old).await;
+    let new = old.restored().await;
+    assert_eq!((new.now().shards().len(), homes(&new)), (5, before));
+}

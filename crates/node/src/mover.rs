@@ -1,0 +1,141 @@
+//! A shard leader's part in moving partitions: it sees them off, and tells the catalog of arrivals.
+//!
+//! A partition is frozen for as long as one range takes to seal. To keep that range small, all
+//! before it is sealed first. The mover keeps nothing that matters: the shard's log and the catalog
+//! say how far each move has come, so a new leader carries on from there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_catalog::{Command as CatalogCommand, HandOver, Move};
+use weir_records::{LogIndex, Moment, PartitionId, ShardId, Term};
+use weir_replica::Replica;
+use weir_shard::{Command, Departure, Room, Shard};
+
+use crate::Refusal;
+use crate::host::Context;
+use crate::produces::Slot;
+use crate::proposals::Purpose;
+
+/// If sealing takes longer than this, the producers get their partition back for a while.
+const LONGEST_FREEZE: Duration = Duration::from_secs(2);
+const FREEZE_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// A refusal waits for the move to end, so that it can name the new leader, and so that a client
+/// with few retries does not spend them all on one pause.
+const HOLD_REFUSALS_FOR: Duration = Duration::from_millis(700);
+const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub(crate) struct Mover {
+    stage: Stage,
+    tell_at: BTreeMap<PartitionId, Moment>,
+    held: Vec<(Moment, PartitionId, Slot)>,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Idle { until: Moment },
+    Clearing { cut: LogIndex },
+    Cleared,
+    Frozen { cut: LogIndex, thaw_at: Moment },
+}
+
+impl Mover {
+    pub fn new(now: Moment, shard: &Shard) -> Self {
+        let frozen = shard.departures().stages().find_map(|stage| match stage {
+            Departure::Frozen(cut) => Some(Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE }),
+            Departure::Open | Departure::Released => None,
+        });
+        let stage = frozen.unwrap_or(Stage::Idle { until: now });
+        Self { stage, tell_at: BTreeMap::new(), held: Vec::new() }
+    }
+
+    /// The batch was refused because its partition is leaving, or has left.
+    pub fn hold(&mut self, now: Moment, partition: PartitionId, slot: Slot) {
+        self.held.push((now + HOLD_REFUSALS_FOR, partition, slot));
+    }
+
+    pub fn abdicate(self) -> impl Iterator<Item = Slot> {
+        self.held.into_iter().map(|(_, _, slot)| slot)
+    }
+
+    pub fn sealed(&mut self, now: Moment, through: LogIndex) {
+        self.stage = match self.stage {
+            Stage::Clearing { cut } if cut <= through => Stage::Cleared,
+            Stage::Frozen { cut, .. } if cut <= through => Stage::Idle { until: now },
+            stage => stage,
+        };
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        (id, term): (ShardId, Term),
+        shard: &Shard,
+        replica: &mut Replica,
+    ) {
+        self.advance(cx.now, shard, replica);
+        self.tell_the_catalog(cx, (id, term), shard);
+
+        let (now, catalog) = (cx.now, cx.catalog);
+        let is_over = |&mut (until, partition, _): &mut (Moment, PartitionId, Slot)| {
+            let is_here = catalog.shard_of(partition) == Some(id);
+            now >= until || !is_here || shard.takes_records_of(partition)
+        };
+        let slots = self.held.extract_if(.., is_over).map(|(_, _, slot)| slot);
+        cx.produces.refuse(slots, Refusal::NotLeader, cx.out);
+    }
+
+    fn advance(&mut self, now: Moment, shard: &Shard, replica: &mut Replica) {
+        // A log that is filling has a slow bucket, and no room for cuts that it does not need.
+        let may_go = shard.departures().stages().any(|stage| stage == Departure::Open)
+            && replica.fullness() < Room::SLOW_FROM;
+        let mut propose = |command: Command| Some(replica.propose(command.encode()).ok()?.index);
+        let next = match self.stage {
+            Stage::Idle { until } if may_go && now >= until => {
+                propose(Command::Cut { age: Duration::ZERO }).map(|cut| Stage::Clearing { cut })
+            }
+            Stage::Cleared if may_go => propose(Command::Freeze)
+                .map(|cut| Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE }),
+            Stage::Cleared => Some(Stage::Idle { until: now }),
+            Stage::Frozen { thaw_at, .. } if now >= thaw_at => {
+                propose(Command::Thaw).map(|_| Stage::Idle { until: now + FREEZE_AGAIN_AFTER })
+            }
+            Stage::Idle { .. } | Stage::Clearing { .. } | Stage::Frozen { .. } => None,
+        };
+        self.stage = next.unwrap_or(self.stage);
+    }
+
+    fn tell_the_catalog(&mut self, cx: &mut Context, (here, term): (ShardId, Term), shard: &Shard) {
+        let (now, catalog) = (cx.now, cx.catalog);
+        self.tell_at.retain(|partition, at| now < *at && catalog.moves().contains_key(partition));
+        for (&partition, &Move { id, from, to, ref producers }) in catalog.moves() {
+            let is_handed_over = producers.is_some();
+            if from == here && is_handed_over {
+                // Whoever waits here for its records should look for them elsewhere.
+                cx.reads.appended(partition);
+                continue;
+            }
+            if (from != here && to != here) || self.tell_at.contains_key(&partition) {
+                continue;
+            }
+            let command = match shard.departures().get(partition).filter(|it| it.0 == id) {
+                Some((_, Departure::Released)) => {
+                    shard.luggage(partition).map(|(end, producers)| {
+                        CatalogCommand::HandOver(HandOver { partition, id, end, term, producers })
+                    })
+                }
+                Some((_, Departure::Open)) if !shard.can_move(partition) => {
+                    tracing::warn!(%partition, "cannot move a partition with so many producers");
+                    Some(CatalogCommand::CancelMove { partition, id })
+                }
+                Some(_) => None,
+                None => (is_handed_over && shard.tenure(partition) == catalog.tenure(partition))
+                    .then_some(CatalogCommand::Arrived { partition, id }),
+            };
+            if let Some(command) = command {
+                self.tell_at.insert(partition, now + TELL_AGAIN_AFTER);
+                cx.proposals.propose(now, command, Purpose::Unwatched);
+            }
+        }
+    }
+}
