@@ -20,10 +20,21 @@ pub(crate) const MAX_UNARCHIVED_COMMANDS: u32 = (MAX_BYTES / OVERHEAD_BYTES) as 
 /// Every command is applied to a copy of the catalog. In pages, a long backlog is not copied whole.
 const PAGE_COMMANDS: usize = 256;
 
+type Pages = VecDeque<Arc<VecDeque<(Applied, Reveals)>>>;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Pages")]
 pub(crate) struct Backlog {
-    pages: VecDeque<Arc<VecDeque<(Applied, Reveals)>>>,
+    pages: Pages,
+    #[serde(skip)]
     bytes: usize,
+}
+
+impl From<Pages> for Backlog {
+    fn from(pages: Pages) -> Self {
+        let commands = pages.iter().flat_map(|page| page.iter());
+        Self { bytes: commands.map(|(applied, _)| charge(&applied.command)).sum(), pages }
+    }
 }
 
 /// A command as the archive holds it.

@@ -64,7 +64,7 @@ impl Catalog {
         if self.shards.is_empty() && self.brokers.len() >= self.founding.brokers.into() {
             let (shards, replicas) = (self.progress.len(), self.founding.replicas.into());
             for (shard, replicas) in
-                (0..).zip(placement::place(&self.brokers, [], shards, replicas))
+                (0..=u16::MAX).zip(placement::place(&self.brokers, [], shards, replicas))
             {
                 self.sow(ShardId(shard), replicas);
             }

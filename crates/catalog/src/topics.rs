@@ -42,7 +42,7 @@ impl Topic {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "Listed", into = "Listed")]
+#[serde(try_from = "Listed", into = "Listed")]
 pub(crate) struct Topics {
     by_id: FxHashMap<TopicId, Arc<Topic>>,
     by_name: Arc<FxHashMap<Arc<str>, TopicId>>,
@@ -178,10 +178,16 @@ impl From<Topics> for Listed {
     }
 }
 
-impl From<Listed> for Topics {
-    fn from(listed: Listed) -> Self {
+impl TryFrom<Listed> for Topics {
+    type Error = &'static str;
+
+    fn try_from(listed: Listed) -> Result<Self, Self::Error> {
+        let is_sound = |t: &Arc<Topic>| t.spans.len() == t.shards.len() && t.id < listed.next_id;
+        if !listed.topics.iter().all(is_sound) || !listed.topics.is_sorted_by(|a, b| a.id < b.id) {
+            return Err("the topics are malformed");
+        }
         let mut topics = Self { next_id: listed.next_id, ..Self::default() };
         listed.topics.into_iter().for_each(|topic| topics.insert(topic));
-        topics
+        Ok(topics)
     }
 }

@@ -71,6 +71,11 @@ impl Groups {
         self.weight
     }
 
+    /// For groups that were decoded: whether their sums can be trusted.
+    pub fn adds_up(&self) -> bool {
+        self.weight == self.groups.iter().map(|(name, group)| group.weight(name)).sum::<usize>()
+    }
+
     /// How many times a member has committed below a partition's stored offset.
     pub fn backward_commits(&self) -> u64 {
         self.backward_commits
@@ -97,7 +102,7 @@ impl Groups {
             if old.is_some_and(|old| new.offset < old.offset) {
                 // A member has consumed all before its offset, so success is the truth. A tool
                 // would take success for a rewind that did not happen.
-                self.backward_commits += u64::from(from_member);
+                self.backward_commits = self.backward_commits.saturating_add(from_member.into());
                 return if from_member { Ok(()) } else { Err(GroupRefusal::Backward) };
             }
             reweigh(&mut self.weight, old.map_or(0, offset_weight), offset_weight(new))?;
@@ -125,8 +130,7 @@ impl Groups {
 
     fn delete(&mut self, name: &str) -> Result<GroupOutcome, GroupRefusal> {
         let group = self.groups.remove(name).ok_or(GroupRefusal::UnknownGroup)?;
-        let offsets: usize = group.offsets.values().map(offset_weight).sum();
-        self.weight -= bare_weight(name) + group.roster.weight() + offsets;
+        self.weight -= group.weight(name);
         Ok(GroupOutcome::Done)
     }
 
@@ -151,6 +155,13 @@ impl Groups {
             self.groups.insert(name.into(), Arc::default());
         }
         Ok(())
+    }
+}
+
+impl Group {
+    fn weight(&self, name: &str) -> usize {
+        let offsets: usize = self.offsets.values().map(offset_weight).sum();
+        bare_weight(name) + self.roster.weight() + offsets
     }
 }
 

@@ -30,7 +30,7 @@ pub fn recover(
     let (newest, broken) = scan::newest(&reader, &written).map_err(unreadable)?;
 
     let starts = broken.iter().chain(newest.iter().map(|newest| &newest.name.number));
-    let start = starts.map(|number| number.start).max().unwrap_or(0) + 1;
+    let start = starts.map(|number| number.start).max().unwrap_or(0).saturating_add(1);
     let number = WriteNumber { start, count: 0 };
     let Some(mut newest) = newest else {
         let manifest = Manifest { life: config.life, ..Manifest::default() };

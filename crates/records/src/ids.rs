@@ -1,4 +1,6 @@
 //! Each kind of number has its own type, so that truncating a log at an offset does not compile.
+//!
+//! Sums stop at the top. Only a forged number comes near it, and that must not wrap round to zero.
 
 use std::fmt;
 
@@ -15,7 +17,7 @@ macro_rules! number {
         impl $name {
             #[must_use]
             pub const fn next(self) -> Self {
-                Self(self.0 + 1)
+                Self(self.0.saturating_add(1))
             }
         }
 
@@ -23,7 +25,7 @@ macro_rules! number {
             type Output = Self;
 
             fn add(self, count: $inner) -> Self {
-                Self(self.0 + count)
+                Self(self.0.saturating_add(count))
             }
         }
 

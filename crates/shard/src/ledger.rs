@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use weir_catalog::{Brief, EpochShift, PartitionBrief, Passage, Tenure};
 use weir_group::Groups;
+use weir_records::encoding::{self, Undecodable};
 use weir_records::{
     BatchView, CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, Timestamp, TopicId,
     UNSEALED_OFFSET_LIMIT, encoding,
@@ -108,6 +109,16 @@ pub enum Verdict {
 }
 
 impl Ledger {
+    /// Refuses a checkpoint whose counts disagree with what they count.
+    pub fn decode(checkpoint: &[u8]) -> Result<Self, Undecodable> {
+        let mut ledger: Self = encoding::decode(checkpoint)?;
+        ledger.count_producers();
+        let at_cuts = ledger.records_at_cuts.iter().map(|&(_, records)| records);
+        let counts = [ledger.records_sealed].into_iter().chain(at_cuts);
+        let is_sound = counts.chain([ledger.records, u64::MAX / 2]).is_sorted();
+        (is_sound && ledger.groups.adds_up()).then_some(ledger).ok_or(Undecodable::Malformed)
+    }
+
     pub fn bounds(&self, id: PartitionId) -> Option<Bounds> {
         let partition = self.partitions.get(&id)?;
         Some(Bounds { start: partition.start, end: partition.open.end })

@@ -72,13 +72,13 @@ impl Shard {
     /// The first checkpoint of a log that continues from a sealed one. It takes no record before
     /// its own first brief, which says how many offsets to skip.
     pub fn first_checkpoint_after(sealed: &[u8]) -> Result<Bytes, Undecodable> {
-        let mut ledger: Ledger = encoding::decode(sealed)?;
+        let mut ledger = Ledger::decode(sealed)?;
         ledger.writable = false;
         Ok(encoding::encode(&ledger))
     }
 
     pub fn restore(at: LogIndex, checkpoint: Bytes) -> Result<Self, Undecodable> {
-        let ledger = encoding::decode(&checkpoint)?;
+        let ledger = Ledger::decode(&checkpoint)?;
         Ok(Self { ledger, unsealed: VecDeque::new(), open: OpenRange::after(at, checkpoint) })
     }
 

@@ -21,7 +21,7 @@ impl SlotNumber {
 
     #[must_use]
     pub const fn next(self) -> Self {
-        Self(self.0 + 1)
+        Self(self.0.saturating_add(1))
     }
 
     pub fn previous(self) -> Option<Self> {

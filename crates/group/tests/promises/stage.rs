@@ -64,6 +64,7 @@ impl Stage {
     pub fn decide(&mut self, is_accepted: bool) {
         let Some((id, change)) = self.log.pop_front() else { return };
         let outcome = is_accepted.then(|| self.groups.apply(&decode(&encode(&change)).unwrap()));
+        assert!(self.groups.adds_up());
         let mut out = Vec::new();
         self.coordinator.applied(self.now, &self.groups, id, outcome, &mut out);
         self.perform(out);
