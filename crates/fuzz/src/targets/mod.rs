@@ -1,0 +1,25 @@
+//! One target for each kind of bytes that reach Weir from a network, a disk or the bucket.
+
+mod archive;
+mod batch;
+mod catalog;
+mod kafka;
+mod log;
+mod object;
+mod peer;
+mod requests;
+mod shard;
+
+use crate::Start;
+
+pub const TARGETS: [(&str, Start); 9] = [
+    ("kafka", kafka::start),
+    ("batch", batch::start),
+    ("peer", peer::start),
+    ("log", log::start),
+    ("object", |_| object::start(false)),
+    ("index", |_| object::start(true)),
+    ("archive", archive::start),
+    ("catalog", catalog::start),
+    ("shard", shard::start),
+];

@@ -1,0 +1,67 @@
+//! A shard's entries and checkpoints. After the changed one, the true entries are applied too.
+
+use std::time::Duration;
+
+use weir_group::{Committed, GroupChange};
+use weir_log::{Entry, EntryKind};
+use weir_records::*;
+use weir_shard::{Command, Shard};
+
+use crate::Target;
+use crate::brokers::SCANS;
+use crate::sealed::{SHARD, Sealed, batch};
+
+struct Shards {
+    entries: Vec<Vec<u8>>,
+    checkpoint: Vec<u8>,
+}
+
+pub fn start(_: u64) -> Box<dyn Target> {
+    let sealed = crate::runtime().block_on(Sealed::new());
+    let adopt =
+        |catalog: &weir_catalog::Catalog| Command::Adopt(catalog.brief(SHARD)).encode().to_vec();
+    // A tag, and then batches whose base offset names their partition: both are zero here.
+    let produce = |first| [&[0], &batch(Compression::None, first).bytes()[..]].concat();
+    let committed = Committed { offset: Offset(1), leader_epoch: Some(1), metadata: "m".into() };
+    let (group, offsets) = (|| "g".to_owned(), vec![(SCANS, committed)]);
+    let change = |change| Command::Group(change).encode().to_vec();
+    let entries = vec![
+        adopt(&sealed.past[4].0),
+        produce(0),
+        change(GroupChange::Commit { group: group(), from_member: true, offsets }),
+        change(GroupChange::Roster { group: group(), roster: Default::default() }),
+        Command::Cut { age: Duration::from_secs(1) }.encode().to_vec(),
+        produce(2),
+        change(GroupChange::DeleteOffsets { group: group(), partitions: vec![SCANS] }),
+        adopt(&sealed.catalog),
+        change(GroupChange::Delete { group: group() }),
+        Vec::new(),
+    ];
+    let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
+    assert!(entries[..5].iter().all(|entry| apply(&mut shard, entry.clone())));
+    let checkpoint = shard.unsealed()[0].after.to_vec();
+    Box::new(Shards { entries, checkpoint })
+}
+
+fn apply(shard: &mut Shard, data: Vec<u8>) -> bool {
+    let position = Position { term: Term(1), index: LogIndex(5) };
+    shard
+        .apply(&Entry { position, kind: EntryKind::Command, data: data.into() }, |_, _, _| ())
+        .is_ok()
+}
+
+impl Target for Shards {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        [self.entries.clone(), vec![self.checkpoint.clone(); 5]].concat()
+    }
+
+    fn feed(&mut self, seed: usize, input: Vec<u8>) -> bool {
+        let (checkpoint, entry) = match seed < self.entries.len() {
+            true => (self.checkpoint.clone(), input),
+            false => (input, self.entries[1].clone()),
+        };
+        let Ok(mut shard) = Shard::restore(LogIndex(5), checkpoint.into()) else { return false };
+        apply(&mut shard, entry)
+            && self.entries.iter().all(|entry| apply(&mut shard, entry.clone()))
+    }
+}
