@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use weir_catalog::{ArchiveError, Catalog, Command, Rejection, check_unused};
 use weir_records::{LogIndex, PartitionId};
 use weir_tier::{Faults, HistoryRefusal, MemoryBucket};
@@ -20,9 +20,15 @@ async fn a_range_is_sealed_one_put_after_it_is_recorded_and_no_sooner() {
     cluster.bucket.set_faults(Faults { latency_p50: put, latency_p99: put, ..Faults::default() });
     cluster.apply(Command::Seal(seal)).unwrap();
     let recorded = cluster.now().brief(SHARD);
-    sleep(put * 4 / 10).await;
+    // The PUT takes effect halfway, which tells how long this one takes.
+    let (began, slots) = (Instant::now(), cluster.keys("archive/slots"));
+    while cluster.keys("archive/slots") == slots {
+        assert!(began.elapsed() <= put, "the PUT did not begin at once");
+        sleep(Duration::from_millis(1)).await;
+    }
+    sleep(began.elapsed() - Duration::from_millis(3)).await;
     assert_eq!(cluster.now().brief(SHARD).sealed, LogIndex(0));
-    sleep(put * 17 / 10).await;
+    sleep(Duration::from_millis(8)).await;
     let after = cluster.bucket.counts();
     assert_eq!((after.puts, after.gets, after.lists), (before.puts + 1, before.gets, before.lists));
     assert_eq!(cluster.now().brief(SHARD).sealed, LogIndex(10));

@@ -55,6 +55,11 @@ async fn a_restore_has_every_sealed_record_and_is_read_only_until_its_hole_is_ar
 
     let new = old.restored().await;
     assert_eq!(new.read(scans).await, records);
+    let shown = |cluster: &Cluster| {
+        let topic = cluster.now().topic("scans").unwrap().clone();
+        (topic.id, topic.shards, topic.settings, cluster.now().start(scans))
+    };
+    assert_eq!(shown(&new), shown(&old));
     assert_eq!(new.now().topic("scans").unwrap().settings.retention, None);
     let shard = new.now().shards()[&SHARD].clone();
     assert_eq!((shard.incarnation, shard.seed.index), (Incarnation(1), LogIndex(300)));
