@@ -122,6 +122,7 @@ fn start(me: BrokerId, life: Life, founding: Option<Founding>) -> (Node, Log) {
         log_capacity: CAPACITY,
         seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
         timing: Timing::default(),
+        plan: PlanRules::default(),
         entry_pace: Duration::ZERO,
         fetch_pace: Duration::ZERO,
     };

@@ -14,7 +14,7 @@ use weir_group::Groups;
 use weir_records::encoding::{self, Undecodable};
 use weir_records::{
     BatchView, CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, Timestamp, TopicId,
-    UNSEALED_OFFSET_LIMIT, encoding,
+    UNSEALED_OFFSET_LIMIT,
 };
 
 use crate::producers::{Admission, Producers, Uptime};
