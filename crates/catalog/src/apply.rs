@@ -87,6 +87,10 @@ impl Catalog {
                 Arc::make_mut(&mut self.history).fold(fold)?;
                 Ok(Accepted::DONE)
             }
+            Command::Access(change) => {
+                let removed = Arc::make_mut(&mut self.access).apply(change)?;
+                Ok(Accepted::Changed(Outcome::AccessChanged(removed), Reveals::Nothing))
+            }
             Command::Release(release) => {
                 Arc::make_mut(&mut self.history).release(&release);
                 Ok(Accepted::DONE)

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use weir_access::Access;
 use weir_records::encoding::{self, Undecodable};
 use weir_records::{
     BrokerId, CatalogVersion, ClusterId, Generation, LogIndex, Offset, PartitionId, ProducerId,
@@ -41,6 +42,7 @@ pub struct Catalog {
     pub(crate) writes: Writes,
     pub(crate) archive: ArchiveEnd,
     pub(crate) backlog: Arc<Backlog>,
+    pub(crate) access: Arc<Access>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +95,7 @@ impl Catalog {
             writes: Writes::Allowed(CatalogVersion(0)),
             archive: ArchiveEnd::default(),
             backlog: Arc::default(),
+            access: Arc::default(),
         }
     }
 
@@ -168,6 +171,11 @@ impl Catalog {
     /// `offset` itself, or the end of the archived hole that it is in.
     pub fn past_holes(&self, partition: PartitionId, offset: Offset) -> Offset {
         self.span(partition).map_or(offset, |span| span.past_holes(offset, self.archive.through))
+    }
+
+    /// The users and the ACLs.
+    pub fn access(&self) -> &Access {
+        &self.access
     }
 
     pub fn history(&self) -> &Arc<History> {

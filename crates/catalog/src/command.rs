@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use weir_access::{Acl, BadChange};
 use weir_records::{
     BrokerId, CatalogVersion, Generation, Incarnation, Offset, PartitionId, ShardId, TopicId,
 };
@@ -114,6 +115,7 @@ pub enum Command {
         partition: PartitionId,
         id: MoveId,
     },
+    Access(weir_access::Change),
 }
 
 impl Command {
@@ -141,6 +143,8 @@ pub enum Outcome {
     SeedGranted,
     Created(TopicId),
     ProducerIds(Range<u64>),
+    /// With the ACLs that were removed.
+    AccessChanged(Vec<Acl>),
 }
 
 /// A rejected command has changed nothing.
@@ -210,6 +214,8 @@ pub enum Rejection {
     TooManyMoves,
     #[error("that move of partition {0} has been cancelled, or handed over")]
     NotLeaving(PartitionId),
+    #[error(transparent)]
+    Access(#[from] BadChange),
 }
 
 impl Rejection {

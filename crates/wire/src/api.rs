@@ -71,6 +71,15 @@ apis! {
     DeleteGroups:            0..=2,   2,   MIB;
     IncrementalAlterConfigs: 0..=1,   1,   MIB;
     OffsetDelete:            0..=0,   i16::MAX, MIB;
+    // From here on, advertised only where clients log in.
+    SaslHandshake:           0..=1,   i16::MAX, 64 * KIB;
+    SaslAuthenticate:        0..=2,   2,  64 * KIB;
+    DescribeAcls:            1..=3,   2,  64 * KIB;
+    CreateAcls:              1..=3,   2,   MIB;
+    DeleteAcls:              1..=3,   2,   MIB;
+    DescribeClientQuotas:    0..=1,   1,  64 * KIB;
+    DescribeUserScramCredentials: 0..=0, 0, MIB;
+    AlterUserScramCredentials:    0..=0, 0, MIB;
 }
 
 impl Api {
@@ -100,7 +109,7 @@ impl Api {
     }
 
     /// The answer to ApiVersions.
-    pub fn advertise() -> ApiVersionsResponse {
+    pub fn advertise(is_secured: bool) -> ApiVersionsResponse {
         let range = |api: &Self| {
             // Unless Produce v0 is listed, librdkafka silently stops compressing.
             let oldest = if *api == Self::Produce { 0 } else { *api.versions().start() };
@@ -109,7 +118,8 @@ impl Api {
                 .with_min_version(oldest)
                 .with_max_version(*api.versions().end())
         };
-        ApiVersionsResponse::default().with_api_keys(Self::ALL.iter().map(range).collect())
+        let offered = Self::ALL.iter().take_while(|&&api| is_secured || api != Self::SaslHandshake);
+        ApiVersionsResponse::default().with_api_keys(offered.map(range).collect())
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
+use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::{GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
@@ -14,7 +15,9 @@ use weir_records::{PartitionId, ProducerId, ShardId};
 
 use crate::api::Frame;
 use crate::codec::{self, put_size};
+use crate::codes::Code;
 use crate::fetch::Session;
+use crate::security::Pass;
 use crate::{Backend, Closed, ConnectionId, Wire};
 
 /// A whole frame, in pieces so that records need not be copied.
@@ -25,11 +28,17 @@ pub struct Client {
     pub connection: ConnectionId,
     pub peer: SocketAddr,
     pub session: RefCell<Option<Session>>,
+    /// `None` where nobody logs in.
+    pub pass: Option<Box<Pass>>,
 }
 
 impl Client {
     pub fn new(connection: ConnectionId, peer: SocketAddr) -> Self {
-        Self { connection, peer, session: RefCell::default() }
+        Self { connection, peer, session: RefCell::default(), pass: None }
+    }
+
+    pub fn may(&self, view: &View, operation: Operation, on: Resource) -> Result<(), Code> {
+        self.pass.as_ref().map_or(Ok(()), |pass| pass.allows(&view.catalog, operation, on))
     }
 }
 
@@ -46,6 +55,15 @@ impl<B: Backend> Call<'_, B> {
 
     pub fn view(&self) -> Arc<View> {
         self.wire.backend.view()
+    }
+
+    pub fn may(&self, operation: Operation, on: Resource) -> Result<(), Code> {
+        self.client.may(&self.view(), operation, on)
+    }
+
+    pub fn may_create(&self, topic: &str) -> Result<(), Code> {
+        let any = self.may(Operation::Create, Resource::Cluster);
+        any.or_else(|_| self.may(Operation::Create, Resource::Topic(topic)))
     }
 
     pub fn decode<T: Decodable>(&self) -> Result<T, Closed> {

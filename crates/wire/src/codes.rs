@@ -5,6 +5,7 @@
 //! catch-all arm, so a new refusal forces a decision for each kind of request.
 
 pub use kafka_protocol::ResponseError as Code;
+use weir_access::{BadChange, Resource};
 use weir_catalog::Rejection;
 use weir_group::GroupRefusal;
 use weir_node::Refusal;
@@ -27,6 +28,14 @@ pub const CATALOG_DOWN: Code = Code::NotController;
 /// The number that goes on the wire.
 pub fn of<T>(result: Result<T, Code>) -> i16 {
     result.err().map_or(0, |code| code.code())
+}
+
+pub fn forbidden(resource: Resource) -> Code {
+    match resource {
+        Resource::Topic(_) => Code::TopicAuthorizationFailed,
+        Resource::Group(_) => Code::GroupAuthorizationFailed,
+        Resource::Cluster => Code::ClusterAuthorizationFailed,
+    }
 }
 
 /// With a message, where the code alone would mislead.
@@ -55,6 +64,7 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
 pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
     match unfit {
         Unfit::UnknownPartition => (Code::UnknownTopicOrPartition, None),
+        Unfit::Forbidden => (Code::TopicAuthorizationFailed, None),
         Unfit::BadAcks => (Code::InvalidRequiredAcks, None),
         Unfit::Batch(bad) => (batch(bad), Some(bad.to_string())),
     }
@@ -178,6 +188,10 @@ pub fn catalog(rejection: &Rejection) -> Code {
         Rejection::ClusterFull | Rejection::Fenced { .. } => Code::PolicyViolation,
         Rejection::BadSetting(_) => Code::InvalidConfig,
         Rejection::StartBeyondEnd { .. } => Code::OffsetOutOfRange,
+        Rejection::Access(BadChange::BadName) => Code::InvalidRequest,
+        Rejection::Access(BadChange::ReservedName) => Code::UnacceptableCredential,
+        Rejection::Access(BadChange::NoSuchPassword) => Code::ResourceNotFound,
+        Rejection::Access(BadChange::Full) => Code::PolicyViolation,
         // No command that a Kafka client can cause is rejected so.
         Rejection::UnknownShard(_)
         | Rejection::UnknownBroker(_)

@@ -5,12 +5,12 @@ use futures::future::LocalBoxFuture;
 use kafka_protocol::messages::{ApiKey, ApiVersionsRequest};
 use kafka_protocol::protocol::{Decodable, Encodable};
 
-use crate::admin::{configs, records, topics};
+use crate::admin::{acls, configs, records, topics, users};
 use crate::api::Api;
 use crate::call::{Call, Response};
 use crate::codes::Code;
 use crate::groups::{commits, directory, membership};
-use crate::{Backend, Closed, fetch, metadata, offsets, producer_id};
+use crate::{Backend, Closed, fetch, metadata, offsets, producer_id, security};
 
 pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
 
@@ -49,6 +49,15 @@ fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::DescribeConfigs => run(call, configs::describe),
         Api::AlterConfigs => run(call, configs::replace),
         Api::IncrementalAlterConfigs => run(call, configs::alter),
+
+        Api::SaslHandshake => run(call, security::late_handshake),
+        Api::SaslAuthenticate => run(call, security::late_authenticate),
+        Api::DescribeAcls => run(call, acls::describe),
+        Api::CreateAcls => run(call, acls::create),
+        Api::DeleteAcls => run(call, acls::delete),
+        Api::DescribeClientQuotas => run(call, users::describe_quotas),
+        Api::DescribeUserScramCredentials => run(call, users::describe),
+        Api::AlterUserScramCredentials => run(call, users::alter),
     }
 }
 
@@ -59,13 +68,14 @@ fn run<'a, B: Backend, Asked: Decodable, Answered: Encodable>(
     async move { call.encode(&answer(call, call.decode()?).await, call.version()) }.boxed_local()
 }
 
-fn api_versions<B: Backend>(call: &Call<B>) -> Result<Response, Closed> {
+pub fn api_versions<B: Backend>(call: &Call<B>) -> Result<Response, Closed> {
+    let advertised = Api::advertise(call.wire.config.security.is_some());
     if Api::ApiVersions.serves(call.version()) {
         call.decode::<ApiVersionsRequest>()?;
-        return call.encode(&Api::advertise(), call.version());
+        return call.encode(&advertised, call.version());
     }
     // Newer clients open with a version that we lack, and count on this answer to step down.
-    let mut refusal = Api::advertise().with_error_code(Code::UnsupportedVersion.code());
+    let mut refusal = advertised.with_error_code(Code::UnsupportedVersion.code());
     refusal.api_keys.retain(|range| range.api_key == ApiKey::ApiVersions as i16);
     call.encode(&refusal, 0)
 }

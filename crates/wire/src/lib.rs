@@ -21,14 +21,17 @@ mod metadata;
 mod offsets;
 mod produce;
 mod producer_id;
+mod security;
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use weir_records::BrokerId;
 
 pub use backend::{Backend, ConnectionId};
 pub use connection::{Closed, serve};
+pub use security::Security;
 
 use connection::{Budget, ReadBuffer};
 use fetch::Sessions;
@@ -49,6 +52,8 @@ pub struct WireConfig {
     pub fetch_bytes: usize,
     /// For all of a thread's fetch sessions. Clients that get none send full requests instead.
     pub session_bytes: usize,
+    /// `None` lets anybody do anything.
+    pub security: Option<Arc<Security>>,
 }
 
 impl Default for WireConfig {
@@ -62,6 +67,7 @@ impl Default for WireConfig {
             patience: Duration::from_secs(3),
             fetch_bytes: 16 << 20,
             session_bytes: 64 << 20,
+            security: None,
         }
     }
 }

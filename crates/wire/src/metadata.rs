@@ -11,6 +11,7 @@ use kafka_protocol::messages::MetadataRequest;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use tokio::time::timeout;
 use uuid::Uuid;
+use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Topic};
 use weir_node::View;
 use weir_records::{BrokerId, ShardId, Term, TopicId};
@@ -49,24 +50,31 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
     let caught_up = view.brokers.get(&me).is_some_and(|me| me.ready);
     let why_missing = |asked: &MetadataRequestTopic| match name_of(asked) {
         None => Code::UnknownTopicId,
+        Some(name) if may_create && let Err(forbidden) = call.may_create(name) => forbidden,
         Some(_) if caught_up && !may_create => Code::UnknownTopicOrPartition,
         Some(name) => rejected.get(name).copied().unwrap_or(Code::LeaderNotAvailable),
     };
+    let may_see = |name: &str| call.client.may(&view, Operation::Describe, Resource::Topic(name));
     let mut out = Vec::with_capacity(1 << 10);
     let writer = call.frame.begin_response(&mut out);
     let mut page = Page { writer, version, view: &view, shards: BTreeMap::new() };
     page.cluster(me);
     match asked {
         None => {
-            page.writer.count(view.catalog.topics().count());
-            view.catalog.topics().for_each(|topic| page.topic(topic));
+            let seen: Vec<_> = view.catalog.topics().filter(|t| may_see(&t.name).is_ok()).collect();
+            page.writer.count(seen.len());
+            seen.into_iter().for_each(|topic| page.topic(topic));
         }
         Some(asked) => {
             page.writer.count(asked.len());
             for asked in &asked {
-                match find(&view, asked) {
-                    Some(topic) => page.topic(topic),
-                    None => page.missing(asked, why_missing(asked)),
+                let topic = find(&view, asked);
+                // Whether a topic exists is itself not for everybody to know.
+                let name = topic.map(|topic| &*topic.name).or(name_of(asked));
+                match (name.map_or(Ok(()), may_see), topic) {
+                    (Err(forbidden), _) => page.missing(asked, forbidden),
+                    (Ok(()), Some(topic)) => page.topic(topic),
+                    (Ok(()), None) => page.missing(asked, why_missing(asked)),
                 }
             }
         }
@@ -102,7 +110,8 @@ async fn create_missing<B: Backend>(
     let view = call.view();
     let missing =
         asked.iter().filter_map(name_of).filter(|name| view.catalog.topic(name).is_none());
-    let creations = missing.take(CREATIONS_PER_REQUEST).map(async |name| {
+    let allowed = missing.filter(|name| call.may_create(name).is_ok());
+    let creations = allowed.take(CREATIONS_PER_REQUEST).map(async |name| {
         let command = Command::CreateTopic {
             name: name.to_owned(),
             partitions: call.wire.config.default_partitions,

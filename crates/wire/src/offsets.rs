@@ -17,6 +17,7 @@ use kafka_protocol::messages::{
     OffsetForLeaderEpochResponse,
 };
 use tokio::time::{Instant, timeout_at};
+use weir_access::{Operation, Resource};
 use weir_node::{Found, Lookup};
 use weir_records::{PartitionId, RecordTime, Timestamp};
 
@@ -59,7 +60,9 @@ pub async fn list<B: Backend>(
     let mut questions = Vec::new();
     for topic in &request.topics {
         let known = view.catalog.topic(&topic.name);
+        let allowed = call.may(Operation::Describe, Resource::Topic(&topic.name));
         questions.extend(topic.partitions.iter().map(|asked| {
+            allowed?;
             let partition =
                 locate_at(&view, known, asked.partition_index, asked.current_leader_epoch)?;
             match asked.timestamp {
@@ -141,7 +144,9 @@ pub async fn for_leader_epoch<B: Backend>(
     let mut questions = Vec::new();
     for topic in &request.topics {
         let known = view.catalog.topic(&topic.topic);
+        let allowed = call.may(Operation::Describe, Resource::Topic(&topic.topic));
         questions.extend(topic.partitions.iter().map(|asked| {
+            allowed?;
             Ok((
                 locate_at(&view, known, asked.partition, asked.current_leader_epoch)?,
                 Lookup::Bounds,

@@ -11,12 +11,13 @@ use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
 use smallvec::SmallVec;
+use weir_access::{Operation, Resource};
 use weir_catalog::TimestampType;
 use weir_node::{Appended, Refusal, Reply, Request};
 use weir_records::{BadBatch, Batch, BatchRules, Offset, PartitionId, Timestamp};
 
 use crate::api::Frame;
-use crate::call::mismatched;
+use crate::call::{Client, mismatched};
 use crate::codec::{Malformed, Writer, put_size};
 use crate::codes::{self, Code};
 use crate::leaders::{self, locate};
@@ -60,6 +61,7 @@ struct Part {
 #[derive(Clone, Copy, Debug)]
 pub enum Unfit {
     UnknownPartition,
+    Forbidden,
     BadAcks,
     Batch(BadBatch),
 }
@@ -93,7 +95,12 @@ impl Checking {
 
     /// Validates batches until all are done (true) or the turn is over. A few kilobytes can take
     /// tens of milliseconds to inflate, and a request may hold thousands of such batches.
-    pub fn advance(&mut self, backend: &impl Backend, turn_is_over: &impl Fn() -> bool) -> bool {
+    pub fn advance(
+        &mut self,
+        backend: &impl Backend,
+        client: &Client,
+        turn_is_over: &impl Fn() -> bool,
+    ) -> bool {
         let view = backend.view();
         let Produce { frame, acks, transactional, parts, wall } = &mut self.request;
         let mut check = |part: &Part| {
@@ -102,7 +109,11 @@ impl Checking {
             } else if *transactional {
                 return Err(Unfit::Batch(BadBatch::Transactional));
             }
-            let topic = view.catalog.topic(part.topic_in(frame));
+            let name = part.topic_in(frame);
+            client
+                .may(&view, Operation::Write, Resource::Topic(name))
+                .map_err(|_| Unfit::Forbidden)?;
+            let topic = view.catalog.topic(name);
             let (topic, (partition, _)) =
                 topic.zip(locate(topic, part.index)).ok_or(Unfit::UnknownPartition)?;
             let append_time = match topic.settings.timestamp_type {

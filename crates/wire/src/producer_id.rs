@@ -1,6 +1,7 @@
 //! InitProducerId: always a new id at epoch 0, and never a transaction.
 
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
+use weir_access::Resource;
 
 use crate::Backend;
 use crate::call::Call;
@@ -12,6 +13,7 @@ pub async fn init<B: Backend>(
 ) -> InitProducerIdResponse {
     let granted = match request.transactional_id {
         Some(id) if !id.is_empty() => Err(codes::NO_TRANSACTIONS),
+        _ if !writes_somewhere(call) => Err(codes::forbidden(Resource::Cluster)),
         _ => call.ask_producer_id().await.map_err(codes::producer_id),
     };
     let response = InitProducerIdResponse::default();
@@ -19,4 +21,8 @@ pub async fn init<B: Backend>(
         Ok(id) => response.with_producer_id((id.0 as i64).into()),
         Err(code) => response.with_error_code(code.code()).with_producer_epoch(-1),
     }
+}
+
+fn writes_somewhere<B: Backend>(call: &Call<B>) -> bool {
+    call.client.pass.as_ref().is_none_or(|pass| pass.writes_somewhere(&call.view().catalog))
 }

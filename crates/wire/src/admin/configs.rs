@@ -11,9 +11,10 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::StrBytes;
 use tokio::time::Instant;
+use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Rejection, Setting, SettingKind, TopicSettings};
 
-use super::{Failure, USUAL_WAIT, each, submit, verdict};
+use super::{Failure, USUAL_WAIT, authorize, each, submit, verdict};
 use crate::Backend;
 use crate::call::{Call, distinct, text};
 use crate::codes::{self, Code};
@@ -61,6 +62,7 @@ fn describe_one<B: Backend>(
     documented: bool,
 ) -> Result<Vec<DescribeConfigsResourceResult>, Failure> {
     let (view, config, name) = (call.view(), &call.wire.config, resource.resource_name.as_str());
+    authorize(call, Operation::DescribeConfigs, guarded_by(resource.resource_type, name))?;
     match resource.resource_type {
         TOPIC => {
             let topic = view.catalog.topic(name).ok_or_else(|| {
@@ -83,6 +85,10 @@ fn describe_one<B: Backend>(
         ]),
         _ => Err(Failure::new(Code::InvalidRequest, "a broker describes only topics and itself")),
     }
+}
+
+fn guarded_by(kind: i8, name: &str) -> Resource<'_> {
+    if kind == TOPIC { Resource::Topic(name) } else { Resource::Cluster }
 }
 
 fn of_topic(setting: Setting, documented: bool) -> DescribeConfigsResourceResult {
@@ -198,6 +204,7 @@ impl Alteration {
         name: &str,
         changes: impl Iterator<Item = Result<(String, Option<String>), Failure>>,
     ) -> Result<(), Failure> {
+        authorize(call, Operation::AlterConfigs, guarded_by(kind, name))?;
         if kind != TOPIC {
             let message = "only topics can be altered; a broker takes its settings when it starts";
             return Err(Failure::new(Code::InvalidRequest, message));

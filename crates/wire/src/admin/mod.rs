@@ -3,21 +3,24 @@
 //! Invariant: nothing is accepted and ignored. What Weir would not honour is refused at once, with
 //! a message that says why.
 
+pub mod acls;
 pub mod configs;
 pub mod records;
 pub mod topics;
+pub mod users;
 
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::protocol::StrBytes;
 use tokio::time::{Instant, sleep, timeout_at};
+use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome};
 use weir_node::Refusal;
 
-use crate::Backend;
 use crate::call::{Call, millis, text};
 use crate::codes::{self, Code};
+use crate::{Backend, Security};
 
 /// For a request that names no time of its own.
 const USUAL_WAIT: Duration = Duration::from_secs(5);
@@ -43,6 +46,25 @@ impl Failure {
         message.truncate(message.floor_char_boundary(MESSAGE_BYTES));
         Self { code, message }
     }
+}
+
+fn authorize<B: Backend>(
+    call: &Call<B>,
+    operation: Operation,
+    on: Resource,
+) -> Result<(), Failure> {
+    let why = |code| Failure::new(code, format!("no ACL allows this user {operation:?} on {on:?}"));
+    call.may(operation, on).map_err(why)
+}
+
+/// For requests about users and ACLs, which an open cluster would accept and ignore.
+fn secured<'a, B: Backend>(
+    call: &Call<'a, B>,
+    operation: Operation,
+) -> Result<&'a Security, Failure> {
+    authorize(call, operation, Resource::Cluster)?;
+    let off = || Failure::new(Code::SecurityDisabled, "this cluster is open; set auth.secret_file");
+    call.wire.config.security.as_deref().ok_or_else(off)
 }
 
 /// The error code and message of a result.

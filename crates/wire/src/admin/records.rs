@@ -9,6 +9,7 @@ use kafka_protocol::messages::delete_records_response::{
 };
 use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 use tokio::time::{Instant, sleep};
+use weir_access::{Operation, Resource};
 use weir_catalog::Command;
 use weir_node::{Found, Lookup};
 use weir_records::{Offset, PartitionId};
@@ -34,8 +35,9 @@ pub async fn delete<B: Backend>(
     let (mut questions, mut offsets) = (Vec::new(), Vec::new());
     for topic in &request.topics {
         let known = view.catalog.topic(&topic.name);
+        let allowed = call.may(Operation::Delete, Resource::Topic(&topic.name));
         for asked in &topic.partitions {
-            let partition = locate_at(&view, known, asked.partition_index, -1);
+            let partition = allowed.and(locate_at(&view, known, asked.partition_index, -1));
             questions.push(partition.map(|partition| (partition, Lookup::Bounds)));
             offsets.push(asked.offset);
         }

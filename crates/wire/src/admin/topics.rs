@@ -11,10 +11,11 @@ use kafka_protocol::messages::{
     DeleteTopicsRequest, DeleteTopicsResponse, TopicName,
 };
 use tokio::time::Instant;
+use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, TopicSettings};
 
 use super::configs::{source, value_of};
-use super::{Failure, deadline, each, submit, verdict};
+use super::{Failure, authorize, deadline, each, submit, verdict};
 use crate::Backend;
 use crate::call::{Call, distinct, text};
 use crate::codes::Code;
@@ -43,6 +44,8 @@ async fn create_one<B: Backend>(
     validate_only: bool,
     deadline: Instant,
 ) -> Result<CreatableTopicResult, Failure> {
+    let forbidden = |code| Failure::new(code, "no ACL allows this user to create that topic");
+    call.may_create(&topic.name).map_err(forbidden)?;
     if !topic.assignments.is_empty() {
         return Err(no_assignments());
     }
@@ -90,6 +93,9 @@ pub async fn grow<B: Backend>(
     let results = request.topics.into_iter().map(async |topic| {
         let (name, partitions) = (topic.name.to_string(), topic.count.try_into().unwrap_or(0));
         let (code, message) = verdict(&match topic.assignments {
+            _ if let Err(failure) = authorize(call, Operation::Alter, Resource::Topic(&name)) => {
+                Err(failure)
+            }
             Some(assignments) if !assignments.is_empty() => Err(no_assignments()),
             _ => {
                 submit(call, Command::GrowTopic { name, partitions, validate_only }, deadline).await
@@ -110,7 +116,11 @@ pub async fn delete<B: Backend>(
     let deadline = deadline(request.timeout_ms);
     let results = distinct(request.topic_names, TopicName::clone).into_iter().map(async |name| {
         let command = Command::DeleteTopic { name: name.to_string() };
-        let (code, message) = verdict(&submit(call, command, deadline).await);
+        let (code, message) =
+            verdict(&match authorize(call, Operation::Delete, Resource::Topic(&name)) {
+                Ok(()) => submit(call, command, deadline).await,
+                Err(failure) => Err(failure),
+            });
         DeletableTopicResult::default()
             .with_name(Some(name))
             .with_error_code(code)

@@ -29,7 +29,7 @@ use crate::api::{Api, Frame};
 use crate::call::{Call, Client};
 use crate::dispatch::{Running, dispatch};
 use crate::produce::{Checking, Producing};
-use crate::{Backend, ConnectionId, Wire};
+use crate::{Backend, ConnectionId, Wire, security};
 use budget::Share;
 use inbox::Inbox;
 use outbox::Outbox;
@@ -64,6 +64,12 @@ pub enum Closed {
     UnacknowledgedProduceFailed,
     #[error("the client neither finished its request nor read its responses, and memory ran short")]
     Stalled,
+    #[error("the client sent {api:?} without having logged in; give it a user and SASL")]
+    NotLoggedIn { api: ApiKey },
+    #[error("the client failed to log in: {0}")]
+    LoginFailed(&'static str),
+    #[error("the client's user has been deleted")]
+    UserDeleted,
     #[error("the response to {api:?} could not be encoded, which is a bug in Weir: {reason}")]
     Unencodable { api: ApiKey, reason: String },
 }
@@ -71,11 +77,15 @@ pub enum Closed {
 /// Serves one client until it hangs up (`Ok`) or has to be cut off.
 pub async fn serve<B: Backend>(
     wire: Rc<Wire<B>>,
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
     connection: ConnectionId,
     peer: SocketAddr,
 ) -> Result<(), Closed> {
-    let client = Client::new(connection, peer);
+    let mut client = Client::new(connection, peer);
+    if let Some(security) = &wire.config.security {
+        client.pass =
+            Some(Box::pin(security::log_in(&wire, security, &client, &mut stream)).await?);
+    }
     let mut connection = Connection {
         wire: &wire,
         client: &client,
@@ -160,6 +170,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     /// Every request passes here, in order and before it has had any effect.
     fn admit(&mut self, frame: Frame, turn_is_over: &impl Fn() -> bool) -> Result<(), Closed> {
+        if let Some(pass) = &self.client.pass {
+            pass.check_user(&self.wire.backend.view().catalog)?;
+        }
         if frame.api == Api::Produce {
             let malformed = |_| Closed::Malformed { api: ApiKey::Produce };
             self.check(Checking::decode(frame).map_err(malformed)?, turn_is_over);
@@ -173,7 +186,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
         let backend = &self.wire.backend;
-        if checking.advance(backend, turn_is_over) {
+        if checking.advance(backend, self.client, turn_is_over) {
             let bytes = checking.bytes();
             self.enqueue(Queued::Produce(checking.submit(backend)), bytes);
         } else {

@@ -14,12 +14,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep_until};
+use weir_access::{Operation, Resource};
 use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal, View};
 use weir_records::Offset;
 
 pub use session::{Session, Sessions};
 
-use crate::call::{Call, Response};
+use crate::call::{Call, Client, Response};
 use crate::codes::{self, Code};
 use crate::leaders::locate_at;
 use crate::{Backend, Closed};
@@ -55,7 +56,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         Ok(wanted) => wanted,
         Err(code) => return Ok(response::refuse(&call.frame, code)),
     };
-    let mut slots = resolve(&call.view(), wanted);
+    let mut slots = resolve(&call.view(), call.client, wanted);
     fill(call, &mut slots, limits).await;
 
     let session = call.client.session.borrow_mut().as_mut().map_or(0, |session| {
@@ -79,14 +80,16 @@ impl Limits {
     }
 }
 
-fn resolve(view: &View, wanted: Vec<(Rc<str>, Wanted)>) -> Vec<Slot> {
+fn resolve(view: &View, client: &Client, wanted: Vec<(Rc<str>, Wanted)>) -> Vec<Slot> {
     let mut slots: Vec<Slot> = Vec::with_capacity(wanted.len());
-    let mut known = None;
+    let mut known = Ok(None);
     for (topic, wanted) in wanted {
         if !slots.last().is_some_and(|last| Rc::ptr_eq(&last.topic, &topic)) {
-            known = view.catalog.topic(&topic);
+            let allowed = client.may(view, Operation::Read, Resource::Topic(&topic));
+            known = allowed.map(|()| view.catalog.topic(&topic));
         }
-        let outcome = locate_at(view, known, wanted.index, wanted.epoch).and_then(|partition| {
+        let outcome = known.and_then(|known| {
+            let partition = locate_at(view, known, wanted.index, wanted.epoch)?;
             let offset = u64::try_from(wanted.offset).map_err(|_| Code::OffsetOutOfRange)?;
             let offset = view.catalog.past_holes(partition, Offset(offset));
             let asked = FetchPartition { partition, offset, max_bytes: wanted.max_bytes };

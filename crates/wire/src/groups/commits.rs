@@ -21,12 +21,13 @@ use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse,
     OffsetFetchRequest, OffsetFetchResponse, TopicName,
 };
+use weir_access::{Operation, Resource};
 use weir_group::{Commit, Committed, GroupRefusal, GroupReply, GroupRequest};
 use weir_node::View;
 use weir_records::{Offset, PartitionId};
 
 use super::membership::caller;
-use super::{GROUPS_AT_ONCE, ask_each};
+use super::{GROUPS_AT_ONCE, ask_each, authorize};
 use crate::Backend;
 use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
@@ -45,8 +46,10 @@ pub async fn commit<B: Backend>(
     let (mut offsets, mut settled) = (Vec::new(), Vec::new());
     for topic in &request.topics {
         let known = view.catalog.topic(&topic.name);
+        let allowed = call.may(Operation::Read, Resource::Topic(&topic.name));
         for asked in &topic.partitions {
             settled.push(match (locate(known, asked.partition_index), asked.committed_offset) {
+                _ if allowed.is_err() => Some(codes::of(allowed)),
                 (None, _) => Some(Code::UnknownTopicOrPartition.code()),
                 (Some(_), ..0) => Some(backward),
                 (Some((partition, _)), offset) => {
@@ -93,10 +96,12 @@ pub async fn delete<B: Backend>(
     let (mut partitions, mut settled) = (Vec::new(), Vec::new());
     for topic in &request.topics {
         let known = view.catalog.topic(&topic.name);
+        let allowed = call.may(Operation::Read, Resource::Topic(&topic.name));
         for asked in &topic.partitions {
             let located = locate(known, asked.partition_index);
+            let located = allowed.and(located.ok_or(Code::UnknownTopicOrPartition));
             partitions.extend(located.map(|(partition, _)| (topic.name.to_string(), partition)));
-            settled.push(located.is_none().then_some(Code::UnknownTopicOrPartition.code()));
+            settled.push(located.err().map(|code| code.code()));
         }
     }
     let deletion = GroupRequest::DeleteOffsets { group: request.group_id.to_string(), partitions };
@@ -158,9 +163,17 @@ async fn fetch_group<B: Backend>(
         Ok((offsets, view)) => (0, offsets, view),
         Err(code) => (code.code(), BTreeMap::new(), call.view()),
     };
-    let asked = asked.unwrap_or_else(|| named(&view, offsets.keys().copied().collect()));
+    let may_see = |topic: &str| call.may(Operation::Describe, Resource::Topic(topic));
+    let asked = asked.unwrap_or_else(|| {
+        let mut all = named(&view, offsets.keys().copied().collect());
+        all.retain(|(name, _)| may_see(name).is_ok());
+        all
+    });
     let topics = asked.into_iter().map(|(name, indexes)| {
-        let known = view.catalog.topic(&name);
+        let (known, code) = match may_see(&name) {
+            Err(forbidden) if code == 0 => (None, forbidden.code()),
+            Ok(()) | Err(_) => (view.catalog.topic(&name), code),
+        };
         let partitions = indexes.into_iter().map(|index| {
             // The error goes on each partition too, for clients that look nowhere else.
             let entry = OffsetFetchResponsePartitions::default()
@@ -189,6 +202,7 @@ async fn read<B: Backend>(
     loop {
         let request =
             GroupRequest::FetchOffsets { group: group.to_owned(), partitions: partitions.clone() };
+        authorize(call, &request)?;
         let offsets = match call.ask_group(request).await.map_err(codes::offset_fetch)? {
             GroupReply::Offsets(offsets) => offsets,
             GroupReply::Refused(refusal) => return Err(codes::group(&refusal)),

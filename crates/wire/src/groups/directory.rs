@@ -12,6 +12,7 @@ use kafka_protocol::messages::{
     ListGroupsResponse,
 };
 use kafka_protocol::protocol::StrBytes;
+use weir_access::{Operation, Resource};
 use weir_group::{Description, GroupReply, GroupRequest};
 
 use super::{GROUPS_AT_ONCE, ask};
@@ -30,6 +31,9 @@ pub async fn find_coordinator<B: Backend>(
     let view = call.view();
     let find = |key: StrBytes| {
         let found = match request.key_type {
+            GROUP if let Err(forbidden) = call.may(Operation::Describe, Resource::Group(&key)) => {
+                Err((forbidden, "no ACL lets this user describe the group"))
+            }
             GROUP => {
                 let shard = view.catalog.shard_of_group(&key);
                 let leader = shard.and_then(|shard| leaders::reachable(&view, shard));
@@ -89,6 +93,9 @@ pub async fn list<B: Backend>(
                     .with_error_code(codes::LIST_INCOMPLETE.code());
             }
         }
+    }
+    if call.may(Operation::Describe, Resource::Cluster).is_err() {
+        listings.retain(|l| call.may(Operation::Describe, Resource::Group(&l.group)).is_ok());
     }
     let passes = |filter: &[StrBytes], value: &str| {
         filter.is_empty() || filter.iter().any(|wanted| wanted.eq_ignore_ascii_case(value))

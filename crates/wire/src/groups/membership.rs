@@ -12,7 +12,7 @@ use weir_group::{
     Leave, Leaver, Protocol, SyncGroup,
 };
 
-use super::{ask, ask_each};
+use super::{ask, ask_each, authorize};
 use crate::call::{Call, millis, mismatched, text};
 use crate::{Backend, codes};
 
@@ -36,7 +36,11 @@ pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> 
             .map(|p| Protocol { name: p.name.to_string(), metadata: p.metadata })
             .collect(),
     };
-    let (code, member) = match call.ask_group(GroupRequest::Join(join)).await {
+    let join = GroupRequest::Join(join);
+    if let Err(forbidden) = authorize(call, &join) {
+        return JoinGroupResponse::default().with_error_code(forbidden.code());
+    }
+    let (code, member) = match call.ask_group(join).await {
         Ok(GroupReply::Joined(joined)) => return welcome(joined),
         Ok(GroupReply::Refused(refusal)) => match (codes::group(&refusal), refusal) {
             (code, GroupRefusal::MemberIdRequired(member)) => (code, text(member)),

@@ -5,6 +5,7 @@ pub mod commits;
 pub mod directory;
 pub mod membership;
 
+use weir_access::{Operation, Resource};
 use weir_group::{GroupReply, GroupRequest};
 
 use crate::Backend;
@@ -16,10 +17,21 @@ const GROUPS_AT_ONCE: usize = 64;
 
 /// The coordinator's reply, or the code of whoever refused.
 async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<GroupReply, Code> {
+    authorize(call, &request)?;
     match call.ask_group(request).await.map_err(codes::coordinator)? {
         GroupReply::Refused(refusal) => Err(codes::group(&refusal)),
         reply => Ok(reply),
     }
+}
+
+fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), Code> {
+    use GroupRequest::*;
+    let operation = match request {
+        Join(_) | Sync(_) | Heartbeat(_) | Leave(_) | Commit(_) => Operation::Read,
+        FetchOffsets { .. } | Describe { .. } | List => Operation::Describe,
+        Delete { .. } | DeleteOffsets { .. } => Operation::Delete,
+    };
+    call.may(operation, request.group().map_or(Resource::Cluster, Resource::Group))
 }
 
 /// For a request that lists items: the code of each, or of the whole.

@@ -1,0 +1,270 @@
+//! The users and the ACLs: the part of the catalog that says who may do what.
+//!
+//! The catalog is copied for every command, and a fleet has a user for each van. So both are kept
+//! in pages by user name, and a change copies only the pages that it touches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_records::crc32c;
+
+use crate::acl::EVERY;
+use crate::{ADMIN, Acl, Filter, Kind, Mechanism, Operation, Operations, Permission, Resource};
+
+const MAX_USERS: usize = 200_000;
+const MAX_ACLS: usize = 400_000;
+/// A check reads all of one user's.
+const MAX_ACLS_PER_USER: usize = 4096;
+const LONGEST_NAME: usize = 255;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Access {
+    version: u64,
+    users: Pages<User>,
+    acls: Pages<BTreeSet<Acl>>,
+    acl_count: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct User {
+    /// Tells this user from an earlier one of the same name.
+    pub since: u64,
+    pub credentials: BTreeMap<Mechanism, Credential>,
+}
+
+/// A [`crate::Verifier`] whose keys only the cluster's secret opens.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Credential {
+    pub iterations: u32,
+    pub(crate) salt: Vec<u8>,
+    pub(crate) locked_keys: Vec<u8>,
+}
+
+/// The archive keeps these for good, by their position in this list: add new ones at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// Sets or, with `None`, removes passwords. A user with none left is gone.
+    Passwords {
+        user: String,
+        credentials: BTreeMap<Mechanism, Option<Credential>>,
+    },
+    AddAcl(Acl),
+    RemoveAcls(Filter),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum BadChange {
+    #[error("the name of a user or a resource has 1 to {LONGEST_NAME} bytes")]
+    BadName,
+    #[error("{ADMIN} and {EVERY} cannot be given a password this way; choose another name")]
+    ReservedName,
+    #[error("that user has no such password")]
+    NoSuchPassword,
+    #[error(
+        "a cluster holds {MAX_USERS} users and {MAX_ACLS} ACLs, {MAX_ACLS_PER_USER} for each user; \
+         delete some, or use prefixes"
+    )]
+    Full,
+}
+
+impl Access {
+    /// Rises with every change, so that whoever remembers a verdict knows when to forget it.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn user(&self, name: &str) -> Option<&User> {
+        self.users.get(name)
+    }
+
+    pub fn users(&self) -> impl Iterator<Item = (&str, &User)> {
+        self.users.iter()
+    }
+
+    pub fn acls<'a>(&'a self, filter: &'a Filter) -> impl Iterator<Item = &'a Acl> {
+        let of_one = filter.user.as_deref().and_then(|user| self.acls.get(user));
+        let of_all = filter.user.is_none().then(|| self.acls.iter().map(|(_, acls)| acls));
+        let candidates = of_one.into_iter().chain(of_all.into_iter().flatten());
+        candidates.flatten().filter(|acl| filter.selects(acl))
+    }
+
+    pub fn operations(&self, user: &str, host: IpAddr, resource: Resource) -> Operations {
+        Operations::under(self.bearing_on(user, host).filter(|acl| acl.covers(resource)))
+    }
+
+    /// Whether an ACL lets the user write to some topic, which need not exist.
+    pub fn writes_somewhere(&self, user: &str, host: IpAddr) -> bool {
+        self.bearing_on(user, host).any(|acl| {
+            (acl.kind, acl.permission) == (Kind::Topic, Permission::Allow)
+                && matches!(acl.operation, Operation::Write | Operation::All)
+        })
+    }
+
+    fn bearing_on(&self, user: &str, host: IpAddr) -> impl Iterator<Item = &Acl> {
+        let acls = [self.acls.get(user), self.acls.get(EVERY)].into_iter().flatten().flatten();
+        acls.filter(move |acl| acl.host.is_none_or(|only| only == host.to_canonical()))
+    }
+
+    /// Returns the ACLs that it removed. An error has changed nothing.
+    pub fn apply(&mut self, change: Change) -> Result<Vec<Acl>, BadChange> {
+        let mut removed = Vec::new();
+        match change {
+            Change::Passwords { user, credentials } => self.set_passwords(&user, credentials)?,
+            Change::AddAcl(acl) => self.add(acl)?,
+            Change::RemoveAcls(filter) => {
+                removed.extend(self.acls(&filter).cloned());
+                removed.iter().for_each(|acl| self.remove(acl));
+            }
+        }
+        self.version += 1;
+        Ok(removed)
+    }
+
+    fn set_passwords(
+        &mut self,
+        name: &str,
+        credentials: BTreeMap<Mechanism, Option<Credential>>,
+    ) -> Result<(), BadChange> {
+        check_name(name)?;
+        let mut user = match self.user(name) {
+            Some(user) => user.clone(),
+            None if [ADMIN, EVERY].contains(&name) => return Err(BadChange::ReservedName),
+            None if self.users.len() >= MAX_USERS => return Err(BadChange::Full),
+            None => User { since: self.version, ..User::default() },
+        };
+        for (mechanism, credential) in credentials {
+            match credential {
+                Some(credential) => drop(user.credentials.insert(mechanism, credential)),
+                None => drop(user.credentials.remove(&mechanism).ok_or(BadChange::NoSuchPassword)?),
+            }
+        }
+        match user.credentials.is_empty() {
+            true => self.users.remove(name),
+            false => *self.users.entry(name) = user,
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, acl: Acl) -> Result<(), BadChange> {
+        check_name(&acl.name).and(check_name(&acl.user))?;
+        let of_user = self.acls.get(&acl.user).map_or(0, BTreeSet::len);
+        if self.acl_count >= MAX_ACLS || of_user >= MAX_ACLS_PER_USER {
+            return Err(BadChange::Full);
+        }
+        self.acl_count += usize::from(self.acls.entry(&acl.user).insert(acl));
+        Ok(())
+    }
+
+    fn remove(&mut self, acl: &Acl) {
+        let of_user = self.acls.entry(&acl.user);
+        self.acl_count -= usize::from(of_user.remove(acl));
+        if of_user.is_empty() {
+            self.acls.remove(&acl.user);
+        }
+    }
+}
+
+fn check_name(name: &str) -> Result<(), BadChange> {
+    (1..=LONGEST_NAME).contains(&name.len()).then_some(()).ok_or(BadChange::BadName)
+}
+
+/// A map by user name, whose copies share what neither has changed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Pages<T>(BTreeMap<u8, Arc<BTreeMap<String, Arc<T>>>>);
+
+impl<T: Clone + Default> Pages<T> {
+    fn get(&self, name: &str) -> Option<&T> {
+        Some(self.0.get(&page_of(name))?.get(name)?)
+    }
+
+    fn entry(&mut self, name: &str) -> &mut T {
+        Arc::make_mut(self.page(name).entry(name.to_owned()).or_default())
+    }
+
+    fn remove(&mut self, name: &str) {
+        self.page(name).remove(name);
+    }
+
+    fn page(&mut self, name: &str) -> &mut BTreeMap<String, Arc<T>> {
+        Arc::make_mut(self.0.entry(page_of(name)).or_default())
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (&str, &T)> {
+        self.0.values().flat_map(|page| page.iter()).map(|(name, value)| (&**name, &**value))
+    }
+
+    fn len(&self) -> usize {
+        self.0.values().map(|page| page.len()).sum()
+    }
+}
+
+fn page_of(name: &str) -> u8 {
+    crc32c(name.as_bytes()) as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Operation::*;
+    use crate::Pattern::{Literal, Prefixed};
+    use crate::Permission::{Allow, Deny};
+    use crate::{Naming, Pattern};
+
+    const DEPOT: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 9));
+
+    fn acl(user: &str, permission: Permission, operation: Operation, on: (Pattern, &str)) -> Acl {
+        let (name, user) = (on.1.into(), user.into());
+        Acl { kind: Kind::Topic, pattern: on.0, name, user, host: None, operation, permission }
+    }
+
+    fn with(acls: &[Acl]) -> Access {
+        let mut access = Access::default();
+        acls.iter().for_each(|acl| drop(access.apply(Change::AddAcl(acl.clone())).unwrap()));
+        access
+    }
+
+    fn may(access: &Access, user: &str, operation: Operation, topic: &str) -> bool {
+        access.operations(user, DEPOT, Resource::Topic(topic)).contains(operation)
+    }
+
+    #[test]
+    fn a_van_may_write_its_topic_and_read_nothing() {
+        let access = with(&[acl("van", Allow, Write, (Literal, "scans"))]);
+        assert!(may(&access, "van", Write, "scans") && may(&access, "van", Describe, "scans"));
+        assert!(!may(&access, "van", Read, "scans"));
+        assert!(!may(&access, "van", Write, "scans2") && !may(&access, "lorry", Write, "scans"));
+        assert_eq!(access.operations("van", DEPOT, Resource::Group("scans")), Operations::NONE);
+    }
+
+    #[test]
+    fn a_denial_beats_any_allowance_and_implies_nothing() {
+        let access = with(&[
+            acl("*", Allow, All, (Literal, "*")),
+            acl("van", Deny, Read, (Prefixed, "pay")),
+        ]);
+        assert!(!may(&access, "van", Read, "payroll") && may(&access, "van", Describe, "payroll"));
+        assert!(may(&access, "van", Read, "pa") && may(&access, "clerk", Read, "payroll"));
+    }
+
+    #[test]
+    fn an_acl_for_one_host_holds_only_there() {
+        let access = with(&[Acl { host: Some(DEPOT), ..acl("van", Allow, Read, (Literal, "a")) }]);
+        let from =
+            |host: &str| access.operations("van", host.parse().unwrap(), Resource::Topic("a"));
+        assert!(from("10.0.0.9").contains(Read) && from("::ffff:10.0.0.9").contains(Read));
+        assert_eq!(from("10.0.0.8"), Operations::NONE);
+    }
+
+    #[test]
+    fn a_filter_removes_what_it_selects_and_no_more() {
+        let on = [(Literal, "scans"), (Literal, "*"), (Prefixed, "sc"), (Prefixed, "pay")];
+        let mut access = with(&on.map(|on| acl("van", Allow, Write, on)));
+        let exact = Filter { name: Some("scans".into()), ..Filter::default() };
+        assert_eq!(access.acls(&exact).count(), 1);
+        let covering = Filter { naming: Naming::Covering, ..exact };
+        assert_eq!(access.apply(Change::RemoveAcls(covering)).unwrap().len(), 3);
+        assert!(!may(&access, "van", Write, "scans") && may(&access, "van", Write, "payroll"));
+    }
+}

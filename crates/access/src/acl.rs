@@ -1,0 +1,149 @@
+//! One ACL, with Kafka's meaning, and the filters that select them.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+
+/// As a user or as a literal name: all of them.
+pub(crate) const EVERY: &str = "*";
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Acl {
+    pub kind: Kind,
+    pub pattern: Pattern,
+    pub name: String,
+    pub user: String,
+    /// `None` for any.
+    pub host: Option<IpAddr>,
+    pub operation: Operation,
+    pub permission: Permission,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kind {
+    Topic,
+    Group,
+    Cluster,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pattern {
+    Literal,
+    Prefixed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Permission {
+    Deny,
+    Allow,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Operation {
+    All,
+    Read,
+    Write,
+    Create,
+    Delete,
+    Alter,
+    Describe,
+    DescribeConfigs,
+    AlterConfigs,
+    IdempotentWrite,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resource<'a> {
+    Topic(&'a str),
+    Group(&'a str),
+    Cluster,
+}
+
+/// A set of operations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Operations(u16);
+
+/// Selects ACLs. A field that is `None` selects any.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Filter {
+    pub kind: Option<Kind>,
+    pub name: Option<String>,
+    pub naming: Naming,
+    pub user: Option<String>,
+    pub host: Option<Option<IpAddr>>,
+    pub operation: Option<Operation>,
+    pub permission: Option<Permission>,
+}
+
+/// How a filter's name is compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Naming {
+    #[default]
+    AnyPattern,
+    Only(Pattern),
+    /// Every ACL that bears on a resource of that name.
+    Covering,
+}
+
+impl Acl {
+    pub(crate) fn covers(&self, resource: Resource) -> bool {
+        match resource {
+            Resource::Topic(name) => self.kind == Kind::Topic && self.covers_name(name),
+            Resource::Group(name) => self.kind == Kind::Group && self.covers_name(name),
+            Resource::Cluster => self.kind == Kind::Cluster,
+        }
+    }
+
+    fn covers_name(&self, name: &str) -> bool {
+        match self.pattern {
+            Pattern::Literal => self.name == name || self.name == EVERY,
+            Pattern::Prefixed => name.starts_with(&self.name),
+        }
+    }
+}
+
+impl Operations {
+    pub const NONE: Self = Self(0);
+    pub const ALL: Self = Self(!0);
+
+    /// What these ACLs leave a user free to do. A denial beats any allowance.
+    pub(crate) fn under<'a>(acls: impl Iterator<Item = &'a Acl>) -> Self {
+        use Operation::*;
+        let (mut allowed, mut denied) = (0, 0);
+        for acl in acls {
+            let named = if acl.operation == All { !0 } else { bit(acl.operation) };
+            match (acl.permission, acl.operation) {
+                (Permission::Deny, _) => denied |= named,
+                (_, Read | Write | Delete | Alter) => allowed |= named | bit(Describe),
+                (_, AlterConfigs) => allowed |= named | bit(DescribeConfigs),
+                (Permission::Allow, _) => allowed |= named,
+            }
+        }
+        Self(allowed & !denied)
+    }
+
+    pub fn contains(self, operation: Operation) -> bool {
+        self.0 & bit(operation) != 0
+    }
+}
+
+fn bit(operation: Operation) -> u16 {
+    1 << operation as u16
+}
+
+impl Filter {
+    pub fn selects(&self, acl: &Acl) -> bool {
+        let name = self.name.as_deref();
+        let is_named = match self.naming {
+            Naming::Covering => name.is_none_or(|name| acl.covers_name(name)),
+            Naming::Only(pattern) if pattern != acl.pattern => false,
+            Naming::Only(_) | Naming::AnyPattern => name.is_none_or(|name| name == acl.name),
+        };
+        is_named
+            && self.kind.is_none_or(|kind| kind == acl.kind)
+            && self.user.as_ref().is_none_or(|user| *user == acl.user)
+            && self.host.is_none_or(|host| host == acl.host)
+            && self.operation.is_none_or(|operation| operation == acl.operation)
+            && self.permission.is_none_or(|permission| permission == acl.permission)
+    }
+}

@@ -1,0 +1,21 @@
+//! Who a client is, and what it may do. No I/O, clock or randomness: nonces are passed in.
+//!
+//! [`Access`] holds the users and ACLs, and is part of the catalog. A [`Gate`] holds what only a
+//! broker's own files say: the cluster's [`Secret`], and who its super users are.
+//!
+//! Invariant: whatever no ACL allows is denied.
+//!
+//! Invariant: nothing in the catalog, and so nothing in a log or the bucket, helps to guess a
+//! password or to pose as a broker without the secret.
+
+mod access;
+mod acl;
+mod gate;
+mod scram;
+mod secret;
+
+pub use access::{Access, BadChange, Change, Credential, User};
+pub use acl::{Acl, Filter, Kind, Naming, Operation, Operations, Pattern, Permission, Resource};
+pub use gate::{ADMIN, Gate, Identity};
+pub use scram::{Challenged, Denied, Hello, Mechanism, Verifier};
+pub use secret::{Purpose, Secret, TooShort};

@@ -1,0 +1,65 @@
+//! The one secret that a cluster's brokers share, and the keys that come from it.
+//!
+//! Invariant: each purpose has a key of its own, so nothing signed for one is good for another.
+
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::hmac::{self, HMAC_SHA256, Key};
+use subtle::ConstantTimeEq;
+
+const SHORTEST: usize = 32;
+
+#[derive(Clone, Debug)]
+pub struct Secret(Key); // A `Key` shows only its algorithm.
+
+/// Keys depend on these numbers: never change one.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Credentials = 1,
+    Salts = 2,
+    DiallingPeer = 3,
+    AnsweringPeer = 4,
+    PeerTls = 5,
+    AdminCalls = 6,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "a secret needs {SHORTEST} random characters or more; make one with `openssl rand -hex 32`"
+)]
+pub struct TooShort;
+
+impl Secret {
+    pub fn new(text: &str) -> Result<Self, TooShort> {
+        (text.len() >= SHORTEST)
+            .then(|| Self(Key::new(HMAC_SHA256, text.as_bytes())))
+            .ok_or(TooShort)
+    }
+
+    pub fn sign(&self, purpose: Purpose, message: &[u8]) -> [u8; 32] {
+        let key = Key::new(HMAC_SHA256, hmac::sign(&self.0, &[purpose as u8]).as_ref());
+        hmac::sign(&key, message).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+    }
+
+    pub fn has_signed(&self, purpose: Purpose, message: &[u8], signature: &[u8]) -> bool {
+        self.sign(purpose, message).ct_eq(signature).into()
+    }
+
+    /// Encrypts `plain`, so that it opens only for the same `owner`. `nonce` must be random.
+    pub(crate) fn lock(&self, owner: &str, plain: &[u8], nonce: [u8; NONCE_LEN]) -> Vec<u8> {
+        let (once, mut locked) = (Nonce::assume_unique_for_key(nonce), plain.to_vec());
+        let done = self.cipher().seal_in_place_append_tag(once, Aad::from(owner), &mut locked);
+        done.expect("it fails only beyond 256 GB");
+        [&nonce[..], &locked].concat()
+    }
+
+    pub(crate) fn unlock(&self, owner: &str, locked: &[u8]) -> Option<Vec<u8>> {
+        let (nonce, locked) = locked.split_first_chunk()?;
+        let (once, mut plain) = (Nonce::assume_unique_for_key(*nonce), locked.to_vec());
+        Some(self.cipher().open_in_place(once, Aad::from(owner), &mut plain).ok()?.to_vec())
+    }
+
+    fn cipher(&self) -> LessSafeKey {
+        let key = UnboundKey::new(&CHACHA20_POLY1305, &self.sign(Purpose::Credentials, &[]));
+        LessSafeKey::new(key.expect("it takes 32 bytes"))
+    }
+}

@@ -1,0 +1,214 @@
+//! Creating, describing and deleting ACLs.
+//!
+//! A deletion hands its filter to the catalog. Matched here, against a view that may lag, it could
+//! miss an ACL and still report success.
+
+use std::net::IpAddr;
+
+use kafka_protocol::messages::create_acls_request::AclCreation;
+use kafka_protocol::messages::create_acls_response::AclCreationResult;
+use kafka_protocol::messages::delete_acls_request::DeleteAclsFilter;
+use kafka_protocol::messages::delete_acls_response::{
+    DeleteAclsFilterResult, DeleteAclsMatchingAcl,
+};
+use kafka_protocol::messages::describe_acls_response::{AclDescription, DescribeAclsResource};
+use kafka_protocol::messages::{
+    CreateAclsRequest, CreateAclsResponse, DeleteAclsRequest, DeleteAclsResponse,
+    DescribeAclsRequest, DescribeAclsResponse,
+};
+use kafka_protocol::protocol::StrBytes;
+use tokio::time::Instant;
+use weir_access::{Acl, Change, Filter, Kind, Naming, Operation, Pattern, Permission};
+use weir_catalog::{Command, Outcome};
+
+use super::{Failure, LONGEST_WAIT, each, secured, submit, verdict};
+use crate::Backend;
+use crate::call::{Call, mismatched, text};
+use crate::codes::Code;
+
+/// Kafka's numbers for the values of one field, and what to say of any other.
+struct Numbers<T: 'static>(&'static [(i8, T)], &'static str);
+
+/// In a filter.
+const ANY: i8 = 1;
+const COVERING: i8 = 2;
+
+const KINDS: Numbers<Kind> = Numbers(
+    &[(2, Kind::Topic), (3, Kind::Group), (4, Kind::Cluster)],
+    "Weir has ACLs on topics, groups and the cluster only",
+);
+const PATTERNS: Numbers<Pattern> =
+    Numbers(&[(3, Pattern::Literal), (4, Pattern::Prefixed)], "a pattern is literal or prefixed");
+const PERMISSIONS: Numbers<Permission> =
+    Numbers(&[(2, Permission::Deny), (3, Permission::Allow)], "an ACL allows or denies");
+const OPERATIONS: Numbers<Operation> = Numbers(
+    &[
+        (2, Operation::All),
+        (3, Operation::Read),
+        (4, Operation::Write),
+        (5, Operation::Create),
+        (6, Operation::Delete),
+        (7, Operation::Alter),
+        (8, Operation::Describe),
+        (10, Operation::DescribeConfigs),
+        (11, Operation::AlterConfigs),
+        (12, Operation::IdempotentWrite),
+    ],
+    "no request to Weir needs that operation",
+);
+
+const CLUSTER_NAME: &str = "kafka-cluster";
+const USER: &str = "User:";
+
+pub async fn create<B: Backend>(
+    call: &Call<'_, B>,
+    request: CreateAclsRequest,
+) -> CreateAclsResponse {
+    let deadline = Instant::now() + LONGEST_WAIT;
+    let create_one = async |creation| {
+        secured(call, Operation::Alter)?;
+        submit(call, Command::Access(Change::AddAcl(acl(creation)?)), deadline).await
+    };
+    let results = request.creations.into_iter().map(async |creation| {
+        let (code, message) = verdict(&create_one(creation).await);
+        AclCreationResult::default().with_error_code(code).with_error_message(message)
+    });
+    CreateAclsResponse::default().with_results(each(results).await)
+}
+
+pub async fn delete<B: Backend>(
+    call: &Call<'_, B>,
+    request: DeleteAclsRequest,
+) -> DeleteAclsResponse {
+    let deadline = Instant::now() + LONGEST_WAIT;
+    let delete_some = async |asked| {
+        secured(call, Operation::Alter)?;
+        match submit(call, Command::Access(Change::RemoveAcls(filter(asked)?)), deadline).await? {
+            Outcome::AccessChanged(removed) => Ok(removed.iter().map(in_numbers).collect()),
+            other => mismatched(other),
+        }
+    };
+    let results = request.filters.into_iter().map(async |asked| {
+        let removed = delete_some(asked).await;
+        let (code, message) = verdict(&removed);
+        DeleteAclsFilterResult::default()
+            .with_error_code(code)
+            .with_error_message(message)
+            .with_matching_acls(removed.unwrap_or_default())
+    });
+    DeleteAclsResponse::default().with_filter_results(each(results).await)
+}
+
+pub async fn describe<B: Backend>(
+    call: &Call<'_, B>,
+    request: DescribeAclsRequest,
+) -> DescribeAclsResponse {
+    let asked = DeleteAclsFilter::default()
+        .with_resource_type_filter(request.resource_type_filter)
+        .with_resource_name_filter(request.resource_name_filter)
+        .with_pattern_type_filter(request.pattern_type_filter)
+        .with_principal_filter(request.principal_filter)
+        .with_host_filter(request.host_filter)
+        .with_operation(request.operation)
+        .with_permission_type(request.permission_type);
+    let (view, filter) = (call.view(), secured(call, Operation::Describe).and(filter(asked)));
+    let (code, message) = verdict(&filter);
+    let mut acls: Vec<_> = filter.iter().flat_map(|f| view.catalog.access().acls(f)).collect();
+    acls.sort();
+    let resources =
+        acls.chunk_by(|a, b| (a.kind, a.pattern, &a.name) == (b.kind, b.pattern, &b.name));
+    let resources = resources.map(|acls| {
+        let entries = acls.iter().map(|acl| in_numbers(acl)).map(|acl| {
+            AclDescription::default()
+                .with_principal(acl.principal)
+                .with_host(acl.host)
+                .with_operation(acl.operation)
+                .with_permission_type(acl.permission_type)
+        });
+        DescribeAclsResource::default()
+            .with_resource_type(KINDS.number(acls[0].kind))
+            .with_resource_name(text(&acls[0].name))
+            .with_pattern_type(PATTERNS.number(acls[0].pattern))
+            .with_acls(entries.collect())
+    });
+    DescribeAclsResponse::default()
+        .with_error_code(code)
+        .with_error_message(message)
+        .with_resources(resources.collect())
+}
+
+fn acl(asked: AclCreation) -> Result<Acl, Failure> {
+    let kind = KINDS.value(asked.resource_type)?;
+    if kind == Kind::Cluster && asked.resource_name.as_str() != CLUSTER_NAME {
+        return Err(invalid(format!("the cluster's name in an ACL is {CLUSTER_NAME}")));
+    }
+    Ok(Acl {
+        kind,
+        pattern: PATTERNS.value(asked.resource_pattern_type)?,
+        name: asked.resource_name.to_string(),
+        user: user(asked.principal)?,
+        host: host(asked.host)?,
+        operation: OPERATIONS.value(asked.operation)?,
+        permission: PERMISSIONS.value(asked.permission_type)?,
+    })
+}
+
+fn filter(asked: DeleteAclsFilter) -> Result<Filter, Failure> {
+    Ok(Filter {
+        kind: KINDS.value_or_any(asked.resource_type_filter)?,
+        name: asked.resource_name_filter.map(|name| name.to_string()),
+        naming: match asked.pattern_type_filter {
+            ANY => Naming::AnyPattern,
+            COVERING => Naming::Covering,
+            number => Naming::Only(PATTERNS.value(number)?),
+        },
+        user: asked.principal_filter.map(user).transpose()?,
+        host: asked.host_filter.map(host).transpose()?,
+        operation: OPERATIONS.value_or_any(asked.operation)?,
+        permission: PERMISSIONS.value_or_any(asked.permission_type)?,
+    })
+}
+
+fn in_numbers(acl: &Acl) -> DeleteAclsMatchingAcl {
+    DeleteAclsMatchingAcl::default()
+        .with_error_message(None)
+        .with_resource_type(KINDS.number(acl.kind))
+        .with_resource_name(text(&acl.name))
+        .with_pattern_type(PATTERNS.number(acl.pattern))
+        .with_principal(text(format!("{USER}{}", acl.user)))
+        .with_host(acl.host.map_or("*".into(), |host| text(host.to_string())))
+        .with_operation(OPERATIONS.number(acl.operation))
+        .with_permission_type(PERMISSIONS.number(acl.permission))
+}
+
+fn user(principal: StrBytes) -> Result<String, Failure> {
+    let name = principal.strip_prefix(USER).map(String::from);
+    name.ok_or_else(|| invalid(format!("write a principal as {USER}NAME")))
+}
+
+fn host(host: StrBytes) -> Result<Option<IpAddr>, Failure> {
+    let address = (host.as_str() != "*").then(|| host.parse().map(|ip: IpAddr| ip.to_canonical()));
+    address.transpose().map_err(|_| invalid("a host is one IP address, or *"))
+}
+
+fn invalid(message: impl ToString) -> Failure {
+    Failure::new(Code::InvalidRequest, message)
+}
+
+impl<T: Copy + PartialEq> Numbers<T> {
+    fn value(&self, number: i8) -> Result<T, Failure> {
+        self.0
+            .iter()
+            .find(|pair| pair.0 == number)
+            .map(|pair| pair.1)
+            .ok_or_else(|| invalid(self.1))
+    }
+
+    fn value_or_any(&self, number: i8) -> Result<Option<T>, Failure> {
+        (number != ANY).then(|| self.value(number)).transpose()
+    }
+
+    fn number(&self, value: T) -> i8 {
+        self.0.iter().find(|pair| pair.1 == value).map_or(0, |pair| pair.0)
+    }
+}
