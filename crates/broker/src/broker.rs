@@ -18,7 +18,8 @@ use weir_wire::WireConfig;
 
 use crate::clock::Clock;
 use crate::node_thread::{NodeHandle, NodeThread, Outlets};
-use crate::peers::Peers;
+use crate::peers::{Peers, Trust};
+use crate::security::{self, ClientTls};
 use crate::{Settings, admin, clients, founding, keeper, log_thread, threads, troubles};
 
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(1);
@@ -33,6 +34,7 @@ const CHORES_PER_SEARCH_FOR_ORPHANS: u32 = 6;
 pub fn run(settings: &Settings) -> Result<()> {
     let background = threads::pool("background", 2, 3)?;
     let cold_threads = threads::pool("cold", 2, 10)?;
+    let login_threads = threads::pool("logins", 2, 3)?;
     let _entered = background.enter();
 
     let (me, life) = (BrokerId(settings.id), Life(rand::random()));
@@ -53,6 +55,12 @@ pub fn run(settings: &Settings) -> Result<()> {
     let (views, view_receiver) = watch::channel(first_view);
     let handle = NodeHandle { inbox: Arc::default(), views: view_receiver };
 
+    let tls = ClientTls::start(&settings.tls, login_threads.handle(), handle.clone())?;
+    let wire =
+        WireConfig { security: settings.logins(login_threads.handle())?, ..wire_config(settings) };
+    let trust = Trust::new(settings.secret()?, settings.auth.encrypt_peers);
+    let admin_routes = security::guard(admin::routes(handle.clone()), settings.secret()?);
+
     let desks: Vec<_> = (0..settings.tuning.client_threads).map(|_| Arc::default()).collect();
     let mut client_threads = Vec::new();
     for (number, replies) in desks.iter().enumerate() {
@@ -61,7 +69,8 @@ pub fn run(settings: &Settings) -> Result<()> {
             number,
             to_node,
             cold.clone(),
-            wire_config(settings),
+            wire.clone(),
+            tls.clone(),
         )?);
     }
     let outlets = Outlets {
@@ -75,14 +84,14 @@ pub fn run(settings: &Settings) -> Result<()> {
     let (join, to_node) = (settings.join.clone(), handle.clone());
     threads::pinned("node".into(), move || async move {
         let listener = TcpListener::from_std(peer_listener).expect("this thread has a reactor");
-        let peers = Peers::start(own_address, listener, join, to_node.clone());
+        let peers = Peers::start(own_address, listener, join, trust, to_node.clone());
         NodeThread::new(to_node, outlets, peers).run(node, clock).await;
     })?;
 
     background.spawn(keeper::run(me, handle.clone(), bucket, keeper_config(settings)));
     background.spawn(troubles::log(me, handle.clone()));
     background.spawn(watch_cold_reads(me, handle.clone(), cold, settings.seal.interval));
-    background.spawn(axum::serve(admin_listener, admin::routes(handle.clone())).into_future());
+    background.spawn(axum::serve(admin_listener, admin_routes).into_future());
     tracing::info!(broker = %me, "started");
 
     let outcome = background.block_on(async {
@@ -94,7 +103,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     });
     // The other threads still use these, and end with the process.
     drop(_entered);
-    std::mem::forget((background, cold_threads));
+    std::mem::forget((background, cold_threads, login_threads));
     outcome
 }
 

@@ -12,6 +12,8 @@ use weir_node::{NodeConfig, PlanRules, SealRules, Timing};
 use weir_records::{BrokerId, Life};
 use weir_tier::BucketConfig;
 
+use crate::security::{Auth, Tls};
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -23,9 +25,13 @@ pub struct Settings {
     pub rack: Option<String>,
     /// The peer address of any other broker, or of several.
     pub join: Vec<String>,
+    /// Listen beyond loopback with no authentication: anybody who can connect can do anything.
+    pub insecure: bool,
     pub kafka: Listener,
     pub peer: Listener,
     pub admin: Listener,
+    pub auth: Auth,
+    pub tls: Tls,
     pub bucket: BucketConfig,
     pub log: Log,
     pub seal: Seal,
@@ -196,6 +202,7 @@ impl Settings {
             "set tuning.client_threads to 1-64"
         );
         ensure!(!self.tuning.chore_interval.is_zero(), "set tuning.chore_interval above zero");
+        self.check_security()?;
         self.info().map(drop)
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::client::security::SecurityArgs;
 use crate::report::{Outcome, Report};
 use crate::workload::Workload;
 
@@ -46,6 +47,8 @@ pub struct Args {
     /// The local bucket, to report its requests
     #[arg(long, value_name = "URL")]
     pub bucket: Option<String>,
+    #[command(flatten)]
+    pub security: SecurityArgs,
 
     /// Multiplies the workload's rates
     #[arg(long, default_value_t = 1.0)]
@@ -99,6 +102,7 @@ pub fn run(args: Args) -> Result<()> {
         merge(&args.files)?
     } else {
         ensure!(args.files.is_empty(), "give one workload; only `merge` takes files");
+        args.security.install()?;
         crate::run::run(&args, args.load_workload()?)?
     };
     if let Some(path) = &args.save {

@@ -4,9 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use weir_broker::{Settings, Status};
+use weir_access::Secret;
+use weir_broker::{Settings, Status, answer_challenge, read_secret};
 use weir_records::ShardId;
 
 use crate::dev::ClusterFile;
@@ -19,11 +21,15 @@ pub struct AdminArgs {
     /// The folder of a running `weir dev`
     #[arg(long, default_value = ".weir")]
     dir: PathBuf,
+    /// The cluster's secret, which a secured cluster asks for before it changes anything
+    #[arg(long, value_name = "FILE", env = "WEIR_AUTH_SECRET_FILE")]
+    secret_file: Option<PathBuf>,
 }
 
 pub struct Admin {
     url: String,
     client: reqwest::Client,
+    secret: Option<Secret>,
 }
 
 impl AdminArgs {
@@ -34,9 +40,10 @@ impl AdminArgs {
             (None, Some(dev)) => dev.brokers.into_iter().map(|broker| broker.admin).collect(),
             (None, None) => vec![format!("127.0.0.1:{}", Settings::ADMIN_PORT)],
         };
+        let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
         let mut outcome = Err(anyhow::anyhow!("no broker is known; give --admin"));
         for url in urls {
-            let admin = Admin::new(&url)?;
+            let admin = Admin { secret: secret.clone(), ..Admin::new(&url)? };
             outcome = admin.status().await.map(|status| (admin, status));
             if outcome.as_ref().is_ok_and(|(_, status)| status.caught_up) {
                 break;
@@ -51,7 +58,12 @@ impl Admin {
         let scheme = if url.contains("://") { "" } else { "http://" };
         let client =
             reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?;
-        Ok(Self { url: format!("{scheme}{}", url.trim_end_matches('/')), client })
+        Ok(Self { url: format!("{scheme}{}", url.trim_end_matches('/')), client, secret: None })
+    }
+
+    /// Another broker of the same cluster.
+    pub fn at(self, url: &str) -> Result<Self> {
+        Ok(Self { secret: self.secret, ..Self::new(url)? })
     }
 
     pub async fn status(&self) -> Result<Status> {
@@ -70,8 +82,19 @@ impl Admin {
     }
 
     pub async fn post(&self, action: &str, body: &impl Serialize) -> Result<()> {
-        let request = self.client.post(format!("{}/v1/{action}", self.url)).json(body);
-        let response = request.send().await.with_context(|| self.advice())?;
+        let (path, body) = (format!("/v1/{action}"), serde_json::to_vec(body)?);
+        let request = || {
+            let request = self.client.post(format!("{}{path}", self.url));
+            request.header(CONTENT_TYPE, "application/json").body(body.clone())
+        };
+        let mut response = request().send().await.with_context(|| self.advice())?;
+        if let (Some(secret), Some(challenge)) =
+            (&self.secret, response.headers().get(WWW_AUTHENTICATE))
+        {
+            let signed = request()
+                .header(AUTHORIZATION, answer_challenge(secret, challenge.to_str()?, &path, &body));
+            response = signed.send().await.with_context(|| self.advice())?;
+        }
         ensure!(response.status().is_success(), "{}", response.text().await?);
         Ok(())
     }

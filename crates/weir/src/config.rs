@@ -19,6 +19,9 @@ impl ConfigArgs {
     pub fn settings(&self) -> Result<Settings> {
         let mut overrides =
             self.config.as_deref().map(Overrides::read).transpose()?.unwrap_or_default();
+        if self.set.iter().any(|set| set.trim_start().starts_with("bucket.secret_key")) {
+            eprintln!("weir: anybody on this machine can read --set; use WEIR_BUCKET_SECRET_KEY");
+        }
         overrides.apply_environment()?;
         overrides.apply_assignments(&self.set)?;
         overrides.settings()

@@ -64,7 +64,7 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
     let (mut admin, status) = args.admin.reach().await?;
     if let Some(id) = args.broker.map(BrokerId) {
         let broker = status.brokers.iter().find(|broker| broker.id == id);
-        admin = Admin::new(&broker.with_context(|| format!("there is no broker {id}"))?.admin)?;
+        admin = admin.at(&broker.with_context(|| format!("there is no broker {id}"))?.admin)?;
     }
     let log_of = |id| {
         let shard = status.shard(id).with_context(|| format!("there is no shard {id}"))?;

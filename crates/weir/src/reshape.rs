@@ -62,7 +62,7 @@ pub async fn drain(DrainArgs { common, broker, undo }: DrainArgs) -> Result<()> 
     if let Some(other) =
         status.brokers.iter().find(|it| it.ready && !it.draining && it.id != broker)
     {
-        admin = Admin::new(&other.admin)?;
+        admin = admin.at(&other.admin)?;
     }
     admin.post("drain", &Drain { broker, undo }).await?;
     if undo {

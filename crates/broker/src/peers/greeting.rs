@@ -9,6 +9,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use weir_records::{BrokerId, ClusterId, encoding};
 
+use super::socket::Socket;
+
 const MAGIC: [u8; 4] = *b"WEIR";
 const LARGEST: u32 = 1 << 20;
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -28,15 +30,19 @@ pub(super) async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io:
     tokio::time::timeout(PATIENCE, step).await?
 }
 
-pub(super) async fn exchange(stream: &mut TcpStream, ours: &Greeting) -> io::Result<Greeting> {
+pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let socket = SockRef::from(&*stream);
+    let socket = SockRef::from(stream);
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(UNACKNOWLEDGED_FOR))?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
+    Ok(())
+}
 
+pub(super) async fn exchange(stream: &mut Socket, ours: &Greeting) -> io::Result<Greeting> {
     let body = encoding::encode(ours);
     stream.write_all(&[&MAGIC[..], &(body.len() as u32).to_be_bytes(), &body].concat()).await?;
+    stream.flush().await?;
     let theirs = in_time(read(stream)).await?;
 
     let clusters = [ours.cluster, theirs.cluster];
@@ -51,7 +57,7 @@ pub(super) async fn exchange(stream: &mut TcpStream, ours: &Greeting) -> io::Res
     Err(io::Error::other(complaint))
 }
 
-async fn read(stream: &mut TcpStream) -> io::Result<Greeting> {
+async fn read(stream: &mut Socket) -> io::Result<Greeting> {
     let (magic, size) = (stream.read_u32().await?, stream.read_u32().await?);
     if magic.to_be_bytes() != MAGIC || size > LARGEST {
         return Err(io::ErrorKind::InvalidData.into());

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use weir_node::{Event, Lane, PeerMessage};
 use weir_records::BrokerId;
 
+use super::socket::Socket;
 use super::{Peers, frame};
 
 const QUEUE_BYTES: usize = 128 << 20;
@@ -74,13 +74,16 @@ impl Link {
         }
     }
 
-    async fn carry(&self, mut stream: TcpStream) -> io::Error {
-        let (mut reader, mut writer) = stream.split();
+    async fn carry(&self, stream: Socket) -> io::Error {
+        let (mut reader, mut writer) = tokio::io::split(stream);
         let write = async {
             let mut parts = VecDeque::new();
             loop {
                 parts.append(&mut self.queue.borrow_mut());
                 if parts.is_empty() {
+                    if let Err(error) = writer.flush().await {
+                        return error;
+                    }
                     self.has_queued.notified().await;
                     continue;
                 }

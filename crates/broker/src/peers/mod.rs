@@ -4,9 +4,12 @@
 //! and votes therefore never wait behind entries. A message that cannot be sent is dropped: the
 //! node expects that, and sends again.
 
+mod encryption;
 mod frame;
 mod greeting;
 mod link;
+mod socket;
+mod trust;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -21,9 +24,13 @@ use weir_catalog::Catalog;
 use weir_node::{Event, Lane, PeerMessage};
 use weir_records::{BrokerId, CatalogVersion, ClusterId};
 
+pub(crate) use self::trust::Trust;
+
 use self::frame::FrameReader;
 use self::greeting::Greeting;
 use self::link::Link;
+use self::socket::Socket;
+use self::trust::Side;
 use crate::node_thread::NodeHandle;
 
 const ASK_AROUND_EVERY: Duration = Duration::from_millis(200);
@@ -38,6 +45,7 @@ struct Shared {
     cluster: Cell<ClusterId>,
     catalog_seen: Cell<CatalogVersion>,
     known: RefCell<BTreeMap<BrokerId, Peer>>,
+    trust: Trust,
     node: NodeHandle,
 }
 
@@ -54,11 +62,13 @@ impl Peers {
         (me, address): (BrokerId, String),
         listener: TcpListener,
         join: Vec<String>,
+        trust: Trust,
         node: NodeHandle,
     ) -> Self {
         let cluster = Cell::new(node.view().catalog.cluster());
         let (catalog_seen, known) = Default::default();
-        let peers = Self(Rc::new(Shared { me, address, cluster, catalog_seen, known, node }));
+        let peers =
+            Self(Rc::new(Shared { me, address, cluster, catalog_seen, known, trust, node }));
         spawn_local(peers.clone().accept(listener));
         for address in join.into_iter().filter(|address| *address != peers.0.address) {
             spawn_local(peers.clone().ask_around(address));
@@ -103,12 +113,13 @@ impl Peers {
         }
     }
 
-    async fn dial(&self, address: &str) -> io::Result<(BrokerId, TcpStream)> {
-        let mut stream = greeting::in_time(TcpStream::connect(address)).await?;
+    async fn dial(&self, address: &str) -> io::Result<(BrokerId, Socket)> {
+        let stream = greeting::in_time(TcpStream::connect(address)).await?;
+        let mut stream = self.0.trust.establish(stream, Side::Dialling).await?;
         Ok((self.greet(&mut stream).await?, stream))
     }
 
-    async fn greet(&self, stream: &mut TcpStream) -> io::Result<BrokerId> {
+    async fn greet(&self, stream: &mut Socket) -> io::Result<BrokerId> {
         let Shared { me, address, cluster, known, .. } = &*self.0;
         let others = known.borrow().iter().map(|(&id, peer)| (id, peer.address.clone())).collect();
         let ours =
@@ -131,7 +142,8 @@ impl Peers {
         }
     }
 
-    async fn receive(self, mut stream: TcpStream) -> io::Result<()> {
+    async fn receive(self, stream: TcpStream) -> io::Result<()> {
+        let mut stream = self.0.trust.establish(stream, Side::Answering).await?;
         let from = self.greet(&mut stream).await?;
         // It is evidently back, so there is no need to wait before dialling it.
         self.0.known.borrow()[&from].links.iter().for_each(|link| link.hurry());

@@ -9,11 +9,13 @@ use bytes::{BufMut, Bytes};
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio_rustls::TlsConnector;
 
 use super::CLIENT_ID;
+use super::security::{Security, is_welcome};
 use crate::wire::put_frame;
 
 /// Large responses share this many bytes. Replay has 1,800 fetches of 10 MB out at once; those
@@ -22,8 +24,11 @@ const LARGE_RESPONSES_BYTES: usize = 1 << 30;
 const LARGE_BYTES: usize = 256 << 10;
 static LARGE_RESPONSES: Semaphore = Semaphore::const_new(LARGE_RESPONSES_BYTES);
 
+trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for T {}
+
 pub struct Connection {
-    socket: BufReader<TcpStream>,
+    socket: BufReader<Box<dyn Socket>>,
     served: Vec<ApiVersion>,
     correlation: i32,
     out: Vec<u8>,
@@ -34,8 +39,25 @@ impl Connection {
         let socket = TcpStream::connect(address).await;
         let socket = socket.with_context(|| format!("connecting to {address}"))?;
         socket.set_nodelay(true)?;
+        let socket: Box<dyn Socket> = match Security::get() {
+            Some(Security { tls, .. }) => {
+                let socket = BufReader::with_capacity(64 << 10, socket);
+                Box::new(
+                    TlsConnector::from(tls.clone()).connect(address.ip().into(), socket).await?,
+                )
+            }
+            None => Box::new(socket),
+        };
         let socket = BufReader::with_capacity(16 << 10, socket);
         let mut connection = Connection { socket, served: vec![], correlation: 0, out: vec![] };
+        if let Some(Security { login: (requests, responses), .. }) = Security::get() {
+            connection.socket.write_all(requests).await?;
+            connection.socket.flush().await?;
+            for _ in 0..*responses {
+                let (response, _) = connection.receive().await?;
+                ensure!(is_welcome(&response), "{address} refused --user and --password-file");
+            }
+        }
         connection.served = connection.call_at(&ApiVersionsRequest::default(), 0).await?.api_keys;
         Ok(connection)
     }
@@ -78,6 +100,7 @@ impl Connection {
             request.encode(out, version)
         })?;
         self.socket.write_all(&self.out).await?;
+        self.socket.flush().await?;
 
         let (mut frame, _room) = self.receive().await?;
         let header = ResponseHeader::decode(&mut frame, R::Response::header_version(version))?;

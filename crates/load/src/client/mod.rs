@@ -3,6 +3,7 @@
 pub mod admin;
 mod connection;
 mod leaders;
+pub mod security;
 
 use std::time::Duration;
 

@@ -9,11 +9,14 @@ use std::net::SocketAddr;
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use rustls::ClientConnection;
 
 use super::stream::Attempt;
 use crate::client::BrokerId;
+use crate::client::security::{Security, is_welcome};
 use crate::clock::Time;
 use crate::layout::Partition;
+use crate::wire::Input;
 
 /// Far above any honest answer to five requests.
 const MAX_RECEIVED_BYTES: usize = 16 << 20;
@@ -33,6 +36,9 @@ pub struct Link {
     /// The end of a back-off, a throttle or an outage.
     pub not_before: Time,
     socket: Option<TcpStream>,
+    tls: Option<Box<ClientConnection>>,
+    /// How many responses to the login are still to come, ahead of any other.
+    login_responses: usize,
     unsent: Vec<u8>,
     pub received: Vec<u8>,
 }
@@ -56,6 +62,8 @@ impl Link {
             wake_at: Time::NEVER,
             not_before: Time(0),
             socket: None,
+            tls: None,
+            login_responses: 0,
             unsent: Vec::new(),
             received: Vec::new(),
         }
@@ -74,18 +82,26 @@ impl Link {
         let mut socket = TcpStream::connect(address)?;
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        if let Some(security) = Security::get() {
+            (self.tls, self.login_responses) = (Some(security.session(address)?), security.login.1);
+        }
         self.socket = Some(socket);
         Ok(())
     }
 
     pub fn close(&mut self) {
-        self.socket = None;
+        (self.socket, self.tls) = (None, None);
         self.requests.clear();
         self.batches.clear();
         (self.unsent, self.received) = (Vec::new(), Vec::new());
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if let (Some(socket), Some(tls)) = (&mut self.socket, &mut self.tls) {
+            tls.writer().write_all(bytes)?;
+            while tls.wants_write() && unless_waiting(tls.write_tls(socket))?.is_some() {}
+            return Ok(());
+        }
         let written = if self.unsent.is_empty() { self.write_some(bytes)? } else { 0 };
         self.unsent.extend_from_slice(&bytes[written..]);
         Ok(())
@@ -113,6 +129,17 @@ impl Link {
     /// a system call for each response.
     pub fn read(&mut self, scratch: &mut [u8]) -> io::Result<()> {
         let Some(socket) = &mut self.socket else { return Ok(()) };
+        if let Some(tls) = &mut self.tls {
+            while let Some(count) = unless_waiting(tls.read_tls(socket))? {
+                if count == 0 || self.received.len() > MAX_RECEIVED_BYTES {
+                    return Err(ErrorKind::UnexpectedEof.into());
+                }
+                tls.process_new_packets().map_err(io::Error::other)?;
+                unless_waiting(tls.reader().read_to_end(&mut self.received))?;
+            }
+            // The handshake may have something to say, or have let requests go.
+            return self.write(&[]).and(self.take_login_responses());
+        }
         while self.received.len() < MAX_RECEIVED_BYTES {
             match socket.read(scratch) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
@@ -127,6 +154,26 @@ impl Link {
             }
         }
         Err(ErrorKind::InvalidData.into())
+    }
+
+    fn take_login_responses(&mut self) -> io::Result<()> {
+        while self.login_responses > 0
+            && let Some(response) = Input(&self.received).frame()
+        {
+            if !is_welcome(response) {
+                return Err(ErrorKind::PermissionDenied.into());
+            }
+            self.received.drain(..4 + response.len());
+            self.login_responses -= 1;
+        }
+        Ok(())
+    }
+}
+
+fn unless_waiting(outcome: io::Result<usize>) -> io::Result<Option<usize>> {
+    match outcome {
+        Err(error) if must_wait(&error) => Ok(None),
+        outcome => outcome.map(Some),
     }
 }
 

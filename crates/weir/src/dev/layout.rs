@@ -75,6 +75,18 @@ impl Layout {
         };
         shared.set("bucket.endpoint", self.bucket_url())?;
         shared.apply_assignments(assignments)?;
+        // A broker's command must work from any directory.
+        let Settings { auth, tls, .. } = shared.settings()?;
+        for (key, file) in [
+            ("auth.secret_file", auth.secret_file),
+            ("auth.admin_password_file", auth.admin_password_file),
+            ("tls.certificate", tls.certificate),
+            ("tls.key", tls.key),
+        ] {
+            if let Some(file) = file {
+                shared.set(key, text(&std::path::absolute(file)?)?)?;
+            }
+        }
         let peers = (0..self.brokers.min(5)).map(|id| self.address(Block::Peer, id).to_string());
         shared.set("join", peers.collect::<Vec<_>>())?;
 

@@ -94,6 +94,9 @@ async fn serve(args: &Args, layout: &Layout, children: &mut Children) -> Result<
     let cluster = ClusterFile { bootstrap, bucket, brokers };
     cluster.write(&layout.dir)?;
     welcome(&cluster, &status, layout);
+    if settings[0].auth.secret_file.is_some() || settings[0].tls.key.is_some() {
+        println!("It is secured, so clients need the settings in docs/security.md as well.");
+    }
     loop {
         if let Err(death) = children.expect_alive() {
             eprintln!("{death}");

@@ -11,4 +11,5 @@ mod groups;
 mod memory;
 mod offsets;
 mod produce;
+mod security;
 mod versions;

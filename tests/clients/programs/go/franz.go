@@ -2,11 +2,17 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"os"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/sasl"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
 )
 
 var franzModes = modes{
@@ -31,6 +37,15 @@ var franzModes = modes{
 }
 
 func franzClient(options ...kgo.Opt) *kgo.Client {
+	if login := job.Login; login != nil {
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM(must(os.ReadFile(login.CA)))
+		options = append(options, kgo.DialTLSConfig(&tls.Config{RootCAs: roots}), kgo.SASL(map[string]sasl.Mechanism{
+			"PLAIN":         plain.Auth{User: login.User, Pass: login.Password}.AsMechanism(),
+			"SCRAM-SHA-256": scram.Auth{User: login.User, Pass: login.Password}.AsSha256Mechanism(),
+			"SCRAM-SHA-512": scram.Auth{User: login.User, Pass: login.Password}.AsSha512Mechanism(),
+		}[login.Mechanism]))
+	}
 	return must(kgo.NewClient(append(options, kgo.SeedBrokers(brokers()...))...))
 }
 

@@ -24,6 +24,7 @@ public class JavaClient {
         job = JSON.readTree(args[0]);
         topic = job.get("topic").asText();
         settings.put("bootstrap.servers", job.get("bootstrap").asText());
+        if (job.has("login")) logIn(job.get("login"));
         switch (job.get("mode").asText()) {
             case "create" -> {
                 var created = new NewTopic(topic, Optional.of(job.get("partitions").asInt()), Optional.empty());
@@ -41,6 +42,17 @@ public class JavaClient {
             case "seek" -> seek();
             default -> throw new IllegalArgumentException("unknown mode in " + job);
         }
+    }
+
+    static void logIn(JsonNode login) {
+        var mechanism = login.get("mechanism").asText();
+        var module = mechanism.equals("PLAIN") ? "plain.PlainLoginModule" : "scram.ScramLoginModule";
+        settings.put("security.protocol", "SASL_SSL");
+        settings.put("ssl.truststore.type", "PEM");
+        settings.put("ssl.truststore.location", login.get("ca").asText());
+        settings.put("sasl.mechanism", mechanism);
+        settings.put("sasl.jaas.config", "org.apache.kafka.common.security.%s required username=%s password=%s;"
+            .formatted(module, login.get("user"), login.get("password")));
     }
 
     static void produce() throws IOException {

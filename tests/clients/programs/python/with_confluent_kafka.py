@@ -7,6 +7,10 @@ from confluent_kafka.admin import AdminClient, NewTopic
 from contract import emit, emit_record, emit_revoked, job, parse_records, watch_input
 
 settings = {"bootstrap.servers": job.bootstrap}
+if job.login:
+    settings |= {"security.protocol": "SASL_SSL", "ssl.ca.location": job.login["ca"]}
+    settings |= {"sasl.username": job.login["user"], "sasl.password": job.login["password"]}
+    settings |= {"sasl.mechanism": job.login["mechanism"]}
 
 
 def create():

@@ -1,0 +1,154 @@
+//! TLS 1.3 between brokers, with no certificates to issue or renew.
+//!
+//! Every broker derives the same Ed25519 key from the cluster's secret, presents it as a raw public
+//! key (RFC 7250), and accepts no other from either side.
+
+use std::io;
+use std::sync::Arc;
+
+use rustls::client::AlwaysResolvesClientRawPublicKeys;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::ring::sign::any_eddsa_type;
+use rustls::crypto::verify_tls13_signature_with_raw_key;
+use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::version::TLS13;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme,
+};
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use weir_access::{Purpose, Secret};
+
+use super::socket::Socket;
+use super::trust::Side;
+use crate::security::cryptography;
+
+/// What goes before an Ed25519 seed to make it a PKCS #8 key (RFC 8410).
+const PKCS8_ED25519: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Left alone, rustls would make a system call for every record or so.
+const BUFFER_BYTES: usize = 256 << 10;
+
+pub(super) struct Encryption {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Encryption {
+    pub fn new(secret: &Secret) -> Self {
+        let pkcs8 = [PKCS8_ED25519, &secret.sign(Purpose::PeerTls, &[])].concat();
+        let key = any_eddsa_type(&pkcs8.into()).expect("any 32 bytes are an Ed25519 seed");
+        let public = key.public_key().expect("Ed25519 keys have one").into_owned();
+        let ours = Arc::new(CertifiedKey::new(vec![public.to_vec().into()], key));
+        let only = Arc::new(OnlyOurKey(public));
+
+        let client = ClientConfig::builder_with_provider(cryptography())
+            .with_protocol_versions(&[&TLS13])
+            .expect("ring has TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(only.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+                ours.clone(),
+            )));
+        let mut server = ServerConfig::builder_with_provider(cryptography())
+            .with_protocol_versions(&[&TLS13])
+            .expect("ring has TLS 1.3")
+            .with_client_cert_verifier(only)
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(ours)));
+        server.send_tls13_tickets = 0;
+        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
+    }
+
+    pub async fn start(&self, stream: TcpStream, side: Side) -> io::Result<Socket> {
+        let name = ServerName::from(stream.peer_addr()?.ip());
+        // Only the side that answered is sent messages.
+        let buffer = if side == Side::Answering { BUFFER_BYTES } else { 4 << 10 };
+        let stream = BufReader::with_capacity(buffer, stream);
+        let mut tls: TlsStream<_> = match side {
+            Side::Dialling => self.connector.connect(name, stream).await?.into(),
+            Side::Answering => self.acceptor.accept(stream).await?.into(),
+        };
+        if let TlsStream::Client(tls) = &mut tls {
+            tls.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES));
+        }
+        Ok(Socket::Encrypted(Box::new(tls)))
+    }
+}
+
+#[derive(Debug)]
+struct OnlyOurKey(SubjectPublicKeyInfoDer<'static>);
+
+impl OnlyOurKey {
+    fn check(&self, presented: &CertificateDer) -> Result<(), Error> {
+        (**presented == *self.0).then_some(()).ok_or(CertificateError::UnknownIssuer.into())
+    }
+}
+
+/// The methods that the two verifiers have in common.
+macro_rules! verify_signatures {
+    () => {
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            _: &CertificateDer,
+            signed: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let algorithms = &cryptography().signature_verification_algorithms;
+            verify_tls13_signature_with_raw_key(message, &self.0, signed, algorithms)
+        }
+
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(CertificateError::BadSignature.into())
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for OnlyOurKey {
+    fn verify_server_cert(
+        &self,
+        presented: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.check(presented).map(|()| ServerCertVerified::assertion())
+    }
+
+    verify_signatures!();
+}
+
+impl ClientCertVerifier for OnlyOurKey {
+    fn verify_client_cert(
+        &self,
+        presented: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.check(presented).map(|()| ClientCertVerified::assertion())
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    verify_signatures!();
+}

@@ -1,0 +1,154 @@
+"""Java, librdkafka and franz-go get in with the right password, and only as far as their ACLs say."""
+
+import os
+import subprocess
+
+import pytest
+from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, TopicPartition, admin
+
+from cluster import ROOT, wait_until
+from secured import make_secrets
+from stock import CLIENTS, SMALL_JVM, Program
+
+THREE = [client for client in CLIENTS if client.name in ("java", "confluent-kafka", "franz-go")]
+each_client = pytest.mark.parametrize("client", THREE, ids=lambda client: client.name)
+each_mechanism = pytest.mark.parametrize("mechanism", ["SCRAM-SHA-256", "SCRAM-SHA-512", "PLAIN"])
+
+RECORDS = [{"key": f"k{n}", "value": "v" * 9000, "header": "h", "timestamp": 1 + n} for n in range(200)]
+
+
+@pytest.fixture
+def run(cluster, tmp_path):
+    """Starts a program. Its `complaints()` are all that it has said on standard error."""
+    programs = []
+
+    def start(client, mode, topic, login):
+        job = {"mode": mode, "bootstrap": cluster.bootstrap, "topic": topic, "group": topic}
+        errors = tmp_path / f"{len(programs)}.stderr"
+        with open(errors, "w") as stderr:
+            programs.append(Program(client, job | {"partitions": 1, "login": login}, stderr))
+        programs[-1].complaints = errors.read_text
+        return programs[-1]
+
+    yield start
+    for program in programs:
+        program.kill()
+        print(program.complaints()[-3000:])
+
+
+def wait_for_complaint(program, *words):
+    """Some clients give up, and others go on trying, but each says why."""
+    wait_until(lambda: any(word in program.complaints().lower() for word in words), f"one of {words}")
+
+
+def outcomes(producer, records):
+    producer.tell(records)
+    wait_until(lambda: len(producer.events("acked", "failed")) == len(records), "the outcomes")
+    return {event["event"] for event in producer.events("acked", "failed")}
+
+
+@each_client
+@each_mechanism
+def test_the_right_password_and_acls_let_a_client_write_and_read(cluster, run, client, mechanism):
+    topic = cluster.create_topic()
+    van = cluster.add_user(("WRITE", "TOPIC", topic))
+    clerk = cluster.add_user(("READ", "TOPIC", topic), ("READ", "GROUP", topic))
+    assert outcomes(run(client, "produce", topic, van | {"mechanism": mechanism}), RECORDS) == {"acked"}
+
+    consumer = run(client, "consume", topic, clerk | {"mechanism": mechanism})
+    wait_until(lambda: len(consumer.events("record")) >= len(RECORDS), "the records")
+    consumer.finish()
+    read = sorted((event["key"], event["value"]) for event in consumer.events("record"))
+    assert read == sorted((record["key"], record["value"]) for record in RECORDS)
+
+
+@each_client
+@each_mechanism
+def test_a_wrong_password_is_refused(cluster, run, client, mechanism):
+    login = cluster.login("admin", "guess", mechanism)
+    wait_for_complaint(run(client, "create", "break-in", login), "wrong user name or password")
+    assert "break-in" not in cluster.client().list_topics(timeout=60).topics
+
+
+@each_client
+def test_a_client_refuses_a_certificate_that_it_does_not_trust(cluster, run, client, tmp_path):
+    other = make_secrets(tmp_path / "other")["tls.certificate"]
+    login = cluster.login("admin", cluster.admin_password) | {"ca": other}
+    refusals = "pkix path", "certificate verify failed", "unknown authority"
+    wait_for_complaint(run(client, "create", "misled", login), *refusals)
+    assert "misled" not in cluster.client().list_topics(timeout=60).topics
+
+
+@each_client
+def test_a_van_reads_nothing_and_writes_no_other_topic(cluster, run, client):
+    own, other = cluster.create_topic(), cluster.create_topic()
+    van = cluster.add_user(("WRITE", "TOPIC", own), ("READ", "GROUP", own))
+    assert outcomes(run(client, "produce", own, van), RECORDS[:1]) == {"acked"}
+    assert outcomes(run(client, "produce", other, van), RECORDS[:1]) == {"failed"}
+    consumer = run(client, "consume", own, van)
+    wait_for_complaint(consumer, "authoriz")
+    assert not [event for event in consumer.heard if event["event"] == "record"]
+    wait_for_complaint(run(client, "delete", own, van), "authoriz")
+    assert cluster.client(van).list_topics(timeout=60).topics.keys() == {own}
+
+
+def test_an_old_librdkafka_logs_in_with_scram(cluster):
+    settings = ["security.protocol=SASL_SSL", f"ssl.ca.location={cluster.certificate}"]
+    settings += ["sasl.mechanism=SCRAM-SHA-512", "sasl.username=admin", f"sasl.password={cluster.admin_password}"]
+    subprocess.run(["kcat", "-L", "-m60", "-b", cluster.bootstrap, *(f"-X{s}" for s in settings)], check=True)
+
+
+def test_a_user_with_no_acl_is_told_so_by_every_admin_call(cluster):
+    topic = cluster.create_topic()
+    login = cluster.add_user()
+    client, place = cluster.client(login), TopicPartition(topic, 0, 0)
+    acl = admin.AclBinding("TOPIC", "*", "LITERAL", f"User:{login['user']}", "*", "ALL", "ALLOW")
+    every_acl = admin.AclBindingFilter("ANY", None, "ANY", None, None, "ANY", "ANY")
+    offsets = [ConsumerGroupTopicPartitions("billing", [place])]
+    deletion = admin.UserScramCredentialDeletion(login["user"], admin.ScramMechanism.SCRAM_SHA_256)
+    for answer in [
+        client.create_topics([admin.NewTopic("mine", 1)]),
+        client.create_partitions([admin.NewPartitions(topic, 9)]),
+        client.delete_topics([topic]),
+        client.describe_configs([admin.ConfigResource("TOPIC", topic)]),
+        client.describe_consumer_groups(["billing"]),
+        client.delete_consumer_groups(["billing"]),
+        client.list_consumer_group_offsets([ConsumerGroupTopicPartitions("billing")]),
+        client.alter_consumer_group_offsets(offsets),
+        client.create_acls([acl]),
+        client.delete_acls([every_acl]),
+        {"acls": client.describe_acls(every_acl)},
+        {"users": client.describe_user_scram_credentials()},
+        client.alter_user_scram_credentials([deletion]),
+    ]:
+        [(what, future)] = answer.items()
+        with pytest.raises(KafkaException, match="AUTHORIZATION_FAILED"):
+            print(what, future.result())
+
+
+def test_kafkas_own_tools_manage_users_and_acls(cluster):
+    def tool(line):
+        name, *flags = line.split()
+        flags += ["--bootstrap-server", cluster.bootstrap, "--command-config", cluster.secrets / "admin.properties"]
+        environment = os.environ | {"JAVA_TOOL_OPTIONS": SMALL_JVM}
+        printed = subprocess.check_output([ROOT / "scripts/kafka", "tool", name, *flags], text=True, env=environment)
+        cluster.settle()
+        return printed
+
+    topic, user = cluster.create_topic(), "configs --entity-type users --entity-name lorry"
+    lorry = cluster.login("lorry", "diesel", "SCRAM-SHA-512")
+    tool(f"{user} --alter --add-config SCRAM-SHA-512=[iterations=8192,password=diesel]")
+    assert "SCRAM-SHA-512=iterations=8192" in tool(f"{user} --describe")
+    assert not cluster.client(lorry).list_topics(timeout=60).topics
+
+    acl = "--allow-principal User:lorry --producer --topic scans- --resource-pattern-type prefixed"
+    tool(f"acls --add {acl}")
+    assert topic in cluster.client(lorry).list_topics(timeout=60).topics
+    listed = tool(f"acls --list --topic {topic} --resource-pattern-type match")
+    assert "principal=User:lorry, host=*, operation=WRITE, permissionType=ALLOW" in listed
+    tool(f"acls --remove --force {acl}")
+    assert "lorry" not in tool("acls --list")
+    assert not cluster.client(lorry).list_topics(timeout=60).topics
+
+    tool(f"{user} --alter --delete-config SCRAM-SHA-512")
+    assert not cluster.admits(lorry)

@@ -1,0 +1,160 @@
+"""What a stranger gets on each port, and what is left lying about."""
+
+import hashlib
+import hmac
+import os
+import shutil
+import ssl
+import struct
+import subprocess
+import urllib.error
+
+import pytest
+
+from cluster import WEIR, http, wait_until
+from secured import Secured, connect, make_secrets, read_to_end, weir
+
+API_VERSIONS, SASL_HANDSHAKE = 18, 17
+
+
+def tls(cluster, ca=None):
+    context = ssl.create_default_context(cafile=ca or cluster.certificate)
+    return context.wrap_socket(connect(cluster.brokers[0].kafka), server_hostname="127.0.0.1")
+
+
+def request(key, version):
+    return struct.pack(">ihhih", 10, key, version, 1, 0)
+
+
+def test_a_client_that_has_not_logged_in_is_told_the_versions_and_nothing_else(cluster):
+    with tls(cluster) as connection, connection.makefile("rb") as stream:
+        connection.sendall(request(API_VERSIONS, 0))
+        ranges = stream.read(int.from_bytes(stream.read(4), "big"))[10:]
+    for key, _, version in struct.iter_unpack(">hhh", ranges):
+        if key not in (API_VERSIONS, SASL_HANDSHAKE):
+            with tls(cluster) as connection:
+                connection.sendall(request(key, version))
+                assert read_to_end(connection) == b"", f"API {key}"
+
+
+def test_a_silent_stranger_is_cut_off(cluster):
+    broker = cluster.brokers[0]
+    for connection in [connect(broker.kafka), tls(cluster), connect(cluster.peer_address(broker))]:
+        with connection:
+            read_to_end(connection)
+
+
+def test_a_stranger_on_the_peer_port_hears_only_a_nonce(cluster):
+    first, second = (cluster.peer_address(broker) for broker in cluster.brokers[:2])
+    for opening in [b"WEIR\0\0\0\5hello", b"WEIS\0" + os.urandom(64), os.urandom(4096)]:
+        with connect(first) as connection:
+            connection.sendall(opening)
+            assert len(read_to_end(connection)) <= 37
+    # Nor can it have two brokers vouch for it to each other.
+    with connect(first) as one, connect(second) as other:
+        one_said, other_said = one.recv(37), other.recv(37)
+        one.sendall(other_said), other.sendall(one_said)
+        assert read_to_end(one) == read_to_end(other) == b""
+
+
+@pytest.mark.parametrize("has_a_secret", [True, False])
+def test_a_broker_without_the_clusters_secret_cannot_join(own_cluster, tmp_path, has_a_secret):
+    cluster, port = own_cluster, own_cluster.port
+    settings = make_secrets(tmp_path / "other") if has_a_secret else {}
+    settings |= {"id": 7, "data_dir": tmp_path / "intruder", "bucket.name": "none"}
+    settings |= {"join": cluster.peer_address(cluster.brokers[0])}
+    settings |= {f"{name}.listen": f"127.0.0.1:{port + 90 + n}" for n, name in enumerate(["kafka", "peer", "admin"])}
+    intruder = subprocess.Popen([WEIR, "broker", *(f"--set={key}={value}" for key, value in settings.items())])
+    try:
+        wait_until(lambda: "does not hold this cluster's secret" in cluster.logs(), "the warning")
+        assert [broker["id"] for broker in cluster.status()["brokers"]] == [0, 1, 2]
+    finally:
+        intruder.kill()
+        intruder.wait()
+
+
+def test_encryption_between_brokers_can_be_turned_on_one_broker_at_a_time(tmp_path):
+    with Secured(tmp_path, **{"auth.encrypt_peers": "false"}) as cluster:
+        broker = cluster.start().brokers[1]
+        broker.kill()
+        topic = cluster.create_topic()
+        broker.command += ["--set=auth.encrypt_peers=true"]
+        broker.restart()
+        cluster.wait_in_sync()
+        cluster.settle()
+        assert topic in cluster.client(bootstrap=broker.kafka).list_topics(timeout=60).topics
+
+
+def test_an_admin_call_that_changes_something_needs_the_secret(cluster, tmp_path):
+    admin = cluster.brokers[0].admin
+    for call in ["resume", "revive", "vouch"]:
+        with pytest.raises(urllib.error.HTTPError, match="401"):
+            http(f"{admin}/v1/{call}", "POST", {})
+    vouch = ["vouch", "--admin", admin, "--broker", 1]
+    assert "--secret-file" in weir(*vouch).stderr
+    assert weir(*vouch, "--secret-file", make_secrets(tmp_path)["auth.secret_file"]).returncode == 1
+    assert weir(*vouch, "--secret-file", cluster.secrets / "secret").returncode == 0
+
+
+@pytest.mark.parametrize("listener", ["kafka", "peer", "admin"])
+def test_an_open_broker_does_not_listen_beyond_loopback_unless_told_that_it_is_insecure(tmp_path, listener):
+    # The address is reserved for documentation, so the broker gets no further than trying it.
+    broker = ["broker", f"--set=data_dir={tmp_path}", "--set=log.capacity=16MiB"]
+    broker += [f"--set={name}.listen=127.0.0.1:0" for name in ["kafka", "peer", "admin"]]
+    broker += [f"--set={listener}.listen=192.0.2.1:9092"]
+    assert "`insecure = true`" in weir(*broker).stderr
+    assert "cannot listen on 192.0.2.1" in weir(*broker, "--set=insecure=true").stderr
+
+
+def test_a_new_certificate_is_served_without_a_restart_and_half_of_one_is_not(own_cluster, tmp_path):
+    cluster, old = own_cluster, shutil.copy(own_cluster.certificate, tmp_path / "old.pem")
+    new = make_secrets(tmp_path / "new")
+    shutil.copy(new["tls.certificate"], cluster.certificate)
+    wait_until(lambda: "still serving the old one" in str(cluster.brokers[0].status()), "the alarm")
+    tls(cluster, old).close()
+
+    shutil.copy(new["tls.key"], cluster.secrets / "key.pem")
+    wait_until(lambda: "still serving the old one" not in str(cluster.status()), "the alarm to end")
+    tls(cluster).close()
+    with pytest.raises(ssl.SSLCertVerificationError):
+        tls(cluster, old)
+
+
+def test_users_and_acls_survive_a_restore_from_a_bucket_that_holds_no_secret(own_cluster):
+    cluster, salt = own_cluster, b"a salt that is no secret"
+    topic = cluster.create_topic()
+    van = cluster.add_user(("WRITE", "TOPIC", topic), salt=salt)
+    assert not cluster.admits(van | {"password": "mistyped-password"})
+    marker = cluster.create_topic().encode()
+
+    def contents(directory):
+        return [path.read_bytes() for path in directory.rglob("*") if path.is_file()]
+
+    wait_until(lambda: any(marker in file for file in contents(cluster.bucket.dir)), "the archive")
+    secrets = [(cluster.secrets / "secret").read_text().strip(), cluster.admin_password, van["password"]]
+    secrets = [secret.encode() for secret in [*secrets, "mistyped-password"]]
+    for digest in ["sha256", "sha512"]:
+        salted = hashlib.pbkdf2_hmac(digest, van["password"].encode(), salt, 4096)
+        client_key, server_key = (hmac.digest(salted, key, digest) for key in [b"Client Key", b"Server Key"])
+        secrets += [salted, client_key, server_key, hashlib.new(digest, client_key).digest()]
+    shown = [str(cluster.statuses()).encode()]
+    brokers = cluster.brokers
+    cluster.stop()
+    # The bucket, the brokers' disks, their logs, settings and command lines.
+    left_about = contents(cluster.dir) + shown
+    assert any(salt in file for file in left_about), "this search would find nothing"
+    assert not [secret for secret in secrets for file in left_about if secret in file]
+
+    for broker in brokers:
+        shutil.rmtree(broker.data_dir)
+    cluster.start("--restore")
+    assert cluster.client(van).list_topics(timeout=60).topics.keys() == {topic}
+    assert weir("resume", "--dir", cluster.dir).returncode == 1
+    assert weir("resume", "--dir", cluster.dir, "--secret-file", cluster.secrets / "secret").returncode == 0
+
+
+def test_the_load_generator_checks_a_secured_cluster(cluster):
+    login = ["--tls-ca", cluster.certificate, "--password-file", cluster.secrets / "admin-password"]
+    small = ["--scale=0.01", "--warmup=0", "--duration=3", "--set=producers.*.count=10"]
+    done = weir("bench", "peak", "--bootstrap", cluster.bootstrap, *small, *login)
+    assert done.returncode == 0, done.stdout + done.stderr
