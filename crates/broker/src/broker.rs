@@ -13,14 +13,14 @@ use weir_catalog::KeeperConfig;
 use weir_cold::{ColdConfig, ColdReader};
 use weir_node::{Event, Node, View};
 use weir_records::{BrokerId, Life};
-use weir_tier::{Bucket, S3Bucket};
+use weir_tier::S3Bucket;
 use weir_wire::WireConfig;
 
 use crate::clock::Clock;
 use crate::node_thread::{NodeHandle, NodeThread, Outlets};
 use crate::peers::{Peers, Trust};
 use crate::security::{self, ClientTls};
-use crate::{Settings, admin, clients, founding, keeper, log_thread, threads, troubles};
+use crate::{Settings, admin, clients, founding, keeper, log_thread, observe, threads, troubles};
 
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(1);
 /// After handing over, so that clients are told where to go instead of finding a closed socket.
@@ -44,9 +44,10 @@ pub fn run(settings: &Settings) -> Result<()> {
     let admin_listener = bind(settings.admin_address(), "admin")?.listen(128)?;
 
     // Each has its own connections, so that no upload waits behind a download (I10).
-    let bucket: Arc<dyn Bucket> = Arc::new(S3Bucket::new(&settings.bucket)?);
+    let bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
     let cold_bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
-    let cold = ColdReader::new(cold_bucket, cold_threads.handle().clone(), cold_config(settings));
+    let cold =
+        ColdReader::new(cold_bucket.clone(), cold_threads.handle().clone(), cold_config(settings));
 
     let (clock, config) = (Clock::start(), settings.node(life)?);
     let own_address = (me, config.info.peer.clone());
@@ -73,6 +74,15 @@ pub fn run(settings: &Settings) -> Result<()> {
             tls.clone(),
         )?);
     }
+    let observed = observe::routes(observe::Parts {
+        me,
+        node: handle.clone(),
+        log: log.reader(),
+        log_capacity: settings.log.capacity.0,
+        bucket: bucket.clone(),
+        cold_bucket,
+        cold: cold.clone(),
+    })?;
     let outlets = Outlets {
         views,
         desks,
@@ -91,7 +101,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     background.spawn(keeper::run(me, handle.clone(), bucket, keeper_config(settings)));
     background.spawn(troubles::log(me, handle.clone()));
     background.spawn(watch_cold_reads(me, handle.clone(), cold, settings.seal.interval));
-    background.spawn(axum::serve(admin_listener, admin_routes).into_future());
+    background.spawn(axum::serve(admin_listener, admin_routes.merge(observed)).into_future());
     tracing::info!(broker = %me, "started");
 
     let outcome = background.block_on(async {

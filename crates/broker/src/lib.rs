@@ -20,6 +20,7 @@ mod keeper;
 mod log_thread;
 mod mailbox;
 mod node_thread;
+mod observe;
 mod overrides;
 mod peers;
 mod security;

@@ -7,8 +7,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
 use weir_log::LogReader;
-use weir_node::{Event, Flush, Node, Outbox, Reply, Request, View};
-use weir_records::Ticket;
+use weir_node::{Event, Flush, Node, Outbox, Reply, Request, Sample, View};
+use weir_records::{Moment, Ticket};
 use weir_tier::Bucket;
 
 use crate::clock::Clock;
@@ -27,6 +27,7 @@ pub(crate) enum Input {
     Event(Event),
     /// A rare request, from a thread that has no desk.
     Ask(Request, oneshot::Sender<Reply>),
+    Sample(oneshot::Sender<Sample>),
 }
 
 impl NodeHandle {
@@ -38,6 +39,12 @@ impl NodeHandle {
         let (sender, reply) = oneshot::channel();
         self.inbox.post([Input::Ask(request, sender)]);
         reply.await.expect("the node answers every request")
+    }
+
+    pub async fn sample(&self) -> Sample {
+        let (sender, sample) = oneshot::channel();
+        self.inbox.post([Input::Sample(sender)]);
+        sample.await.expect("the node outlives the other threads")
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -83,7 +90,7 @@ impl NodeThread {
             self.handle.inbox.take(&mut inputs);
             let now = clock.now();
             for input in inputs.drain(..) {
-                node.handle(now, self.event(input));
+                self.hand(&mut node, now, input);
             }
             self.empty(node.poll(now));
 
@@ -101,13 +108,15 @@ impl NodeThread {
         }
     }
 
-    fn event(&mut self, input: Input) -> Event {
-        match input {
+    fn hand(&mut self, node: &mut Node, now: Moment, input: Input) {
+        let event = match input {
             Input::Event(event) => event,
             Input::Ask(request, asker) => {
                 Event::Request(desk::ticket(self.sorted.len(), self.askers.insert(asker)), request)
             }
-        }
+            Input::Sample(asker) => return drop(asker.send(node.sample())),
+        };
+        node.handle(now, event);
     }
 
     /// The disk comes first, because it is the slowest step of an acknowledgement.

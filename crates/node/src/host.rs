@@ -19,6 +19,7 @@ use weir_shard::{Applied, Intake, Shard, Verdict};
 use crate::directory::Directory;
 use crate::job::{Finished, ReadBackError};
 use crate::lead::Lead;
+use crate::meters::Proposed;
 use crate::outbox::{Committed, Output};
 use crate::produces::{Produces, Slot};
 use crate::proposals::Proposals;
@@ -68,6 +69,7 @@ struct InFlight {
     position: Position,
     bytes: u64,
     slots: Vec<Slot>,
+    proposed: Proposed,
 }
 
 impl Host {
@@ -90,6 +92,10 @@ impl Host {
 
     pub fn log(&self) -> LogId {
         LogId::Shard(self.id, self.incarnation)
+    }
+
+    pub fn quota(&self) -> u64 {
+        self.quota
     }
 
     pub fn set_quota(&mut self, quota: u64) {
@@ -226,6 +232,9 @@ impl Host {
             cx.produces.refuse(lost.slots, Refusal::NotLeader, cx.out);
         }
         let own = self.in_flight.pop_front_if(|own| own.position == position);
+        if let Some(own) = &own {
+            cx.out.meters.committed(cx.now, own.proposed, own.slots.len(), own.bytes);
+        }
         let mut slots = own.map(|own| own.slots).unwrap_or_default().into_iter();
 
         let applied = self.shard.apply(entry, |partition, batch, verdict| {
@@ -256,6 +265,7 @@ impl Host {
             lead.applied(cx.now, &self.shard, applied);
         } else if opens_a_term && self.replica.leading() == Some(position.term) {
             tracing::info!(%log, term = %position.term, "leading");
+            cx.out.meters.elections += 1;
             self.lead = Some(Lead::new(cx.now, cx.config, position.term, &self.shard));
             self.has_news = true;
         }
@@ -271,8 +281,11 @@ impl Host {
             self.next_entry_at = cx.now + cx.config.entry_pace;
 
             let (bytes, slots) = (packed.data.len() as u64, packed.askers);
+            let proposed = Proposed { since: packed.since, at: cx.now };
             match self.replica.propose(packed.data) {
-                Ok(position) => self.in_flight.push_back(InFlight { position, bytes, slots }),
+                Ok(position) => {
+                    self.in_flight.push_back(InFlight { position, bytes, slots, proposed })
+                }
                 Err(_) => cx.produces.refuse(slots, Refusal::NotLeader, cx.out),
             }
         }

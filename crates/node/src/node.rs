@@ -23,7 +23,7 @@ use crate::proposals::Purpose;
 use crate::query::Query;
 use crate::reads::Reads;
 use crate::{
-    BrokerReport, Done, Event, LogReport, NodeConfig, Outbox, Refusal, Reply, Request, View,
+    BrokerReport, Done, Event, LogReport, NodeConfig, Outbox, Refusal, Reply, Request, Sample, View,
 };
 
 /// Deadlines that need no precision are checked this often, and have no timers of their own.
@@ -89,7 +89,7 @@ impl Node {
                 self.replicas().for_each(|(_, replica)| replica.peer_closed(now, peer));
             }
             Event::Flushed(through) => {
-                while let Some((log, write)) = self.out.next_flushed(through) {
+                while let Some((log, write)) = self.out.next_flushed(now, through) {
                     self.replica(log).into_iter().for_each(|replica| replica.written(now, write));
                 }
             }
@@ -127,6 +127,10 @@ impl Node {
         let hosts = self.hosting.hosts.values().map(|host| host.next_wake(now));
         let own = [self.chores_at, self.reads.next_wake(), self.copy.replica.next_wake()];
         hosts.chain(own).min().unwrap_or(Moment::NEVER)
+    }
+
+    pub fn sample(&mut self) -> Sample {
+        Sample::take(&self.out.meters, &self.copy.catalog, &mut self.hosting.hosts)
     }
 
     fn request(&mut self, now: Moment, ticket: Ticket, request: Request) {

@@ -9,7 +9,7 @@ use weir_replica::{Effect, Replica, WriteId};
 
 use crate::job::Disk;
 use crate::message::Body;
-use crate::{BucketJob, DiskJob, PeerMessage, Reply, View};
+use crate::{BucketJob, DiskJob, Meters, PeerMessage, Reply, View};
 
 /// The driver empties this after each poll.
 #[derive(Default)]
@@ -36,8 +36,9 @@ pub struct FlushId(u64);
 #[derive(Default)]
 pub(crate) struct Output {
     pub outbox: Outbox,
+    pub meters: Meters,
     last_flush: FlushId,
-    unflushed: VecDeque<(FlushId, LogId, WriteId)>,
+    unflushed: VecDeque<(FlushId, LogId, WriteId, Moment)>,
     effects: Vec<Effect>,
 }
 
@@ -49,6 +50,11 @@ pub(crate) enum Committed {
 
 impl Output {
     pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        if let Reply::Group(Err(why)) | Reply::Catalog(Err(why)) | Reply::ProducerId(Err(why)) =
+            &reply
+        {
+            self.meters.refused(*why);
+        }
         self.outbox.replies.push((ticket, reply));
     }
 
@@ -71,7 +77,7 @@ impl Output {
                 Effect::Send(to, message) => self.send(to, Body::Replica(log, message)),
                 Effect::Write(write, change) => {
                     let flush = self.write(log, change);
-                    self.unflushed.push_back((flush, log, write));
+                    self.unflushed.push_back((flush, log, write, now));
                 }
                 Effect::Read { id, from, through, max_bytes } => {
                     let read = Disk::Entries { log, id, from, through, max_bytes };
@@ -87,13 +93,15 @@ impl Output {
 
     pub fn remove(&mut self, log: LogId) {
         // A later replica of the same log must not take this one's writes for its own.
-        self.unflushed.retain(|&(_, writer, _)| writer != log);
+        self.unflushed.retain(|&(_, writer, ..)| writer != log);
         self.write(log, Change::Remove);
     }
 
     /// The next write that `through` has made durable.
-    pub fn next_flushed(&mut self, through: FlushId) -> Option<(LogId, WriteId)> {
-        let (_, log, write) = self.unflushed.pop_front_if(|(flush, ..)| *flush <= through)?;
+    pub fn next_flushed(&mut self, now: Moment, through: FlushId) -> Option<(LogId, WriteId)> {
+        let (_, log, write, asked) =
+            self.unflushed.pop_front_if(|(flush, ..)| *flush <= through)?;
+        self.meters.log_write.record(now - asked, 1);
         Some((log, write))
     }
 

@@ -32,6 +32,9 @@ impl Produces {
 
     #[inline]
     pub fn settle(&mut self, slot: Slot, result: Result<Appended, Refusal>, out: &mut Output) {
+        if let Err(why) = result {
+            out.meters.refused(why);
+        }
         let produce = &mut self.0[slot.produce as usize];
         produce.results[slot.batch as usize] = result;
         produce.missing -= 1;

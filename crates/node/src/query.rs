@@ -7,7 +7,7 @@ use weir_records::{Moment, Offset, PartitionId, ShardId, Term};
 use weir_shard::{Bounds, Limit, Loading, Shard, Tail};
 
 use crate::hosting::Hosts;
-use crate::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply};
+use crate::{Fetch, FetchPartition, Fetched, Found, Lookup, Meters, Records, Refusal, Reply};
 
 /// A consumer that is this far behind is catching up, and is never paced.
 const PLENTY: usize = 256 << 10;
@@ -37,6 +37,7 @@ pub(crate) struct Source<'a> {
     pub catalog: &'a Catalog,
     pub hosts: &'a mut Hosts,
     pub confirmed: &'a [ShardId],
+    pub meters: &'a mut Meters,
 }
 
 struct Led<'a> {
@@ -127,7 +128,13 @@ impl Source<'_> {
     fn fetch(&mut self, fetch: &Fetch) -> Vec<Result<Fetched, Refusal>> {
         let (now, mut taken) = (self.now, 0);
         let fetch_one = |wanted: &FetchPartition| {
-            let Led { shard, tail, bounds: Bounds { start, end }, .. } = self.led_at(wanted)?;
+            let Led { shard, tail, bounds: Bounds { start, end }, .. } = match self.led_at(wanted) {
+                Ok(led) => led,
+                Err(why) => {
+                    self.meters.refused(why);
+                    return Err(why);
+                }
+            };
             let bytes = wanted.max_bytes.min(fetch.max_bytes.saturating_sub(taken));
             let limit = Limit { bytes, at_least_one: taken == 0 };
             let records = (wanted.offset < end)
@@ -139,7 +146,9 @@ impl Source<'_> {
             }
             Ok(Fetched { start, end, records })
         };
-        fetch.partitions.iter().map(fetch_one).collect()
+        let fetched = fetch.partitions.iter().map(fetch_one).collect();
+        self.meters.tail_bytes += taken as u64;
+        fetched
     }
 
     /// `None` while a range is loading.

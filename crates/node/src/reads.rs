@@ -116,7 +116,8 @@ impl Reads {
             let (waited, paced) = (now - read.arrived, read.arrived + self.pace);
             let deadline = read.arrived + read.query.max_wait();
 
-            let mut source = Source { now, catalog, hosts, confirmed: &read.confirmed };
+            let (confirmed, meters) = (&read.confirmed, &mut out.meters);
+            let mut source = Source { now, catalog, hosts, confirmed, meters };
             match read.query.answer(&mut source, waited, now < paced) {
                 Ok(reply) => out.reply(self.finish(key), reply),
                 Err(Wait::Loading) => self.look_by(key, deadline.min(now + LOOK_WHILE_LOADING)),

@@ -60,6 +60,8 @@ struct Waiting<T> {
 pub struct Packed<T> {
     pub data: Bytes,
     pub askers: Vec<T>,
+    /// When the oldest of the batches arrived.
+    pub since: Moment,
 }
 
 impl<T> Default for Intake<T> {
@@ -96,7 +98,7 @@ impl<T> Intake<T> {
     /// Packs the oldest batches into one entry, as far as the log's room allows.
     pub fn pack(&mut self, now: Moment, fullness: f64, quota: u64) -> Option<Packed<T>> {
         let room = Room::Records.left(fullness) * quota as f64;
-        let first = self.queue.front()?.batch.bytes().len();
+        let (first, since) = self.queue.front().map(|w| (w.batch.bytes().len(), w.since))?;
         if now < self.slowed_until || footprint(first + 1) as f64 > room {
             return None;
         }
@@ -113,7 +115,7 @@ impl<T> Intake<T> {
         if fullness > Room::SLOW_FROM {
             self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
         }
-        Some(Packed { data: data.into(), askers })
+        Some(Packed { data: data.into(), askers, since })
     }
 
     /// Gives up on the batches that have waited for `patience` or longer.

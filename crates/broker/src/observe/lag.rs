@@ -1,0 +1,59 @@
+//! How far each consumer group is behind.
+//!
+//! Where a partition's leader has not answered, its sealed end stands in, so lag is then too low
+//! rather than missing.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap};
+
+use serde::Serialize;
+use weir_catalog::Catalog;
+use weir_records::{Offset, PartitionId};
+
+use super::reading::{Offsets, Reading};
+
+pub(super) struct Ends<'a> {
+    catalog: &'a Catalog,
+    heard: HashMap<PartitionId, Offset>,
+}
+
+#[derive(Serialize)]
+pub(super) struct Lag {
+    pub group: String,
+    pub topics: BTreeSet<String>,
+    /// Offsets still to be read, over the partitions for which the group has committed.
+    pub lag: u64,
+}
+
+impl<'a> Ends<'a> {
+    pub fn new<'r>(catalog: &'a Catalog, readings: impl IntoIterator<Item = &'r Reading>) -> Self {
+        let heard = readings.into_iter().flat_map(|reading| &reading.ends).copied().collect();
+        Self { catalog, heard }
+    }
+
+    /// How many of the partition's offsets there are from `offset` on.
+    pub fn after(&self, partition: PartitionId, offset: Offset) -> u64 {
+        let Some(start) = self.catalog.start(partition) else { return 0 };
+        let sealed = || self.catalog.history().sealed_end(partition);
+        let end = self.heard.get(&partition).copied().unwrap_or_else(sealed);
+        end.0.saturating_sub(self.catalog.past_holes(partition, offset.max(start)).0)
+    }
+
+    /// The `most` groups that are furthest behind.
+    pub fn worst<'g>(
+        &self,
+        groups: impl IntoIterator<Item = &'g (String, Offsets)>,
+        most: usize,
+    ) -> Vec<Lag> {
+        let sum = |offsets: &Offsets| {
+            offsets.iter().map(|&(id, offset)| self.after(id, offset)).fold(0, u64::saturating_add)
+        };
+        let mut groups: Vec<_> = groups.into_iter().map(|it| (Reverse(sum(&it.1)), it)).collect();
+        groups.sort_unstable_by_key(|&(lag, (name, _))| (lag, name));
+        let lags = groups.into_iter().take(most).map(|(Reverse(lag), (group, offsets))| {
+            let topics = offsets.iter().filter_map(|(id, _)| self.catalog.topic_by_id(id.topic));
+            Lag { group: group.clone(), topics: topics.map(|it| it.name.clone()).collect(), lag }
+        });
+        lags.collect()
+    }
+}

@@ -1,0 +1,146 @@
+//! What a node counts as it works. Nothing that it decides depends on any of it.
+//!
+//! Invariant: no batch that is accepted is counted or timed by itself. Times are taken once for an
+//! entry, from the `now` that the node was given anyway, and weighted by the entry's batches.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_records::Moment;
+
+use crate::Refusal;
+
+/// Totals since the process started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Meters {
+    /// From the arrival of an entry's oldest batch until the entry was proposed.
+    pub intake: Histogram,
+    /// From an entry's proposal until a majority had it on disk.
+    pub commit: Histogram,
+    /// The two together.
+    pub ack: Histogram,
+    /// From a replica's asking for a write until it was durable here. One count for each write.
+    pub log_write: Histogram,
+    /// The committed entries of batches that this broker proposed.
+    pub produced_bytes: u64,
+    pub tail_bytes: u64,
+    /// The terms in which this broker came to lead a shard.
+    pub elections: u64,
+    /// By reason: batches, partitions of a fetch, and requests of other kinds.
+    pub refusals: BTreeMap<Reason, u64>,
+}
+
+/// A refusal without its details, so that there are few of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    NotLeader,
+    NoMajority,
+    LogFull,
+    QueueFull,
+    ReadOnly,
+    FateUnknown,
+    CatchingUp,
+    UnknownPartition,
+    OutOfRange,
+    OutOfOrder,
+    UnknownProducer,
+    StaleProducerEpoch,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Histogram {
+    /// One for each of `BOUNDS_US`, and a last one for all that took longer.
+    pub counts: [u64; Histogram::BOUNDS_US.len() + 1],
+    pub seconds: f64,
+}
+
+/// When an entry of batches was proposed, and since when its oldest batch had waited.
+#[derive(Clone, Copy)]
+pub(crate) struct Proposed {
+    pub since: Moment,
+    pub at: Moment,
+}
+
+impl Meters {
+    pub(crate) fn committed(&mut self, now: Moment, entry: Proposed, batches: usize, bytes: u64) {
+        self.intake.record(entry.at - entry.since, batches as u64);
+        self.commit.record(now - entry.at, batches as u64);
+        self.ack.record(now - entry.since, batches as u64);
+        self.produced_bytes += bytes;
+    }
+
+    #[cold]
+    pub(crate) fn refused(&mut self, refusal: Refusal) {
+        *self.refusals.entry(refusal.into()).or_default() += 1;
+    }
+}
+
+impl Reason {
+    pub const ALL: [Self; 12] = [
+        Self::NotLeader,
+        Self::NoMajority,
+        Self::LogFull,
+        Self::QueueFull,
+        Self::ReadOnly,
+        Self::FateUnknown,
+        Self::CatchingUp,
+        Self::UnknownPartition,
+        Self::OutOfRange,
+        Self::OutOfOrder,
+        Self::UnknownProducer,
+        Self::StaleProducerEpoch,
+    ];
+}
+
+impl From<Refusal> for Reason {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::NotLeader => Self::NotLeader,
+            Refusal::NoMajority => Self::NoMajority,
+            Refusal::LogFull => Self::LogFull,
+            Refusal::QueueFull => Self::QueueFull,
+            Refusal::ReadOnly => Self::ReadOnly,
+            Refusal::FateUnknown => Self::FateUnknown,
+            Refusal::CatchingUp => Self::CatchingUp,
+            Refusal::UnknownPartition => Self::UnknownPartition,
+            Refusal::OutOfRange => Self::OutOfRange,
+            Refusal::OutOfOrder => Self::OutOfOrder,
+            Refusal::UnknownProducer { .. } => Self::UnknownProducer,
+            Refusal::StaleProducerEpoch => Self::StaleProducerEpoch,
+        }
+    }
+}
+
+impl Histogram {
+    /// Closest together below 20 ms, the target for an acknowledgement.
+    pub const BOUNDS_US: [u64; 23] = [
+        100, 250, 500, 750, 1_000, 1_500, 2_000, 3_000, 4_000, 5_000, 7_500, 10_000, 15_000,
+        20_000, 30_000, 50_000, 75_000, 100_000, 250_000, 500_000, 1_000_000, 2_500_000, 5_000_000,
+    ];
+
+    pub(crate) fn record(&mut self, took: Duration, weight: u64) {
+        let place = Self::BOUNDS_US.partition_point(|&bound| Duration::from_micros(bound) < took);
+        self.counts[place] += weight;
+        self.seconds += took.as_secs_f64() * weight as f64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_counts_once_for_each_of_its_batches_in_every_stage() {
+        let at = |us| Moment::START + Duration::from_micros(us);
+        let mut meters = Meters::default();
+        meters.committed(at(1_100), Proposed { since: at(0), at: at(100) }, 40, 9_000);
+
+        let at_most = |histogram: &Histogram| {
+            Histogram::BOUNDS_US[histogram.counts.iter().position(|&count| count == 40).unwrap()]
+        };
+        assert_eq!([&meters.intake, &meters.commit, &meters.ack].map(at_most), [100, 1_000, 1_500]);
+        assert!((meters.ack.seconds - 0.044).abs() < 1e-9);
+    }
+}

@@ -1,0 +1,42 @@
+//! A copy of what only the node knows, for another thread to make figures from.
+//!
+//! Taking one holds up acknowledgements, so it does no sums: groups are shared, not copied.
+
+use weir_catalog::Catalog;
+use weir_group::Groups;
+use weir_records::{Offset, PartitionId, ShardId};
+use weir_shard::Room;
+
+use crate::Meters;
+use crate::hosting::Hosts;
+
+pub struct Sample {
+    pub meters: Meters,
+    pub led: Vec<LedShard>,
+    /// The high watermark of each partition that this broker leads.
+    pub ends: Vec<(PartitionId, Offset)>,
+}
+
+pub struct LedShard {
+    pub id: ShardId,
+    /// The bytes of records that its log would still take.
+    pub room: u64,
+    pub groups: Groups,
+}
+
+impl Sample {
+    pub(crate) fn take(meters: &Meters, catalog: &Catalog, hosts: &mut Hosts) -> Self {
+        let (mut led, mut ends) = (Vec::new(), Vec::new());
+        for (&id, host) in hosts {
+            let room = Room::Records.left(host.replica.fullness()) * host.quota() as f64;
+            let Some((shard, _)) = host.led() else { continue };
+            for topic in catalog.topics() {
+                let here = (0..).zip(&topic.shards).filter(|&(_, &on)| on == id);
+                let here = here.map(|(index, _)| PartitionId::new(topic.id, index));
+                ends.extend(here.filter_map(|it| Some((it, shard.bounds(it)?.end))));
+            }
+            led.push(LedShard { id, room: room as u64, groups: shard.groups().clone() });
+        }
+        Self { meters: meters.clone(), led, ends }
+    }
+}
