@@ -1,5 +1,6 @@
 """The bucket is enough by itself (P2), and no offset is ever handed out twice (P3)."""
 
+import shutil
 import time
 
 import raw_kafka
@@ -111,6 +112,40 @@ def test_survivors_of_the_old_cluster_change_nothing_that_the_new_one_reads(star
     new.wait_sealed()
     topic.check(dense=False)
     assert old.verify()["records"] == 5000
+
+
+def test_a_disk_from_before_the_restore_is_kept_out_of_the_new_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(settings=QUICK)
+    topic = Topic(cluster)
+    topic.write(400)
+    cluster.wait_sealed()
+    # Elections make the old catalog's log look better than the new one's.
+    for _ in range(2):
+        cluster.stop()
+        cluster.start()
+    cluster.brokers[1].kill()
+    old_disk = shutil.copytree(cluster.brokers[1].data_dir, tmp_path / "old")
+    lose_every_disk_and_restore(cluster)
+    weir("resume", f"--dir={cluster.dir}")
+    topic.write(400)
+
+    survivor = cluster.brokers[1]
+    survivor.kill()
+    survivor.wipe()
+    shutil.copytree(old_disk, survivor.data_dir)
+    survivor.restart()
+    cluster.wait_for_trouble("is from before this cluster was restored")
+    wait_until(lambda: "move its old data_dir away" in survivor.log.read_text(), "the advice")
+    Topic(cluster, "newer").write(400)
+    topic.write(400)
+    topic.check(dense=False)
+
+    survivor.kill()
+    survivor.wipe()
+    survivor.restart()
+    cluster.wait_in_sync()
+    cluster.wait_for_all(lambda status: not status["troubles"], "the alarm to end")
+    topic.check(dense=False)
 
 
 def test_a_shard_whose_majority_is_gone_stops_until_it_is_revived(start_cluster):

@@ -15,7 +15,7 @@ pub enum Trouble {
     #[error("it is copying the log from broker {from}, and has reached entry {at} of {end}")]
     Copying { from: BrokerId, at: LogIndex, end: LogIndex },
     #[error(
-        "a majority has empty or damaged disks (broker {}); put their disks back, or revive the log from the bucket",
+        "a majority has empty or damaged disks (broker {}); put their disks back, or start again from the bucket: `weir revive` for a shard, `weir restore` for the catalog",
         list(.0)
     )]
     MajorityLost(Vec<BrokerId>),

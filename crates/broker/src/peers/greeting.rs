@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use weir_records::{BrokerId, ClusterId, encoding};
+use weir_records::{BrokerId, encoding};
 
+use super::lineage::Lineage;
 use super::socket::Socket;
 
 const MAGIC: [u8; 4] = *b"WEIR";
@@ -19,8 +20,8 @@ const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Greeting {
-    /// Zero from a broker with an empty disk.
-    pub cluster: ClusterId,
+    /// `None` from a broker with an empty disk that has met nobody yet.
+    pub lineage: Option<Lineage>,
     pub broker: BrokerId,
     pub address: String,
     pub others: Vec<(BrokerId, String)>,
@@ -43,18 +44,7 @@ pub(super) async fn exchange(stream: &mut Socket, ours: &Greeting) -> io::Result
     let body = encoding::encode(ours);
     stream.write_all(&[&MAGIC[..], &(body.len() as u32).to_be_bytes(), &body].concat()).await?;
     stream.flush().await?;
-    let theirs = in_time(read(stream)).await?;
-
-    let clusters = [ours.cluster, theirs.cluster];
-    let complaint = if !clusters.contains(&ClusterId(0)) && ours.cluster != theirs.cluster {
-        "belongs to another cluster; correct its `join` or its data_dir"
-    } else if theirs.broker == ours.broker {
-        "has this broker's id; give each broker its own"
-    } else {
-        return Ok(theirs);
-    };
-    tracing::warn!("the broker at {} {complaint}", theirs.address);
-    Err(io::Error::other(complaint))
+    in_time(read(stream)).await
 }
 
 async fn read(stream: &mut Socket) -> io::Result<Greeting> {

@@ -7,6 +7,7 @@
 mod encryption;
 mod frame;
 mod greeting;
+mod lineage;
 mod link;
 mod socket;
 mod trust;
@@ -15,25 +16,27 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_catalog::Catalog;
 use weir_node::{Event, Lane, PeerMessage};
-use weir_records::{BrokerId, CatalogVersion, ClusterId};
+use weir_records::{BrokerId, CatalogVersion};
 
 pub(crate) use self::trust::Trust;
 
 use self::frame::FrameReader;
 use self::greeting::Greeting;
+use self::lineage::Lineage;
 use self::link::Link;
 use self::socket::Socket;
 use self::trust::Side;
 use crate::node_thread::NodeHandle;
 
 const ASK_AROUND_EVERY: Duration = Duration::from_millis(200);
+const ALARM_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(crate) struct Peers(Rc<Shared>);
@@ -41,8 +44,10 @@ pub(crate) struct Peers(Rc<Shared>);
 struct Shared {
     me: BrokerId,
     address: String,
-    /// Zero until the catalog is known.
-    cluster: Cell<ClusterId>,
+    /// A broker with an empty disk takes that of the first peer that has one, and keeps to it.
+    lineage: Cell<Option<Lineage>>,
+    /// When a peer was last turned away, for as long as the alarm about it stands.
+    refused_at: Cell<Option<Instant>>,
     catalog_seen: Cell<CatalogVersion>,
     known: RefCell<BTreeMap<BrokerId, Peer>>,
     trust: Trust,
@@ -65,10 +70,10 @@ impl Peers {
         trust: Trust,
         node: NodeHandle,
     ) -> Self {
-        let cluster = Cell::new(node.view().catalog.cluster());
-        let (catalog_seen, known) = Default::default();
-        let peers =
-            Self(Rc::new(Shared { me, address, cluster, catalog_seen, known, trust, node }));
+        let lineage = Cell::new(Lineage::of(&node.view().catalog));
+        let (refused_at, catalog_seen, known) = Default::default();
+        let shared = Shared { me, address, lineage, refused_at, catalog_seen, known, trust, node };
+        let peers = Self(Rc::new(shared));
         spawn_local(peers.clone().accept(listener));
         for address in join.into_iter().filter(|address| *address != peers.0.address) {
             spawn_local(peers.clone().ask_around(address));
@@ -83,7 +88,7 @@ impl Peers {
     }
 
     pub fn learn(&self, catalog: &Catalog) {
-        self.0.cluster.set(catalog.cluster());
+        self.0.lineage.update(|met| Lineage::of(catalog).or(met));
         if self.0.catalog_seen.replace(catalog.version()) != catalog.version() {
             for (&broker, info) in catalog.brokers() {
                 self.meet(broker, &info.peer, false);
@@ -120,17 +125,44 @@ impl Peers {
     }
 
     async fn greet(&self, stream: &mut Socket) -> io::Result<BrokerId> {
-        let Shared { me, address, cluster, known, .. } = &*self.0;
+        let Shared { me, address, lineage, known, .. } = &*self.0;
         let others = known.borrow().iter().map(|(&id, peer)| (id, peer.address.clone())).collect();
         let ours =
-            Greeting { cluster: cluster.get(), broker: *me, address: address.clone(), others };
+            Greeting { lineage: lineage.get(), broker: *me, address: address.clone(), others };
         let theirs = greeting::exchange(stream, &ours).await?;
+        self.admit(&theirs)?;
 
         self.meet(theirs.broker, &theirs.address, true);
         for (broker, address) in &theirs.others {
             self.meet(*broker, address, false);
         }
         Ok(theirs.broker)
+    }
+
+    fn admit(&self, theirs: &Greeting) -> io::Result<()> {
+        let ours = self.0.lineage.get().or(theirs.lineage);
+        let stranger = ours.zip(theirs.lineage).and_then(|(ours, theirs)| ours.complaint(theirs));
+        let twin = "has this broker's id; give each broker its own";
+        let Some(complaint) = stranger.or((theirs.broker == self.0.me).then_some(twin)) else {
+            self.0.lineage.set(ours);
+            return Ok(());
+        };
+        if self.0.refused_at.replace(Some(Instant::now())).is_none() {
+            spawn_local(
+                self.clone().alarm(format!("the broker at {} {complaint}", theirs.address)),
+            );
+        }
+        Err(io::Error::other(complaint))
+    }
+
+    /// A refused peer dials again several times a second, so one alarm stands until that stops.
+    async fn alarm(self, trouble: String) {
+        self.0.node.tell(Event::Alarm("peers", Some(trouble)));
+        while self.0.refused_at.get().is_some_and(|at| at.elapsed() < ALARM_LASTS) {
+            sleep(ALARM_LASTS).await;
+        }
+        self.0.refused_at.set(None);
+        self.0.node.tell(Event::Alarm("peers", None));
     }
 
     async fn accept(self, listener: TcpListener) {
