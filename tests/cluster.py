@@ -43,7 +43,7 @@ def http(url, method="GET", body=None):
 
 
 def weir(*arguments, succeeds=True, **options):
-    """Runs a command to its end, and returns its output, or its complaint if it is meant to fail."""
+    """Runs a command, and returns its output, with its complaint if it is meant to fail."""
     command = [WEIR, *map(str, arguments)]
     ran = subprocess.run(command, capture_output=True, text=True, timeout=300, **options)
     assert ran.returncode in ([0] if succeeds else [1, 2]), f"{command}\n{ran.stdout}{ran.stderr}"

@@ -1,4 +1,4 @@
-"""Kafka's protocol by hand, to see the error codes that a real client hides, and to say what none would."""
+"""Kafka's protocol by hand, to see the codes that clients hide, and to say what none would."""
 
 import contextlib
 import socket
@@ -84,6 +84,6 @@ def produce(broker, topic, partition, records):
 
 
 def probe(broker, topic):
-    """The answer to one produce outside the topic's account, or None if the broker does not listen."""
+    """Likewise, for one small record that stays outside the topic's account."""
     with contextlib.suppress(ConnectionRefusedError):
         return produce(broker, topic.name, topic.partitions[0], batch(record(b"a probe")))

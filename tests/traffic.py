@@ -45,7 +45,7 @@ class Topic:
         return AdminClient(self.client_settings())
 
     def producer(self, **more):
-        """Idempotent, and it never gives up on a retriable error, so any failure is the broker's."""
+        """Idempotent, and never gives up on a retriable error, so a failure is the broker's."""
         patient = {"enable.idempotence": True, "message.timeout.ms": 0}
         return Producer(self.client_settings(**patient | more))
 

@@ -14,7 +14,7 @@ SMALL_LOG = {"log.capacity": "256MiB", "seal.interval": "1s"}
 
 
 def shard_apart_from_the_catalog(cluster):
-    """A shard of which the catalog's majority holds no replica, and the brokers of that majority."""
+    """A shard of which the catalog's majority holds no replica, and that majority's brokers."""
     status = cluster.status()
     for shard in status["shards"]:
         if len(others := set(status["catalog"]["replicas"]) - set(shard["replicas"])) >= 2:
@@ -146,6 +146,8 @@ def test_produces_fetches_and_failover_carry_on_without_the_catalog(start_cluste
         leader = cluster.leader(shard["id"])
         leader.kill()
         topic.wait_for_progress()
+    # A producer that begins now needs an id, which brokers must have in stock.
+    topic.write(100)
     topic.check()
     admin = topic.admin()
     with pytest.raises(KafkaException):

@@ -1,4 +1,4 @@
-"""A bucket that is damaged, wrongly set up or not really S3 gives an alarm, and never wrong data."""
+"""A bucket that is damaged, wrongly set up or not really S3 gives an alarm, never wrong data."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""When the bucket cannot keep up, producers are slowed and then refused. Nothing is lost or overfilled."""
+"""Behind a slow bucket, producers are slowed and then refused. Nothing is lost or overfilled."""
 
 import contextlib
 import threading
@@ -112,3 +112,32 @@ def test_consumers_read_a_backlog_that_no_leader_has_in_memory(start_cluster):
     cluster.bucket.restart()
     cluster.wait_sealed()
     assert cluster.verify()["records"] == 26_000
+
+
+def test_full_logs_survive_a_lost_disk_and_a_loss_of_power(start_cluster):
+    cluster = start_cluster(shards=3, settings=SMALL_LOG)
+    topic = Topic(cluster, partitions=12)
+    cluster.bucket.set_faults(down=True)
+
+    def is_full(status):
+        return all(shard["fullness"] > 0.8 for shard in status["shards"])
+
+    with disks_stay_within_capacity(cluster):
+        with topic.writing(per_second=20_000, at_most=80_000, **{"batch.size": 100_000}):
+            cluster.wait_for_all(is_full, "every log to fill")
+            # Consumers can still commit when producers are refused.
+            topic.commit("readers", 70)
+            for broker in cluster.brokers:
+                broker.kill()
+                broker.wipe()
+                broker.restart()
+                cluster.wait_in_sync()
+            for broker in cluster.brokers:
+                broker.kill()
+            cluster.lose_marks(*cluster.brokers)
+            for broker in cluster.brokers:
+                broker.restart()
+            cluster.wait_in_sync()
+            cluster.bucket.set_faults()
+    topic.check()
+    assert topic.committed("readers") == 70

@@ -1,4 +1,4 @@
-"""Bad input gets the right error or a closed connection. It costs no memory, and nothing is written."""
+"""Bad input gets an error or a closed connection. It takes no memory and writes nothing."""
 
 import contextlib
 import random

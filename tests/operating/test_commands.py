@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import shutil
 import signal
 import socket
 import time
@@ -11,7 +12,7 @@ import types
 
 import pytest
 
-from cluster import WEIR, Process, claim_ports, http, wait_until, weir
+from cluster import WEIR, Cluster, Process, claim_ports, http, wait_until, weir
 from traffic import Topic
 
 SMALL = {"log.capacity": "64MiB", "seal.interval": "1s"}
@@ -227,3 +228,34 @@ def test_a_cluster_is_founded_by_hand_once(start_cluster, tmp_path):
         assert topic.admin().list_topics("unasked", timeout=30).topics["unasked"].error
         again = ["found", f"--config={configs[1]}", f"--set=data_dir={tmp_path}/again"]
         assert "the bucket is in use" in weir(*again, succeeds=False)
+
+
+@pytest.mark.parametrize("brokers", [1, 2, 3, 5])
+def test_dev_starts_again_after_a_reboot_and_on_other_ports(start_cluster, brokers):
+    cluster = start_cluster(brokers=brokers, settings=SMALL)
+    topic = Topic(cluster, partitions=8)
+    topic.write(1000)
+    before = cluster.brokers
+    cluster.stop()
+    cluster.lose_marks(*before)
+
+    with Cluster(cluster.dir, brokers=brokers) as moved:
+        topic.cluster = moved.start()
+        topic.write(1000)
+        topic.check()
+
+
+def test_dev_restores_from_a_folder_that_holds_only_its_bucket(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    topic = Topic(cluster)
+    topic.write(1000)
+    cluster.wait_sealed()
+    cluster.stop()
+    shutil.copytree(cluster.dir / "bucket", tmp_path / "copy/bucket")
+
+    with Cluster(tmp_path / "copy", brokers=1, settings=SMALL) as restored:
+        topic.cluster = restored.start("--restore")
+        topic.check()
+        weir("resume", f"--admin={restored.brokers[0].admin}")
+        topic.write(1000)
+        topic.check(dense=False)
