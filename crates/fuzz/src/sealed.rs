@@ -93,6 +93,22 @@ impl Chair {
         let (incarnation, among) = Default::default();
         self.propose(Command::RaiseStart(vec![(SCANS, Offset(1))])).await;
         self.propose(Command::Revive { shard: SHARD, incarnation, among }).await;
+        self.propose(Command::AddShards { total: 2, among: [].into() }).await;
+        let partition = PartitionId { index: 1, ..SCANS };
+        self.propose(Command::Move { partitions: vec![partition], to: ShardId(1) }).await;
+        sleep(Duration::from_secs(2)).await;
+        let (id, end) = (self.catalog().moves()[&partition].id, Offset(UNSEALED_OFFSET_LIMIT));
+        let hand_over = HandOver { partition, id, end, term: Term(1), producers: "".into() };
+        for command in [
+            Command::HandOver(hand_over),
+            Command::Arrived { partition, id },
+            Command::Register { broker: BrokerId(1), info: BrokerInfo::default() },
+            Command::ChooseVoters([broker].into()),
+            Command::Drain(BrokerId(1)),
+            Command::Retire(BrokerId(1)),
+        ] {
+            assert!(matches!(self.propose(command).await, Some(Ok(_))));
+        }
         sleep(Duration::from_secs(5)).await;
     }
 }
