@@ -137,8 +137,8 @@ impl Catalog {
 
         let first_epoch = before.shift.epoch(term) + EPOCH_GAP;
         let first_term = self.progress(to).incarnation.first_term();
-        let shift = EpochShift(first_epoch.0.cast_signed() - first_term.0.cast_signed());
-        let tenure = Tenure { moves: before.moves + 1, from: end, shift };
+        let shift = EpochShift(first_epoch.0.wrapping_sub(first_term.0).cast_signed());
+        let tenure = Tenure { moves: before.moves.saturating_add(1), from: end, shift };
         Arc::make_mut(&mut self.topics).transfer(partition, to, tenure);
 
         let handed_over = Move { id, from, to, producers: Some(producers) };

@@ -182,7 +182,9 @@ impl TryFrom<Listed> for Topics {
     type Error = &'static str;
 
     fn try_from(listed: Listed) -> Result<Self, Self::Error> {
-        let is_sound = |t: &Arc<Topic>| [t.spans.len(), t.tenures.len()] == [t.shards.len(); 2] && t.id < listed.next_id;
+        let is_sound = |t: &Arc<Topic>| {
+            [t.spans.len(), t.tenures.len()] == [t.shards.len(); 2] && t.id < listed.next_id
+        };
         if !listed.topics.iter().all(is_sound) || !listed.topics.is_sorted_by(|a, b| a.id < b.id) {
             return Err("the topics are malformed");
         }

@@ -103,7 +103,12 @@ async fn search(
     lookup: Lookup,
     found: Found,
 ) -> Option<Option<RecordTime>> {
-    let sealed = found.start..found.sealed_end;
+    // A hole counts as sealed, but the history ends before it until a later record is.
+    let catalog = backend.view().catalog.clone();
+    let recorded = catalog.history().sealed_end(partition);
+    let ends_in_a_hole = catalog.past_holes(partition, recorded) >= found.sealed_end;
+    let sealed =
+        found.start..if ends_in_a_hole { recorded.min(found.sealed_end) } else { found.sealed_end };
     Some(match lookup {
         Lookup::Bounds => None,
         _ if sealed.is_empty() => found.record,

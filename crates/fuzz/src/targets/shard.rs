@@ -33,7 +33,14 @@ pub fn start(_: u64) -> Box<dyn Target> {
         Command::Cut { age: Duration::from_secs(1) }.encode().to_vec(),
         produce(2),
         change(GroupChange::DeleteOffsets { group: group(), partitions: vec![SCANS] }),
-        adopt(sealed.past.iter().map(|(catalog, _)| catalog).rfind(|c| !c.brief(SHARD).passages.is_empty()).expect("one has moved")),
+        adopt(
+            sealed
+                .past
+                .iter()
+                .map(|(catalog, _)| catalog)
+                .rfind(|c| !c.brief(SHARD).passages.is_empty())
+                .expect("one has moved"),
+        ),
         Command::Freeze.encode().to_vec(),
         Command::Thaw.encode().to_vec(),
         change(GroupChange::Delete { group: group() }),

@@ -1,7 +1,9 @@
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
+use weir_catalog::{Command, SlotNumber};
 use weir_node::{Found, Reply};
-use weir_records::{Offset, RecordTime, Timestamp};
+use weir_records::{Incarnation, Offset, RecordTime, Timestamp, UNSEALED_OFFSET_LIMIT};
+use weir_wire::Backend;
 
 use crate::client::{Client, name};
 use crate::fake::{FOUND, Fake};
@@ -35,4 +37,22 @@ async fn a_search_by_time_covers_bucket_and_tail_or_gives_no_offset_at_all() {
         let said = &response.topics[0].partitions[0];
         assert_eq!((said.error_code, said.offset, said.timestamp), expected);
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_search_by_time_does_not_wait_for_a_hole_to_be_sealed() {
+    let fake = Fake::by_hand();
+    let shard = fake.view().catalog.shard_of(fake.partition("scans", 0)).unwrap();
+    fake.apply(Command::Revive { shard, incarnation: Incarnation(0), among: [].into() }).unwrap();
+    let through = fake.view().catalog.version();
+    fake.apply(Command::Archived { slot: SlotNumber::FIRST, through }).unwrap();
+    // As the cold reader does when it is asked for more than the history holds.
+    fake.cold_search.set(None);
+
+    let mut client = Client::of(&fake);
+    client.send(&list_offsets(5), 7).await;
+    let end = Offset(UNSEALED_OFFSET_LIMIT);
+    fake.answer(Reply::Found(vec![Ok(Found { sealed_end: end, end, ..FOUND })])).await;
+    let response: ListOffsetsResponse = client.receive().await;
+    assert_eq!(response.topics[0].partitions[0].error_code, 0);
 }
