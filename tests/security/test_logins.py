@@ -106,40 +106,46 @@ def test_a_user_with_no_acl_is_told_so_by_every_admin_call(cluster):
     every_acl = admin.AclBindingFilter("ANY", None, "ANY", None, None, "ANY", "ANY")
     offsets = [ConsumerGroupTopicPartitions("billing", [place])]
     deletion = admin.UserScramCredentialDeletion(login["user"], admin.ScramMechanism.SCRAM_SHA_256)
-    for answer in [
-        client.create_topics([admin.NewTopic("mine", 1)]),
-        client.create_partitions([admin.NewPartitions(topic, 9)]),
-        client.delete_topics([topic]),
-        client.describe_configs([admin.ConfigResource("TOPIC", topic)]),
-        client.describe_consumer_groups(["billing"]),
-        client.delete_consumer_groups(["billing"]),
-        client.list_consumer_group_offsets([ConsumerGroupTopicPartitions("billing")]),
-        client.alter_consumer_group_offsets(offsets),
-        client.create_acls([acl]),
-        client.delete_acls([every_acl]),
-        {"acls": client.describe_acls(every_acl)},
-        {"users": client.describe_user_scram_credentials()},
-        client.alter_user_scram_credentials([deletion]),
+    # Kafka's tools try the two that describe: this client hides one refusal and crashes on the other.
+    for call in [
+        lambda: client.create_topics([admin.NewTopic("mine", 1)]),
+        lambda: client.create_partitions([admin.NewPartitions(topic, 9)]),
+        lambda: client.delete_topics([topic]),
+        lambda: client.describe_configs([admin.ConfigResource("TOPIC", topic)]),
+        lambda: client.describe_consumer_groups(["billing"]),
+        lambda: client.delete_consumer_groups(["billing"]),
+        lambda: client.list_consumer_group_offsets([ConsumerGroupTopicPartitions("billing")]),
+        lambda: client.alter_consumer_group_offsets(offsets),
+        lambda: client.create_acls([acl]),
+        lambda: client.delete_acls([every_acl]),
+        lambda: client.alter_user_scram_credentials([deletion]),
     ]:
-        [(what, future)] = answer.items()
+        [(what, future)] = call().items()
         with pytest.raises(KafkaException, match="AUTHORIZATION_FAILED"):
             print(what, future.result())
 
 
-def test_kafkas_own_tools_manage_users_and_acls(cluster):
-    def tool(line):
+def test_kafkas_own_tools_manage_users_and_acls(cluster, tmp_path):
+    as_admin, as_lorry = cluster.secrets / "admin.properties", tmp_path / "lorry.properties"
+    logins = as_admin.read_text().replace('"admin"', '"lorry"').replace(cluster.admin_password, "diesel")
+    as_lorry.write_text(logins.replace("SHA-256", "SHA-512"))
+
+    def tool(line, properties=as_admin):
         name, *flags = line.split()
-        flags += ["--bootstrap-server", cluster.bootstrap, "--command-config", cluster.secrets / "admin.properties"]
+        flags += ["--bootstrap-server", cluster.bootstrap, "--command-config", properties]
         environment = os.environ | {"JAVA_TOOL_OPTIONS": SMALL_JVM}
-        printed = subprocess.check_output([ROOT / "scripts/kafka", "tool", name, *flags], text=True, env=environment)
+        done = subprocess.run([ROOT / "scripts/kafka", "tool", name, *flags], capture_output=True, text=True, env=environment)
+        assert (done.returncode == 0) == (properties == as_admin), done.stdout + done.stderr
         cluster.settle()
-        return printed
+        return done.stdout + done.stderr
 
     topic, user = cluster.create_topic(), "configs --entity-type users --entity-name lorry"
     lorry = cluster.login("lorry", "diesel", "SCRAM-SHA-512")
     tool(f"{user} --alter --add-config SCRAM-SHA-512=[iterations=8192,password=diesel]")
     assert "SCRAM-SHA-512=iterations=8192" in tool(f"{user} --describe")
     assert not cluster.client(lorry).list_topics(timeout=60).topics
+    for line in ["acls --list", f"{user} --describe"]:
+        assert "ClusterAuthorizationException" in tool(line, as_lorry)
 
     acl = "--allow-principal User:lorry --producer --topic scans- --resource-pattern-type prefixed"
     tool(f"acls --add {acl}")
