@@ -15,8 +15,12 @@ use crate::{Contents, Limit, ReadBack, Records, Shard, Verdict};
 /// A closed range is dropped once nobody has read it for this long. Until then, consumers that
 /// were a little behind at the cut need not go to the disk or the bucket.
 const IDLE_STAY: Duration = Duration::from_secs(1);
-/// Readers of a long backlog take turns. Each range stays for long enough to have been worth it.
-const LEAST_STAY: Duration = Duration::from_millis(250);
+/// Readers of a long backlog take turns. Each range stays for long enough to have been worth it,
+/// and no longer: the sealer waits in the same line, and small ranges come many to a second.
+const STAY_PER_MIB: Duration = Duration::from_millis(1);
+/// Long enough for whoever asked for the range to look again.
+const LEAST_STAY: Duration = Duration::from_millis(15);
+const READ_BACK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 pub struct Tail {
     open: Contents,
@@ -35,6 +39,12 @@ struct Closed {
     contents: Contents,
     arrived: Moment,
     last_read: Moment,
+}
+
+impl Closed {
+    fn has_had_its_turn(&self, now: Moment) -> bool {
+        now - self.arrived >= LEAST_STAY + STAY_PER_MIB * (self.contents.bytes() >> 20) as u32
+    }
 }
 
 /// The range is being read back from the log. Ask again when it has arrived.
@@ -69,7 +79,7 @@ impl Tail {
         self.wanted.retain(|&to| shard.range(to).is_some());
         let range = shard.range(*self.wanted.front()?)?;
         while self.is_over_budget() {
-            self.closed.pop_front_if(|range| now - range.arrived >= LEAST_STAY)?;
+            self.closed.pop_front_if(|range| range.has_had_its_turn(now))?;
         }
         self.read_back_at = Moment::NEVER;
         Some(ReadBack::of(range))
@@ -77,7 +87,7 @@ impl Tail {
 
     /// `contents` is `None` if the log could not be read. Whoever still wants it will ask again.
     pub fn read_back(&mut self, now: Moment, to: LogIndex, contents: Option<Contents>) {
-        self.read_back_at = if contents.is_some() { now } else { now + LEAST_STAY };
+        self.read_back_at = if contents.is_some() { now } else { now + READ_BACK_AGAIN_AFTER };
         self.wanted.retain(|&wanted| wanted != to);
         let closed = |contents| Closed { to, contents, arrived: now, last_read: now };
         self.closed.extend(contents.map(closed));
