@@ -148,8 +148,7 @@ impl Catalog {
         if info.replicas == replicas {
             return Ok(Accepted::Unchanged);
         }
-        // A broker that leaves and comes back is copied to, and may then vote: its seed is void.
-        info.unseeded.retain(|broker| distinct.contains(broker));
+        // Seeds stay: until the first voters have theirs, the log cannot change its members.
         info.replicas = replicas;
         Ok(Accepted::DONE)
     }

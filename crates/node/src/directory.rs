@@ -18,6 +18,8 @@ const DOWN_AFTER: Duration = Duration::from_millis(1500);
 pub(crate) struct Announcement {
     pub broker: BrokerReport,
     pub leading: BTreeMap<LogId, LogReport>,
+    /// The voters that its mute replicas have yet to hear from.
+    pub awaited: Vec<(LogId, BrokerId)>,
 }
 
 #[derive(Default)]
@@ -27,11 +29,13 @@ pub(crate) struct Directory {
     /// Something changed that a client should not have to wait for.
     pub has_news: bool,
     last_heard: BTreeMap<BrokerId, Moment>,
+    awaited_by: BTreeMap<BrokerId, Vec<(LogId, BrokerId)>>,
 }
 
 impl Directory {
     pub fn hear(&mut self, now: Moment, from: BrokerId, announcement: Announcement) {
         self.last_heard.insert(from, now);
+        self.awaited_by.insert(from, announcement.awaited);
         self.has_news |= self.brokers.insert(from, announcement.broker).is_none();
         self.unseat(from, |log| !announcement.leading.contains_key(&log));
         for (log, report) in announcement.leading {
@@ -47,6 +51,7 @@ impl Directory {
 
     pub fn lose(&mut self, broker: BrokerId) {
         self.has_news |= self.brokers.remove(&broker).is_some();
+        self.awaited_by.remove(&broker);
         self.unseat(broker, |_| true);
         for report in self.logs.values_mut() {
             report.in_sync.retain(|&voter| voter != broker);
@@ -66,6 +71,10 @@ impl Directory {
 
     pub fn is_ready(&self, broker: BrokerId) -> bool {
         self.brokers.get(&broker).is_some_and(|report| report.ready)
+    }
+
+    pub fn is_awaited(&self, log: LogId, broker: BrokerId) -> bool {
+        self.awaited_by.values().any(|awaited| awaited.contains(&(log, broker)))
     }
 
     fn unseat(&mut self, broker: BrokerId, from: impl Fn(LogId) -> bool) {

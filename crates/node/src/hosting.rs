@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::{Command, Outcome, Rejection, ShardInfo};
 use weir_log::{Checkpoint, Membership, Recovered};
-use weir_records::{Incarnation, Life, LogId, Moment, Position, ShardId};
+use weir_records::{BrokerId, Incarnation, Life, LogId, Moment, Position, ShardId};
 use weir_replica::{Replica, ReplicaConfig};
 use weir_shard::Shard;
 use weir_tier::ReadFailure;
@@ -84,16 +84,25 @@ impl Hosting {
             let log = LogId::Shard(id, info.incarnation);
             if self.hosts.contains_key(&id) {
                 self.steer(cx, id, info);
-            } else if !info.replicas.contains(&cx.config.me) {
-                self.seeds.remove(&log);
             } else if info.unseeded.contains(&cx.config.me) {
                 self.advance_seed(cx, log, info, may_seed && has_room);
             } else if has_room && !matches!(self.seeds.get(&log), Some(Seed::Claiming(_))) {
                 self.seeds.remove(&log);
-                self.start(cx.config, id, info.incarnation, |c| Replica::open(c, None, cx.now));
-                self.steer(cx, id, info);
+                if info.replicas.contains(&cx.config.me) || is_awaited(cx, log) {
+                    self.start(cx.config, id, info.incarnation, |c| Replica::open(c, None, cx.now));
+                    self.steer(cx, id, info);
+                }
             }
         }
+    }
+
+    /// The brokers whose answers this one's mute replicas are waiting for.
+    pub fn awaited(&self) -> Vec<(LogId, BrokerId)> {
+        let awaited = |host: &Host| {
+            let log = host.log();
+            host.replica.awaited().into_iter().map(move |broker| (log, broker))
+        };
+        self.hosts.values().flat_map(awaited).collect()
     }
 
     pub fn downloaded(&mut self, now: Moment, log: LogId, state: Result<Bytes, ReadFailure>) {
@@ -219,6 +228,12 @@ impl Hosting {
         let quota = config.shard_quota(self.shares.max(self.hosts.len()));
         self.hosts.values_mut().for_each(|host| host.set_quota(quota));
     }
+}
+
+/// A broker that lost its disk while a shard was moving away from it may still be a voter there.
+/// Without a leader to remove it, no mute replica can rejoin until it has said that it has nothing.
+fn is_awaited(cx: &Context, log: LogId) -> bool {
+    cx.directory.leader(log).is_none() && cx.directory.is_awaited(log, cx.config.me)
 }
 
 /// A log is dropped only if the catalog has replaced it, or if both the catalog and the shard's

@@ -317,7 +317,7 @@ impl Node {
         let ready = self.caught_up && !self.leaving && !self.is_retired();
         let broker = BrokerReport { ready, troubles };
 
-        let announcement = Announcement { broker, leading };
+        let announcement = Announcement { broker, leading, awaited: self.hosting.awaited() };
         for &peer in &self.peers {
             self.out.send(peer, Body::Announce(announcement.clone()));
         }

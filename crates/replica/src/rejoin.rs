@@ -58,6 +58,12 @@ impl Replica {
         }
     }
 
+    /// The voters without whose answers this replica cannot rejoin.
+    pub fn awaited(&self) -> Vec<BrokerId> {
+        let asking = self.rejoin.as_ref().filter(|rejoin| rejoin.admission.is_none());
+        asking.map_or(Vec::new(), |rejoin| rejoin.census.missing())
+    }
+
     /// Some entry on the disk is damaged. The replica disowns all of them, starts a new life as a
     /// mute one, and fetches them again. The disk keeps them until there is a peer to copy from.
     pub fn report_damage(&mut self, now: Moment) {
