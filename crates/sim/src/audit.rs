@@ -1,0 +1,75 @@
+//! What must hold once the faults have stopped: the cluster mends itself, takes writes, gives back
+//! all that it acknowledged, seals it, and leaves a bucket that is enough by itself.
+
+use std::rc::Rc;
+
+use weir_catalog::{Command, verify};
+use weir_records::{LogId, PartitionId};
+
+use crate::clients::{admin, consumer, member, producer};
+use crate::world::World;
+use crate::{disaster, faults, storm};
+
+pub async fn conclude(world: &Rc<World>) {
+    world.is_closing.set(true);
+    faults::calm(world);
+    audit(world).await;
+    if world.plan.ends_in_a_restore {
+        // All was sealed, so the oracle forgives nothing (P2).
+        disaster::replace_cluster(world).await;
+        audit(world).await;
+    }
+}
+
+async fn audit(world: &Rc<World>) {
+    let cluster = world.cluster();
+    storm::recover(world).await;
+    let resume = async || admin::command(world, &cluster, Command::Resume).await?.ok();
+    world.eventually("the catalog takes a command", resume).await;
+    let is_idle = async || cluster.processes().all(|process| process.desk.is_idle()).then_some(());
+    world.eventually("every request is answered", is_idle).await;
+
+    let catalog = world.eventually("a broker serves", async || cluster.catalog()).await;
+    world.oracle.borrow().topics.check(&catalog);
+    world.oracle.borrow().records.check_none_is_missing(&catalog);
+    let partitions = catalog.topics().flat_map(|topic| topic.partitions());
+    futures::future::join_all(partitions.map(|id| write_and_read_back(world, id))).await;
+    member::check_every_group(world).await;
+
+    let is_sealed = |(&shard, info): (_, &weir_catalog::ShardInfo)| {
+        let report = cluster.report(LogId::Shard(shard, info.incarnation));
+        report.is_some_and(|report| report.unsealed_bytes == 0 && report.unsealed_ms == 0)
+    };
+    // Leaders report five times a second.
+    world.rest(300..=300).await;
+    let all_sealed = async || catalog.shards().iter().all(is_sealed).then_some(());
+    world.eventually("everything is sealed", all_sealed).await;
+    storm::recover(world).await;
+
+    world.bucket.store.land_late_puts();
+    let is_tidy = async || {
+        let orphans = verify(&*world.bucket, |_| {}).await.orphan_keys;
+        world.note(format_args!("orphans: {orphans:?}"));
+        world.rest(0..=500 * u64::from(!orphans.is_empty())).await;
+        orphans.is_empty().then_some(())
+    };
+    world.eventually("the orphans are deleted", is_tidy).await;
+    world.clusters.borrow().iter().for_each(|cluster| cluster.destroy(world));
+    let report = verify(&*world.bucket, |_| {}).await;
+    assert!(report.is_sound(), "I8: the bucket is not sound: {:?}", report.problems);
+    assert_eq!(world.bucket.store.overwrites(), 0, "I6: an object was overwritten");
+}
+
+async fn write_and_read_back(world: &Rc<World>, id: PartitionId) {
+    // A command whose fate was unknown may yet delete the topic.
+    let is_gone = || world.cluster().catalog().is_some_and(|now| now.shard_of(id).is_none());
+    let write = async || (is_gone() || producer::write_one(world, id).await).then_some(());
+    world.eventually(&format!("partition {id} takes a write"), write).await;
+
+    let mut reader = consumer::Reader::new(world, vec![id]);
+    let read = async || {
+        while reader.advance().await && !reader.has_read_everything() {}
+        (is_gone() || reader.has_read_everything()).then_some(())
+    };
+    world.eventually(&format!("partition {id} is read back"), read).await;
+}

@@ -1,0 +1,56 @@
+//! The bucket, with a check on every PUT.
+//!
+//! A create-only bucket would hide a name that is used twice, and the loser would take the winner's
+//! object for its own. So the attempt alone breaks I6, whether or not it lands.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use weir_records::crc32c;
+use weir_tier::{Bucket, BucketError, Faults, Listed, MemoryBucket, OBJECTS};
+
+pub struct WatchedBucket {
+    pub store: MemoryBucket,
+    checksums: Mutex<BTreeMap<String, u32>>,
+}
+
+impl WatchedBucket {
+    pub fn new(seed: u64) -> Self {
+        let store = MemoryBucket::new(seed);
+        store.set_faults(healthy());
+        Self { store, checksums: Mutex::default() }
+    }
+}
+
+pub fn healthy() -> Faults {
+    let (latency_p50, latency_p99) = (Duration::from_millis(6), Duration::from_millis(40));
+    Faults { latency_p50, latency_p99, ..Faults::default() }
+}
+
+#[async_trait]
+impl Bucket for WatchedBucket {
+    async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+        if key.starts_with(OBJECTS) {
+            let checksum = crc32c(&parts.concat());
+            let first = *self.checksums.lock().unwrap().entry(key.into()).or_insert(checksum);
+            assert_eq!(first, checksum, "I6: two different objects were both named {key}");
+        }
+        self.store.create(key, parts).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.store.get(key, range).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError> {
+        self.store.list(prefix, after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        self.store.delete(keys).await
+    }
+}

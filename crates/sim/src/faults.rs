@@ -1,0 +1,393 @@
+//! Everything that can go wrong short of a disaster. Each fault ends by itself after a while.
+//!
+//! Invariant: these stay within what P1 promises. Only one broker at a time has a disk that has
+//! lost something, and another's turn comes only when every log is whole again.
+
+use std::rc::Rc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use weir_catalog::Command;
+use weir_node::{Event, Request};
+use weir_records::BrokerId;
+use weir_tier::Faults;
+
+use crate::bucket::healthy;
+use crate::cluster::Cluster;
+use crate::machine::Machine;
+use crate::network::{Cut, Weather};
+use crate::world::World;
+
+const LONGEST_FAULT_MS: u64 = 5000;
+/// By then, what leaders say of a broker is about its present life.
+const REPORTS_ARE_FRESH_AFTER: Duration = Duration::from_millis(700);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Kill,
+    Leave,
+    PowerLoss,
+    PowerLossEverywhere,
+    Pause,
+    PauseAfterUpload,
+    KillAfterUpload,
+    Wipe,
+    RollBack,
+    FlipBits,
+    LoseFile,
+    FailFsync,
+    FillDisk,
+    StallDisk,
+    Isolate,
+    Split,
+    CutLinks,
+    BadWeather,
+    ResetSockets,
+    JumpClocks,
+    BucketErrors,
+    BucketSlow,
+    BucketDown,
+    MoveReplicas,
+}
+
+/// The one broker whose disk may have lost something.
+#[derive(Clone, Copy)]
+pub struct Victim {
+    broker: BrokerId,
+    /// Rot can lie unnoticed for any length of time, so nothing shows that it has been mended.
+    has_rot: bool,
+}
+
+/// Waits for the next broker that has finished an upload, and has yet to record it.
+#[derive(Clone, Copy)]
+pub enum Trap {
+    Pause,
+    Kill,
+}
+
+/// One fault, at one machine, for one while.
+struct Strike<'a> {
+    world: &'a Rc<World>,
+    cluster: Rc<Cluster>,
+    machine: Rc<Machine>,
+    lasts: Duration,
+}
+
+impl Fault {
+    pub const ALL: [Self; 24] = [
+        Self::Kill,
+        Self::Leave,
+        Self::PowerLoss,
+        Self::PowerLossEverywhere,
+        Self::Pause,
+        Self::PauseAfterUpload,
+        Self::KillAfterUpload,
+        Self::Wipe,
+        Self::RollBack,
+        Self::FlipBits,
+        Self::LoseFile,
+        Self::FailFsync,
+        Self::FillDisk,
+        Self::StallDisk,
+        Self::Isolate,
+        Self::Split,
+        Self::CutLinks,
+        Self::BadWeather,
+        Self::ResetSockets,
+        Self::JumpClocks,
+        Self::BucketErrors,
+        Self::BucketSlow,
+        Self::BucketDown,
+        Self::MoveReplicas,
+    ];
+
+    pub(crate) fn strike(self, world: &Rc<World>) {
+        let (cluster, dice) = (world.cluster(), &world.dice);
+        let lasts = if dice.chance(0.5) {
+            dice.millis_of_any_scale(LONGEST_FAULT_MS)
+        } else {
+            dice.millis(300..=2000)
+        };
+        let strike = Strike { world, machine: dice.pick(&cluster.machines), cluster, lasts };
+        world.note(format_args!("FAULT {self:?} at {} for {lasts:?}", strike.machine.id));
+        world.counts.borrow_mut().faults += 1;
+        match self {
+            Self::Kill => strike.crash(false),
+            Self::Leave => strike.leave(),
+            Self::PowerLoss => strike.crash(true),
+            Self::PowerLossEverywhere => strike.black_out(),
+            Self::Pause => strike.pause(),
+            Self::PauseAfterUpload => strike.cluster.trap.set(Some(Trap::Pause)),
+            Self::KillAfterUpload => strike.cluster.trap.set(Some(Trap::Kill)),
+            Self::Wipe => strike.harm_disk(false, Strike::wipe),
+            Self::RollBack => strike.harm_disk(false, Strike::roll_back),
+            Self::FlipBits => strike.harm_disk(true, Strike::flip_bits),
+            Self::LoseFile => strike.harm_disk(true, Strike::lose_file),
+            Self::FailFsync => strike.machine.disk.fail_next_sync(),
+            Self::FillDisk => strike.fill_disk(),
+            Self::StallDisk => strike.machine.stalled_until.set(Instant::now() + lasts),
+            Self::Isolate => strike.split(&[strike.machine.id]),
+            Self::Split => strike.split(&dice.shuffled(strike.brokers())[..2]),
+            Self::CutLinks => strike.cut(|_, _| dice.chance(0.3)),
+            Self::BadWeather => strike.bad_weather(),
+            Self::ResetSockets => strike.reset_sockets(),
+            Self::JumpClocks => strike.jump_clocks(),
+            Self::BucketErrors => strike.spoil_bucket(bucket_errors(world), 2),
+            Self::BucketSlow => strike.spoil_bucket(slow_bucket(world), 2),
+            Self::BucketDown => strike.spoil_bucket(dead_bucket(world), 4),
+            Self::MoveReplicas => strike.move_replicas(),
+        }
+    }
+}
+
+pub fn spring_trap(world: &Rc<World>, cluster: &Rc<Cluster>, machine: &Rc<Machine>) {
+    let Some(trap) = cluster.trap.take() else { return };
+    world.counts.borrow_mut().uploads_interrupted += 1;
+    // Long enough for a successor to seal the same range.
+    let lasts = world.dice.millis(1000..=3000);
+    let strike = Strike { world, cluster: cluster.clone(), machine: machine.clone(), lasts };
+    match trap {
+        Trap::Pause => strike.pause(),
+        Trap::Kill => strike.kill(),
+    }
+}
+
+/// Ends every fault. What was lost stays lost.
+pub fn calm(world: &Rc<World>) {
+    world.note(format_args!("CALM"));
+    world.call_off_faults();
+    world.bucket.store.set_faults(healthy());
+    for cluster in world.clusters.borrow().iter() {
+        cluster.trap.take();
+        cluster.network.weather.take();
+        cluster.network.cuts.take();
+        cluster.processes().for_each(|process| process.resume());
+        for machine in &cluster.machines {
+            let is_leaving = machine.process().is_some_and(|process| process.is_leaving.get());
+            if is_leaving || machine.is_losing_power.get() {
+                machine.kill(world, cluster);
+            }
+            machine.disk.disarm();
+            machine.disk.set_full(false);
+            machine.stalled_until.set(Instant::now());
+            machine.start(world, cluster);
+        }
+    }
+}
+
+impl Strike<'_> {
+    fn kill(&self) {
+        self.machine.kill(self.world, &self.cluster);
+        self.machine.start_after(self.world, &self.cluster, self.lasts);
+    }
+
+    /// Kills the present process after `wait`, if it lives so long.
+    fn kill_after(self, wait: Duration) {
+        let Self { world, cluster, machine, lasts } = self;
+        let doomed = machine.process();
+        world.after(wait, move |world| {
+            if machine.process().as_ref().map(Rc::as_ptr) == doomed.as_ref().map(Rc::as_ptr) {
+                Strike { world, cluster, machine, lasts }.kill();
+            }
+        });
+    }
+
+    /// At once, or in the middle of one of the next writes.
+    fn crash(self, loses_power: bool) {
+        self.machine.is_losing_power.set(loses_power);
+        if self.world.dice.chance(0.5) {
+            return self.kill();
+        }
+        self.machine.disk.crash_after(self.world.dice.within(0..4));
+        self.kill_after(Duration::from_millis(200));
+    }
+
+    fn black_out(self) {
+        let (world, wait) = (self.world, self.world.dice.millis(0..=10));
+        for machine in self.cluster.machines.clone() {
+            machine.is_losing_power.set(true);
+            machine.disk.crash_after(0);
+            let lasts = world.dice.millis_of_any_scale(1000);
+            Strike { world, cluster: self.cluster.clone(), machine, lasts }.kill_after(wait);
+        }
+    }
+
+    fn leave(self) {
+        let Some(process) = self.machine.process() else { return };
+        process.is_leaving.set(true);
+        process.desk.tell(Event::Leave);
+        let wait = self.world.dice.millis_of_any_scale(500);
+        self.kill_after(wait);
+    }
+
+    fn pause(&self) {
+        let Some(process) = self.machine.process() else { return };
+        process.pause();
+        self.world.after(self.lasts, move |_| process.resume());
+    }
+
+    fn harm_disk(self, is_rot: bool, harm: impl FnOnce(&Self)) {
+        let is_fresh = |machine: &Rc<Machine>| {
+            let since = machine.process().map(|process| process.running_since.get());
+            let since = since.map(|since| since.max(machine.stalled_until.get()));
+            since.is_some_and(|since| since.elapsed() > REPORTS_ARE_FRESH_AFTER)
+        };
+        let is_whole = self.cluster.is_whole() && self.cluster.machines.iter().all(is_fresh);
+        let victim = match self.cluster.victim.get() {
+            Some(victim) if victim.has_rot || !is_whole => victim,
+            _ if is_whole => Victim { broker: self.machine.id, has_rot: false },
+            _ => return,
+        };
+        self.cluster.victim.set(Some(Victim { has_rot: victim.has_rot || is_rot, ..victim }));
+        self.world.note(format_args!("{} is the victim", victim.broker));
+        self.world.counts.borrow_mut().disks_harmed += 1;
+        harm(&Self { machine: self.cluster.machine(victim.broker).clone(), ..self });
+    }
+
+    /// With a reboot, the mark is gone too.
+    fn kill_and_perhaps_reboot(&self) {
+        self.machine.is_losing_power.set(self.world.dice.chance(0.5));
+        self.kill();
+    }
+
+    fn wipe(&self) {
+        self.kill_and_perhaps_reboot();
+        self.machine.disk.wipe();
+    }
+
+    fn roll_back(&self) {
+        self.kill_and_perhaps_reboot();
+        let backups = self.machine.backups.borrow();
+        if !backups.is_empty() {
+            self.machine.disk.roll_back(&backups[self.world.dice.within(0..backups.len())]);
+        }
+    }
+
+    fn flip_bits(&self) {
+        let (disk, dice) = (&self.machine.disk, &self.world.dice);
+        for (name, size) in dice.shuffled(disk.files()).into_iter().take(dice.within(1..=8)) {
+            disk.flip_bit(&name, dice.within(0..=size));
+        }
+        if dice.chance(0.5) {
+            self.kill_and_perhaps_reboot();
+        }
+    }
+
+    fn lose_file(&self) {
+        let (disk, dice) = (&self.machine.disk, &self.world.dice);
+        if dice.chance(0.7) {
+            self.kill_and_perhaps_reboot();
+        }
+        match dice.shuffled(disk.files()).pop() {
+            Some((name, size)) if dice.chance(0.5) => {
+                disk.truncate_file(&name, dice.within(0..=size))
+            }
+            Some((name, _)) => disk.remove_file(&name),
+            None => {}
+        }
+    }
+
+    fn fill_disk(self) {
+        self.machine.disk.set_full(true);
+        self.world.after(self.lasts, move |_| self.machine.disk.set_full(false));
+    }
+
+    fn brokers(&self) -> impl Iterator<Item = BrokerId> {
+        self.cluster.machines.iter().map(|machine| machine.id)
+    }
+
+    /// Cuts `side` off from the rest, in one direction or both.
+    fn split(&self, side: &[BrokerId]) {
+        let (is_mute, is_deaf) =
+            self.world.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        self.cut(|from, to| match (side.contains(&from), side.contains(&to)) {
+            (true, false) => is_mute,
+            (false, true) => is_deaf,
+            _ => false,
+        });
+    }
+
+    fn cut(&self, is_cut: impl Fn(BrokerId, BrokerId) -> bool) {
+        let until = Instant::now() + self.lasts;
+        let cut = Cut { until, holds_messages: self.world.dice.chance(0.3) };
+        let links = self.brokers().flat_map(|from| self.brokers().map(move |to| (from, to)));
+        for (from, to) in links.filter(|&(from, to)| from != to && is_cut(from, to)) {
+            self.world.note(format_args!("{from} is cut from {to}"));
+            self.cluster.network.cuts.borrow_mut().insert((from, to), cut);
+        }
+    }
+
+    fn bad_weather(self) {
+        let dice = &self.world.dice;
+        let rate = || dice.pick(&[0.0, 0.02, 0.1, 0.4]);
+        let longest_delay_ms = dice.pick(&[20, 300, 3000]);
+        let weather = Weather { loss: rate(), repeat: rate(), delay: rate(), longest_delay_ms };
+        self.cluster.network.weather.set(weather);
+        self.world
+            .after(self.lasts * 2, move |_| self.cluster.network.weather.set(Weather::default()));
+    }
+
+    fn reset_sockets(self) {
+        let peers = self.cluster.processes().filter(|peer| peer.id != self.machine.id);
+        for peer in peers.filter(|_| self.world.dice.chance(0.7)) {
+            peer.desk.tell(Event::PeerClosed(self.machine.id));
+            peer.desk.tell(Event::PeerUp(self.machine.id));
+        }
+    }
+
+    fn jump_clocks(self) {
+        let skew = self.world.dice.pick(&[-86_400_000, -3000, 0, 3000, 86_400_000]);
+        self.machine.wall_skew_ms.store(skew, Ordering::Relaxed);
+        self.world.oracle.borrow_mut().records.allow_for_skew(skew);
+        if let Some(process) = self.machine.process() {
+            process.clock_ahead.update(|ahead| ahead + self.lasts);
+        }
+    }
+
+    fn spoil_bucket(self, faults: Faults, times_as_long: u32) {
+        self.world.note(format_args!("the bucket has {faults:?}"));
+        self.world.bucket.store.set_faults(faults);
+        let wait = self.lasts * times_as_long;
+        self.world.after(wait, |world| world.bucket.store.set_faults(healthy()));
+    }
+
+    fn move_replicas(self) {
+        let (Some(process), Some(catalog)) = (self.machine.process(), self.cluster.catalog())
+        else {
+            return;
+        };
+        let shard = self.world.dice.pick(&Vec::from_iter(catalog.shards().keys().copied()));
+        let replicas = self.world.dice.shuffled(self.brokers())[..3].to_vec();
+        self.world.note(format_args!("shard {shard} is to move to {replicas:?}"));
+        drop(process.desk.ask(Request::Catalog(Command::Place { shard, replicas })));
+    }
+}
+
+fn bucket_errors(world: &World) -> Faults {
+    let rate = || world.dice.pick(&[0.0, 0.05, 0.3]);
+    Faults {
+        error_rate: rate(),
+        lost_reply_rate: rate(),
+        late_put_rate: rate(),
+        late_put_delay: Some(world.dice.millis(100..=8000)),
+        corrupt_get_rate: rate(),
+        ..healthy()
+    }
+}
+
+fn slow_bucket(world: &World) -> Faults {
+    let dice = &world.dice;
+    Faults {
+        latency_p50: dice.millis(10..=300),
+        latency_p99: dice.millis(300..=2000),
+        put_bytes_per_s: dice.chance(0.3).then_some(50_000),
+        requests_per_s: dice.chance(0.3).then_some(10),
+        ..healthy()
+    }
+}
+
+fn dead_bucket(world: &World) -> Faults {
+    let denied = world.dice.chance(0.3);
+    Faults { down: !denied, denied, ..healthy() }
+}

@@ -1,0 +1,119 @@
+//! One broker's machine: a disk and a wall clock, on which one process runs after another.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use weir_log::{DiskImage, Log, LogConfig, LogError, MemoryDisk, Recovered};
+use weir_node::Event;
+use weir_records::{BrokerId, Life, LogId};
+
+use crate::cluster::Cluster;
+use crate::network::Inbound;
+use crate::process::Process;
+use crate::world::World;
+
+const RESTART_AFTER_AN_ERROR_MS: u64 = 1000;
+
+pub struct Machine {
+    pub id: BrokerId,
+    pub disk: MemoryDisk,
+    /// What a rollback goes back to.
+    pub backups: RefCell<Vec<DiskImage>>,
+    pub stalled_until: Cell<Instant>,
+    /// The write at which the process dies is cut short by a power loss.
+    pub is_losing_power: Cell<bool>,
+    pub wall_skew_ms: Arc<AtomicI64>,
+    pub inbound: RefCell<Inbound>,
+    process: RefCell<Option<Rc<Process>>>,
+}
+
+impl Machine {
+    pub fn new(world: &World, id: BrokerId) -> Rc<Self> {
+        Rc::new(Self {
+            id,
+            disk: MemoryDisk::new(world.dice.number()),
+            backups: RefCell::default(),
+            stalled_until: Cell::new(Instant::now()),
+            is_losing_power: Cell::new(false),
+            wall_skew_ms: Arc::default(),
+            inbound: RefCell::default(),
+            process: RefCell::default(),
+        })
+    }
+
+    pub fn process(&self) -> Option<Rc<Process>> {
+        self.process.borrow().clone()
+    }
+
+    pub fn open_log(&self, world: &World) -> Result<(Log, BTreeMap<LogId, Recovered>), LogError> {
+        let (capacity, life) = (world.plan.log_capacity, Life(world.dice.number()));
+        Log::open(Arc::new(self.disk.clone()), LogConfig { broker: self.id, capacity, life })
+    }
+
+    /// Starts a process, unless one runs.
+    pub fn start(self: &Rc<Self>, world: &Rc<World>, cluster: &Rc<Cluster>) {
+        if self.process().is_some() || cluster.is_destroyed.get() {
+            return;
+        }
+        let (log, recovered) = match self.open_log(world) {
+            Ok(opened) => opened,
+            Err(error) => return self.fail(world, cluster, &error),
+        };
+        for (log, Recovered { standing, vote, checkpoint, commit, last, .. }) in &recovered {
+            let (from, members) = (checkpoint.position, &checkpoint.membership);
+            let entries = format_args!("{from:?} to {last:?}, committed to {commit}");
+            world.note(format_args!(
+                "{} has {log}: {standing:?} {vote:?} {entries} {members:?}",
+                self.id
+            ));
+        }
+        world.note(format_args!("{} starts", self.id));
+        self.inbound.borrow_mut().drop_arrived(Instant::now());
+        let process = Process::start(world, cluster, self, log, recovered);
+        for peer in cluster.processes() {
+            peer.desk.tell(Event::PeerUp(self.id));
+            process.desk.tell(Event::PeerUp(peer.id));
+        }
+        self.process.replace(Some(process));
+    }
+
+    pub fn start_after(self: &Rc<Self>, world: &Rc<World>, cluster: &Rc<Cluster>, wait: Duration) {
+        let (machine, cluster) = (self.clone(), cluster.clone());
+        world.after(wait, move |world| machine.start(world, &cluster));
+    }
+
+    /// Ends the process. Peers see its sockets close, unless the whole machine went.
+    pub fn kill(&self, world: &World, cluster: &Cluster) {
+        let loses_power = self.is_losing_power.take();
+        world.note(format_args!(
+            "{} {}",
+            self.id,
+            if loses_power { "loses power" } else { "ends" }
+        ));
+        if loses_power {
+            self.disk.power_loss()
+        } else {
+            self.disk.restart()
+        }
+        let Some(process) = self.process.take() else { return };
+        process.end();
+        for peer in cluster.processes().filter(|_| !loses_power) {
+            peer.desk.tell(Event::PeerClosed(self.id));
+        }
+    }
+
+    /// The log has ended the process, which only a faulty disk may make it do.
+    pub fn fail(self: &Rc<Self>, world: &Rc<World>, cluster: &Rc<Cluster>, error: &LogError) {
+        world.note(format_args!("{} fails: {error}", self.id));
+        let is_the_disk = self.disk.has_crashed()
+            || matches!(error, LogError::DiskFull { .. } | LogError::SyncFailed { .. });
+        assert!(is_the_disk, "I11: broker {} stops on a sound disk: {error}", self.id);
+        self.kill(world, cluster);
+        self.start_after(world, cluster, world.dice.millis_of_any_scale(RESTART_AFTER_AN_ERROR_MS));
+    }
+}

@@ -1,0 +1,51 @@
+//! Runs a range of seeds, or replays one with a trace.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use weir_sim::{Counts, Plan, run, run_many};
+
+/// Weir's simulator. Build it with `cargo build --profile sim -p weir-sim`.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds, and names those that fail
+    Run {
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+        #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, usize::from))]
+        threads: usize,
+    },
+    /// Runs one seed, and prints all that happens in it
+    Replay { seed: u64 },
+}
+
+fn main() -> ExitCode {
+    let failures = match Command::parse() {
+        Command::Run { from, seeds, threads } => run_range(from, seeds, threads),
+        Command::Replay { seed } => replay(seed),
+    };
+    if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_range(from: u64, seeds: u64, threads: usize) -> usize {
+    let (mut failures, mut counts) = (0, Counts::default());
+    run_many(from..from.saturating_add(seeds), threads, Plan::of, |run| {
+        counts += run.counts;
+        if let Some(failure) = run.failure {
+            failures += 1;
+            println!("seed {} {}", run.seed, failure.lines().next().unwrap_or_default());
+        }
+    });
+    println!("{failures} of {seeds} seeds failed. {counts:?}");
+    failures
+}
+
+fn replay(seed: u64) -> usize {
+    let plan = Plan::of(seed);
+    println!("{plan:?}");
+    let run = run(plan, true);
+    println!("{}\nfingerprint {}", run.failure.as_deref().unwrap_or("passed"), run.fingerprint);
+    run.failure.iter().count()
+}

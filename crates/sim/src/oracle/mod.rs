@@ -1,0 +1,47 @@
+//! What clients have been told, and so what they may be told next.
+//!
+//! The oracle knows nothing of the cluster's insides. It hears of each request as it is sent and of
+//! each reply as it leaves the node, and panics at the first that breaks a promise.
+
+mod offsets;
+mod records;
+mod topics;
+
+use std::collections::BTreeSet;
+
+use weir_catalog::Catalog;
+use weir_records::{ProducerId, ShardId};
+
+pub use offsets::Offsets;
+pub use records::{BatchId, Expected, Records};
+pub use topics::Topics;
+
+#[derive(Default)]
+pub struct Oracle {
+    pub records: Records,
+    pub offsets: Offsets,
+    pub topics: Topics,
+    pub producers: BTreeSet<ProducerId>,
+}
+
+/// How many disasters there have been. What was unsealed at one may be lost, so a request that
+/// spans one neither makes a promise nor is held to any, except that no offset is used twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Era(u32);
+
+impl Oracle {
+    pub fn era(&self) -> Era {
+        self.records.era
+    }
+
+    pub fn lose_the_cluster(&mut self) {
+        self.records.lose_unsealed(|_| true);
+        self.offsets.lose(|_| true);
+        self.topics.lose_unarchived();
+    }
+
+    pub fn lose_shard(&mut self, catalog: &Catalog, shard: ShardId) {
+        self.records.lose_unsealed(|partition| catalog.shard_of(partition) == Some(shard));
+        self.offsets.lose(|group| catalog.shard_of_group(group) == Some(shard));
+    }
+}

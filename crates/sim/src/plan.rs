@@ -1,0 +1,100 @@
+//! What a seed decides before its run begins.
+//!
+//! Each run meets only some kinds of fault. With all of them at once a cluster is mostly down, and
+//! the rare states that need one fault many times over are never reached.
+
+use std::time::Duration;
+
+use weir_node::SealRules;
+
+use crate::Fault;
+use crate::dice::Dice;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    pub brokers: u16,
+    pub shards: u16,
+    /// Of the first topic.
+    pub partitions: u32,
+    pub log_capacity: u64,
+    pub seal: SealRules,
+    pub fanout: usize,
+    pub largest_record: usize,
+    /// The longest that a client rests between two requests.
+    pub client_rest_ms: u64,
+    pub network_latency: Duration,
+    pub longest_fsync_ms: u64,
+    pub faults: Vec<Fault>,
+    /// The longest time between two faults of a storm.
+    pub fault_gap_ms: u64,
+    pub acts: Vec<Act>,
+    /// After the audit every broker is lost, and a restored cluster must pass the same audit.
+    pub ends_in_a_restore: bool,
+    /// False plants a bug, to show that the oracle would notice it.
+    pub waits_for_fsync: bool,
+}
+
+/// Clients work through all of a run's acts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Act {
+    /// The plan's faults strike at random for this long.
+    Storm(Duration),
+    Strike(Fault),
+    Wait(Duration),
+    /// The bucket is down until faults end, or another of its own takes over.
+    LoseTheBucket,
+    /// Faults end, and every log gets all its replicas back in sync.
+    Recover,
+    /// A new cluster is restored from the bucket and resumed. The old one is lost, or runs on.
+    Restore {
+        with_survivors: bool,
+    },
+    /// A majority loses one shard's log, and the operator revives it.
+    Revive,
+}
+
+impl Plan {
+    pub fn of(seed: u64) -> Self {
+        let dice = Dice::new(!seed);
+        let share = dice.pick(&[0.1, 0.25, 0.5]);
+        let mut faults: Vec<_> = Fault::ALL.into_iter().filter(|_| dice.chance(share)).collect();
+        faults.push(dice.pick(&Fault::ALL));
+        Self {
+            seed,
+            brokers: dice.within(3..=5),
+            shards: dice.within(1..=4),
+            partitions: dice.within(1..=6),
+            log_capacity: dice.pick(&[1 << 20, 1 << 20, 2 << 20, 4 << 20]),
+            seal: SealRules {
+                size: dice.pick(&[4 << 10, 16 << 10, 64 << 10]),
+                interval: dice.millis(200..=2000),
+            },
+            fanout: dice.within(2..=4),
+            largest_record: dice.pick(&[20, 300, 3000]),
+            client_rest_ms: dice.pick(&[60, 150, 400]),
+            network_latency: dice.millis(0..=2),
+            longest_fsync_ms: dice.pick(&[1, 4, 20]),
+            faults,
+            fault_gap_ms: dice.pick(&[300, 1000, 2000]),
+            acts: acts(&dice),
+            ends_in_a_restore: dice.chance(0.1),
+            waits_for_fsync: true,
+        }
+    }
+}
+
+fn acts(dice: &Dice) -> Vec<Act> {
+    let mut acts = Vec::from_iter(dice.chance(0.8).then_some(Act::Recover));
+    let disasters = dice.pick(&[0, 0, 0, 0, 0, 1, 1, 2]);
+    let storm = || Act::Storm(dice.millis(3000..=12_000) / (disasters + 1));
+    for _ in 0..disasters {
+        let restore = Act::Restore { with_survivors: dice.chance(0.4) };
+        acts.extend([storm(), dice.pick(&[restore, Act::Revive])]);
+    }
+    if dice.chance(0.1) {
+        acts.extend([Act::LoseTheBucket, Act::Wait(dice.millis(0..=20_000))]);
+    }
+    acts.push(storm());
+    acts
+}

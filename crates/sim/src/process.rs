@@ -1,0 +1,264 @@
+//! One life of a broker: what its threads do, as tasks that are paused and ended together.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tokio::task::{spawn_local, yield_now};
+use tokio::time::{Instant, sleep, sleep_until};
+use weir_catalog::BrokerInfo;
+use weir_cold::{ColdConfig, ColdReader};
+use weir_log::{Log, LogError, LogReader, Recovered};
+use weir_node::{Event, Flush, Node, NodeConfig, Outbox, Timing};
+use weir_records::{BrokerId, Life, LogId, Moment};
+
+use crate::cluster::Cluster;
+use crate::desk::Desk;
+use crate::machine::Machine;
+use crate::world::World;
+use crate::{faults, keeper};
+
+/// A node that asks to be polled again this often in one instant would burn a core.
+const MOST_TURNS_AT_ONCE: u32 = 10_000;
+
+pub struct Process {
+    pub id: BrokerId,
+    pub desk: Arc<Desk>,
+    pub cold: ColdReader,
+    /// How far its monotonic clock has jumped.
+    pub clock_ahead: Cell<Duration>,
+    /// When it started, or was last resumed.
+    pub running_since: Cell<Instant>,
+    /// It has been told to stop, and will lead nothing more.
+    pub is_leaving: Cell<bool>,
+    state: Cell<State>,
+    held_up: RefCell<Vec<Waker>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Running,
+    Paused,
+    Ended,
+}
+
+/// What the tasks of one process share.
+struct Threads {
+    world: Rc<World>,
+    cluster: Rc<Cluster>,
+    machine: Rc<Machine>,
+    process: Rc<Process>,
+    reader: LogReader,
+    flushes: UnboundedSender<Flush>,
+}
+
+impl Process {
+    pub fn start(
+        world: &Rc<World>,
+        cluster: &Rc<Cluster>,
+        machine: &Rc<Machine>,
+        log: Log,
+        recovered: BTreeMap<LogId, Recovered>,
+    ) -> Rc<Self> {
+        let config = NodeConfig {
+            me: machine.id,
+            info: BrokerInfo { peer: format!("broker-{}", machine.id), ..BrokerInfo::default() },
+            life: Life(world.dice.number()),
+            log_capacity: world.plan.log_capacity,
+            seal: world.plan.seal,
+            timing: Timing::default(),
+            entry_pace: world.dice.millis(0..=2),
+            fetch_pace: world.dice.millis(0..=8),
+        };
+        let mut node = Node::new(Moment::START, config, recovered);
+        let view = node.poll(Moment::START).view.clone().expect("a new node has news");
+        let memory = world.dice.pick(&[256 << 10, 16 << 20]);
+        let cold = ColdConfig { memory, ..ColdConfig::default() };
+        let process = Rc::new(Self {
+            id: machine.id,
+            desk: Arc::new(Desk::new(view)),
+            cold: ColdReader::new(world.bucket.clone(), Handle::current(), cold),
+            clock_ahead: Cell::default(),
+            running_since: Cell::new(Instant::now()),
+            is_leaving: Cell::new(false),
+            state: Cell::new(State::Running),
+            held_up: RefCell::default(),
+        });
+
+        let (flushes, to_flush) = mpsc::unbounded_channel();
+        let threads = Rc::new(Threads {
+            world: world.clone(),
+            cluster: cluster.clone(),
+            machine: machine.clone(),
+            process: process.clone(),
+            reader: log.reader(),
+            flushes,
+        });
+        process.spawn(threads.clone().turn_the_node(node));
+        process.spawn(threads.write_the_log(log, to_flush));
+        process.spawn(keeper::run(world.clone(), machine.clone(), process.desk.clone()));
+        process
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.state.get() == State::Running
+    }
+
+    pub fn pause(&self) {
+        if self.is_running() {
+            self.state.set(State::Paused);
+        }
+    }
+
+    pub fn resume(&self) {
+        if self.state.get() == State::Paused {
+            self.state.set(State::Running);
+            self.running_since.set(Instant::now());
+            self.held_up.take().into_iter().for_each(Waker::wake);
+        }
+    }
+
+    pub fn end(&self) {
+        self.state.set(State::Ended);
+        self.desk.close();
+    }
+
+    fn spawn(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
+        let process = self.clone();
+        spawn_local(async move {
+            let mut task = pin!(task);
+            poll_fn(|cx| match process.state.get() {
+                State::Running => task.as_mut().poll(cx),
+                State::Paused => {
+                    process.held_up.borrow_mut().push(cx.waker().clone());
+                    Poll::Pending
+                }
+                State::Ended => Poll::Ready(()),
+            })
+            .await;
+        });
+    }
+}
+
+impl Threads {
+    async fn turn_the_node(self: Rc<Self>, mut node: Node) {
+        let Self { world, machine, process, .. } = &*self;
+        let (started, clock_rate) = (Instant::now(), world.dice.pick(&[1.0, 1.0, 1.0, 0.8, 1.3]));
+        let (mut wake, mut turns) = (Moment::START, (started, 0));
+        let mut alarm = pin!(sleep_until(started));
+        loop {
+            let instant = Instant::now();
+            let uptime = (instant - started).mul_f64(clock_rate) + process.clock_ahead.get();
+            let now = Moment::START + uptime;
+
+            let mut events = process.desk.take_events();
+            while let Some((from, message)) = machine.inbound.borrow_mut().take_arrived(instant) {
+                events.push(Event::Message(from, message));
+            }
+            if !events.is_empty() || wake <= now {
+                events.into_iter().for_each(|event| node.handle(now, event));
+                self.empty(node.poll(now));
+                process.desk.check_nobody_hangs(process.running_since.get());
+                wake = node.next_wake(now);
+                turns = (instant, if turns.0 == instant { turns.1 + 1 } else { 0 });
+                assert!(turns.1 < MOST_TURNS_AT_ONCE, "broker {} never rests", machine.id);
+            }
+            if wake <= now {
+                yield_now().await;
+                continue;
+            }
+            let due = instant + (wake - now).div_f64(clock_rate) + Duration::from_nanos(2);
+            let due = machine.inbound.borrow().next_arrival().map_or(due, |first| first.min(due));
+            if alarm.deadline() != due {
+                alarm.as_mut().reset(due);
+            }
+            tokio::select! {
+                biased;
+                () = process.desk.work.notified() => {}
+                () = &mut alarm => {}
+            }
+        }
+    }
+
+    fn empty(self: &Rc<Self>, outbox: &mut Outbox) {
+        let Self { world, cluster, machine, process, .. } = &**self;
+        if let Some(flush) = outbox.flush.take() {
+            if !world.plan.waits_for_fsync {
+                process.desk.tell(Event::Flushed(flush.id));
+            }
+            drop(self.flushes.send(flush));
+        }
+        for (to, message) in outbox.messages.drain(..) {
+            cluster.network.send(world, machine.id, cluster.machine(to), message);
+        }
+        if let Some(view) = outbox.view.take() {
+            process.desk.publish(view);
+        }
+        for (ticket, reply) in outbox.replies.drain(..) {
+            world.note(format_args!("{} replies {reply:?}", machine.id));
+            process.desk.answer(ticket, reply);
+        }
+        for job in outbox.disk_jobs.drain(..) {
+            let this = self.clone();
+            process.spawn(async move {
+                this.wait_for_the_disk().await;
+                let done = job.run(&this.reader);
+                this.world.rest(0..=2).await;
+                this.process.desk.tell(Event::Done(done));
+            });
+        }
+        for job in outbox.bucket_jobs.drain(..) {
+            let this = self.clone();
+            process.spawn(async move {
+                let done = job.run(&*this.world.bucket).await;
+                faults::spring_trap(&this.world, &this.cluster, &this.machine);
+                this.process.desk.tell(Event::Done(done));
+            });
+        }
+    }
+
+    async fn write_the_log(self: Rc<Self>, mut log: Log, mut flushes: UnboundedReceiver<Flush>) {
+        let mut is_untidy = true;
+        loop {
+            let first = if is_untidy { flushes.try_recv().ok() } else { flushes.recv().await };
+            match self.write_and_tidy(&mut log, first, &mut flushes).await {
+                Ok(more) => is_untidy = more,
+                Err(error) => return self.machine.fail(&self.world, &self.cluster, &error),
+            }
+            let (used, capacity) = (self.machine.disk.used_bytes(), self.world.plan.log_capacity);
+            assert!(used <= capacity, "I11: broker {} takes {used} bytes of disk", self.machine.id);
+        }
+    }
+
+    async fn write_and_tidy(
+        &self,
+        log: &mut Log,
+        first: Option<Flush>,
+        more: &mut UnboundedReceiver<Flush>,
+    ) -> Result<bool, LogError> {
+        let Some(mut all) = first else {
+            self.wait_for_the_disk().await;
+            return log.tidy();
+        };
+        while let Ok(flush) = more.try_recv() {
+            all.id = flush.id;
+            all.changes.extend(flush.changes);
+        }
+        self.wait_for_the_disk().await;
+        log.write(&all.changes)?;
+        self.process.desk.tell(Event::Flushed(all.id));
+        log.tidy()
+    }
+
+    async fn wait_for_the_disk(&self) {
+        let stall = self.machine.stalled_until.get().saturating_duration_since(Instant::now());
+        sleep(stall + self.world.dice.millis(0..=self.world.plan.longest_fsync_ms)).await;
+    }
+}

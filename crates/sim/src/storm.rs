@@ -1,0 +1,51 @@
+//! The course of one run: a cluster is founded, works through its acts, and is audited.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use weir_catalog::{Catalog, Founding};
+use weir_records::ClusterId;
+use weir_tier::Faults;
+
+use crate::bucket::healthy;
+use crate::cluster::Cluster;
+use crate::world::World;
+use crate::{Act, Fault, audit, clients, disaster, faults};
+
+pub async fn play(world: Rc<World>) {
+    let (brokers, shards) = (world.plan.brokers, world.plan.shards);
+    let founding = Founding { cluster: ClusterId(1), brokers, shards, replicas: 3 };
+    Cluster::begin(&world, &Catalog::found(founding));
+    clients::start(&world);
+    for &act in &world.plan.acts {
+        world.note(format_args!("ACT {act:?}"));
+        match act {
+            Act::Storm(lasts) => storm(&world, lasts).await,
+            Act::Strike(fault) => fault.strike(&world),
+            Act::Wait(lasts) => sleep(lasts).await,
+            Act::LoseTheBucket => world.bucket.store.set_faults(Faults { down: true, ..healthy() }),
+            Act::Recover => recover(&world).await,
+            Act::Restore { with_survivors } => disaster::restore(&world, with_survivors).await,
+            Act::Revive => disaster::revive(&world).await,
+        }
+    }
+    audit::conclude(&world).await;
+}
+
+pub async fn recover(world: &Rc<World>) {
+    faults::calm(world);
+    world.eventually("every log is whole", async || world.cluster().is_whole().then_some(())).await;
+}
+
+async fn storm(world: &Rc<World>, lasts: Duration) {
+    let (end, plan) = (Instant::now() + lasts, &world.plan);
+    while Instant::now() < end {
+        if plan.faults.contains(&Fault::RollBack) {
+            let machine = world.dice.pick(&world.cluster().machines);
+            machine.backups.borrow_mut().push(machine.disk.image());
+        }
+        world.rest(0..=plan.fault_gap_ms).await;
+        world.dice.pick(&plan.faults).strike(world);
+    }
+}

@@ -1,0 +1,160 @@
+//! All that one run consists of.
+
+use std::cell::{Cell, RefCell};
+use std::fmt::Arguments;
+use std::hash::{Hash, Hasher};
+use std::ops::{AddAssign, RangeInclusive};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHasher;
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep};
+use weir_records::Timestamp;
+
+use crate::Plan;
+use crate::bucket::WatchedBucket;
+use crate::cluster::Cluster;
+use crate::dice::Dice;
+use crate::oracle::Oracle;
+
+/// How long a cluster that is left in peace may take over any one step of its recovery.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct World {
+    pub plan: Plan,
+    pub dice: Dice,
+    pub began: Instant,
+    pub bucket: Arc<WatchedBucket>,
+    pub oracle: RefCell<Oracle>,
+    /// The first cluster, and each that was restored after it.
+    pub clusters: RefCell<Vec<Rc<Cluster>>>,
+    pub counts: RefCell<Counts>,
+    /// Clients finish what they are doing, and start nothing new.
+    pub is_closing: Cell<bool>,
+    /// How often all faults have been called off. A fault that ends later undoes nothing.
+    calms: Cell<u64>,
+    hash: RefCell<FxHasher>,
+    is_traced: bool,
+}
+
+/// How much happened, to show that runs do not pass by doing nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub simulated: Duration,
+    pub faults: u64,
+    pub uploads_interrupted: u64,
+    pub disks_harmed: u64,
+    pub disasters: u64,
+    pub acknowledged: u64,
+    pub refused_as_full: u64,
+    pub tail_reads: u64,
+    pub cold_reads: u64,
+    pub searches: u64,
+    pub commits: u64,
+}
+
+impl World {
+    pub fn new(plan: Plan, is_traced: bool) -> Rc<Self> {
+        let dice = Dice::new(plan.seed);
+        Rc::new(Self {
+            bucket: Arc::new(WatchedBucket::new(dice.number())),
+            plan,
+            dice,
+            began: Instant::now(),
+            oracle: RefCell::default(),
+            clusters: RefCell::default(),
+            counts: RefCell::default(),
+            is_closing: Cell::new(false),
+            calms: Cell::new(0),
+            hash: RefCell::default(),
+            is_traced,
+        })
+    }
+
+    /// The one that clients talk to.
+    pub fn cluster(&self) -> Rc<Cluster> {
+        self.clusters.borrow().last().expect("a run begins by founding one").clone()
+    }
+
+    /// What a clock that is right would say.
+    pub fn wall(&self) -> Timestamp {
+        wall(self.began)
+    }
+
+    /// Adds a line to the trace.
+    pub fn note(&self, what: Arguments) {
+        if self.is_traced {
+            println!(
+                "{:8.3} {what:.400}",
+                self.began.elapsed().as_secs_f64(),
+                what = what.to_string()
+            );
+        }
+    }
+
+    /// Makes the run's fingerprint depend on this, and on when it happened.
+    pub fn witness(&self, what: impl Hash) {
+        (self.began.elapsed(), what).hash(&mut *self.hash.borrow_mut());
+    }
+
+    pub fn fingerprint(&self) -> u64 {
+        self.hash.borrow().finish()
+    }
+
+    pub async fn rest(&self, millis: RangeInclusive<u64>) {
+        sleep(self.dice.millis(millis)).await;
+    }
+
+    /// Does `then` after a while, unless all faults have been called off by then.
+    pub fn after(self: &Rc<Self>, wait: Duration, then: impl FnOnce(&Rc<Self>) + 'static) {
+        let (world, calms) = (self.clone(), self.calms.get());
+        spawn_local(async move {
+            sleep(wait).await;
+            if world.calms.get() == calms {
+                then(&world);
+            }
+        });
+    }
+
+    pub fn call_off_faults(&self) {
+        self.calms.update(|calms| calms + 1);
+    }
+
+    /// Tries until `attempt` succeeds. A cluster without faults that never gets there is stuck.
+    pub async fn eventually<T>(
+        &self,
+        goal: &str,
+        mut attempt: impl AsyncFnMut() -> Option<T>,
+    ) -> T {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            if let Some(success) = attempt().await {
+                return success;
+            }
+            assert!(Instant::now() < deadline, "stuck before {goal}:{}", self.cluster().describe());
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
+pub fn wall(began: Instant) -> Timestamp {
+    Timestamp(1_800_000_000_000 + began.elapsed().as_millis() as i64)
+}
+
+impl AddAssign for Counts {
+    fn add_assign(&mut self, more: Self) {
+        self.simulated += more.simulated;
+        self.faults += more.faults;
+        self.uploads_interrupted += more.uploads_interrupted;
+        self.disks_harmed += more.disks_harmed;
+        self.disasters += more.disasters;
+        self.acknowledged += more.acknowledged;
+        self.refused_as_full += more.refused_as_full;
+        self.tail_reads += more.tail_reads;
+        self.cold_reads += more.cold_reads;
+        self.searches += more.searches;
+        self.commits += more.commits;
+    }
+}

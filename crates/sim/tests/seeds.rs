@@ -1,0 +1,42 @@
+//! Whole runs, as their seeds draw them.
+
+use std::process::Command;
+use std::thread::available_parallelism;
+
+use weir_sim::{Counts, Plan, run, run_many};
+
+const SEEDS: u64 = 400;
+
+#[test]
+fn every_promise_holds_through_hundreds_of_storms() {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    run_many(0..SEEDS, available_parallelism().map_or(1, usize::from), Plan::of, |run| {
+        counts += run.counts;
+        failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+    });
+    assert!(failures.is_empty(), "`weir-sim replay SEED` shows each:\n{}", failures.join("\n"));
+
+    let Counts { acknowledged, tail_reads, cold_reads, searches, commits, .. } = counts;
+    let work = [acknowledged, tail_reads, cold_reads, searches, commits];
+    assert!(work.iter().all(|&done| done > SEEDS * 10), "the clients did little: {counts:?}");
+    let trouble = [counts.uploads_interrupted, counts.disks_harmed, counts.disasters];
+    assert!(trouble.iter().all(|&done| done > SEEDS / 10), "little went wrong: {counts:?}");
+}
+
+#[test]
+fn one_seed_gives_one_run() {
+    for seed in 0..20 {
+        assert_eq!(run(Plan::of(seed), false), run(Plan::of(seed), false));
+    }
+    assert_ne!(run(Plan::of(0), false).fingerprint, run(Plan::of(1), false).fingerprint);
+}
+
+#[test]
+fn a_replay_in_another_process_is_the_same_run() {
+    for seed in 0..3 {
+        let mut replay = Command::new(env!("CARGO_BIN_EXE_weir-sim"));
+        let trace = replay.args(["replay", &seed.to_string()]).output().unwrap().stdout;
+        let ending = format!("fingerprint {}\n", run(Plan::of(seed), false).fingerprint);
+        assert!(trace.ends_with(ending.as_bytes()), "seed {seed} ran differently");
+    }
+}

@@ -1,0 +1,97 @@
+//! Runs whose faults are scripted. Each is told with several seeds, which draw all the rest.
+
+use std::time::Duration;
+
+use weir_sim::Act::{Recover, Restore, Revive, Strike};
+use weir_sim::{Act, Counts, Fault, Plan, run};
+
+const TELLINGS: u64 = 4;
+
+fn wait(millis: u64) -> Act {
+    Act::Wait(Duration::from_millis(millis))
+}
+
+fn story(seed: u64, acts: &[Act]) -> Plan {
+    Plan { acts: acts.to_vec(), client_rest_ms: 60, ends_in_a_restore: false, ..Plan::of(seed) }
+}
+
+/// Fails unless every promise holds, and returns how much happened.
+fn tell(tellings: u64, plan: impl Fn(u64) -> Plan) -> Counts {
+    let mut counts = Counts::default();
+    for seed in 0..tellings {
+        let run = run(plan(seed), false);
+        assert_eq!(run.failure, None, "with seed {seed}");
+        counts += run.counts;
+    }
+    counts
+}
+
+fn stop_a_leader_of_400_partitions(between_upload_and_record: Fault) {
+    let acts = [Recover, wait(1500), Strike(between_upload_and_record), wait(5000)];
+    let plan = |seed| Plan {
+        shards: 1,
+        partitions: 400,
+        largest_record: 20,
+        log_capacity: 32 << 20,
+        ..story(seed, &acts)
+    };
+    let counts = tell(2, plan);
+    assert_eq!(counts.uploads_interrupted, 2);
+    assert!(counts.cold_reads > 400, "{counts:?}");
+}
+
+#[test]
+fn a_leader_paused_between_upload_and_record_leaves_no_duplicate_gap_or_overwrite() {
+    stop_a_leader_of_400_partitions(Fault::PauseAfterUpload);
+}
+
+#[test]
+fn a_leader_killed_between_upload_and_record_leaves_no_duplicate_gap_or_overwrite() {
+    stop_a_leader_of_400_partitions(Fault::KillAfterUpload);
+}
+
+#[test]
+fn an_acknowledgement_waits_for_fsync_on_a_majority() {
+    let blackout = [Recover, wait(500), Strike(Fault::PowerLossEverywhere), wait(1200)];
+    let plan = |seed| Plan { longest_fsync_ms: 20, ..story(seed, &blackout.repeat(6)) };
+    tell(TELLINGS, plan);
+
+    let hasty = |seed| run(Plan { waits_for_fsync: false, ..plan(seed) }, false).failure;
+    let failures: Vec<_> = (0..TELLINGS).filter_map(hasty).collect();
+    let is_a_lost_record = |failure: &String| failure.contains("P1") || failure.contains("P6");
+    assert!(failures.iter().any(is_a_lost_record), "no loss was noticed: {failures:?}");
+}
+
+#[test]
+fn a_log_that_fills_while_the_bucket_is_down_survives_new_leaders_and_then_drains() {
+    let acts = [
+        Recover,
+        Act::LoseTheBucket,
+        wait(15_000),
+        Strike(Fault::Kill),
+        wait(2000),
+        Strike(Fault::PowerLossEverywhere),
+        wait(5000),
+    ];
+    let plan = |seed| Plan {
+        shards: 2,
+        largest_record: 6000,
+        log_capacity: 1 << 20,
+        ..story(seed, &acts)
+    };
+    assert!(tell(TELLINGS, plan).refused_as_full > 0);
+}
+
+#[test]
+fn no_offset_is_reused_after_two_restores_with_survivors() {
+    let disaster = [Strike(Fault::BucketErrors), wait(3000), Restore { with_survivors: true }];
+    let acts = [&[Recover][..], &disaster, &disaster, &[wait(4000)]].concat();
+    assert_eq!(tell(TELLINGS, |seed| story(seed, &acts)).disasters, 2 * TELLINGS);
+}
+
+#[test]
+fn a_shard_that_lost_its_majority_stops_until_it_is_revived() {
+    let acts = [Recover, wait(2000), Revive, wait(2000)];
+    let plan = |seed| Plan { ends_in_a_restore: true, ..story(seed, &acts) };
+    assert_eq!(tell(TELLINGS, plan).disasters, TELLINGS);
+}
