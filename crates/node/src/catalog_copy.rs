@@ -50,9 +50,12 @@ impl CatalogCopy {
     pub fn open(now: Moment, config: &NodeConfig, recovered: Option<Recovered>) -> Self {
         let quota = config.catalog_quota();
         let replica = config.replica(LogId::Catalog, config.life, quota);
+        let mut replica = Replica::open(replica, recovered, now);
+        // Until its checkpoint says how many brokers there are.
+        replica.expect_peers(usize::MAX);
         let unknown = Founding { cluster: ClusterId(0), brokers: 0, shards: 0, replicas: 0 };
         Self {
-            replica: Replica::open(replica, recovered, now),
+            replica,
             catalog: Arc::new(Catalog::found(unknown)),
             proposals: Proposals::new(config.life),
             leading: None,
@@ -126,6 +129,7 @@ impl CatalogCopy {
     fn restore(&mut self, checkpoint: Checkpoint) {
         let catalog = Catalog::decode(&checkpoint.state)
             .unwrap_or_else(|error| panic!("the catalog's checkpoint is {error}"));
+        self.replica.expect_peers(usize::from(catalog.founding().brokers).saturating_sub(1));
         self.catalog = Arc::new(catalog);
         (self.applied, self.since_checkpoint, self.has_news) = (checkpoint.position, 0, true);
         self.proposals.lose_track();

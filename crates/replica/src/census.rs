@@ -65,6 +65,11 @@ impl Census {
         std::mem::take(&mut self.answers).into_keys().collect()
     }
 
+    /// The asker's own counts too.
+    pub fn answers(&self) -> usize {
+        self.answers.len()
+    }
+
     pub fn has_answered(&self, broker: BrokerId) -> bool {
         self.answers.contains_key(&broker)
     }

@@ -58,6 +58,12 @@ impl Replica {
         }
     }
 
+    /// The log is meant to grow to this many more brokers. So a disk that says that this replica
+    /// is the only voter is not believed until as many have been asked, and know no better.
+    pub fn expect_peers(&mut self, peers: usize) {
+        (self.expected_peers, self.is_stirred) = (peers, true);
+    }
+
     /// The voters without whose answers this replica cannot rejoin.
     pub fn awaited(&self) -> Vec<BrokerId> {
         let asking = self.rejoin.as_ref().filter(|rejoin| rejoin.admission.is_none());
@@ -144,16 +150,20 @@ impl Replica {
         peers
     }
 
+    fn lacks_peers(&self) -> bool {
+        self.rejoin.as_ref().is_some_and(|rejoin| rejoin.census.answers() <= self.expected_peers)
+    }
+
     fn weigh_answers(&mut self) {
         let Some(rejoin) = &self.rejoin else { return };
         let (census, me) = (&rejoin.census, self.config.me);
         let voters = census.voters();
         let has_waited = self.now - rejoin.began >= self.config.timing.election_min;
         // A sole voter's disk may be a copy from before the log grew, which only others can tell.
-        let is_hasty = voters.len() == 1
-            && voters.contains(&me)
-            && !has_waited
-            && self.whom_to_ask().iter().any(|&peer| !census.has_answered(peer));
+        let is_alone = voters.len() == 1 && voters.contains(&me);
+        let may_yet_hear =
+            || !has_waited && self.whom_to_ask().iter().any(|&peer| !census.has_answered(peer));
+        let is_hasty = is_alone && (may_yet_hear() || (self.lacks_peers() && !rejoin.is_vouched));
         let is_excused = |voter| rejoin.is_vouched && has_waited && !rejoin.fenced.contains(voter);
         let is_overdue =
             rejoin.is_vouched && self.now - rejoin.began >= self.config.timing.election_min * 2;
@@ -278,6 +288,8 @@ impl Replica {
             Trouble::MajorityLost(lost)
         } else if census.voters().is_empty() {
             Trouble::NoLog
+        } else if missing.is_empty() && self.lacks_peers() && census.voters().len() == 1 {
+            Trouble::Alone
         } else if missing.is_empty() {
             let silent = self.whom_to_ask().into_iter().filter(|&peer| !census.has_answered(peer));
             Trouble::WaitingFor(silent.collect())

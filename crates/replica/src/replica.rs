@@ -37,6 +37,7 @@ pub struct Replica {
     /// What each copying peer asked for last.
     pub(crate) copiers: BTreeMap<BrokerId, Fetch>,
     pub(crate) contacts: BTreeSet<BrokerId>,
+    pub(crate) expected_peers: usize,
     pub(crate) wanted: Membership,
     pub(crate) is_dismissed: bool,
     /// The quota kept out some of the last entries that a peer sent.
@@ -99,6 +100,7 @@ impl Replica {
             probation: None,
             copiers: BTreeMap::new(),
             contacts: BTreeSet::new(),
+            expected_peers: 0,
             wanted: Membership::default(),
             is_dismissed: false,
             is_full: false,

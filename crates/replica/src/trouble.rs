@@ -12,6 +12,10 @@ pub enum Trouble {
         list(.0)
     )]
     WaitingFor(Vec<BrokerId>),
+    #[error(
+        "it cannot prove its disk current, which names no other voter; start the other brokers, or vouch for this disk"
+    )]
+    Alone,
     #[error("it is copying the log from broker {from}, and has reached entry {at} of {end}")]
     Copying { from: BrokerId, at: LogIndex, end: LogIndex },
     #[error(

@@ -124,6 +124,22 @@ fn a_founder_rolled_back_to_when_it_was_alone_does_not_lead_alone() {
 }
 
 #[test]
+fn a_founder_that_expects_peers_does_not_lead_before_it_has_heard_them() {
+    let mut cluster = Cluster::new(1, 3, &[A]);
+    let alone = cluster.brokers[A].disk.image();
+    cluster.want(membership(&[A, B, C], &[]));
+    cluster.run(1000);
+    let x = cluster.commit(10);
+    cluster.isolate(A);
+    cluster.restart_with(A, alone);
+    cluster.replica(A).expect_peers(2);
+    cluster.run(5000);
+    assert_eq!(cluster.replica(A).trouble(), Some(Trouble::Alone));
+    cluster.cuts.clear();
+    cluster.run_until(2000, |cluster| cluster.has_applied(A, x));
+}
+
+#[test]
 fn damage_found_by_a_read_is_repaired_from_a_peer() {
     let mut cluster = Cluster::of_three();
     cluster.kill(C);
