@@ -10,44 +10,30 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use weir_catalog::{Command, Outcome, Rejection, ShardInfo};
-use weir_log::{Checkpoint, Membership, Recovered};
-use weir_records::{BrokerId, Incarnation, Life, LogId, Moment, Position, ShardId};
+use weir_catalog::ShardInfo;
+use weir_log::{Membership, Recovered};
+use weir_records::{BrokerId, Incarnation, Life, LogId, Moment, ShardId};
 use weir_replica::{Replica, ReplicaConfig};
-use weir_shard::Shard;
-use weir_tier::ReadFailure;
 
+use crate::NodeConfig;
 use crate::host::{Context, Host};
-use crate::job::Transfer;
 use crate::outbox::Output;
-use crate::proposals::Purpose;
-use crate::{BucketJob, NodeConfig};
+use crate::seeds::Seeds;
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
 const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
-const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(crate) type Hosts = BTreeMap<ShardId, Host>;
 
 #[derive(Default)]
 pub(crate) struct Hosting {
     pub hosts: Hosts,
-    seeds: BTreeMap<LogId, Seed>,
+    pub seeds: Seeds,
     /// How many replicas share the budget: those that run, and those that are about to.
     shares: usize,
     awaits_room: bool,
     replicas_started: u64,
     next_hand_over: Moment,
-}
-
-/// The steps to a shard's first log. The state is fetched first, so that a grant is never wasted.
-enum Seed {
-    Downloading,
-    DownloadFailed(ReadFailure, Moment),
-    /// To be claimed at that moment.
-    Downloaded(Bytes, Moment),
-    Claiming(Bytes),
 }
 
 impl Hosting {
@@ -64,7 +50,9 @@ impl Hosting {
             if let Some(earlier) = hosting.hosts.remove(&id) {
                 out.remove(earlier.log());
             }
-            hosting.start(config, id, incarnation, |c| Replica::open(c, Some(recovered), now));
+            if let Some(recovered) = hosting.seeds.keep_if_seed(log, incarnation, recovered) {
+                hosting.start(config, id, incarnation, |c| Replica::open(c, Some(recovered), now));
+            }
         }
         hosting
     }
@@ -76,6 +64,7 @@ impl Hosting {
 
     /// Call only with a catalog that has caught up. `may_seed` says that it is safely replicated.
     pub fn reconcile(&mut self, cx: &mut Context, may_seed: bool) {
+        self.seeds.drop_replaced(cx.catalog).into_iter().for_each(|log| cx.out.remove(log));
         let has_room = self.make_room(cx);
         for (&id, info) in cx.catalog.shards() {
             if self.hosts.get(&id).is_some_and(|host| is_dismissed(cx, host, info)) {
@@ -85,11 +74,11 @@ impl Hosting {
             if self.hosts.contains_key(&id) {
                 self.steer(cx, id, info);
             } else if info.unseeded.contains(&cx.config.me) {
-                self.advance_seed(cx, log, info, may_seed && has_room);
-            } else if has_room && !matches!(self.seeds.get(&log), Some(Seed::Claiming(_))) {
-                self.seeds.remove(&log);
-                if info.replicas.contains(&cx.config.me) || is_awaited(cx, log) {
-                    self.start(cx.config, id, info.incarnation, |c| Replica::open(c, None, cx.now));
+                self.seeds.advance(cx, log, info, may_seed && has_room);
+            } else if has_room && !self.seeds.is_claiming(log) {
+                let seed = self.seeds.take(log);
+                if seed.is_some() || info.replicas.contains(&cx.config.me) || is_awaited(cx, log) {
+                    self.start(cx.config, id, info.incarnation, |c| Replica::open(c, seed, cx.now));
                     self.steer(cx, id, info);
                 }
             }
@@ -105,31 +94,14 @@ impl Hosting {
         self.hosts.values().flat_map(awaited).collect()
     }
 
-    pub fn downloaded(&mut self, now: Moment, log: LogId, state: Result<Bytes, ReadFailure>) {
-        if let Some(seed @ Seed::Downloading) = self.seeds.get_mut(&log) {
-            let failed = |failure| Seed::DownloadFailed(failure, now + TRY_AGAIN_AFTER);
-            *seed = state.map_or_else(failed, |state| Seed::Downloaded(state, now));
-        }
-    }
-
-    /// `outcome` is `None` if the claim's fate is unknown.
-    pub fn claimed(
-        &mut self,
-        cx: &mut Context,
-        log: LogId,
-        outcome: Option<Result<Outcome, Rejection>>,
-    ) {
+    /// The catalog has answered a claim, or never will.
+    pub fn claimed(&mut self, cx: &mut Context, log: LogId, is_granted: bool) {
         let LogId::Shard(id, incarnation) = log else { return };
-        let Some(Seed::Claiming(state)) = self.seeds.remove(&log) else { return };
         let info = cx.catalog.shards().get(&id).filter(|info| info.incarnation == incarnation);
-        let (Some(info), Some(Ok(_granted))) = (info, outcome) else {
-            self.seeds.insert(log, Seed::Downloaded(state, cx.now + TRY_AGAIN_AFTER));
-            return;
+        let Some(info) = info.filter(|_| is_granted) else {
+            return self.seeds.not_granted(cx.now, log);
         };
-
-        let position = Position { term: incarnation.first_term(), index: info.seed.index };
-        let membership = Membership { voters: info.seed.voters.clone(), ..Membership::default() };
-        let checkpoint = Checkpoint { position, membership, state };
+        let Some(Recovered { checkpoint, .. }) = self.seeds.take(log) else { return };
         let host = self.start(cx.config, id, incarnation, |c| Replica::seed(c, checkpoint, cx.now));
         if info.replicas.first() == Some(&cx.config.me) {
             host.replica.campaign();
@@ -137,50 +109,25 @@ impl Hosting {
     }
 
     pub fn troubles(&self) -> impl Iterator<Item = String> {
-        let seeds = self.seeds.iter().filter_map(|(log, seed)| match seed {
-            Seed::DownloadFailed(why, _) => Some(format!("{log} cannot start: {why}")),
-            _ => None,
-        });
         let trouble = |host: &Host| Some(format!("shard {}: {}", host.id, host.trouble()?));
         let room = "a new replica waits for sealing to make room in the log";
         let room = self.awaits_room.then(|| room.to_owned());
-        self.hosts.values().filter_map(trouble).chain(seeds).chain(room)
+        self.hosts.values().filter_map(trouble).chain(self.seeds.troubles()).chain(room)
     }
 
     /// Returns whether the replicas that the catalog wants here may start.
     fn make_room(&mut self, cx: &Context) -> bool {
-        let is_here = |(id, info): &(&ShardId, &ShardInfo)| {
-            info.replicas.contains(&cx.config.me) || self.hosts.contains_key(id)
+        let is_here = |&(&id, info): &(&ShardId, &ShardInfo)| {
+            self.hosts.contains_key(&id)
+                || info.replicas.contains(&cx.config.me)
+                || info.unseeded.contains(&cx.config.me)
+                || is_awaited(cx, LogId::Shard(id, info.incarnation))
         };
         self.shares = cx.catalog.shards().iter().filter(is_here).count();
         self.share_quota(cx.config);
         let has_room = self.hosts.values().all(|host| host.replica.is_within_quota());
         self.awaits_room = !has_room && self.shares > self.hosts.len();
         has_room
-    }
-
-    fn advance_seed(&mut self, cx: &mut Context, log: LogId, info: &ShardInfo, may_claim: bool) {
-        let LogId::Shard(shard, incarnation) = log else { return };
-        let begin = |cx: &mut Context| match info.seed.checkpoint {
-            None => Seed::Downloaded(Shard::first_checkpoint(), cx.now),
-            Some(checkpoint) => {
-                cx.out
-                    .outbox
-                    .bucket_jobs
-                    .push(BucketJob(Transfer::DownloadSeed { log, checkpoint }));
-                Seed::Downloading
-            }
-        };
-        let seed = match self.seeds.remove(&log).unwrap_or_else(|| begin(cx)) {
-            Seed::DownloadFailed(_, retry_at) if cx.now >= retry_at => begin(cx),
-            Seed::Downloaded(state, claim_at) if may_claim && cx.now >= claim_at => {
-                let claim = Command::ClaimSeed { shard, incarnation, broker: cx.config.me };
-                cx.proposals.propose(cx.now, claim, Purpose::Seed(log));
-                Seed::Claiming(state)
-            }
-            waiting => waiting,
-        };
-        self.seeds.insert(log, seed);
     }
 
     /// Moves the shard's membership and leadership toward what the catalog wants.

@@ -26,6 +26,7 @@ mod query;
 mod reads;
 mod request;
 mod sample;
+mod seeds;
 mod traffic;
 mod view;
 

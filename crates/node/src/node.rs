@@ -190,7 +190,7 @@ impl Node {
     fn finished(&mut self, now: Moment, Done(log, finished): Done) {
         match finished {
             Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state),
-            Finished::SeedDownloaded(state) => self.hosting.downloaded(now, log, state),
+            Finished::SeedDownloaded(state) => self.hosting.seeds.downloaded(now, log, state),
             Finished::Entries(id, entries) if log == LogId::Catalog => {
                 self.copy.replica.read_done(now, id, entries);
             }
@@ -224,7 +224,7 @@ impl Node {
             }
             Purpose::Seed(log) => {
                 let (hosting, mut cx) = self.split(now);
-                hosting.claimed(&mut cx, log, outcome.ok());
+                hosting.claimed(&mut cx, log, matches!(outcome, Ok(Ok(_))));
             }
             Purpose::Plan | Purpose::Unwatched => {}
         }

@@ -38,6 +38,7 @@ pub(crate) struct Output {
     pub outbox: Outbox,
     pub meters: Meters,
     last_flush: FlushId,
+    flushed: FlushId,
     unflushed: VecDeque<(FlushId, LogId, WriteId, Moment)>,
     effects: Vec<Effect>,
 }
@@ -99,13 +100,18 @@ impl Output {
 
     /// The next write that `through` has made durable.
     pub fn next_flushed(&mut self, now: Moment, through: FlushId) -> Option<(LogId, WriteId)> {
+        self.flushed = through;
         let (_, log, write, asked) =
             self.unflushed.pop_front_if(|(flush, ..)| *flush <= through)?;
         self.meters.log_write.record(now - asked, 1);
         Some((log, write))
     }
 
-    fn write(&mut self, log: LogId, change: Change) -> FlushId {
+    pub fn is_flushed(&self, flush: FlushId) -> bool {
+        flush <= self.flushed
+    }
+
+    pub fn write(&mut self, log: LogId, change: Change) -> FlushId {
         let flush = self.outbox.flush.get_or_insert_with(|| {
             self.last_flush.0 += 1;
             Flush { id: self.last_flush, changes: Vec::new() }

@@ -72,7 +72,7 @@ fn topics_are_refused_retriably_until_the_founding_brokers_have_registered() {
 }
 
 #[test]
-fn a_seed_is_granted_once_and_never_to_a_broker_that_left_and_came_back() {
+fn a_seed_is_granted_once_to_each_first_voter_wherever_the_shard_moves() {
     let mut catalog = placed(3, 1, 1);
     let claim = |broker| Command::ClaimSeed {
         shard: SHARD,
@@ -88,6 +88,7 @@ fn a_seed_is_granted_once_and_never_to_a_broker_that_left_and_came_back() {
     assert_eq!(catalog.apply(place(&[0, 0])), Err(Rejection::BadReplicas));
     assert_eq!(catalog.apply(place(&[0, 7])), Err(Rejection::UnknownBroker(BrokerId(7))));
     catalog.apply(place(&[0, 1])).unwrap();
+    assert_eq!(catalog.apply(claim(2)), Ok(Outcome::SeedGranted));
     catalog.apply(place(&[0, 1, 2])).unwrap();
     assert_eq!(catalog.apply(claim(2)), Err(Rejection::SeedTaken));
 }

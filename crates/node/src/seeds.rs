@@ -1,0 +1,149 @@
+//! The steps to a shard's first log on this broker: fetch its state, write it, and claim it.
+//!
+//! The seed is on disk before it is claimed, because a grant comes only once. Were it not, a power
+//! loss just after the grants would leave a new shard with a majority of empty disks.
+//!
+//! Invariant (P9): a seed runs with a vote only in the process that was granted it. Any other that
+//! finds it on disk waits until the catalog says that it was claimed, and then starts it mute.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_catalog::{Catalog, Command, ShardInfo};
+use weir_log::{Change, Checkpoint, Membership, Recovered, Standing, Vote};
+use weir_records::{Incarnation, LogId, Moment, Position};
+use weir_shard::Shard;
+use weir_tier::ReadFailure;
+
+use crate::host::Context;
+use crate::job::Transfer;
+use crate::proposals::Purpose;
+use crate::{BucketJob, FlushId};
+
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Seeds {
+    steps: BTreeMap<LogId, Step>,
+    /// What the disk holds of the logs that have not been started.
+    on_disk: BTreeMap<LogId, Recovered>,
+}
+
+enum Step {
+    Downloading,
+    DownloadFailed(ReadFailure, Moment),
+    Downloaded(Bytes),
+    Written { flush: FlushId, claim_at: Moment },
+    Claiming(FlushId),
+}
+
+impl Seeds {
+    /// Keeps a log that has never taken part in a term, and gives any other back.
+    pub fn keep_if_seed(
+        &mut self,
+        log: LogId,
+        incarnation: Incarnation,
+        mut found: Recovered,
+    ) -> Option<Recovered> {
+        if found.vote.term > incarnation.first_term() || found.vote.voted_for.is_some() {
+            return Some(found);
+        }
+        if found.standing == Standing::Current {
+            found.standing = Standing::Unproven;
+        }
+        self.on_disk.insert(log, found);
+        None
+    }
+
+    /// For a log whose seed this broker has yet to claim.
+    pub fn advance(&mut self, cx: &mut Context, log: LogId, info: &ShardInfo, may_claim: bool) {
+        let LogId::Shard(shard, incarnation) = log else { return };
+        let step = match self.steps.remove(&log).unwrap_or_else(|| download(cx, log, info)) {
+            Step::DownloadFailed(_, retry_at) if cx.now >= retry_at => download(cx, log, info),
+            Step::Downloaded(state) => self.write(cx, log, info, state),
+            Step::Written { flush, claim_at }
+                if may_claim && cx.out.is_flushed(flush) && cx.now >= claim_at =>
+            {
+                let claim = Command::ClaimSeed { shard, incarnation, broker: cx.config.me };
+                cx.proposals.propose(cx.now, claim, Purpose::Seed(log));
+                Step::Claiming(flush)
+            }
+            waiting => waiting,
+        };
+        self.steps.insert(log, step);
+    }
+
+    pub fn downloaded(&mut self, now: Moment, log: LogId, state: Result<Bytes, ReadFailure>) {
+        if let Some(step @ Step::Downloading) = self.steps.get_mut(&log) {
+            let failed = |failure| Step::DownloadFailed(failure, now + TRY_AGAIN_AFTER);
+            *step = state.map_or_else(failed, Step::Downloaded);
+        }
+    }
+
+    pub fn is_claiming(&self, log: LogId) -> bool {
+        matches!(self.steps.get(&log), Some(Step::Claiming(_)))
+    }
+
+    /// The claim was rejected, or its fate is unknown.
+    pub fn not_granted(&mut self, now: Moment, log: LogId) {
+        if let Some(&Step::Claiming(flush)) = self.steps.get(&log) {
+            self.steps.insert(log, Step::Written { flush, claim_at: now + TRY_AGAIN_AFTER });
+        }
+    }
+
+    /// The log is about to be started, from whatever the disk holds of it.
+    pub fn take(&mut self, log: LogId) -> Option<Recovered> {
+        self.steps.remove(&log);
+        self.on_disk.remove(&log)
+    }
+
+    /// Forgets the incarnations that have been replaced, and names those that are on disk.
+    pub fn drop_replaced(&mut self, catalog: &Catalog) -> Vec<LogId> {
+        let is_replaced = |log: &LogId| match *log {
+            LogId::Shard(id, ours) => {
+                catalog.shards().get(&id).is_some_and(|s| s.incarnation > ours)
+            }
+            LogId::Catalog => false,
+        };
+        self.steps.retain(|log, _| !is_replaced(log));
+        self.on_disk.extract_if(.., |log, _| is_replaced(log)).map(|(log, _)| log).collect()
+    }
+
+    pub fn troubles(&self) -> impl Iterator<Item = String> {
+        self.steps.iter().filter_map(|(log, step)| match step {
+            Step::DownloadFailed(why, _) => Some(format!("{log} cannot start: {why}")),
+            _ => None,
+        })
+    }
+
+    fn write(&mut self, cx: &mut Context, log: LogId, info: &ShardInfo, state: Bytes) -> Step {
+        let position = Position { term: info.incarnation.first_term(), index: info.seed.index };
+        let membership = Membership { voters: info.seed.voters.clone(), ..Membership::default() };
+        let checkpoint = Checkpoint { position, membership, state };
+        let vote = Vote { term: position.term, voted_for: None };
+        cx.out.write(log, Change::Reset(checkpoint.clone()));
+        cx.out.write(log, Change::Vote(vote));
+        let flush = cx.out.write(log, Change::Prove);
+        let seed = Recovered {
+            standing: Standing::Unproven,
+            vote,
+            commit: position.index,
+            checkpoint,
+            term_starts: Vec::new(),
+            membership_entries: Vec::new(),
+            last: position,
+            footprints: Vec::new(),
+        };
+        self.on_disk.insert(log, seed);
+        Step::Written { flush, claim_at: cx.now }
+    }
+}
+
+fn download(cx: &mut Context, log: LogId, info: &ShardInfo) -> Step {
+    let Some(checkpoint) = info.seed.checkpoint else {
+        return Step::Downloaded(Shard::first_checkpoint());
+    };
+    cx.out.outbox.bucket_jobs.push(BucketJob(Transfer::DownloadSeed { log, checkpoint }));
+    Step::Downloading
+}
