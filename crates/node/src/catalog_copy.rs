@@ -133,6 +133,7 @@ impl CatalogCopy {
         self.catalog = Arc::new(catalog);
         (self.applied, self.since_checkpoint, self.has_news) = (checkpoint.position, 0, true);
         self.proposals.lose_track();
+        self.proposals.reached(checkpoint.position.term);
     }
 
     fn apply(&mut self, entry: Entry) -> Option<Settled> {

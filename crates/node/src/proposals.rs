@@ -55,6 +55,8 @@ pub(crate) enum Purpose {
 pub(crate) struct Proposals {
     life: Life,
     last_number: u64,
+    /// The term of the last entry applied.
+    reached: Term,
     pending: BTreeMap<u64, Pending>,
 }
 
@@ -68,7 +70,7 @@ struct Pending {
 
 impl Proposals {
     pub fn new(life: Life) -> Self {
-        Self { life, last_number: 0, pending: BTreeMap::new() }
+        Self { life, last_number: 0, reached: Term(0), pending: BTreeMap::new() }
     }
 
     pub fn is_full(&self) -> bool {
@@ -92,9 +94,10 @@ impl Proposals {
 
     /// What to send now to the leader of `term`.
     pub fn due(&mut self, now: Moment, term: Term) -> impl Iterator<Item = Forwarded> {
-        let origin = self.life;
+        // News of a leader can be older than the log, and an idle log would never say so again.
+        let (origin, is_over) = (self.life, term < self.reached);
         self.pending.iter_mut().filter_map(move |(&number, pending)| {
-            if now < pending.send_at || *pending.offered_to.get_or_insert(term) != term {
+            if is_over || now < pending.send_at || *pending.offered_to.get_or_insert(term) != term {
                 return None;
             }
             pending.send_at = now + RESEND_AFTER;
@@ -108,6 +111,7 @@ impl Proposals {
 
     /// An entry of `term` was applied, so nothing more of any earlier term will be.
     pub fn reached(&mut self, term: Term) {
+        self.reached = term;
         // One of which we have lost track keeps its term, and expires with its fate unknown.
         for pending in self.pending.values_mut().filter(|p| p.deadline > Moment::START) {
             if pending.offered_to.take_if(|offered| *offered < term).is_some() {
