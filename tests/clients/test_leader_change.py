@@ -1,11 +1,12 @@
-"""Every client carries on, losing nothing, while each broker in turn is killed and restarted."""
+"""Every client carries on, losing nothing, while brokers are killed or partitions change shards."""
 
+import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import wait_until
+from cluster import http, wait_until, weir
 from stock import each_client
 from topic import Topic, records_of, wait_to_read
 
@@ -25,9 +26,37 @@ def keep_sending(topic, client, producer, stop):
 
 @each_client()
 def test_a_client_survives_the_death_of_each_broker(start_cluster, client):
-    cluster = start_cluster()
+    def ordeal(cluster, _topic, wait_for_progress):
+        # Killing all three is sure to hit each partition's leader and the group's coordinator.
+        for broker in cluster.brokers:
+            broker.kill()
+            wait_for_progress()
+            broker.restart()
+            cluster.wait_in_sync()
+
+    carry_on_through(ordeal, start_cluster(), client)
+
+
+@each_client()
+def test_a_client_follows_its_partitions_round_the_shards(start_cluster, client):
+    def ordeal(cluster, topic, wait_for_progress):
+        for _ in cluster.brokers:
+            shards = json.loads(http(f"{cluster.brokers[0].admin}/v1/topics/{topic.name}/shards"))
+            for partition, shard in enumerate(shards):
+                which = [f"--topic={topic.name}", f"--partition={partition}"]
+                weir("move", f"--dir={cluster.dir}", *which, f"--to={(shard + 1) % 3}")
+            wait_for_progress()
+
+    # When KafkaJS retries a send, it passes over each broker that has answered some of it. A
+    # partition that has moved to one of those is then never sent, and yet reported as acknowledged.
+    job = {"singly": True} if client.name == "kafkajs" else {}
+    carry_on_through(ordeal, start_cluster(), client, **job)
+
+
+def carry_on_through(ordeal, cluster, client, **job):
     with Topic(cluster.bootstrap).create() as topic, ThreadPoolExecutor() as threads:
-        producer = topic.start(client, "produce", acks="all" if client.name == "kafka-go" else None)
+        acks = "all" if client.name == "kafka-go" else None
+        producer = topic.start(client, "produce", acks=acks, **job)
         consumer = topic.start(client, "consume")
         stop = threading.Event()
         sending = threads.submit(keep_sending, topic, client, producer, stop)
@@ -46,12 +75,7 @@ def test_a_client_survives_the_death_of_each_broker(start_cluster, client):
 
         try:
             wait_for_progress()
-            # Killing all three is sure to hit each partition's leader and the group's coordinator.
-            for broker in cluster.brokers:
-                broker.kill()
-                wait_for_progress()
-                broker.restart()
-                cluster.wait_in_sync()
+            ordeal(cluster, topic, wait_for_progress)
             wait_for_progress()
         finally:
             stop.set()

@@ -6,7 +6,7 @@ import socket
 import struct
 import subprocess
 
-from cluster import WEIR, http, wait_until
+from cluster import WEIR, http, wait_until, weir
 
 TOPIC = "bench-t-0"
 WORKLOAD = """
@@ -24,10 +24,7 @@ linger = "5ms"
 
 
 def operate(cluster, *arguments, succeeds=True):
-    command = [WEIR, *map(str, arguments), f"--dir={cluster.dir}"]
-    ran = subprocess.run(command, capture_output=True, text=True, timeout=300)
-    assert (ran.returncode == 0) == succeeds, f"{command}\n{ran.stdout}{ran.stderr}"
-    return ran.stdout + ran.stderr
+    return weir(*arguments, f"--dir={cluster.dir}", succeeds=succeeds)
 
 
 @contextlib.contextmanager
@@ -50,7 +47,7 @@ def checked_load(cluster, seconds, partitions=12):
 def verify(cluster):
     """Audits the bucket: every partition's history is dense, whichever shards sealed it."""
     cluster.wait_sealed()
-    subprocess.run([WEIR, "verify", f"--config={cluster.dir / 'broker-0.toml'}"], check=True)
+    weir("verify", f"--config={cluster.dir / 'broker-0.toml'}")
 
 
 def shards_of(cluster, broker=0):

@@ -24,11 +24,13 @@ async function using(client, work) {
 async function produce(producer) {
   const compression = job.codec ? CompressionTypes[job.codec.toUpperCase()] : CompressionTypes.None;
   for await (const line of readline.createInterface({ input: process.stdin })) {
-    const messages = JSON.parse(line).map(({ header, ...rest }) => ({ ...rest, headers: { origin: header } }));
-    await producer.send({ topic, compression, messages }).then(
-      () => messages.forEach(({ key }) => emit("acked", { key })),
-      (error) => messages.forEach(({ key }) => emit("failed", { key, error: String(error) })),
-    );
+    const all = JSON.parse(line).map(({ header, ...rest }) => ({ ...rest, headers: { origin: header } }));
+    for (const messages of job.singly ? all.map((message) => [message]) : [all]) {
+      await producer.send({ topic, compression, messages }).then(
+        () => messages.forEach(({ key }) => emit("acked", { key })),
+        (error) => messages.forEach(({ key }) => emit("failed", { key, error: String(error) })),
+      );
+    }
   }
 }
 
