@@ -1,0 +1,122 @@
+"""The workload: stock clients and probes, busy until told to stop. It knows nothing of faults."""
+
+import contextlib
+import itertools
+import multiprocessing
+import random
+import threading
+import time
+import traceback
+
+from chaos import probing, stock
+from chaos.history import Recorder
+from chaos.plan import CONSUMER_GROUPS, PARTITIONS, SCANS, TOPICS
+from chaos.probe import Router
+
+PATIENCE_SECONDS = 120
+TOPIC_ALREADY_EXISTS = 36
+
+
+def run_clients(module_clients, name, target, folder, stop):
+    """One process: a thread for each client. A client that raises is a failure of the run."""
+    recorder = Recorder(folder, name)
+
+    def guarded(client):
+        try:
+            client()
+        except Exception:
+            recorder.record("client_failed", why=traceback.format_exc())
+
+    clients = module_clients(target, recorder, stop)
+    threads = [threading.Thread(target=guarded, args=[client]) for client in clients]
+    for thread in threads:
+        thread.start()
+    while any(thread.is_alive() for thread in threads):
+        start = recorder.now()
+        time.sleep(0.1)
+        # A starved client must not blame the broker for a late answer.
+        if recorder.now() - start > 1:
+            recorder.record("silence", start, broker=None)
+
+
+def create_topics(router):
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    for topic, partitions in TOPICS.items():
+        while router.any().create_topic(topic, partitions)["error"] not in (
+            0,
+            TOPIC_ALREADY_EXISTS,
+        ):
+            assert time.monotonic() < deadline, f"could not create the topic {topic}"
+            time.sleep(0.2)
+    for partition in PARTITIONS:
+        router.at_leader(partition, lambda probe: probe.list_offset(partition), deadline)
+
+
+@contextlib.contextmanager
+def load(target, recorder):
+    """Offers load during the block. The cluster should be healed by its end: clients then finish."""
+    with Router(target, recorder, "setup") as router:
+        create_topics(router)
+    spawn = multiprocessing.get_context("spawn")
+    stop_writing, stop_reading = spawn.Event(), spawn.Event()
+    processes = {
+        name: spawn.Process(
+            target=run_clients, args=(clients, name, target, recorder.folder, stop), daemon=True
+        )
+        for name, clients, stop in [
+            ("probes", probing.clients, stop_writing),
+            ("producers", stock.producers, stop_writing),
+            ("consumers", stock.consumers, stop_reading),
+        ]
+    }
+
+    def finish(name):
+        processes[name].join(PATIENCE_SECONDS)
+        if processes[name].exitcode != 0:
+            recorder.record("client_failed", why=f"the {name} did not finish")
+
+    try:
+        for process in processes.values():
+            process.start()
+        yield
+        stop_writing.set()
+        finish("probes")
+        finish("producers")
+        let_groups_finish(target, recorder)
+        stop_reading.set()
+        finish("consumers")
+    finally:
+        for process in processes.values():
+            process.kill()
+
+
+def let_groups_finish(target, recorder):
+    start, deadline = recorder.now(), time.monotonic() + PATIENCE_SECONDS
+    with Router(target, recorder, "finish") as router:
+        for group, partition in itertools.product(CONSUMER_GROUPS, SCANS):
+            latest = router.at_leader(partition, lambda p: p.list_offset(partition), deadline)
+            ask = lambda probe: probe.committed(group, partition)
+            while latest and (at := router.at_coordinator(group, ask, deadline)):
+                if at["offset"] >= latest["offset"]:
+                    break
+                time.sleep(0.2)
+    recorder.record("groups_finished", start, groups=CONSUMER_GROUPS, partitions=SCANS)
+
+
+def sweep(target, recorder, name="sweep"):
+    """Reads every partition from its start to its end. The checker expects nothing to be missing."""
+    start = recorder.now()
+    with Router(target, recorder, name) as router:
+        for partition in PARTITIONS:
+            deadline = time.monotonic() + PATIENCE_SECONDS
+            latest = router.at_leader(partition, lambda p: p.list_offset(partition), deadline)
+            offset = 0
+            while latest and offset < latest["offset"]:
+                max_bytes = random.choice([1 << 18, 1 << 22])
+                read = lambda probe: probe.fetch(partition, offset, max_bytes, wait_ms=1000)
+                if not (fetched := router.at_leader(partition, read, deadline)):
+                    break
+                if fetched["records"] and fetched["records"][-1][0] >= offset:
+                    offset = fetched["records"][-1][0] + 1
+                    deadline = time.monotonic() + PATIENCE_SECONDS
+    recorder.record("sweep", start, client=name, partitions=PARTITIONS)

@@ -1,0 +1,108 @@
+"""Relays that stand between brokers, and before the bucket, so that any direction can be cut.
+
+A cut holds bytes rather than dropping them, as a real partition does under TCP. They arrive when it
+heals, even if their sender has died meanwhile: the delayed message that rejoining has to fence.
+"""
+
+import asyncio
+import collections
+import contextlib
+import os
+import threading
+from pathlib import Path
+
+BUCKET = "bucket"
+
+
+class Network:
+    def __init__(self):
+        self.cuts = collections.Counter()  # (from, to): how many faults cut that direction.
+        self.delays = {}  # Sender: seconds added to all it sends.
+        self.connections = {}  # Task: its two ends.
+        self.servers = []
+        self.loop = asyncio.new_event_loop()
+        threading.Thread(target=self.loop.run_forever, daemon=True).start()
+
+    def relay(self, port, to_port, receiver, identify):
+        """`identify(port)` names whoever connected from that port."""
+
+        async def serve(reader, writer):
+            with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
+                sender = await asyncio.to_thread(identify, writer.get_extra_info("peername")[1])
+                self.connections[asyncio.current_task()] = {sender, receiver}
+                if sender is not None:
+                    await self.until_open(sender, receiver)
+                    far_reader, far_writer = await asyncio.open_connection("127.0.0.1", to_port)
+                    with contextlib.closing(far_writer):
+                        await asyncio.gather(
+                            self.carry(reader, far_writer, sender, receiver),
+                            self.carry(far_reader, writer, receiver, sender),
+                        )
+            self.connections.pop(asyncio.current_task(), None)
+
+        listening = asyncio.start_server(serve, "127.0.0.1", port, limit=1 << 20)
+        self.servers.append(asyncio.run_coroutine_threadsafe(listening, self.loop).result())
+
+    async def until_open(self, sender, receiver):
+        while self.cuts[sender, receiver]:
+            await asyncio.sleep(0.05)
+
+    async def carry(self, reader, writer, sender, receiver):
+        with contextlib.suppress(OSError):
+            while data := await reader.read(1 << 20):
+                if delay := self.delays.get(sender):
+                    await asyncio.sleep(delay)
+                await self.until_open(sender, receiver)
+                writer.write(data)
+                await writer.drain()
+        await self.until_open(sender, receiver)
+        writer.close()
+
+    @contextlib.contextmanager
+    def cut(self, directions):
+        directions = list(directions)
+        self.cuts.update(directions)
+        yield
+        self.cuts.subtract(directions)
+
+    def reset(self, end):
+        """Closes every connection of `end`, and loses what is on its way."""
+
+        def cancel():
+            for task, ends in self.connections.items():
+                if end in ends:
+                    task.cancel()
+
+        self.loop.call_soon_threadsafe(cancel)
+
+    def close(self):
+        async def wind_up():
+            for server in self.servers:
+                server.close()
+            tasks = asyncio.all_tasks() - {asyncio.current_task()}
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+        asyncio.run_coroutine_threadsafe(wind_up(), self.loop).result()
+        self.loop.call_soon_threadsafe(self.loop.stop)
+
+
+def owner(port, to_port, pids):
+    """Which of `pids`, {name: pid}, holds the connection between these ports. Linux only.
+
+    A broker advertises one address to all its peers, so the relay has to ask the kernel who called.
+    """
+    ends = f":{port:04X} 0100007F:{to_port:04X} "
+    with open("/proc/net/tcp") as table:
+        row = next((row for row in table if ends in row), None)
+    if row is None:
+        return None
+    socket = f"socket:[{row.split()[9]}]"
+    for name, pid in pids.items():
+        with contextlib.suppress(OSError):
+            for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    if os.readlink(descriptor) == socket:
+                        return name
+    return None

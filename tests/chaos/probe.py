@@ -1,0 +1,297 @@
+"""A Kafka client that makes one attempt at a time, at the broker it is told to, and records it.
+
+Stock clients retry and reroute, which hides the very things to check: the exact code, how long the
+answer took, and what a deposed leader says. `error` is None when no answer came.
+"""
+
+import contextlib
+import itertools
+import random
+import socket
+import time
+import uuid
+
+from kafka.protocol.admin import CreateTopicsRequest, CreateTopicsResponse
+from kafka.protocol.admin import DeleteTopicsRequest, DeleteTopicsResponse
+from kafka.protocol.consumer import FetchRequest, FetchResponse
+from kafka.protocol.consumer import ListOffsetsRequest, ListOffsetsResponse
+from kafka.protocol.consumer import OffsetCommitRequest, OffsetCommitResponse
+from kafka.protocol.consumer import OffsetFetchRequest, OffsetFetchResponse
+from kafka.protocol.metadata import FindCoordinatorRequest, FindCoordinatorResponse
+from kafka.protocol.metadata import MetadataRequest, MetadataResponse
+from kafka.protocol.producer import InitProducerIdRequest, InitProducerIdResponse
+from kafka.protocol.producer import ProduceRequest, ProduceResponse
+from kafka.record.default_records import DefaultRecordBatchBuilder
+from kafka.record.memory_records import MemoryRecords
+
+from chaos.history import fingerprint
+
+# Longer than the checker allows an answer to take, so that a hang shows as one.
+PATIENCE_SECONDS = 15
+LATEST, EARLIEST = -1, -2
+
+
+def split(partition):
+    topic, index = partition.rsplit("/", 1)
+    return topic, int(index)
+
+
+def new_records(count, size):
+    now_ms = int(time.time() * 1000)
+    return [(uuid.uuid4().hex[-16:].encode(), random.randbytes(size), now_ms) for _ in range(count)]
+
+
+def encode_batch(records, producer_id, sequence):
+    epoch = -1 if producer_id < 0 else 0
+    batch = DefaultRecordBatchBuilder(2, 0, False, producer_id, epoch, sequence, 1 << 30)
+    for delta, (key, value, timestamp) in enumerate(records):
+        batch.append(delta, timestamp, key, value, [])
+    return bytes(batch.build())
+
+
+def decode_batches(data):
+    """The records as the history keeps them, and whether every checksum held."""
+    records, intact = [], True
+    for batch in MemoryRecords(bytes(data or b"")):
+        if batch.validate_crc():
+            records += [[r.offset, *fingerprint(r.key, r.value, r.timestamp)] for r in batch]
+        else:
+            intact = False
+    return records, intact
+
+
+class Probe:
+    def __init__(self, target, broker, recorder, client):
+        self.target, self.broker, self.recorder, self.client = target, broker, recorder, client
+        self.socket = None
+        self.correlation_ids = itertools.count()
+
+    def close(self):
+        if self.socket:
+            self.socket.close()
+        self.socket = None
+
+    def exchange(self, request, response_type):
+        """The response, or None if the connection failed or stayed silent."""
+        correlation_id = next(self.correlation_ids)
+        request.with_header(correlation_id, self.client)
+        try:
+            self.socket = self.socket or self.target.connect(self.broker, PATIENCE_SECONDS)
+            self.socket.sendall(request.encode(header=True, framed=True))
+            frame = self.receive(int.from_bytes(self.receive(4), "big"))
+        except OSError:
+            self.close()
+            return None
+        response = response_type.decode(frame, version=request.API_VERSION, header=True)
+        assert response.header.correlation_id == correlation_id, "an answer to another request"
+        return response
+
+    def receive(self, size):
+        data = bytearray()
+        while len(data) < size:
+            if not (more := self.socket.recv(size - len(data))):
+                raise ConnectionError
+            data += more
+        return bytes(data)
+
+    def attempt(self, op, request, response_type, outcome, **asked):
+        start = self.recorder.now()
+        response = self.exchange(request, response_type)
+        got = {"error": None} if response is None else outcome(response)
+        return self.recorder.record(
+            op, start, client=self.client, broker=self.broker, **asked, **got
+        )
+
+    def placement(self, topics):
+        """{partition: (leader, replicas)} as this broker sees it; empty if it does not answer."""
+        placed = {}
+
+        def outcome(response):
+            errors = [topic.error_code for topic in response.topics]
+            for topic in response.topics:
+                for each in topic.partitions:
+                    name = f"{topic.name}/{each.partition_index}"
+                    placed[name] = (each.leader_id, list(each.replica_nodes))
+                    errors.append(each.error_code)
+            return {"error": max(errors, key=abs, default=0)}
+
+        named = [MetadataRequest.MetadataRequestTopic(name=topic) for topic in topics]
+        request = MetadataRequest(version=7, topics=named, allow_auto_topic_creation=False)
+        self.attempt("metadata", request, MetadataResponse, outcome)
+        return placed
+
+    def produce(self, partition, records, producer_id=-1, sequence=-1, op="produce"):
+        def outcome(response):
+            answer = response.responses[0].partition_responses[0]
+            return {"error": answer.error_code, "offset": answer.base_offset}
+
+        topic, index = split(partition)
+        Topic = ProduceRequest.TopicProduceData
+        batch = encode_batch(records, producer_id, sequence)
+        data = [Topic.PartitionProduceData(index=index, records=batch)]
+        request = ProduceRequest(
+            version=8,
+            transactional_id=None,
+            acks=random.choice([-1, 1]),
+            timeout_ms=30_000,
+            topic_data=[Topic(name=topic, partition_data=data)],
+        )
+        sent = [fingerprint(*record) for record in records]
+        return self.attempt(op, request, ProduceResponse, outcome, partition=partition, sent=sent)
+
+    def fetch(self, partition, offset, max_bytes=1 << 20, wait_ms=0):
+        def outcome(response):
+            if response.error_code:
+                return {"error": response.error_code}
+            answer = response.responses[0].partitions[0]
+            records, intact = decode_batches(answer.records)
+            return {
+                "error": answer.error_code,
+                "watermark": answer.high_watermark,
+                "records": records,
+                "intact": intact,
+            }
+
+        topic, index = split(partition)
+        Topic = FetchRequest.FetchTopic
+        wanted = Topic.FetchPartition(
+            partition=index, fetch_offset=offset, partition_max_bytes=max_bytes
+        )
+        request = FetchRequest(
+            version=11,
+            replica_id=-1,
+            max_wait_ms=wait_ms,
+            min_bytes=1,
+            max_bytes=max_bytes,
+            topics=[Topic(topic=topic, partitions=[wanted])],
+            forgotten_topics_data=[],
+        )
+        asked = {"partition": partition, "offset": offset, "wait": wait_ms / 1000}
+        return self.attempt("fetch", request, FetchResponse, outcome, **asked)
+
+    def list_offset(self, partition, which=LATEST):
+        def outcome(response):
+            answer = response.topics[0].partitions[0]
+            return {"error": answer.error_code, "offset": answer.offset}
+
+        topic, index = split(partition)
+        Topic = ListOffsetsRequest.ListOffsetsTopic
+        wanted = [Topic.ListOffsetsPartition(partition_index=index, timestamp=which)]
+        request = ListOffsetsRequest(
+            version=5, replica_id=-1, topics=[Topic(name=topic, partitions=wanted)]
+        )
+        op = "latest" if which == LATEST else "earliest"
+        return self.attempt(op, request, ListOffsetsResponse, outcome, partition=partition)
+
+    def coordinator(self, group):
+        def outcome(response):
+            return {"error": response.error_code, "coordinator": response.node_id}
+
+        request = FindCoordinatorRequest(version=2, key=group, key_type=0)
+        event = self.attempt("coordinator", request, FindCoordinatorResponse, outcome)
+        return event["coordinator"] if event["error"] == 0 else None
+
+    def commit(self, group, partition, offset):
+        """Commits from outside the group, as a reset tool does."""
+
+        def outcome(response):
+            return {"error": response.topics[0].partitions[0].error_code}
+
+        topic, index = split(partition)
+        Topic = OffsetCommitRequest.OffsetCommitRequestTopic
+        offsets = [
+            Topic.OffsetCommitRequestPartition(partition_index=index, committed_offset=offset)
+        ]
+        request = OffsetCommitRequest(
+            version=7, group_id=group, topics=[Topic(name=topic, partitions=offsets)]
+        )
+        asked = {"group": group, "partition": partition, "offset": offset}
+        return self.attempt("commit", request, OffsetCommitResponse, outcome, **asked)
+
+    def committed(self, group, partition):
+        def outcome(response):
+            if response.error_code:
+                return {"error": response.error_code}
+            answer = response.topics[0].partitions[0]
+            return {"error": answer.error_code, "offset": answer.committed_offset}
+
+        topic, index = split(partition)
+        wanted = OffsetFetchRequest.OffsetFetchRequestTopic(name=topic, partition_indexes=[index])
+        request = OffsetFetchRequest(version=5, group_id=group, topics=[wanted])
+        asked = {"group": group, "partition": partition}
+        return self.attempt("committed", request, OffsetFetchResponse, outcome, **asked)
+
+    def producer_id(self):
+        def outcome(response):
+            return {"error": response.error_code, "id": response.producer_id}
+
+        request = InitProducerIdRequest(
+            version=1, transactional_id=None, transaction_timeout_ms=30_000
+        )
+        return self.attempt("producer_id", request, InitProducerIdResponse, outcome)
+
+    def create_topic(self, topic, partitions, settings=None):
+        Topic = CreateTopicsRequest.CreatableTopic
+        configs = [Topic.CreatableTopicConfig(name=k, value=v) for k, v in (settings or {}).items()]
+        wanted = Topic(
+            name=topic,
+            num_partitions=partitions,
+            replication_factor=-1,
+            assignments=[],
+            configs=configs,
+        )
+        request = CreateTopicsRequest(version=4, topics=[wanted], timeout_ms=3000)
+        outcome = lambda response: {"error": response.topics[0].error_code}
+        return self.attempt("create", request, CreateTopicsResponse, outcome, topic=topic, wait=3)
+
+    def delete_topic(self, topic):
+        request = DeleteTopicsRequest(version=3, topic_names=[topic], timeout_ms=3000)
+        outcome = lambda response: {"error": response.responses[0].error_code}
+        return self.attempt("delete", request, DeleteTopicsResponse, outcome, topic=topic, wait=3)
+
+
+class Target:
+    """Where the brokers are and how to connect: the one place that knows about credentials."""
+
+    def __init__(self, addresses, settings=None):
+        self.addresses = list(addresses)  # Broker i is at addresses[i].
+        self.settings = {"bootstrap.servers": ",".join(self.addresses), **(settings or {})}
+
+    def connect(self, broker, seconds):
+        host, port = self.addresses[broker].rsplit(":", 1)
+        connection = socket.create_connection((host, int(port)), seconds)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        return connection
+
+
+class Router(contextlib.AbstractContextManager):
+    """Probes for several brokers, and the retries that it takes to get one thing done."""
+
+    def __init__(self, target, recorder, client, brokers=None):
+        brokers = range(len(target.addresses)) if brokers is None else brokers
+        self.probes = {broker: Probe(target, broker, recorder, client) for broker in brokers}
+        self.known = {}
+
+    def __exit__(self, *_):
+        for probe in self.probes.values():
+            probe.close()
+
+    def any(self):
+        return random.choice(list(self.probes.values()))
+
+    def at_leader(self, partition, attempt, deadline):
+        """Repeats `attempt(probe)` at the partition's leader. Returns the success, or None."""
+        find = lambda: self.any().placement([split(partition)[0]]).get(partition, [None])[0]
+        return self.persist(partition, find, attempt, deadline)
+
+    def at_coordinator(self, group, attempt, deadline):
+        return self.persist(group, lambda: self.any().coordinator(group), attempt, deadline)
+
+    def persist(self, key, find, attempt, deadline):
+        while time.monotonic() < deadline:
+            broker = self.known.pop(key) if key in self.known else find()
+            if broker in self.probes and (event := attempt(self.probes[broker]))["error"] == 0:
+                self.known[key] = broker
+                return event
+            time.sleep(0.05)
+        return None

@@ -1,0 +1,127 @@
+"""What the probes do all day.
+
+Most stay with one broker and believe what it says of itself, so a deposed leader keeps being asked
+while its successor takes writes. That is where stale answers come from.
+"""
+
+import collections
+import itertools
+import random
+import time
+from functools import partial
+
+from chaos.plan import CONSUMER_GROUPS, LEDGERS, SCANS
+from chaos.probe import EARLIEST, Probe, Router, new_records
+
+
+def clients(target, recorder, stop):
+    ends = collections.defaultdict(int)  # The newest end that any probe has been acknowledged.
+    offsets = itertools.count(1)
+    for broker in range(len(target.addresses)):
+        probe = partial(Probe, target, broker, recorder)
+        yield partial(stay, probe("writer"), led_partitions, partial(write, ends), stop)
+        yield partial(stay, probe("tailer"), led_partitions, partial(read_tail, ends), stop)
+        yield partial(stay, probe("digger"), led_partitions, partial(read_history, ends), stop)
+        yield partial(stay, probe("clerk"), coordinated_groups, partial(commit, offsets), stop)
+        yield partial(stay, probe("auditor"), coordinated_groups, read_commits, stop)
+    for _ in range(2):
+        yield partial(resend, Router(target, recorder, "resender"), stop)
+    yield partial(churn_topics, Router(target, recorder, "admin"), stop)
+
+
+def stay(probe, claimed, act, stop):
+    while not stop.is_set():
+        mine = claimed(probe)
+        for _ in range(50 if mine else 0):
+            time.sleep(random.uniform(0, 0.06))
+            if stop.is_set() or act(probe, random.choice(mine))["error"] != 0:
+                break
+        time.sleep(0.1)
+
+
+def led_partitions(probe):
+    """What this broker says it leads, and now and then one that it may not."""
+    placed = probe.placement(["scans"])
+    mine = [partition for partition, (leader, _) in placed.items() if leader == probe.broker]
+    return mine + random.sample(SCANS, random.random() < 0.1)
+
+
+def coordinated_groups(probe):
+    groups = random.sample(LEDGERS + CONSUMER_GROUPS, 6)
+    mine = [group for group in groups if probe.coordinator(group) == probe.broker]
+    return mine + random.sample(LEDGERS, random.random() < 0.1)
+
+
+def write(ends, probe, partition):
+    records = new_records(random.randint(1, 3), random.choice([0, 100, 100, 2000]))
+    event = probe.produce(partition, records)
+    if event["error"] == 0:
+        ends[partition] = max(ends[partition], event["offset"] + len(records))
+    return event
+
+
+def read_tail(ends, probe, partition):
+    """Asks for the last record that anyone was acknowledged, or for where this broker ends."""
+    if random.random() < 0.5:
+        return probe.fetch(partition, max(ends[partition] - 1, 0), 10_000, random.choice([0, 50]))
+    latest = probe.list_offset(partition)
+    return probe.fetch(partition, latest["offset"], 10_000) if latest["error"] == 0 else latest
+
+
+def read_history(ends, probe, partition):
+    time.sleep(0.1)
+    if random.random() < 0.1:
+        return probe.list_offset(partition, EARLIEST)
+    # Half of the reads fall near the end, where the log gives way to the bucket.
+    span = random.choice([ends[partition], min(ends[partition], 500)])
+    offset = ends[partition] - random.randint(0, span)
+    return probe.fetch(partition, offset, random.choice([1, 1000, 50_000]), wait_ms=500)
+
+
+def commit(offsets, probe, group):
+    if group not in LEDGERS:
+        return read_commits(probe, group)
+    offset = next(offsets)
+    backward = random.random() < 0.05
+    return probe.commit(group, SCANS[0], offset // 2 if backward else offset)
+
+
+def read_commits(probe, group):
+    return probe.committed(group, SCANS[0] if group in LEDGERS else random.choice(SCANS))
+
+
+def resend(router, stop):
+    """An idempotent producer that also repeats batches after their ack, seconds or faults later."""
+    while not stop.is_set():
+        if (given := router.any().producer_id())["error"] != 0:
+            time.sleep(0.2)
+            continue
+        sequences = collections.Counter()
+        recent = collections.defaultdict(lambda: collections.deque(maxlen=5))
+        for _ in range(300):
+            partition = random.choice(SCANS)
+            if recent[partition] and random.random() < 0.4:
+                records, sequence = random.choice(recent[partition])
+            else:
+                records, sequence = new_records(random.randint(1, 3), 100), sequences[partition]
+                sequences[partition] += len(records)
+                recent[partition].append((records, sequence))
+            send = lambda probe: probe.produce(partition, records, given["id"], sequence)
+            while not stop.is_set() and not router.at_leader(partition, send, time.monotonic() + 1):
+                pass
+            if stop.wait(0.1):
+                return
+
+
+def churn_topics(router, stop):
+    """Keeps the catalog busy, and gives retention and deletion something to take beside our data."""
+    for number in itertools.count():
+        topic = f"chaff-{number}"
+        if router.any().create_topic(topic, 1, {"retention.ms": "3000"})["error"] == 0:
+            send = lambda probe: probe.produce(f"{topic}/0", new_records(1, 20_000), op="chaff")
+            router.at_leader(f"{topic}/0", send, time.monotonic() + 2)
+        if number >= 5:
+            router.any().delete_topic(f"chaff-{number - 5}")
+        router.any().producer_id()
+        if stop.wait(2):
+            return

@@ -1,0 +1,59 @@
+"""Says what a history holds, and what is wrong with it."""
+
+import collections
+import datetime
+import json
+
+from chaos import history as files
+from chaos.check import CLAIMS, RETRIABLE, History, violations
+
+EXAMPLES = 3
+
+
+def report(folder):
+    """Prints the verdict, and returns whether every claim held."""
+    history = History(files.read(folder))
+    print(*summary(history), sep="\n")
+    broken = violations(history)
+    for name, found in broken.items():
+        print(f"\nBROKEN, {len(found)} times: {name.replace('_', ' ')}")
+        for what, events in found[:EXAMPLES]:
+            print(f"  {what}")
+            for event in filter(None, events):
+                print(f"    {show(event)}")
+    print(f"\n{len(CLAIMS) - len(broken)} of {len(CLAIMS)} claims held")
+    return not broken
+
+
+def summary(history):
+    minutes = (history.events[-1]["end"] - history.events[0]["end"]) / 60
+    acknowledged = {key for event in history.successes("produce") for key, _ in event["sent"]}
+    read = sum(len(event["records"]) for event in history.reads())
+    operations = sum(1 for _ in history.of(*RETRIABLE, "consume"))
+    yield f"{minutes:.1f} minutes, {operations} operations"
+    yield f"{len(acknowledged)} records acknowledged, {read} read"
+    faults = collections.Counter(event["name"] for event in history.of("fault"))
+    yield f"{faults.total()} faults: {tally(faults)}"
+    for op in RETRIABLE:
+        codes = collections.Counter(event["error"] for event in history.of(op))
+        yield f"  {op}: {tally(codes)}"
+    if waits := sorted(event["end"] - event["start"] for event in history.of("progress")):
+        yield f"progress took {waits[len(waits) // 2]:.1f} s, and {waits[-1]:.1f} s at worst"
+
+
+def tally(counts):
+    names = {0: "ok", None: "no answer"}
+    return ", ".join(f"{names.get(what, what)} x{count}" for what, count in counts.most_common())
+
+
+def show(event):
+    """With times as the brokers' logs have them."""
+    start, end = (
+        datetime.datetime.fromtimestamp(event[edge], datetime.timezone.utc).strftime("%T.%f")
+        for edge in ("start", "end")
+    )
+    rest = {key: value for key, value in event.items() if key not in ("start", "end")}
+    for key in ("records", "sent"):
+        if len(rest.get(key, [])) > 3:
+            rest[key] = [rest[key][0], "...", rest[key][-1]]
+    return f"{start} to {end} {json.dumps(rest)[:3000]}"

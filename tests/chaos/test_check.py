@@ -1,0 +1,180 @@
+"""The checker can fail: each claim is shown a small history that breaks it, and it alone."""
+
+import pytest
+
+from chaos.check import CLAIMS, History, violations
+
+P = "scans/0"
+A, B, C = ["a", 1], ["b", 2], ["c", 3]
+
+
+def event(op, start, end=None, **fields):
+    return {"op": op, "start": start, "end": end or start + 0.5, "partition": P, **fields}
+
+
+def produce(start, record, offset, error=0, **more):
+    return event("produce", start, sent=[record], offset=offset, error=error, **more)
+
+
+def fetch(start, offset, records, watermark=2, error=0, **more):
+    read = [[at, *record] for at, record in records.items()]
+    return event(
+        "fetch", start, offset=offset, records=read, watermark=watermark, error=error, **more
+    )
+
+
+def consume(start, offset, records):
+    read = [[at, *record] for at, record in records.items()]
+    return event("consume", start, offset=offset, records=read, group="g")
+
+
+def answer(op, start, offset, error=0, **more):
+    return event(op, start, offset=offset, error=error, group="g", **more)
+
+
+def sweep(start, records, name="sweep"):
+    read = fetch(start + 1, 0, records, watermark=0, client=name)
+    return [read, event("sweep", start, start + 2, client=name, partitions=[P])]
+
+
+# What follows the sweep, from time 10 on, is each case's own.
+SOUND = [produce(1, A, 0), produce(2, B, 1), answer("commit", 3, 2), *sweep(4, {0: A, 1: B})]
+UNKNOWN_C = produce(10, C, -1, error=7)
+
+BROKEN = {
+    "nothing_acknowledged_or_seen_is_lost": {
+        "an ack": sweep(10, {0: A}, "later"),
+        "a record seen but never acknowledged": [
+            UNKNOWN_C,
+            fetch(11, 2, {2: C}),
+            *sweep(12, {0: A, 1: B}, "later"),
+        ],
+    },
+    "an_offset_holds_one_record": {
+        "another read there": [UNKNOWN_C, fetch(11, 1, {1: C})],
+        "two acks at once": [produce(10, C, 2), produce(10, ["d", 4], 2)],
+    },
+    "a_record_has_one_offset": {
+        "read twice": [fetch(10, 2, {2: A})],
+        "a resend taken as new": [produce(10, B, 2)],
+    },
+    "only_what_was_sent_and_not_refused_is_read": {
+        "refused": [produce(10, C, -1, error=6), fetch(11, 2, {2: C})],
+        "altered": [UNKNOWN_C, fetch(11, 2, {2: ["c", 99]})],
+        "never sent": [fetch(10, 2, {2: C})],
+        "read before it was sent": [fetch(9, 2, {2: C}), UNKNOWN_C],
+        "a bad checksum": [fetch(10, 0, {}, intact=False)],
+    },
+    "reads_are_dense": {
+        "a gap": [UNKNOWN_C, fetch(11, 0, {0: A, 2: C})],
+        "a fetch skips ahead": [fetch(10, 0, {1: B})],
+        "a consumer is reset": [consume(10, 2, {0: A})],
+        "the start moves": [answer("earliest", 10, 1)],
+    },
+    "offsets_follow_the_order_of_sending": {
+        "behind an earlier ack": [produce(10, C, 3), produce(11, ["d", 4], 2)],
+        "within one producer": [
+            produce(10, C, 3, client="p", number=0),
+            produce(10, ["d", 4], 2, client="p", number=1),
+        ],
+    },
+    "what_was_acknowledged_is_visible": {
+        "a stale latest offset": [answer("latest", 10, 1)],
+        "a stale empty fetch": [fetch(10, 1, {}, watermark=1)],
+    },
+    "committed_offsets_never_go_back": {
+        "forgotten": [answer("committed", 10, -1)],
+        "an older one": [answer("commit", 10, 5), answer("committed", 11, 2)],
+        "a rewind is reported": [answer("commit", 10, 1)],
+    },
+    "committed_offsets_were_committed": {
+        "invented": [answer("committed", 10, 9)],
+        "refused, yet stored": [
+            answer("commit", 10, 9, error=None),
+            answer("commit", 11, 5, error=44),
+            answer("committed", 12, 5),
+        ],
+        "a step forward is refused": [answer("commit", 10, 9, error=44)],
+    },
+    "groups_read_everything": {
+        "skipped": [
+            consume(10, None, {1: B}),
+            event("groups_finished", 11, groups=["g"], partitions=[P]),
+        ],
+    },
+    "producer_ids_are_never_reused": {
+        "twice": [event("producer_id", at, error=0, id=7) for at in (10, 11)],
+    },
+    "refusals_are_retriable": {
+        "a produce": [produce(10, C, -1, error=89)],
+        "a fetch": [fetch(10, 0, {}, error=7)],
+        "a refusal with an offset": [produce(10, C, 0, error=6)],
+        "a stock client gives up": [event("client_failed", 10)],
+    },
+    "answers_come_in_bounded_time": {
+        "late": [answer("latest", 10, -1, error=6, end=21, broker=0)],
+        "never, while another broker is paused": [
+            answer("latest", 10, -1, error=None, end=25, broker=0),
+            event("silence", 9, 24, broker=1),
+        ],
+    },
+    "work_goes_on_where_promised": {
+        "no ack": [event("progress", 10, 20, partitions=[P], groups=[]), answer("latest", 11, 2)],
+        "no coordinator": [event("progress", 10, 20, partitions=[], groups=["g"])],
+        "never in sync": [event("settle", 10, settled=False)],
+    },
+    "the_bucket_is_sound": {
+        "an overwrite": [event("bucket", 10, overwrites=1)],
+        "verify fails": [event("verify", 10, code=1)],
+    },
+    "brokers_stay_up_and_within_their_disks": {
+        "an exit": [event("exit", 10, process="broker 0")],
+        "a large log": [event("disk", 10, bytes=11, capacity=10)],
+    },
+}
+
+ALLOWED = {
+    "nothing more": [],
+    "an unknown fate commits": [UNKNOWN_C, fetch(11, 2, {2: C})],
+    "a refused batch is sent again": [
+        produce(10, C, -1, error=6),
+        produce(11, C, 2),
+        fetch(12, 2, {2: C}),
+    ],
+    "a resend gets its first offset": [produce(10, A, 0)],
+    "an answer misses a concurrent write": [produce(10, C, 2), answer("latest", 10.2, 2)],
+    "a slow bucket gives an empty fetch": [fetch(10, 0, {})],
+    "a batch starts before the offset asked for": [fetch(10, 1, {0: A, 1: B})],
+    "a member's old commit is ignored": [answer("commit", 10, 1, member=True)],
+    "a rewind is refused": [answer("commit", 10, 1, error=44)],
+    "a paused broker is silent": [
+        answer("latest", 10, -1, error=None, end=25, broker=0),
+        event("silence", 9, 24, broker=0),
+    ],
+}
+
+
+def broken_by(events):
+    return set(violations(History(events)))
+
+
+@pytest.mark.parametrize("claim, case", [(c, case) for c in BROKEN for case in BROKEN[c]])
+def test_each_violation_is_caught_by_its_claim(claim, case):
+    assert broken_by(SOUND + BROKEN[claim][case]) == {claim}
+
+
+@pytest.mark.parametrize("case", ALLOWED)
+def test_what_the_promises_allow_is_no_violation(case):
+    assert broken_by(SOUND + ALLOWED[case]) == set()
+
+
+def test_out_of_range_for_an_offset_that_exists_is_caught():
+    assert "what_was_acknowledged_is_visible" in broken_by([*SOUND, fetch(10, 1, {}, error=1)])
+
+
+def test_an_empty_history_proves_nothing():
+    assert broken_by([]) == {"the_history_is_complete"}
+
+
+def test_every_claim_has_a_case():
+    assert {claim.__name__ for claim in CLAIMS} == {*BROKEN, "the_history_is_complete"}
