@@ -23,12 +23,18 @@ struct Kafka {
     wire: Rc<Wire<Broker>>,
 }
 
-struct Broker(RefCell<Brokers>);
+pub struct Broker(RefCell<Brokers>);
+
+impl Broker {
+    pub fn new(round: u64) -> Self {
+        let mut brokers = Brokers::found(1, round);
+        brokers.is_sealed_off = true;
+        Self(brokers.into())
+    }
+}
 
 pub fn start(round: u64) -> Box<dyn Target> {
-    let mut brokers = Brokers::found(1, round);
-    brokers.is_sealed_off = true;
-    let wire = Wire::new(Broker(brokers.into()), WireConfig::default());
+    let wire = Wire::new(Broker::new(round), WireConfig::default());
     Box::new(Kafka { runtime: crate::runtime(), wire })
 }
 

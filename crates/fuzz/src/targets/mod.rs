@@ -5,6 +5,7 @@ mod batch;
 mod catalog;
 mod kafka;
 mod log;
+mod login;
 mod object;
 mod peer;
 mod requests;
@@ -12,8 +13,9 @@ mod shard;
 
 use crate::Start;
 
-pub const TARGETS: [(&str, Start); 9] = [
+pub const TARGETS: [(&str, Start); 10] = [
     ("kafka", kafka::start),
+    ("login", login::start),
     ("batch", batch::start),
     ("peer", peer::start),
     ("log", log::start),
