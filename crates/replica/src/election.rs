@@ -97,6 +97,10 @@ impl Replica {
         }
         if self.may_stand() {
             self.step(message(MessageType::MsgHup, self.config.me, Term(0)), Vec::new());
+            // If it was removed, the leader may be none of the voters that it remembers.
+            if !self.wanted.voters.is_empty() && !self.wanted.voters.contains(&self.config.me) {
+                self.ask_whether_dismissed();
+            }
         } else {
             self.raft.leader_id = raft::INVALID_ID;
             self.ask_whether_dismissed();
