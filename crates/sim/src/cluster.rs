@@ -78,6 +78,8 @@ impl Cluster {
         let is_well = |machine: &Rc<Machine>| {
             let process = machine.process().filter(|process| process.is_running());
             process.is_some_and(|process| has_rejoined(process.id, &process.desk.view()))
+                && catalog.brokers().contains_key(&machine.id)
+                && !catalog.is_draining(machine.id)
         };
         let has = |log, members: BTreeSet<_>, voters: BTreeSet<_>| {
             self.report(log).is_some_and(|report| {

@@ -8,8 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_catalog::Command;
-use weir_node::{Event, Request};
+use weir_node::Event;
 use weir_records::BrokerId;
 use weir_tier::Faults;
 
@@ -17,6 +16,7 @@ use crate::bucket::healthy;
 use crate::cluster::Cluster;
 use crate::machine::Machine;
 use crate::network::{Cut, Weather};
+use crate::reshaping;
 use crate::world::World;
 
 const LONGEST_FAULT_MS: u64 = 5000;
@@ -49,6 +49,9 @@ pub enum Fault {
     BucketSlow,
     BucketDown,
     MoveReplicas,
+    MovePartitions,
+    AddShard,
+    Drain,
 }
 
 /// The one broker whose disk may have lost something.
@@ -75,7 +78,7 @@ struct Strike<'a> {
 }
 
 impl Fault {
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 27] = [
         Self::Kill,
         Self::Leave,
         Self::PowerLoss,
@@ -100,6 +103,9 @@ impl Fault {
         Self::BucketSlow,
         Self::BucketDown,
         Self::MoveReplicas,
+        Self::MovePartitions,
+        Self::AddShard,
+        Self::Drain,
     ];
 
     pub(crate) fn strike(self, world: &Rc<World>) {
@@ -136,7 +142,10 @@ impl Fault {
             Self::BucketErrors => strike.spoil_bucket(bucket_errors(world), 2),
             Self::BucketSlow => strike.spoil_bucket(slow_bucket(world), 2),
             Self::BucketDown => strike.spoil_bucket(dead_bucket(world), 4),
-            Self::MoveReplicas => strike.move_replicas(),
+            Self::MoveReplicas => reshaping::move_replicas(world),
+            Self::MovePartitions => reshaping::move_partitions(world),
+            Self::AddShard => reshaping::add_shard(world),
+            Self::Drain => reshaping::drain(world),
         }
     }
 }
@@ -350,17 +359,6 @@ impl Strike<'_> {
         self.world.bucket.store.set_faults(faults);
         let wait = self.lasts * times_as_long;
         self.world.after(wait, |world| world.bucket.store.set_faults(healthy()));
-    }
-
-    fn move_replicas(self) {
-        let (Some(process), Some(catalog)) = (self.machine.process(), self.cluster.catalog())
-        else {
-            return;
-        };
-        let shard = self.world.dice.pick(&Vec::from_iter(catalog.shards().keys().copied()));
-        let replicas = self.world.dice.shuffled(self.brokers())[..3].to_vec();
-        self.world.note(format_args!("shard {shard} is to move to {replicas:?}"));
-        drop(process.desk.ask(Request::Catalog(Command::Place { shard, replicas })));
     }
 }
 

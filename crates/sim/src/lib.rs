@@ -8,6 +8,8 @@
 //! Invariant: one seed gives one run, on any machine. A broken promise is a panic, and so ends the
 //! run just as a panic in Weir's own code does.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod audit;
 mod bucket;
 mod clients;
@@ -22,6 +24,7 @@ mod network;
 mod oracle;
 mod plan;
 mod process;
+mod reshaping;
 mod run;
 mod storm;
 mod world;

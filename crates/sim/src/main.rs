@@ -5,6 +5,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use weir_sim::{Counts, Plan, run, run_many};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Weir's simulator. Build it with `cargo build --profile sim -p weir-sim`.
 #[derive(Parser)]
 enum Command {

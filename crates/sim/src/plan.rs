@@ -5,10 +5,18 @@
 
 use std::time::Duration;
 
-use weir_node::SealRules;
+use weir_node::{PlanRules, SealRules};
 
 use crate::Fault;
 use crate::dice::Dice;
+
+/// It repairs and balances within the few seconds that a run lasts.
+const HASTY_PLANNER: PlanRules = PlanRules {
+    repair_after: Duration::from_secs(1),
+    moves_partitions: true,
+    balance_after: Duration::from_secs(2),
+    balance_above: 1000,
+};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -19,6 +27,7 @@ pub struct Plan {
     pub partitions: u32,
     pub log_capacity: u64,
     pub seal: SealRules,
+    pub planner: PlanRules,
     pub fanout: usize,
     pub largest_record: usize,
     /// The longest that a client rests between two requests.
@@ -70,6 +79,7 @@ impl Plan {
                 size: dice.pick(&[4 << 10, 16 << 10, 64 << 10]),
                 interval: dice.millis(200..=2000),
             },
+            planner: dice.pick(&[PlanRules::default(), PlanRules::default(), HASTY_PLANNER]),
             fanout: dice.within(2..=4),
             largest_record: dice.pick(&[20, 300, 3000]),
             client_rest_ms: dice.pick(&[60, 150, 400]),

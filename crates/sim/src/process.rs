@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use weir_catalog::BrokerInfo;
 use weir_cold::{ColdConfig, ColdReader};
 use weir_log::{Log, LogError, LogReader, Recovered};
-use weir_node::{Event, Flush, Node, NodeConfig, Outbox, PlanRules, Timing};
+use weir_node::{Event, Flush, Node, NodeConfig, Outbox, Timing};
 use weir_records::{BrokerId, Life, LogId, Moment};
 
 use crate::cluster::Cluster;
@@ -74,7 +74,7 @@ impl Process {
             log_capacity: world.plan.log_capacity,
             seal: world.plan.seal,
             timing: Timing::default(),
-            plan: PlanRules::default(),
+            plan: world.plan.planner,
             entry_pace: world.dice.millis(0..=2),
             fetch_pace: world.dice.millis(0..=8),
         };

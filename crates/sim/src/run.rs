@@ -51,6 +51,7 @@ pub fn run(plan: Plan, is_traced: bool) -> Run {
 }
 
 /// Runs each seed's plan, and shows `report` the runs as they end.
+#[expect(clippy::disallowed_methods, reason = "no run spans two threads")]
 pub fn run_many(
     seeds: Range<u64>,
     threads: usize,

@@ -11,7 +11,7 @@ use weir_tier::Faults;
 use crate::bucket::healthy;
 use crate::cluster::Cluster;
 use crate::world::World;
-use crate::{Act, Fault, audit, clients, disaster, faults};
+use crate::{Act, Fault, audit, clients, disaster, faults, reshaping};
 
 pub async fn play(world: Rc<World>) {
     let (brokers, shards) = (world.plan.brokers, world.plan.shards);
@@ -35,7 +35,11 @@ pub async fn play(world: Rc<World>) {
 
 pub async fn recover(world: &Rc<World>) {
     faults::calm(world);
-    world.eventually("every log is whole", async || world.cluster().is_whole().then_some(())).await;
+    let is_whole = async || {
+        reshaping::undrain(world);
+        world.cluster().is_whole().then_some(())
+    };
+    world.eventually("every log is whole", is_whole).await;
 }
 
 async fn storm(world: &Rc<World>, lasts: Duration) {

@@ -41,7 +41,8 @@ impl Oracle {
     }
 
     pub fn lose_shard(&mut self, catalog: &Catalog, shard: ShardId) {
-        self.records.lose_unsealed(|partition| catalog.shard_of(partition) == Some(shard));
+        let is_arriving = |id| catalog.moves().get(&id).is_some_and(|moving| moving.to == shard);
+        self.records.lose_unsealed(|id| catalog.shard_of(id) == Some(shard) || is_arriving(id));
         self.offsets.lose(|group| catalog.shard_of_group(group) == Some(shard));
     }
 }

@@ -282,6 +282,10 @@ impl Records {
                 other.id
             );
         }
+        let earlier =
+            seen.range(..base).next_back().filter(|(at, _)| stretch(**at) == stretch(base));
+        let earlier = earlier.and_then(|(_, earlier)| earlier.epoch);
+        assert!(epoch.is_none() || earlier <= epoch, "P4: epochs fall at {base} of {partition}");
         let seen = seen.entry(base).or_insert(Seen { id, end, epoch });
         seen.epoch = seen.epoch.or(epoch);
         assert!(epoch.is_none() || epoch == seen.epoch, "P4: {id:?} has two leader epochs");
