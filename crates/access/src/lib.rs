@@ -8,6 +8,8 @@
 //! Invariant: nothing in the catalog, and so nothing in a log or the bucket, helps to guess a
 //! password or to pose as a broker without the secret.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod access;
 mod acl;
 mod gate;

@@ -6,6 +6,8 @@
 //!
 //! Invariant: whatever lets data be dropped, or an offset be skipped, waits for the archive.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod admin;
 mod apply;
 mod archive;

@@ -11,6 +11,8 @@
 //!   response that shares its bytes is gone (I5).
 //! - A caller's thread never blocks on the low-priority threads that download (I10).
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod budget;
 mod cache;
 mod config;

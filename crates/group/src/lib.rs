@@ -4,6 +4,8 @@
 //! by entries in the shard's log. [`Coordinator`] is the part that only the leader holds: who is
 //! alive, who is waiting, and how far each rebalance has come. Neither does I/O or reads a clock.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod change;
 mod coordinator;
 mod groups;

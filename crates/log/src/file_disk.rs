@@ -1,5 +1,7 @@
 //! The real disk: a locked directory, and a mark in `/dev/shm`.
 
+#![expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is the real disk")]
+
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};

@@ -10,6 +10,8 @@
 //! Recovery replays nothing. The newest whole write says what there should be; a replica that then
 //! misses some of it is damaged, and no other is.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod batch;
 mod change;
 mod checkpoint;

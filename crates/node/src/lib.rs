@@ -4,6 +4,8 @@
 //! for the shards that it leads. The broker runs it on one thread between real sockets and disks.
 //! The simulator runs the very same code between fake ones.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod catalog_copy;
 mod config;
 mod confirmations;

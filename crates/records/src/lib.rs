@@ -2,6 +2,8 @@
 //!
 //! Nothing here does I/O, reads a clock or knows about Raft, Kafka's requests or the bucket.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod batch;
 mod builder;
 mod compression;

@@ -14,6 +14,8 @@
 //! | `confirmation`, `membership` | I4, and changing the members |
 //! | `rejoin`, `census`, `copy` | coming back (I12) |
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod census;
 mod config;
 mod confirmation;

@@ -4,6 +4,8 @@
 //! leader also keeps an [`Intake`] of batches that wait to be proposed, a [`Tail`] of records to
 //! serve, and a [`Sealer`] that sees each range into the bucket. None of them knows about Raft.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod answer;
 mod command;
 mod contents;

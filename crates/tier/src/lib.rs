@@ -10,6 +10,8 @@
 //! Nothing here spawns a task, or reads a clock or randomness that it was not given, so that all
 //! but [`S3Bucket`] runs unchanged in the simulator.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod audit;
 mod bucket;
 mod extent;

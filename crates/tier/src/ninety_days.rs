@@ -136,6 +136,7 @@ async fn the_catalog_holds_it_in_under_100_mb() {
     timed("record a fold", || history.fold(fold.unwrap().unwrap()).unwrap());
 }
 
+#[expect(clippy::disallowed_methods, reason = "it only prints how long things took")]
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
     let started = Instant::now();
     let result = work();
