@@ -19,6 +19,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 WEIR = os.path.abspath(os.environ.get("WEIR_BIN", ROOT / "target/release/weir"))
 
+# A log lays out its first segments ahead of need: over 700 MB a cluster at the default capacity.
+SMALL_LOG = {"log.capacity": "512MiB"}
+
 PORTS_PER_CLUSTER = 101
 # Below the ports that the kernel hands to outgoing connections, one of which could otherwise take
 # the port of a broker that is down.

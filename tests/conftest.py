@@ -5,7 +5,7 @@ import itertools
 
 import pytest
 
-from cluster import Cluster
+from cluster import SMALL_LOG, Cluster
 
 
 @pytest.fixture
@@ -25,6 +25,6 @@ def start_cluster(tmp_path):
 
 @pytest.fixture(scope="session")
 def shared_cluster(tmp_path_factory):
-    """A cluster on default settings, for tests that do it no harm. They use it one at a time."""
-    with Cluster(tmp_path_factory.mktemp("weir")) as cluster:
+    """A cluster for tests that do it no harm. They use it one at a time."""
+    with Cluster(tmp_path_factory.mktemp("weir"), settings=SMALL_LOG) as cluster:
         yield cluster.start()

@@ -37,8 +37,9 @@ def test_a_development_cluster_creates_a_topic_on_first_use(absent_topic):
 def test_a_transaction_is_refused_and_not_left_to_time_out(topic, client, tmp_path):
     with open(tmp_path / "said", "w") as said:
         assert topic.start(client, "transact", stderr=said).exit_code() != 0
-    said = (tmp_path / "said").read_text().lower()
-    print(said)
+    # Lines of a stack trace are indented, and name transactions whatever the error was.
+    lines = (tmp_path / "said").read_text().lower().splitlines()
+    print(said := "\n".join(line for line in lines if not line.startswith((" ", "\t"))))
     assert "transaction" in said
     assert "timeout" not in said and "timed out" not in said
 

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import http, wait_until, weir
+from cluster import SMALL_LOG, http, wait_until, weir
 from stock import each_client
 from topic import Topic, records_of, wait_to_read
 
@@ -34,7 +34,7 @@ def test_a_client_survives_the_death_of_each_broker(start_cluster, client):
             broker.restart()
             cluster.wait_in_sync()
 
-    carry_on_through(ordeal, start_cluster(), client)
+    carry_on_through(ordeal, start_cluster(settings=SMALL_LOG), client)
 
 
 @each_client()
@@ -50,7 +50,7 @@ def test_a_client_follows_its_partitions_round_the_shards(start_cluster, client)
     # When KafkaJS retries a send, it passes over each broker that has answered some of it. A
     # partition that has moved to one of those is then never sent, and yet reported as acknowledged.
     job = {"singly": True} if client.name == "kafkajs" else {}
-    carry_on_through(ordeal, start_cluster(), client, **job)
+    carry_on_through(ordeal, start_cluster(settings=SMALL_LOG), client, **job)
 
 
 def carry_on_through(ordeal, cluster, client, **job):

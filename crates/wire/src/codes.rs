@@ -152,8 +152,9 @@ pub fn producer_id(refusal: Refusal) -> Code {
 
 /// FindCoordinator for a transaction. librdkafka, which stops at v2, gives up at one code only. The
 /// Java client would drop our message for that code, but shows it for any that it does not expect.
+/// The rest never show the message, so the code's own description has to mention transactions.
 pub fn transaction_coordinator(version: i16) -> Code {
-    if version <= 2 { NO_TRANSACTIONS } else { Code::InvalidRequest }
+    if version <= 2 { NO_TRANSACTIONS } else { Code::TransactionalIdNotFound }
 }
 
 pub fn group(refusal: &GroupRefusal) -> Code {
