@@ -17,8 +17,7 @@ CODECS = [None, "gzip", "snappy", "lz4", "zstd"]
 
 class Observer:
     def __init__(self, bootstrap):
-        self.settings = {"bootstrap.servers": bootstrap, "log_level": 0}
-        self.admin = AdminClient(self.settings)
+        self.admin = AdminClient({"bootstrap.servers": bootstrap, "log_level": 0})
 
     def leaders(self, topic):
         """Each partition's leader, or nothing while the topic is unknown or lacks one."""
@@ -42,9 +41,7 @@ class Observer:
         return {}
 
     def committed(self, group):
-        # A new client each time: librdkafka's admin calls wait for a dead coordinator to return.
-        admin = AdminClient(self.settings)
-        answer = admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group)])
+        answer = self.admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group)])
         partitions = answer[group].result().topic_partitions
         return {each.partition: each.offset for each in partitions if each.offset > 0}
 

@@ -3,7 +3,7 @@
 //! Invariant (I3): this needs no catalog. Every broker tells every other what it leads, so clients
 //! find a new leader while the catalog is down. A term that was heard of is never unheard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,8 @@ use crate::{BrokerReport, Leader, LogReport};
 
 pub(crate) const ANNOUNCE_EVERY: Duration = Duration::from_millis(200);
 const DOWN_AFTER: Duration = Duration::from_millis(1500);
+/// As long as Kafka takes to fence a dead broker, which is what clients are used to.
+const LINGERS_FOR: Duration = Duration::from_secs(9);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Announcement {
@@ -26,6 +28,7 @@ pub(crate) struct Announcement {
 pub(crate) struct Directory {
     pub logs: BTreeMap<LogId, LogReport>,
     pub brokers: BTreeMap<BrokerId, BrokerReport>,
+    pub lingering: BTreeSet<BrokerId>,
     /// Something changed that a client should not have to wait for.
     pub has_news: bool,
     last_heard: BTreeMap<BrokerId, Moment>,
@@ -36,6 +39,7 @@ impl Directory {
     pub fn hear(&mut self, now: Moment, from: BrokerId, announcement: Announcement) {
         self.last_heard.insert(from, now);
         self.awaited_by.insert(from, announcement.awaited);
+        self.lingering.remove(&from);
         self.has_news |= self.brokers.insert(from, announcement.broker).is_none();
         self.unseat(from, |log| !announcement.leading.contains_key(&log));
         for (log, report) in announcement.leading {
@@ -49,7 +53,14 @@ impl Directory {
         }
     }
 
-    pub fn lose(&mut self, broker: BrokerId) {
+    pub fn lose_the_closed(&mut self, broker: BrokerId) {
+        if self.brokers.contains_key(&broker) {
+            self.lingering.insert(broker);
+        }
+        self.lose(broker);
+    }
+
+    fn lose(&mut self, broker: BrokerId) {
         self.has_news |= self.brokers.remove(&broker).is_some();
         self.awaited_by.remove(&broker);
         self.unseat(broker, |_| true);
@@ -62,6 +73,10 @@ impl Directory {
         let is_silent = |broker: &BrokerId| now - self.last_heard[broker] >= DOWN_AFTER;
         let silent: Vec<_> = self.brokers.keys().copied().filter(is_silent).collect();
         silent.into_iter().for_each(|broker| self.lose(broker));
+
+        let before = self.lingering.len();
+        self.lingering.retain(|broker| now - self.last_heard[broker] < LINGERS_FOR);
+        self.has_news |= self.lingering.len() != before;
     }
 
     pub fn leader(&self, log: LogId) -> Option<Leader> {

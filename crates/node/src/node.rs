@@ -85,7 +85,7 @@ impl Node {
                 self.announce_at = now;
             }
             Event::PeerClosed(peer) => {
-                self.directory.lose(peer);
+                self.directory.lose_the_closed(peer);
                 self.replicas().for_each(|(_, replica)| replica.peer_closed(now, peer));
             }
             Event::Flushed(through) => {
@@ -291,6 +291,7 @@ impl Node {
             caught_up: self.caught_up && !self.is_retired(),
             logs: self.directory.logs.clone(),
             brokers: self.directory.brokers.clone(),
+            lingering: self.directory.lingering.clone(),
         }
     }
 

@@ -3,7 +3,7 @@
 //! A view may lag, so it only ever directs a client somewhere. Whether a broker really leads is
 //! decided by the shard's quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,11 @@ pub struct View {
     pub logs: BTreeMap<LogId, LogReport>,
     /// The brokers that are up.
     pub brokers: BTreeMap<BrokerId, BrokerReport>,
+    /// The brokers whose sockets closed a few seconds ago. They are down, but clients are still
+    /// told of them: librdkafka's group calls can hang for good if their coordinator is withdrawn
+    /// before they have connected to another broker. A silent broker does not linger, because
+    /// trying it would cost a client a timeout.
+    pub lingering: BTreeSet<BrokerId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

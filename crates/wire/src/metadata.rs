@@ -147,16 +147,17 @@ impl Page<'_> {
         if *version >= 3 {
             writer.i32(0); // Throttle time.
         }
-        let up = || view.catalog.brokers().iter().filter(|&(&id, _)| id == me || view.is_up(id));
-        writer.count(up().count());
-        up().for_each(|(&id, broker)| leaders::write_broker(writer, id, broker, *version >= 1));
+        let is_listed = |id| id == me || view.is_up(id) || view.lingering.contains(&id);
+        let listed = || view.catalog.brokers().iter().filter(|&(&id, _)| is_listed(id));
+        writer.count(listed().count());
+        listed().for_each(|(&id, broker)| leaders::write_broker(writer, id, broker, *version >= 1));
         if *version >= 2 {
             writer.string(format!("weir-{:016x}", view.catalog.cluster().0));
         }
         if *version >= 1 {
             // Any broker serves admin calls. This choice only has to be up, and to change rarely.
             let is_ready = |id: &BrokerId| view.brokers.get(id).is_some_and(|broker| broker.ready);
-            writer.i32(up().map(|(&id, _)| id).find(is_ready).unwrap_or(me).0.into());
+            writer.i32(listed().map(|(&id, _)| id).find(is_ready).unwrap_or(me).0.into());
         }
     }
 
