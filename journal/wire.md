@@ -56,7 +56,5 @@ a batch is only ever sent first. Moving on by one place makes a partition wait h
 The next round starts at the first partition that had records and got none.
 
 ## Choices that no real client has confirmed yet
-- FindCoordinator for a transaction gets "authorization failed" up to v2 and "invalid request"
-  above, from memory of which code makes librdkafka give up and the Java client show our message.
 - A replication factor below the cluster's is granted, with more copies than were asked for: many
   clients insist on sending a number, usually 1. A higher one is refused.

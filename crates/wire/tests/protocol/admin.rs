@@ -158,6 +158,18 @@ async fn metadata_sends_nobody_to_a_broker_that_is_down() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn a_broker_that_has_just_died_is_still_listed_but_leads_nothing() {
+    let fake = Fake::new();
+    fake.edit(|view| view.brokers.remove(&BrokerId(0)));
+    fake.edit(|view| view.lingering.insert(BrokerId(0)));
+    let wire = Wire::new(fake, WireConfig { me: BrokerId(2), ..WireConfig::default() });
+    let response = Client::on(&wire).call(&MetadataRequest::default().with_topics(None), 12).await;
+    assert_eq!(response.brokers.len(), 3);
+    assert_eq!(response.controller_id, 1);
+    assert_eq!(response.topics[0].partitions[3].leader_id, -1);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_setting_reads_back_as_it_was_altered() {
     let mut client = Client::of(&Fake::new());
     assert_eq!(client.call(&set("retention.ms", "5000"), 1).await.responses[0].error_code, 0);
