@@ -1,0 +1,53 @@
+# What real clients turned up
+
+Nine clients and Kafka's tools run one set of scenarios (`tests/clients`). The suite was first run
+against Apache Kafka 4.4, so that a failure on Weir would be Weir's: the 103 tests that Kafka can
+run pass there. The first run on Weir passed 125 of 137. The twelve failures had two causes.
+
+## Weir noticed a dead broker too quickly
+All nine leader-change tests timed out, and not in the client under test: the test's own librdkafka
+(2.16) admin client got no answer to "what has this group committed?".
+
+The first guess was that librdkafka simply waits for a cached coordinator, on any broker. A new
+admin client for each call made the tests pass, and it was tempting to stop there. But a single
+client asked after a `kill -9` recovered on Kafka, and on Weir too, so the guess was wrong. Its
+debug log showed the real sequence. Its only connection is to the coordinator, which dies. It
+connects to another broker and asks for Metadata. Weir has already dropped the dead broker, within
+milliseconds of its socket closing, so librdkafka destroys its handle for it, and the call that was
+waiting on that handle never goes on to look for the new coordinator. Kafka lists a dead broker
+until it is fenced, nine seconds or more.
+
+Two sets of 20 idle admin clients, the coordinator killed, calls that timed out after 20 s:
+
+| | asked 1 s later | the same, asked again | the other set, 18 s later |
+|---|---|---|---|
+| Kafka 4.4 | 0 | 0 | 0 |
+| Weir, dropping it at once | 8 | 8 | 7 |
+| Weir, listing it for 9 s | 0 | 0 | 0 |
+
+So a lag monitor would have stayed stuck after a failover. The workaround was taken out of the test,
+and a broker whose socket has closed now *lingers* in Metadata's list of brokers for nine seconds.
+It leads nothing, so failover does not wait for it. The cost, as on Kafka, is that tools that ask
+every broker meet a refused connection meanwhile. We did not find out why the late set is cured too.
+
+Reasoned about and not measured: listing every registered broker always would break "list groups"
+for a whole outage; and a broker that falls *silent* does not linger, since a client that tried it
+would pay a timeout rather than a refusal.
+
+## The refusal of transactions did not reach the user
+FindCoordinator carries our message, but only Java and librdkafka print it, and Java only for a code
+that it does not expect. With `INVALID_REQUEST`, franz-go and sarama told their users that the
+request was malformed and to read the broker's logs. From v3 the code is now
+`TRANSACTIONAL_ID_NOT_FOUND`: Java still prints "Weir does not support transactions", and the others
+at least name the transactional id. Up to v2 it stays `TRANSACTIONAL_ID_AUTHORIZATION_FAILED`, at
+which librdkafka and aiokafka stop at once. sarama tries 50 times, for five seconds, first.
+
+## Smaller things
+- librdkafka silently stops compressing if it dislikes a broker's versions, and no consumer shows
+  batches. So the suite reads each topic back with a hand-made Fetch and looks at the codec.
+- sarama, kafka-go and KafkaJS have small retry budgets, so across a failover the test sends again
+  what they report as failed. The other six may report no failure, and the three that are idempotent
+  by default may store nothing twice.
+- kafka-go is by far the slowest through three failovers: 44 s, where the rest took 5 to 20 s.
+- A cluster on `weir dev`'s default capacity lays out over 700 MB of log, and the first run left
+  15 GB behind. The suite's clusters have a 512 MiB log.
