@@ -5,7 +5,7 @@ import socket
 import struct
 from collections import namedtuple
 
-from confluent_kafka import ConsumerGroupState, ConsumerGroupTopicPartitions, KafkaException
+from confluent_kafka import Consumer, ConsumerGroupState, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient
 from kafka.record import MemoryRecords
 
@@ -17,7 +17,8 @@ CODECS = [None, "gzip", "snappy", "lz4", "zstd"]
 
 class Observer:
     def __init__(self, bootstrap):
-        self.admin = AdminClient({"bootstrap.servers": bootstrap, "log_level": 0})
+        self.settings = {"bootstrap.servers": bootstrap, "log_level": 0}
+        self.admin = AdminClient(self.settings)
 
     def leaders(self, topic):
         """Each partition's leader, or nothing while the topic is unknown or lacks one."""
@@ -40,10 +41,18 @@ class Observer:
                 }
         return {}
 
-    def committed(self, group):
-        answer = self.admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group)])
-        partitions = answer[group].result().topic_partitions
-        return {each.partition: each.offset for each in partitions if each.offset > 0}
+    def committed(self, group, topic, partitions):
+        # Not the admin call: librdkafka 2.16 crashes if that is answered with "not coordinator".
+        reader = Consumer(self.settings | {"group.id": group, "enable.auto.commit": False})
+
+        def ask():
+            with contextlib.suppress(KafkaException):
+                answer = reader.committed([TopicPartition(topic, p) for p in range(partitions)], 10)
+                return None if any(each.error for each in answer) else answer
+
+        with contextlib.closing(reader):
+            answer = wait_until(ask, f"the offsets of {group}")
+        return {each.partition: each.offset for each in answer if each.offset > 0}
 
     def stored(self, topic):
         """Every record of the topic in order, and the codecs of the batches that hold them."""

@@ -100,7 +100,7 @@ def test_a_committed_offset_never_moves_backward(topic):
     wait_until(lambda: member.poll(0.1) is None and member.assignment(), "an assignment")
     for offset, stands in [(10, 10), (10, 10), (4, 10), (12, 12)]:
         member.commit(offsets=at(offset), asynchronous=False)
-        assert topic.observer.committed(topic.group) == {0: stands}
+        assert topic.committed() == {0: stands}
     member.close()
 
     # An outsider is refused, or it would report a rewind that did not happen.
@@ -111,4 +111,4 @@ def test_a_committed_offset_never_moves_backward(topic):
     except KafkaException as refusal:
         error = refusal.args[0]
     assert error and error.code() == KafkaError.POLICY_VIOLATION
-    assert topic.observer.committed(topic.group) == {0: 12}
+    assert topic.committed() == {0: 12}

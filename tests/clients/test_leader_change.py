@@ -5,8 +5,11 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from confluent_kafka import ConsumerGroupTopicPartitions
 
 from cluster import SMALL_LOG, http, wait_until, weir
+from cluster import SMALL_LOG, wait_until
+from observer import Observer
 from stock import each_client
 from topic import Topic, records_of, wait_to_read
 
@@ -69,7 +72,7 @@ def carry_on_through(ordeal, cluster, client, **job):
             assert not sending.done(), sending.result()
             acked = {ack["key"] for ack in topic.acks[:]}
             wait_until(lambda: acked <= {record.key for record in records_of(consumer)}, "the reader")
-            now = topic.observer.committed(topic.group)
+            now = topic.committed()
             assert all(now.get(partition, 0) >= offset for partition, offset in commits.items())
             commits.update(now)
 
@@ -89,3 +92,24 @@ def carry_on_through(ordeal, cluster, client, **job):
         assert set(records_of(consumer)) == set(stored)
         consumer.finish()
         topic.wait_committed(stored)
+
+
+def test_idle_admin_clients_find_a_group_after_its_coordinator_dies(start_cluster):
+    """About one in three is connected to the coordinator alone, and has the most to lose."""
+    cluster = start_cluster(settings=SMALL_LOG)
+    cluster.wait_in_sync()
+    admins = [Observer(cluster.bootstrap).admin for _ in range(20)]
+
+    def ask_each():
+        question = [ConsumerGroupTopicPartitions("idle")]
+        answers = [admin.list_consumer_group_offsets(question)["idle"] for admin in admins]
+        assert [answer.exception() for answer in answers] == [None] * len(admins)
+
+    ask_each()
+    dead = Observer(cluster.bootstrap).describe_group("idle").coordinator.id
+    cluster.brokers[dead].kill()
+    cluster.wait_for_all(
+        lambda status: all(shard["leader"] not in (None, dead) for shard in status["shards"]),
+        "new leaders",
+    )
+    ask_each()

@@ -108,16 +108,16 @@ def test_consumer_groups_lists_describes_with_lag_and_deletes(topic):
 
     tool(topic, "consumer-groups --delete --group GROUP")
     assert topic.group not in tool(topic, "consumer-groups --list").split()
-    assert topic.observer.committed(topic.group) == {}
+    assert topic.committed() == {}
 
 
 def test_consumer_groups_skips_ahead_and_replays_by_deleting_offsets(topic):
     consume_and_leave(topic, topic.produce(LIBRDKAFKA))
     stored = topic.produce(LIBRDKAFKA)
     tool(topic, "consumer-groups --reset-offsets --group GROUP --topic TOPIC --to-latest --execute")
-    assert topic.observer.committed(topic.group) == ends(stored)
+    assert topic.committed() == ends(stored)
     tool(topic, "consumer-groups --delete-offsets --group GROUP --topic TOPIC")
-    assert topic.observer.committed(topic.group) == {}
+    assert topic.committed() == {}
     consume_and_leave(topic, stored)
 
 
@@ -127,7 +127,7 @@ def test_consumer_groups_cannot_move_an_offset_backward(topic):
     consume_and_leave(topic, stored)
     rewind = "consumer-groups --reset-offsets --group GROUP --topic TOPIC --to-earliest --execute"
     assert "PolicyViolation" in tool(topic, rewind, succeeds=None)  # It exits with 0 regardless.
-    assert topic.observer.committed(topic.group) == ends(stored)
+    assert topic.committed() == ends(stored)
 
 
 def check_get_offsets(topic, stored):

@@ -115,9 +115,12 @@ class Topic:
 
         return wait_until(shared, f"{count} members to share the partitions")
 
+    def committed(self):
+        return self.observer.committed(self.group, self.name, PARTITIONS)
+
     def wait_committed(self, stored):
         ends = {record.partition: record.offset + 1 for record in stored}
-        wait_until(lambda: self.observer.committed(self.group) == ends, f"commits of {ends}")
+        wait_until(lambda: self.committed() == ends, f"commits of {ends}")
 
 
 def records_of(*consumers):

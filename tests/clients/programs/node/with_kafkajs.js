@@ -1,7 +1,7 @@
 // KafkaJS, speaking the contract in ../../README.md.
 
 const readline = require("node:readline");
-const { Kafka, CompressionTypes, logLevel } = require("kafkajs");
+const { Kafka, CompressionTypes, Partitioners, logLevel } = require("kafkajs");
 
 const job = JSON.parse(process.argv[2]);
 const { topic } = job;
@@ -21,16 +21,37 @@ async function using(client, work) {
   return result;
 }
 
+// The default partitioner, watched: `send` tells only the first offset of each partition.
+const partitionOf = new Map();
+function createPartitioner() {
+  const choose = Partitioners.DefaultPartitioner();
+  return (asked) => partitionOf.set(asked.message.key, choose(asked)).get(asked.message.key);
+}
+
+function report(messages, answers) {
+  const next = new Map(answers.map(({ partition, baseOffset }) => [partition, Number(baseOffset)]));
+  for (const { key } of messages) {
+    const partition = partitionOf.get(key);
+    if (next.has(partition)) {
+      emit("acked", { key, partition, offset: next.get(partition) });
+      next.set(partition, next.get(partition) + 1);
+    } else {
+      // A retry skips every broker that has already answered, even one that has since taken over
+      // the failed partition. `send` then succeeds, though no broker acknowledged these records.
+      console.error(`KafkaJS dropped ${key}`);
+      emit("failed", { key, error: "no broker answered for its partition" });
+    }
+  }
+}
+
 async function produce(producer) {
   const compression = job.codec ? CompressionTypes[job.codec.toUpperCase()] : CompressionTypes.None;
   for await (const line of readline.createInterface({ input: process.stdin })) {
-    const all = JSON.parse(line).map(({ header, ...rest }) => ({ ...rest, headers: { origin: header } }));
-    for (const messages of job.singly ? all.map((message) => [message]) : [all]) {
-      await producer.send({ topic, compression, messages }).then(
-        () => messages.forEach(({ key }) => emit("acked", { key })),
-        (error) => messages.forEach(({ key }) => emit("failed", { key, error: String(error) })),
-      );
-    }
+    const messages = JSON.parse(line).map(({ header, ...rest }) => ({ ...rest, headers: { origin: header } }));
+    await producer.send({ topic, compression, messages }).then(
+      (answers) => report(messages, answers),
+      (error) => messages.forEach(({ key }) => emit("failed", { key, error: String(error) })),
+    );
   }
 }
 
@@ -64,7 +85,7 @@ const modes = {
   create: () => using(kafka.admin(), (admin) => admin.createTopics({ topics: [{ topic, numPartitions: job.partitions }] })),
   delete: () => using(kafka.admin(), (admin) => admin.deleteTopics({ topics: [topic] })),
   transact: () => using(kafka.producer({ transactionalId: topic }), (producer) => producer.transaction()),
-  produce: () => using(kafka.producer(), produce),
+  produce: () => using(kafka.producer({ createPartitioner }), produce),
   consume: () => using(consumer(), read),
   async seek() {
     const found = await using(kafka.admin(), (admin) => admin.fetchTopicOffsetsByTimestamp(topic, job.timestamp));
