@@ -25,14 +25,33 @@ Two sets of 20 idle admin clients, the coordinator killed, calls that timed out 
 | Weir, dropping it at once | 8 | 8 | 7 |
 | Weir, listing it for 9 s | 0 | 0 | 0 |
 
-So a lag monitor would have stayed stuck after a failover. The workaround was taken out of the test,
-and a broker whose socket has closed now *lingers* in Metadata's list of brokers for nine seconds.
+A lag monitor would have stayed stuck after a failover, so the cure belongs in Weir:
+a broker whose socket has closed now *lingers* in Metadata's list of brokers for nine seconds.
 It leads nothing, so failover does not wait for it. The cost, as on Kafka, is that tools that ask
 every broker meet a refused connection meanwhile. We did not find out why the late set is cured too.
+
+Lingering for every client had a price. In four runs out of four, KafkaJS's consumer then ran out of
+retries and restarted itself, and its leader-change test took 52 to 67 s; without lingering it
+never restarted, and took 15 to 23 s. So only Metadata v12 lists a lingering broker. Current
+librdkafka speaks that, and KafkaJS speaks v6.
 
 Reasoned about and not measured: listing every registered broker always would break "list groups"
 for a whole outage; and a broker that falls *silent* does not linger, since a client that tried it
 would pay a timeout rather than a refusal.
+
+## Two faults that are the clients' own
+**librdkafka 2.16 segfaults** when its admin call for a group's offsets is answered with
+NOT_COORDINATOR. It killed six test workers as soon as the hang above was cured. The same script
+crashes against Kafka 4.4 once the coordinator has moved, so the suite now reads commits through a
+consumer, and the hang has a test of its own, which fails without lingering.
+
+**KafkaJS 2.2.4 can report success for records that it never delivered.** One run waited in vain
+for a record that `send` had resolved. When it retries, KafkaJS skips every broker that answered the
+first attempt, even if that broker has since taken over the failed partition. With a leader paused
+and then killed in mid-request, `send` resolved and 6 of its 20 records were in no log. No broker
+had acknowledged them, so Weir broke no promise, and we see nothing that it could do. We did not try
+this against Kafka. An application can tell, because the partition is missing from what `send`
+returns; the suite's program checks that, and so now also checks KafkaJS's offsets.
 
 ## The refusal of transactions did not reach the user
 FindCoordinator carries our message, but only Java and librdkafka print it, and Java only for a code
@@ -48,6 +67,6 @@ which librdkafka and aiokafka stop at once. sarama tries 50 times, for five seco
 - sarama, kafka-go and KafkaJS have small retry budgets, so across a failover the test sends again
   what they report as failed. The other six may report no failure, and the three that are idempotent
   by default may store nothing twice.
-- kafka-go is by far the slowest through three failovers: 44 s, where the rest took 5 to 20 s.
+- kafka-go is the slowest through three failovers: 36 to 44 s, where the rest took 5 to 23 s.
 - A cluster on `weir dev`'s default capacity lays out over 700 MB of log, and the first run left
   15 GB behind. The suite's clusters have a 512 MiB log.

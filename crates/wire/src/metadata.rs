@@ -147,7 +147,9 @@ impl Page<'_> {
         if *version >= 3 {
             writer.i32(0); // Throttle time.
         }
-        let is_listed = |id| id == me || view.is_up(id) || view.lingering.contains(&id);
+        // The librdkafka that needs lingering speaks v12. KafkaJS, at v6, is stalled by it.
+        let lingers = |id| *version >= 12 && view.lingering.contains(&id);
+        let is_listed = |id| id == me || view.is_up(id) || lingers(id);
         let listed = || view.catalog.brokers().iter().filter(|&(&id, _)| is_listed(id));
         writer.count(listed().count());
         listed().for_each(|(&id, broker)| leaders::write_broker(writer, id, broker, *version >= 1));

@@ -69,6 +69,7 @@ impl Stage {
             caught_up: true,
             logs: shards.chain([(LogId::Catalog, own)]).collect(),
             brokers: heard.map(|&broker| (broker, ready())).collect(),
+            lingering: Default::default(),
         }
     }
 

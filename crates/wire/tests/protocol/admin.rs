@@ -167,6 +167,8 @@ async fn a_broker_that_has_just_died_is_still_listed_but_leads_nothing() {
     assert_eq!(response.brokers.len(), 3);
     assert_eq!(response.controller_id, 1);
     assert_eq!(response.topics[0].partitions[3].leader_id, -1);
+    let older = Client::on(&wire).call(&MetadataRequest::default().with_topics(None), 6).await;
+    assert_eq!(older.brokers.len(), 2);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

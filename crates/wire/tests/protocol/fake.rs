@@ -84,6 +84,7 @@ impl Fake {
                 caught_up: true,
                 logs,
                 brokers,
+                lingering: Default::default(),
             })),
             by_hand: Cell::new(false),
             asked: RefCell::default(),
