@@ -8,7 +8,6 @@ import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions
 
 from cluster import SMALL_LOG, http, wait_until, weir
-from cluster import SMALL_LOG, wait_until
 from observer import Observer
 from stock import each_client
 from topic import Topic, records_of, wait_to_read
@@ -50,16 +49,13 @@ def test_a_client_follows_its_partitions_round_the_shards(start_cluster, client)
                 weir("move", f"--dir={cluster.dir}", *which, f"--to={(shard + 1) % 3}")
             wait_for_progress()
 
-    # When KafkaJS retries a send, it passes over each broker that has answered some of it. A
-    # partition that has moved to one of those is then never sent, and yet reported as acknowledged.
-    job = {"singly": True} if client.name == "kafkajs" else {}
-    carry_on_through(ordeal, start_cluster(settings=SMALL_LOG), client, **job)
+    carry_on_through(ordeal, start_cluster(settings=SMALL_LOG), client)
 
 
-def carry_on_through(ordeal, cluster, client, **job):
+def carry_on_through(ordeal, cluster, client):
     with Topic(cluster.bootstrap).create() as topic, ThreadPoolExecutor() as threads:
         acks = "all" if client.name == "kafka-go" else None
-        producer = topic.start(client, "produce", acks=acks, **job)
+        producer = topic.start(client, "produce", acks=acks)
         consumer = topic.start(client, "consume")
         stop = threading.Event()
         sending = threads.submit(keep_sending, topic, client, producer, stop)
