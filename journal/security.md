@@ -59,3 +59,10 @@ a topic is remembered by the connection.
 - confluent-kafka for Python segfaults after it has reported a refused DescribeUserScramCredentials,
   and shows a refused DescribeAcls as an empty list. It was not tried against Kafka. The tests of
   those two refusals use Kafka's own tools, which report them properly.
+
+## What it costs
+
+`scripts/bench --secure peak` measures it, against the same command without `--secure`. The first
+runs, at a tenth of `peak` on three brokers, were on a machine with four times more runnable threads
+than cores, so their timings say nothing. They did show that every record is read back with TLS on
+both ports, through a rolling restart too.

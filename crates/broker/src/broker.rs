@@ -60,7 +60,6 @@ pub fn run(settings: &Settings) -> Result<()> {
     let wire =
         WireConfig { security: settings.logins(login_threads.handle())?, ..wire_config(settings) };
     let trust = Trust::new(settings.secret()?, settings.auth.encrypt_peers);
-    let admin_routes = security::guard(admin::routes(handle.clone()), settings.secret()?);
 
     let desks: Vec<_> = (0..settings.tuning.client_threads).map(|_| Arc::default()).collect();
     let mut client_threads = Vec::new();
@@ -101,7 +100,8 @@ pub fn run(settings: &Settings) -> Result<()> {
     background.spawn(keeper::run(me, handle.clone(), bucket, keeper_config(settings)));
     background.spawn(troubles::log(me, handle.clone()));
     background.spawn(watch_cold_reads(me, handle.clone(), cold, settings.seal.interval));
-    background.spawn(axum::serve(admin_listener, admin_routes.merge(observed)).into_future());
+    let routes = security::guard(admin::routes(handle.clone()).merge(observed), settings.secret()?);
+    background.spawn(axum::serve(admin_listener, routes).into_future());
     tracing::info!(broker = %me, "started");
 
     let outcome = background.block_on(async {
