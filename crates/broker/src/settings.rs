@@ -27,8 +27,12 @@ pub struct Settings {
     pub join: Vec<String>,
     /// Listen beyond loopback with no authentication: anybody who can connect can do anything.
     pub insecure: bool,
+    /// Where clients connect: `127.0.0.1:9092` unless set.
     pub kafka: Listener,
+    /// Where the other brokers connect: `127.0.0.1:9117` unless set.
     pub peer: Listener,
+    /// The status page, metrics and the operator's commands: `127.0.0.1:9142` unless set. Brokers
+    /// also ask each other here, to work out the groups' lag.
     pub admin: Listener,
     pub auth: Auth,
     pub tls: Tls,
@@ -39,6 +43,7 @@ pub struct Settings {
     pub repair: Repair,
     pub balance: Balance,
     pub topics: Topics,
+    pub logging: Logging,
     pub tuning: Tuning,
 }
 
@@ -108,10 +113,17 @@ pub struct Topics {
     pub partitions: u32,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Logging {
+    /// Write each message as one line of JSON.
+    pub json: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// Threads that serve Kafka connections.
+    /// Threads that serve Kafka connections. By default half the cores, and four at most.
     pub client_threads: u8,
     /// A busy shard proposes an entry at most this often.
     #[serde(with = "humantime_serde")]

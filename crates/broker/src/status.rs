@@ -113,8 +113,15 @@ impl Status {
             && logs.all(|log| log.leader.is_some() && log.in_sync.len() >= log.replicas.len())
     }
 
-    fn troubles(&self, view: &View) -> Vec<String> {
+    /// Those that are not any one broker's to report.
+    pub(crate) fn general_troubles(&self, view: &View) -> Vec<String> {
         let mut troubles = Vec::new();
+        let (joined, wanted) = (self.brokers.len(), view.catalog.founding().brokers.into());
+        if self.shards.is_empty() && (1..wanted).contains(&joined) {
+            troubles.push(format!(
+                "the cluster is waiting: {joined} of its {wanted} brokers have joined"
+            ));
+        }
         if !self.caught_up {
             troubles.push(
                 "this broker has not caught up with the cluster, and serves no client".into(),
@@ -135,6 +142,11 @@ impl Status {
             troubles
                 .push(format!("shard {} has no leader, so its partitions are refused", shard.id));
         }
+        troubles
+    }
+
+    fn troubles(&self, view: &View) -> Vec<String> {
+        let mut troubles = self.general_troubles(view);
         for (&id, report) in &view.brokers {
             if view.catalog.is_retired(id) {
                 troubles.push(Rejection::Retired(id).to_string());

@@ -1,5 +1,7 @@
-//! Writes this broker's troubles to its log as they come and go, for whoever is not watching
-//! `weir status` at the time.
+//! Writes troubles to the log as they come and go, for whoever is not watching `weir status` at
+//! the time: this broker's own, and those of the cluster as a whole.
+//!
+//! Each is said once when it begins, again if it turns into another, and once when it is over.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,31 +9,42 @@ use std::time::Duration;
 use tokio::time::sleep;
 use weir_records::BrokerId;
 
+use crate::Status;
 use crate::node_thread::NodeHandle;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
+/// Each trouble's text, by what it is about.
+type Troubles = BTreeMap<String, String>;
+
 pub(crate) async fn log(me: BrokerId, node: NodeHandle) {
-    let mut logged = BTreeMap::new();
+    let (mut logged, mut general_before) = (Troubles::new(), Vec::new());
     loop {
         sleep(LOOK_EVERY).await;
         let view = node.view();
-        let troubles = view.brokers.get(&me).into_iter().flat_map(|report| &report.troubles);
-        let present: BTreeMap<_, _> = troubles.map(|text| (gist(text), text.clone())).collect();
-        for (_, trouble) in logged.iter().filter(|(gist, _)| !present.contains_key(*gist)) {
+        let general = Status::of(&view).general_troubles(&view);
+        // An election or a start is over by the next look, and is no trouble.
+        let lasting = general.iter().filter(|&it| general_before.contains(it));
+        let own = view.brokers.get(&me).into_iter().flat_map(|report| &report.troubles);
+        let present: Troubles = own.chain(lasting).map(|it| (subject(it), it.clone())).collect();
+
+        for (_, trouble) in logged.iter().filter(|(it, _)| !present.contains_key(*it)) {
             tracing::info!("no longer so: {trouble}");
         }
-        for (_, trouble) in present.iter().filter(|(gist, _)| !logged.contains_key(*gist)) {
-            tracing::warn!("{trouble}");
+        for (subject, trouble) in &present {
+            if logged.get(subject).is_none_or(|before| gist(before) != gist(trouble)) {
+                tracing::warn!("{trouble}");
+            }
         }
-        logged = present;
+        (logged, general_before) = (present, general);
     }
 }
 
-/// What a trouble is about and what it says, without the figures and the quoted causes, which
-/// change from one look to the next.
-fn gist(trouble: &str) -> (String, String) {
-    let (subject, rest) = trouble.split_once(':').unwrap_or_default();
-    let words = rest.chars().take_while(|&c| c != '(').filter(|c| !c.is_ascii_digit());
-    (subject.into(), words.collect())
+fn subject(trouble: &str) -> String {
+    trouble.split([':', ',', ';']).next().unwrap_or_default().into()
+}
+
+/// Without the figures and the quoted causes, which change from one look to the next.
+fn gist(trouble: &str) -> String {
+    trouble.chars().take_while(|&c| c != '(').filter(|c| !c.is_ascii_digit()).collect()
 }

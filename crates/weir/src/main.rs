@@ -4,17 +4,18 @@ mod admin;
 mod begin;
 mod config;
 mod dev;
+mod logging;
 mod recover;
 mod reshape;
 mod status;
 mod verify;
 
-use std::io::IsTerminal;
+use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use tracing_subscriber::EnvFilter;
+use weir_broker::settings_reference;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -32,6 +33,9 @@ enum Command {
     /// Found a new cluster. Run it once, for one broker, before that broker first starts
     #[command(after_help = "Example:\n  weir found --config broker.toml --brokers 9 --shards 10")]
     Found(begin::FoundArgs),
+    /// List every setting of a broker, with its default
+    #[command(after_help = "Example:\n  weir settings | grep seal")]
+    Settings,
     /// Run the local S3-like store
     #[command(after_help = "Example:\n  weir bucket --dir /tmp/bucket --listen 127.0.0.1:9000")]
     Bucket(weir_local_s3::Args),
@@ -48,7 +52,6 @@ enum Command {
     #[command(after_help = "Example:\n  weir move --topic scans --partition 7 --to 2")]
     Move(reshape::MoveArgs),
     /// Offer a workload to any Kafka-compatible cluster, and check every answer
-    #[command(after_help = "Example:\n  weir bench peak --bootstrap 127.0.0.1:9092 --scale 0.1")]
     Bench(Box<weir_load::Args>),
     /// Run a broker that answers at once and stores nothing, as the floor for benchmarks
     #[command(after_help = "Example:\n  weir null-broker --brokers 9")]
@@ -72,9 +75,10 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    let filter = EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| "warn,weir=info".into());
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    logs.with_ansi(std::io::stderr().is_terminal()).with_target(false).init();
+    // A broker's settings say how it logs.
+    if !matches!(command, Command::Broker(_)) {
+        logging::start(false);
+    }
     #[allow(deprecated, reason = "it is how rustls 0.23 is told to use ring")]
     let _ = rustls::crypto::ring::default_provider().install_default();
 
@@ -90,8 +94,13 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => block_on(dev::run(args)),
-        Command::Broker(args) => weir_broker::run(&args.settings()?),
+        Command::Broker(args) => {
+            let settings = args.settings()?;
+            logging::start(settings.logging.json);
+            weir_broker::run(&settings)
+        }
         Command::Found(args) => block_on(begin::found(args)),
+        Command::Settings => Ok(std::io::stdout().write_all(settings_reference().as_bytes())?),
         Command::Bucket(args) => weir_local_s3::run(args),
         Command::Status(args) => block_on(status::run(args)),
         Command::Drain(args) => block_on(reshape::drain(args)),

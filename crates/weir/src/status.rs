@@ -1,5 +1,6 @@
 //! `weir status`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -30,7 +31,8 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 fn print_brokers(status: &Status) {
-    println!("{:<9}{:<11}{:<24}RACK", "BROKER", "STATE", "KAFKA");
+    let width = status.brokers.iter().map(|broker| broker.kafka.len()).max().unwrap_or(0);
+    println!("{:<9}{:<11}{:<width$}  {:<12}STATUS PAGE", "BROKER", "STATE", "KAFKA", "RACK");
     for broker in &status.brokers {
         let state = match (broker.up, broker.ready) {
             (true, true) if broker.draining => "draining",
@@ -39,7 +41,7 @@ fn print_brokers(status: &Status) {
             (false, _) => "down",
         };
         let rack = broker.rack.as_deref().unwrap_or("-");
-        println!("{:<9}{state:<11}{:<24}{rack}", broker.id, broker.kafka);
+        println!("{:<9}{state:<11}{:<width$}  {rack:<12}{}", broker.id, broker.kafka, broker.admin);
     }
 }
 
@@ -53,7 +55,7 @@ fn print_logs(status: &Status) {
             log.term
         );
     };
-    println!("\nSHARD    LEADER  TERM      REPLICAS   IN SYNC    LOG USED  UNSEALED");
+    println!("\nSHARD    LEADER  TERM      REPLICAS   IN SYNC    LOG USED  NOT YET IN THE BUCKET");
     row("catalog", &status.catalog, "");
     for shard in &status.shards {
         let age = humantime::format_duration(Duration::from_secs(shard.unsealed_ms / 1000));
@@ -71,7 +73,10 @@ fn print_troubles(status: &Status) {
         println!("> {change}");
     }
     if status.troubles.is_empty() {
-        println!("All is well.");
+        match status.is_whole() {
+            true => println!("All is well."),
+            false => println!("Every shard serves, and some replicas are still catching up."),
+        }
     }
     for trouble in &status.troubles {
         println!("! {trouble}");
@@ -79,5 +84,5 @@ fn print_troubles(status: &Status) {
 }
 
 fn list(brokers: &[BrokerId]) -> String {
-    brokers.iter().map(BrokerId::to_string).collect::<Vec<_>>().join(",")
+    BTreeSet::from_iter(brokers).into_iter().map(BrokerId::to_string).collect::<Vec<_>>().join(",")
 }

@@ -29,11 +29,15 @@ const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct BucketConfig {
     /// For a store other than Amazon's, such as `http://127.0.0.1:9000`.
     pub endpoint: Option<String>,
+    /// The bucket must exist already.
     pub name: String,
+    /// By default `AWS_REGION`, or else `us-east-1`.
     pub region: String,
     /// A directory to keep everything in, so that clusters can share a bucket.
     pub prefix: String,
+    /// By default the credentials come from the `AWS_*` variables or the machine's role.
     pub access_key: Option<String>,
+    /// Goes with the access key.
     pub secret_key: Option<String>,
 }
 
@@ -159,14 +163,25 @@ fn classify(error: &object_store::Error, bucket: &str) -> BucketError {
         // A failed precondition arrives wrapped. A bare 409 gets the same name from the library,
         // but it means that two writes collided and perhaps neither was stored.
         Error::AlreadyExists { source, .. } if source.is::<Error>() => BucketError::AlreadyExists,
-        Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => BucketError::Denied(text),
-        _ if says(&["403 Forbidden", "401 Unauthorized"]) => BucketError::Denied(text),
+        Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
+            BucketError::Denied(brief(&text))
+        }
+        _ if says(&["403 Forbidden", "401 Unauthorized"]) => BucketError::Denied(brief(&text)),
         _ if says(&["SlowDown", "429 Too Many Requests"]) => BucketError::Throttled,
         _ if says(&["AuthorizationHeaderMalformed", "redirect", "501 Not Implemented"]) => {
-            BucketError::Misconfigured(text)
+            BucketError::Misconfigured(brief(&text))
         }
-        _ => BucketError::Unavailable(text),
+        _ => BucketError::Unavailable(brief(&text)),
     }
+}
+
+/// An operator reads this, so the library's preamble, the object's URL and the XML are left out.
+fn brief(text: &str) -> String {
+    let Some((_, answer)) = text.split_once("non-2xx status code: ") else { return text.into() };
+    let (status, body) = answer.split_once(": ").unwrap_or((answer, ""));
+    let message = body.split_once("<Message>").and_then(|(_, rest)| rest.split_once("</Message>"));
+    let message: String = message.map_or(body, |(message, _)| message).chars().take(300).collect();
+    format!("{status}: {message}")
 }
 
 #[async_trait]

@@ -99,7 +99,7 @@ async fn serve(args: &Args, layout: &Layout, children: &mut Children) -> Result<
     }
     loop {
         if let Err(death) = children.expect_alive() {
-            eprintln!("{death}");
+            eprintln!("{death}\nIt is not started again; its command is in cluster.json.");
         }
         sleep(LOOK_EVERY).await;
     }
@@ -160,9 +160,13 @@ fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout) {
     println!("  bootstrap  {bootstrap}");
     println!("  produce    echo hello | kcat -b {} -P -t scans", first.kafka);
     println!("  consume    kcat -b {} -C -t scans -e", first.kafka);
-    println!("  look       weir status --admin {}\n", first.admin);
+    println!("  watch      {0}  in a browser, or: weir status --admin {0}", first.admin);
+    if let [_, _, .., last] = &brokers[..] {
+        println!("  break      kill -9 {}  (broker {}; the others carry on)", last.pid, last.id);
+    }
+    println!("  logs       {}\n", layout.log("*").display());
     if !status.writable {
         println!("It is read-only until: weir resume --admin {}\n", first.admin);
     }
-    println!("Ctrl-C stops it.");
+    println!("Topics are created on first use. Ctrl-C stops it, and keeps the data.");
 }

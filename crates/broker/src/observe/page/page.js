@@ -16,6 +16,8 @@ const LATENCY = [
   { key: "disk", label: "log write p99", colour: "third" },
 ];
 
+const SLOWED_FROM = 0.7;
+
 const points = [];
 // By broker: its latest totals, and the rates that led up to them.
 const seen = new Map();
@@ -127,12 +129,14 @@ function drawVerdict({ status, totals }) {
   const unheard = status.brokers
     .filter((broker) => broker.up && !totals.some((it) => it.broker === broker.id))
     .map((broker) => `broker ${broker.id} did not answer at ${broker.admin}, so its figures are missing here`);
-  const notes = [...status.troubles, ...(status.changes ?? []), ...unheard];
+  const notes = [...status.troubles, ...status.changes, ...unheard];
   const thin = status.shards.filter((log) => log.in_sync.length < log.replicas.length).length;
   const replicas = thin ? `${plural(thin, "shard")} ${thin === 1 ? "is" : "are"} short of a replica.` : "";
 
   if (!status.caught_up || logs.some((log) => log.leader === null)) {
     say("bad", "Some requests are being refused.", "", notes);
+  } else if (status.shards.some((log) => log.fullness > SLOWED_FROM)) {
+    say("bad", "Producers are being held back.", "A log is filling faster than it is sealed.", notes);
   } else if (status.troubles.length || thin) {
     say("warn", "Needs attention.", `Every shard has a leader. ${replicas}`, notes);
   } else {
@@ -166,7 +170,7 @@ function replicasOf(log) {
 }
 
 function fullnessOf({ fullness }) {
-  const filled = element("i", fullness > 0.85 ? "bad" : fullness > 0.7 ? "warn" : "first");
+  const filled = element("i", fullness > 0.85 ? "bad" : fullness > SLOWED_FROM ? "warn" : "first");
   filled.style.width = `${Math.min(fullness, 1) * 100}%`;
   return element("span", "", element("span", "bar", filled), `${Math.round(fullness * 100)}%`);
 }

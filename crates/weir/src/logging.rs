@@ -1,0 +1,14 @@
+//! What the process says on standard error. `WEIR_LOG=debug` makes it say more.
+
+use std::io::{IsTerminal, stderr};
+
+use tracing_subscriber::EnvFilter;
+
+pub fn start(json: bool) {
+    let filter = EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| "warn,weir=info".into());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    match json {
+        true => logs.json().flatten_event(true).init(),
+        false => logs.with_ansi(stderr().is_terminal()).with_target(false).init(),
+    }
+}

@@ -1,0 +1,52 @@
+"""A broker's log is quiet, and says each trouble once when it begins and once when it ends."""
+
+import json
+import time
+
+from cluster import wait_until
+from traffic import Topic
+
+
+def test_a_trouble_is_logged_once_as_it_comes_and_once_as_it_goes(start_cluster):
+    cluster = start_cluster(shards=1, settings={"logging.json": "true", "seal.interval": "1s"})
+    topic = Topic(cluster)
+    leader = cluster.status()["shards"][0]["leader"]
+    follower = cluster.brokers[leader - 1]
+
+    def lines():
+        whole = (cluster.dir / f"broker-{leader}.log").read_text().split("\n")[:-1]
+        return [json.loads(line) for line in whole]
+
+    def levels(words):
+        return [line["level"] for line in lines() if words in line["message"]]
+
+    with topic.writing(per_second=200):
+        cluster.bucket.set_faults(down=True)
+        wait_until(lambda: levels("cannot seal"), "the warning")
+        time.sleep(5)
+        cluster.bucket.set_faults()
+        wait_until(lambda: "INFO" in levels("cannot seal"), "the all-clear")
+    assert levels("cannot seal") == ["WARN", "INFO"]
+    assert levels("(503 Service Unavailable: injected fault: down)"), "the cause is not readable"
+
+    gone = f"broker {follower.id} is down"
+    follower.kill()
+    wait_until(lambda: levels(gone), "the warning")
+    time.sleep(3)
+    follower.restart()
+    wait_until(lambda: "INFO" in levels(gone), "the all-clear")
+    assert levels(gone) == ["WARN", "INFO"]
+
+
+def test_a_working_broker_says_nothing(start_cluster):
+    cluster = start_cluster(brokers=1, settings={"seal.interval": "1s"})
+    topic, log = Topic(cluster), cluster.dir / "broker-0.log"
+    topic.write(10)
+    time.sleep(2)  # For the all-clear after a slow start.
+    before = log.read_text()
+    with topic.writing(per_second=200):
+        time.sleep(3)
+    topic.check()
+    topic.commit("auditors", 5)
+    cluster.wait_sealed()
+    assert log.read_text() == before
