@@ -3,7 +3,7 @@
 import json
 import time
 
-from cluster import wait_until
+from cluster import wait_until, weir
 from traffic import Topic
 
 
@@ -34,6 +34,7 @@ def test_a_trouble_is_logged_once_as_it_comes_and_once_as_it_goes(start_cluster)
     wait_until(lambda: levels(gone), "the warning")
     time.sleep(3)
     follower.restart()
+    assert "All is well" in weir("status", "--wait", f"--admin={follower.admin}")
     wait_until(lambda: "INFO" in levels(gone), "the all-clear")
     assert levels(gone) == ["WARN", "INFO"]
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use indicatif::ProgressBar;
 use weir_broker::{LogStatus, Status};
 use weir_records::BrokerId;
 
@@ -16,10 +17,14 @@ pub struct Args {
     admin: AdminArgs,
     #[arg(long)]
     json: bool,
+    /// First wait until all is well, as between the restarts of an upgrade
+    #[arg(long)]
+    wait: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (_, status) = args.admin.reach().await?;
+    let status =
+        if args.wait { until_well(&args.admin).await } else { args.admin.reach().await?.1 };
     if args.json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
@@ -28,6 +33,23 @@ pub async fn run(args: Args) -> Result<()> {
         print_troubles(&status);
     }
     Ok(())
+}
+
+async fn until_well(admin: &AdminArgs) -> Status {
+    let progress = ProgressBar::new_spinner();
+    loop {
+        progress.set_message(match admin.reach().await {
+            Ok((_, status)) if status.is_whole() && status.troubles.is_empty() => {
+                progress.finish_and_clear();
+                return status;
+            }
+            Ok((_, status)) => {
+                status.troubles.into_iter().next().unwrap_or("replicas are catching up".into())
+            }
+            Err(error) => error.to_string(),
+        });
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
 }
 
 fn print_brokers(status: &Status) {
