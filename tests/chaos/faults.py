@@ -12,10 +12,14 @@ import threading
 import time
 
 from chaos.network import BUCKET
-from chaos.plan import FLOOD
-from chaos.probe import Router, new_records
+from chaos.plan import FLOOD, SCANS
+from chaos.probe import Router, new_records, split
 
 FAULTS = {}
+
+
+class Unavailable(Exception):
+    """The fault cannot strike now, as when what it needs is in the hands of another."""
 
 
 def fault(weight=1):
@@ -223,8 +227,39 @@ def slow_network(nemesis):
     [slow] = nemesis.some(1)
     nemesis.stage.network.delays[slow] = nemesis.random.uniform(0.05, 0.6)
     nemesis.note(delays=dict(nemesis.stage.network.delays))
-    yield {slow}
+    yield set()
     nemesis.stage.network.delays.pop(slow, None)
+
+
+# The operator, whose changes go on in the background while other faults strike
+
+
+@fault(4)
+def move_partitions(nemesis):
+    for partition in nemesis.random.sample(SCANS, 3):
+        topic, index = split(partition)
+        shard = nemesis.random.randrange(nemesis.shards)
+        nemesis.ask("move", f"--topic={topic}", f"--partition={index}", f"--to={shard}")
+    yield set()
+
+
+@fault(2)
+def drain(nemesis):
+    if len(nemesis.stage.brokers) - len(nemesis.drained) <= 3:
+        raise Unavailable
+    [victim] = nemesis.some(1)
+    nemesis.drained.add(victim)
+    nemesis.ask("drain", f"--broker={victim}")
+    yield {victim}
+
+
+@fault()
+def add_shard(nemesis):
+    # Each one more makes every quota smaller.
+    if nemesis.shards >= len(nemesis.stage.brokers) + 2:
+        raise Unavailable
+    nemesis.ask("add-shards", f"--total={nemesis.shards + 1}")
+    yield set()
 
 
 # The bucket

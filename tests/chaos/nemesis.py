@@ -8,7 +8,7 @@ import contextlib
 import random
 import time
 
-from chaos.faults import FAULTS
+from chaos.faults import FAULTS, Unavailable
 from chaos.plan import LEDGERS, SCANS
 from chaos.probe import Router, new_records
 
@@ -18,18 +18,14 @@ PROGRESS_SECONDS = 45
 CAUGHT_UP_BYTES = 1_000_000
 
 
-class Unavailable(Exception):
-    """What the fault needs is in the hands of another."""
-
-
 class Nemesis:
     def __init__(self, stage, seed, names=None):
         self.stage, self.recorder = stage, stage.recorder
         self.random = random.Random(seed)
         self.faults = {name: FAULTS[name] for name in names or FAULTS}
-        self.taken = set()
+        self.taken, self.drained = set(), set()
         self.disk_destroyed = False
-        self.catalog_voters, self.placement = [], {}
+        self.catalog_voters, self.shards, self.placement = [], 1, {}
 
     def run(self, seconds):
         """Returns False if the cluster did not recover, after which more faults prove nothing."""
@@ -39,7 +35,7 @@ class Nemesis:
         return recovered
 
     def lone_fault(self):
-        with self.draw() as out:
+        with contextlib.suppress(Unavailable), self.draw() as out:
             time.sleep(self.random.uniform(0.5, 8))
             if out is not None:
                 spared = [
@@ -77,11 +73,15 @@ class Nemesis:
 
     def recover(self):
         self.expect_progress(SCANS, LEDGERS, self.others())
+        for broker in self.drained:
+            any(self.ask("drain", f"--broker={broker}", "--undo") for _ in range(20))
+        self.drained.clear()
         if not self.stage.settle(CAUGHT_UP_BYTES):
             return False
         self.disk_destroyed = False
         if status := self.stage.brokers[0].status():
             self.catalog_voters = status["catalog"]["replicas"]
+            self.shards = len(status["shards"])
         with Router(self.stage.target, self.recorder, "nemesis") as router:
             self.placement = router.any().placement(["scans"])
         return True
@@ -102,6 +102,11 @@ class Nemesis:
 
     def note(self, **details):
         self.notes.update(details)
+
+    def ask(self, *command):
+        """Asks for a change through any broker. In a storm it may well be refused."""
+        [broker] = self.some(1)
+        return self.stage.administer(broker, *command, "--no-wait", seconds=5)
 
     def others(self, *these):
         return [broker.id for broker in self.stage.brokers if broker.id not in these]

@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import random
 import socket
+import ssl
 import time
 import uuid
 
@@ -21,6 +22,8 @@ from kafka.protocol.metadata import FindCoordinatorRequest, FindCoordinatorRespo
 from kafka.protocol.metadata import MetadataRequest, MetadataResponse
 from kafka.protocol.producer import InitProducerIdRequest, InitProducerIdResponse
 from kafka.protocol.producer import ProduceRequest, ProduceResponse
+from kafka.protocol.sasl import SaslAuthenticateRequest, SaslAuthenticateResponse
+from kafka.protocol.sasl import SaslHandshakeRequest, SaslHandshakeResponse
 from kafka.record.default_records import DefaultRecordBatchBuilder
 from kafka.record.memory_records import MemoryRecords
 
@@ -73,15 +76,29 @@ class Probe:
 
     def exchange(self, request, response_type):
         """The response, or None if the connection failed or stayed silent."""
-        correlation_id = next(self.correlation_ids)
-        request.with_header(correlation_id, self.client)
         try:
-            self.socket = self.socket or self.target.connect(self.broker, PATIENCE_SECONDS)
-            self.socket.sendall(request.encode(header=True, framed=True))
-            frame = self.receive(int.from_bytes(self.receive(4), "big"))
+            if not self.socket:
+                self.socket = self.target.connect(self.broker, PATIENCE_SECONDS)
+                self.log_in()
+            return self.round_trip(request, response_type)
         except OSError:
             self.close()
             return None
+
+    def log_in(self):
+        if token := self.target.plain_token():
+            self.round_trip(
+                SaslHandshakeRequest(version=1, mechanism="PLAIN"), SaslHandshakeResponse
+            )
+            request = SaslAuthenticateRequest(version=1, auth_bytes=token)
+            answer = self.round_trip(request, SaslAuthenticateResponse)
+            assert answer.error_code == 0, f"a good login was refused: {answer}"
+
+    def round_trip(self, request, response_type):
+        correlation_id = next(self.correlation_ids)
+        request.with_header(correlation_id, self.client)
+        self.socket.sendall(request.encode(header=True, framed=True))
+        frame = self.receive(int.from_bytes(self.receive(4), "big"))
         response = response_type.decode(frame, version=request.API_VERSION, header=True)
         assert response.header.correlation_id == correlation_id, "an answer to another request"
         return response
@@ -251,7 +268,7 @@ class Probe:
 
 
 class Target:
-    """Where the brokers are and how to connect: the one place that knows about credentials."""
+    """Where the brokers are, and librdkafka's settings. Of those, probes heed TLS and SASL PLAIN."""
 
     def __init__(self, addresses, settings=None):
         self.addresses = list(addresses)  # Broker i is at addresses[i].
@@ -261,7 +278,14 @@ class Target:
         host, port = self.addresses[broker].rsplit(":", 1)
         connection = socket.create_connection((host, int(port)), seconds)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self.settings.get("security.protocol", "").upper().endswith("SSL"):
+            tls = ssl.create_default_context(cafile=self.settings.get("ssl.ca.location"))
+            return tls.wrap_socket(connection, server_hostname=host)
         return connection
+
+    def plain_token(self):
+        if "sasl.username" in self.settings:
+            return f"\0{self.settings['sasl.username']}\0{self.settings['sasl.password']}".encode()
 
 
 class Router(contextlib.AbstractContextManager):

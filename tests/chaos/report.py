@@ -29,14 +29,16 @@ def summary(history):
     minutes = (history.events[-1]["end"] - history.events[0]["end"]) / 60
     acknowledged = {key for event in history.successes("produce") for key, _ in event["sent"]}
     read = sum(len(event["records"]) for event in history.reads())
-    operations = sum(1 for _ in history.of(*RETRIABLE, "consume"))
-    yield f"{minutes:.1f} minutes, {operations} operations"
+    operations = sum(event["error"] is not None for event in history.of(*RETRIABLE))
+    yield f"{minutes:.1f} minutes, {operations} requests answered"
     yield f"{len(acknowledged)} records acknowledged, {read} read"
     faults = collections.Counter(event["name"] for event in history.of("fault"))
     yield f"{faults.total()} faults: {tally(faults)}"
     for op in RETRIABLE:
         codes = collections.Counter(event["error"] for event in history.of(op))
         yield f"  {op}: {tally(codes)}"
+    commands = (event["command"][0] for event in history.of("command") if event["worked"])
+    yield f"commands that worked: {tally(collections.Counter(commands))}"
     if waits := sorted(event["end"] - event["start"] for event in history.of("progress")):
         yield f"progress took {waits[len(waits) // 2]:.1f} s, and {waits[-1]:.1f} s at worst"
 

@@ -10,10 +10,10 @@ from chaos.probe import Router, new_records
 from chaos.stage import Stage
 
 
-def run(folder, port, seconds, seed, brokers=3, faults=None, settings=None):
+def run(folder, port, seconds, seed, brokers=3, faults=None, settings=None, secure=False):
     """Leaves the history in `folder`/history, for `check`."""
     recorder = Recorder(folder / "history", "nemesis")
-    with Stage(folder, port, brokers, recorder, settings or {}) as stage:
+    with Stage(folder, port, brokers, recorder, settings or {}, secure) as stage:
         stage.start()
         with load(stage.target, recorder):
             if not Nemesis(stage, seed, faults).run(seconds):
@@ -37,8 +37,7 @@ def lose_every_broker(stage):
     stage.start("restore")
     sweep(stage.target, stage.recorder, "restored")
 
-    resumed = stage.weir("resume", f"--admin=http://127.0.0.1:{stage.brokers[0].admin}")
-    assert resumed.returncode == 0, f"weir resume failed: {resumed.stderr}"
+    stage.administer(0, "resume", seconds=120)
     # No offset and no producer id from before may be handed out again.
     start, deadline = stage.recorder.now(), time.monotonic() + 60
     with Router(stage.target, stage.recorder, "resumed") as router:

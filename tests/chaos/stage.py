@@ -15,7 +15,7 @@ from functools import partial
 
 from chaos.network import BUCKET, Network, owner
 from chaos.probe import Target
-from cluster import WEIR, http, wait_until
+from cluster import ROOT, WEIR, http, wait_until
 
 LOG_CAPACITY = 64_000_000
 # Small and quick, so that sealing, truncation and cold reads never rest.
@@ -28,6 +28,20 @@ SETTINGS = {
     "bucket.access_key": "weir",
     "bucket.secret_key": "weir-local",
 }
+
+
+def make_secrets(folder):
+    """The settings of a secured cluster, and those of its clients."""
+    flags = subprocess.check_output([ROOT / "scripts/secrets", folder], text=True).split()
+    settings = dict(flag.removeprefix("--set=").split("=", 1) for flag in flags)
+    login = {
+        "security.protocol": "SASL_SSL",
+        "ssl.ca.location": settings["tls.certificate"],
+        "sasl.mechanism": "PLAIN",
+        "sasl.username": "admin",
+        "sasl.password": (folder / "admin-password").read_text().strip(),
+    }
+    return {**settings, "auth.encrypt_peers": True}, login
 
 
 class Process:
@@ -115,8 +129,10 @@ class Broker(Process):
 
 
 class Stage(contextlib.AbstractContextManager):
-    def __init__(self, folder, port, count, recorder, settings):
+    def __init__(self, folder, port, count, recorder, settings, secure):
         self.recorder = recorder
+        secured, login = make_secrets(folder / "secrets") if secure else ({}, {})
+        self.secret = [f"--secret-file={secured['auth.secret_file']}"] if secure else []
         self.network = Network()
         self.brokers = [
             Broker(id, folder, range(port + id, port + 100, 20), recorder) for id in range(count)
@@ -130,9 +146,9 @@ class Stage(contextlib.AbstractContextManager):
             f"--listen=127.0.0.1:{bucket_port}",
         ]
         self.bucket = Process("the bucket", command, folder / "bucket.log", recorder)
-        self.target = Target(f"127.0.0.1:{broker.kafka}" for broker in self.brokers)
+        self.target = Target([f"127.0.0.1:{broker.kafka}" for broker in self.brokers], login)
         for broker in self.brokers:
-            broker.configure(self.brokers, {**SETTINGS, **settings})
+            broker.configure(self.brokers, {**SETTINGS, **secured, **settings})
             caller = partial(self.caller, broker.peer_relay)
             self.network.relay(broker.peer_relay, broker.peer, broker.id, caller)
             self.network.relay(broker.bucket_relay, bucket_port, BUCKET, lambda _, b=broker: b.id)
@@ -176,8 +192,18 @@ class Stage(contextlib.AbstractContextManager):
                     most = used
                     self.recorder.record("disk", bytes=used, capacity=LOG_CAPACITY, of=broker.id)
 
-    def weir(self, *arguments):
-        return subprocess.run([WEIR, *arguments], capture_output=True, text=True, timeout=600)
+    def weir(self, *arguments, seconds=600):
+        return subprocess.run([WEIR, *arguments], capture_output=True, text=True, timeout=seconds)
+
+    def administer(self, broker, *command, seconds):
+        """Returns whether the command is known to have worked."""
+        start, worked, said = self.recorder.now(), False, "no answer"
+        admin = f"--admin=http://127.0.0.1:{self.brokers[broker].admin}"
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            done = self.weir(*command, admin, *self.secret, seconds=seconds)
+            worked, said = done.returncode == 0, done.stdout + done.stderr
+        self.recorder.record("command", start, command=command, worked=worked, said=said)
+        return worked
 
     def set_bucket_faults(self, **faults):
         http(f"{self.bucket_url}/_weir/faults", "PUT", faults)
@@ -196,7 +222,7 @@ class Stage(contextlib.AbstractContextManager):
         )
 
     def settle(self, unsealed_bytes, seconds=120):
-        """Waits for every broker to see every replica in sync and sealing caught up, or says why not."""
+        """Waits until all brokers see all replicas in sync, no change going on, and little unsealed."""
 
         def whole(log):
             return log["leader"] is not None and set(log["in_sync"]) >= set(log["replicas"])
@@ -204,7 +230,8 @@ class Stage(contextlib.AbstractContextManager):
         def settled(status):
             return (
                 status
-                and status["shards"]
+                and status["caught_up"]
+                and not status["changes"]
                 and all(map(whole, [status["catalog"], *status["shards"]]))
                 and all(shard["unsealed_bytes"] <= unsealed_bytes for shard in status["shards"])
             )
