@@ -181,3 +181,17 @@ mod tests {
         assert!(proposals.expire(now).eq([(Purpose::Unwatched, Refusal::FateUnknown)]));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_news_of_a_leader_does_not_strand_a_command() {
+        let (now, mut proposals) = (Moment::START, Proposals::new(Life(1)));
+        proposals.reached(Term(3));
+        proposals.propose(now, Command::Resume, Purpose::Unwatched);
+        assert_eq!(proposals.due(now, Term(2)).count(), 0);
+        assert_eq!(proposals.due(now, Term(3)).count(), 1);
+    }
+}

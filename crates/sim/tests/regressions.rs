@@ -1,0 +1,81 @@
+//! The bugs that the simulator has found.
+//!
+//! Any change to the broker gives a seed another run. So each test keeps the faults that mattered,
+//! and tries enough seeds that several of them failed before the fix.
+
+use std::thread::available_parallelism;
+use std::time::Duration;
+
+use weir_node::{PlanRules, SealRules};
+use weir_sim::Act::{LoseTheBucket, Recover, Storm, Strike, Wait};
+use weir_sim::Fault::*;
+use weir_sim::{Act, Fault, Plan, run_many};
+
+fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+fn quiet(seed: u64, faults: &[Fault], acts: &[Act]) -> Plan {
+    Plan {
+        brokers: 5,
+        client_rest_ms: 400,
+        planner: PlanRules::default(),
+        faults: faults.to_vec(),
+        fault_gap_ms: 300,
+        acts: acts.to_vec(),
+        ends_in_a_restore: false,
+        ..Plan::of(seed)
+    }
+}
+
+fn passes(seeds: u64, plan: impl Fn(u64) -> Plan + Sync) {
+    let mut failures = Vec::new();
+    run_many(0..seeds, available_parallelism().map_or(1, usize::from), plan, |run| {
+        failures.extend(run.failure.map(|failure| (run.seed, failure)));
+    });
+    assert!(failures.is_empty(), "{} seeds failed, such as {:?}", failures.len(), failures[0]);
+}
+
+#[test]
+fn a_backlog_of_small_ranges_drains_under_load() {
+    passes(3, |seed| Plan {
+        shards: 1,
+        log_capacity: 1 << 20,
+        seal: SealRules { size: 4096, interval: ms(1000) },
+        largest_record: 3000,
+        client_rest_ms: 60,
+        ..quiet(seed, &[], &[Recover, LoseTheBucket, Wait(ms(5000)), Recover])
+    });
+}
+
+#[test]
+fn a_power_loss_while_shards_are_seeded_needs_no_operator() {
+    passes(60, |seed| {
+        let acts = [Wait(ms(100 + 5 * seed)), Strike(PowerLossEverywhere), Wait(ms(50))];
+        Plan { longest_fsync_ms: 20, ..quiet(seed, &[], &acts) }
+    });
+}
+
+#[test]
+fn a_shard_that_is_moved_before_it_is_seeded_still_starts() {
+    passes(20, |seed| Plan { fault_gap_ms: 10, ..quiet(seed, &[MoveReplicas], &[Storm(ms(600))]) });
+}
+
+#[test]
+fn a_voter_that_is_wiped_while_a_shard_moves_away_does_not_keep_the_others_mute() {
+    let faults = [Wipe, Wipe, MoveReplicas, MoveReplicas, MoveReplicas, PowerLossEverywhere];
+    passes(30, |seed| quiet(seed, &faults, &[Recover, Wait(ms(800)), Storm(ms(2500))]));
+}
+
+#[test]
+fn a_founder_rolled_back_to_when_it_was_alone_starts_no_second_catalog() {
+    // The first storm only takes the backups.
+    let acts = [Storm(ms(20)), Recover, Wait(ms(800)), Strike(RollBack), Wait(ms(2000))];
+    passes(60, |seed| Plan { brokers: 3, fault_gap_ms: 3, ..quiet(seed, &[RollBack], &acts) });
+}
+
+#[test]
+fn a_removed_voter_finds_out_from_a_leader_that_it_never_knew() {
+    let faults = [MoveReplicas, MoveReplicas, Kill];
+    passes(40, |seed| quiet(seed, &faults, &[Recover, Storm(ms(3000))]));
+}
