@@ -61,6 +61,12 @@ request was malformed and to read the broker's logs. From v3 the code is now
 at least name the transactional id. Up to v2 it stays `TRANSACTIONAL_ID_AUTHORIZATION_FAILED`, at
 which librdkafka and aiokafka stop at once. sarama tries 50 times, for five seconds, first.
 
+## Still open
+In one run on two busy cores, KafkaJS's consumer read every record through three failovers, having
+restarted itself once (so it can do that without lingering, too), and then never returned from
+`disconnect()`. It logged no request timeout in those 120 s, which points at the client, but the
+cause has not been found.
+
 ## Smaller things
 - librdkafka silently stops compressing if it dislikes a broker's versions, and no consumer shows
   batches. So the suite reads each topic back with a hand-made Fetch and looks at the codec.
