@@ -68,7 +68,8 @@ impl Catalog {
         }
         self.check_placed()?;
         self.check_registered(&[broker].into())?;
-        let staying = self.brokers.len() - self.roster.draining.len() - 1;
+        let staying =
+            self.brokers.keys().filter(|&&it| it != broker && !self.is_draining(it)).count();
         let needed = self.shards.values().map(|info| info.replicas.len()).max().unwrap_or(1);
         if staying < needed {
             return Err(Rejection::TooFewBrokers { staying, needed });
