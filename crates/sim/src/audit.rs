@@ -29,7 +29,10 @@ async fn audit(world: &Rc<World>) {
     let is_idle = async || cluster.processes().all(|process| process.desk.is_idle()).then_some(());
     world.eventually("every request is answered", is_idle).await;
 
-    let catalog = world.eventually("a broker serves", async || cluster.catalog()).await;
+    let at_rest = async || cluster.catalog().filter(|catalog| catalog.moves().is_empty());
+    let catalog = world.eventually("a broker serves, and every move has ended", at_rest).await;
+    let tenures = catalog.topics().flat_map(|topic| &topic.tenures);
+    world.counts.borrow_mut().partitions_moved = tenures.map(|it| u64::from(it.moves)).sum();
     world.oracle.borrow().topics.check(&catalog);
     world.oracle.borrow().records.check_none_is_missing(&catalog);
     let partitions = catalog.topics().flat_map(|topic| topic.partitions());

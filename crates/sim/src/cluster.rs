@@ -28,14 +28,16 @@ pub struct Cluster {
 impl Cluster {
     /// Writes the catalog to one empty machine, starts them all, and sends the clients there.
     pub fn begin(world: &Rc<World>, catalog: &Catalog) {
-        let ids = (1..=catalog.founding().brokers).map(BrokerId);
+        let founders = catalog.founding().brokers;
+        let ids = (1..=founders + world.plan.latecomers).map(BrokerId);
         let machines = ids.map(|id| Machine::new(world, id)).collect();
         let cluster = Rc::new(Self { machines, ..Self::default() });
-        let first = world.dice.pick(&cluster.machines);
+        let first = world.dice.pick(&cluster.machines[..founders.into()]);
         let (mut log, _) = first.open_log(world).expect("an empty disk opens");
         log.write(&first_changes(first.id, catalog)).expect("a sound disk takes a write");
         for machine in &cluster.machines {
-            machine.start_after(world, &cluster, world.dice.millis_of_any_scale(200));
+            let most = if machine.id.0 > founders { 8000 } else { 200 };
+            machine.start_after(world, &cluster, world.dice.millis_of_any_scale(most));
         }
         world.clusters.borrow_mut().push(cluster);
     }
@@ -81,14 +83,17 @@ impl Cluster {
                 && catalog.brokers().contains_key(&machine.id)
                 && !catalog.is_draining(machine.id)
         };
+        self.machines.iter().all(is_well) && self.has_what_it_wants(&catalog)
+    }
+
+    pub fn has_what_it_wants(&self, catalog: &Catalog) -> bool {
         let has = |log, members: BTreeSet<_>, voters: BTreeSet<_>| {
             self.report(log).is_some_and(|report| {
                 BTreeSet::from_iter(report.members) == members
                     && BTreeSet::from_iter(report.in_sync).is_superset(&voters)
             })
         };
-        self.machines.iter().all(is_well)
-            && has(LogId::Catalog, catalog.brokers().keys().copied().collect(), catalog.voters())
+        has(LogId::Catalog, catalog.brokers().keys().copied().collect(), catalog.voters())
             && catalog.shards().iter().all(|(&shard, info)| {
                 let replicas = BTreeSet::from_iter(info.replicas.iter().copied());
                 has(LogId::Shard(shard, info.incarnation), replicas.clone(), replicas)

@@ -13,7 +13,7 @@ use weir_records::{Life, LogId};
 use crate::clients::{self, admin};
 use crate::cluster::Cluster;
 use crate::world::World;
-use crate::{faults, storm};
+use crate::{Fault, faults, reshaping, storm};
 
 /// Survivors go on acknowledging, sealing and deleting for as long as they can.
 pub async fn restore(world: &Rc<World>, with_survivors: bool) {
@@ -61,10 +61,15 @@ fn resume_soon(world: &Rc<World>) {
 }
 
 pub async fn revive(world: &Rc<World>) {
-    // The operator must know who the shard's members are, so no move may be under way.
+    // The operator must know who the shard's members are, so no replica may be moving.
     faults::calm(world);
     sleep(Duration::from_secs(1)).await;
     storm::recover(world).await;
+    if world.plan.faults.contains(&Fault::MovePartitions) {
+        reshaping::move_partitions(world);
+        sleep(world.dice.millis_of_any_scale(400)).await;
+        storm::recover(world).await;
+    }
     let (cluster, dice) = (world.cluster(), &world.dice);
     let catalog = cluster.catalog().expect("the cluster is whole");
     let (&shard, info) = dice.pick(&Vec::from_iter(catalog.shards()));

@@ -19,34 +19,57 @@ enum Command {
         seeds: u64,
         #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, usize::from))]
         threads: usize,
+        #[command(flatten)]
+        plans: Plans,
     },
     /// Runs one seed, and prints all that happens in it
-    Replay { seed: u64 },
+    Replay {
+        seed: u64,
+        #[command(flatten)]
+        plans: Plans,
+    },
+}
+
+#[derive(Clone, Copy, clap::Args)]
+struct Plans {
+    /// Keeps the cluster changing shape: joins, repairs, drains and moving partitions
+    #[arg(long)]
+    reshaping: bool,
+}
+
+impl Plans {
+    fn of(self, seed: u64) -> Plan {
+        if self.reshaping { Plan::reshaping(seed) } else { Plan::of(seed) }
+    }
 }
 
 fn main() -> ExitCode {
     let failures = match Command::parse() {
-        Command::Run { from, seeds, threads } => run_range(from, seeds, threads),
-        Command::Replay { seed } => replay(seed),
+        Command::Run { from, seeds, threads, plans } => run_range(from, seeds, threads, plans),
+        Command::Replay { seed, plans } => replay(plans.of(seed)),
     };
     if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_range(from: u64, seeds: u64, threads: usize) -> usize {
+fn run_range(from: u64, seeds: u64, threads: usize, plans: Plans) -> usize {
     let (mut failures, mut counts) = (0, Counts::default());
-    run_many(from..from.saturating_add(seeds), threads, Plan::of, |run| {
-        counts += run.counts;
-        if let Some(failure) = run.failure {
-            failures += 1;
-            println!("seed {} {}", run.seed, failure.lines().next().unwrap_or_default());
-        }
-    });
+    run_many(
+        from..from.saturating_add(seeds),
+        threads,
+        |seed| plans.of(seed),
+        |run| {
+            counts += run.counts;
+            if let Some(failure) = run.failure {
+                failures += 1;
+                println!("seed {} {}", run.seed, failure.lines().next().unwrap_or_default());
+            }
+        },
+    );
     println!("{failures} of {seeds} seeds failed. {counts:?}");
     failures
 }
 
-fn replay(seed: u64) -> usize {
-    let plan = Plan::of(seed);
+fn replay(plan: Plan) -> usize {
     println!("{plan:?}");
     let run = run(plan, true);
     println!("{}\nfingerprint {}", run.failure.as_deref().unwrap_or("passed"), run.fingerprint);

@@ -22,6 +22,8 @@ const HASTY_PLANNER: PlanRules = PlanRules {
 pub struct Plan {
     pub seed: u64,
     pub brokers: u16,
+    /// So many more start a few seconds after the others, and join.
+    pub latecomers: u16,
     pub shards: u16,
     /// Of the first topic.
     pub partitions: u32,
@@ -61,6 +63,10 @@ pub enum Act {
     },
     /// A majority loses one shard's log, and the operator revives it.
     Revive,
+    /// A broker dies or is drained, and the others take over all that it held.
+    LoseABroker {
+        is_drained: bool,
+    },
 }
 
 impl Plan {
@@ -72,6 +78,7 @@ impl Plan {
         Self {
             seed,
             brokers: dice.within(3..=5),
+            latecomers: 0,
             shards: dice.within(1..=4),
             partitions: dice.within(1..=6),
             log_capacity: dice.pick(&[1 << 20, 1 << 20, 2 << 20, 4 << 20]),
@@ -91,6 +98,28 @@ impl Plan {
             ends_in_a_restore: dice.chance(0.1),
             waits_for_fsync: true,
         }
+    }
+
+    /// The seed's plan for a cluster that keeps changing shape, so that most of its faults and
+    /// disasters strike in the middle of a move.
+    pub fn reshaping(seed: u64) -> Self {
+        let (mut plan, dice) = (Self::of(seed), Dice::new(seed.rotate_left(32) ^ 1));
+        (plan.shards, plan.latecomers) = (plan.shards.max(2), dice.within(0..=1));
+        plan.planner = PlanRules { repair_after: dice.millis(0..=3000), ..HASTY_PLANNER };
+        let more = [Fault::MovePartitions, Fault::MovePartitions, Fault::Drain, Fault::AddShard];
+        plan.faults.extend((0..plan.faults.len()).map(|_| dice.pick(&more)));
+        for act in std::mem::take(&mut plan.acts) {
+            if matches!(act, Act::Restore { .. } | Act::LoseTheBucket) {
+                let wait = Act::Wait(dice.millis_of_any_scale(400));
+                plan.acts.extend([Act::Strike(Fault::MovePartitions), wait]);
+            }
+            plan.acts.push(act);
+        }
+        if dice.chance(0.3) {
+            let loss = Act::LoseABroker { is_drained: dice.chance(0.5) };
+            plan.acts.extend([loss, Act::Storm(dice.millis(0..=3000))]);
+        }
+        plan
     }
 }
 

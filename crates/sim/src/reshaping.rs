@@ -7,6 +7,7 @@ use weir_catalog::{Catalog, Command};
 use weir_node::Request;
 use weir_records::ShardId;
 
+use crate::storm;
 use crate::world::World;
 
 const MOST_SHARDS: usize = 5;
@@ -51,6 +52,31 @@ pub fn undrain(world: &World) {
         let is_out = |&broker: &_| catalog.is_draining(broker) || catalog.is_retired(broker);
         brokers.into_iter().find(is_out).map(Command::Undrain)
     });
+}
+
+/// One broker goes, and the cluster must come to do without it.
+pub async fn lose_a_broker(world: &Rc<World>, is_drained: bool) {
+    storm::recover(world).await;
+    let cluster = world.cluster();
+    if cluster.machines.len() <= 3 {
+        return;
+    }
+    let lost = world.dice.pick(&cluster.machines);
+    if !is_drained {
+        lost.kill(world, &cluster);
+    }
+    let is_done = async || {
+        // Each time, since a drain that was ordered or undone in a storm may take effect late.
+        order(world, |catalog| {
+            let mut others = cluster.machines.iter().map(|it| it.id).filter(|&it| it != lost.id);
+            let stray = others.find(|&it| catalog.is_draining(it) || catalog.is_retired(it));
+            stray.map(Command::Undrain).or(is_drained.then_some(Command::Drain(lost.id)))
+        });
+        let catalog = cluster.catalog().filter(|it| !is_drained || it.is_retired(lost.id))?;
+        (!catalog.relies_on(lost.id) && cluster.has_what_it_wants(&catalog)).then_some(())
+    };
+    world.eventually("the cluster does without a broker", is_done).await;
+    world.counts.borrow_mut().brokers_replaced += 1;
 }
 
 fn any_shard(world: &World, catalog: &Catalog) -> ShardId {

@@ -27,6 +27,7 @@ pub async fn play(world: Rc<World>) {
             Act::LoseTheBucket => world.bucket.store.set_faults(Faults { down: true, ..healthy() }),
             Act::Recover => recover(&world).await,
             Act::Restore { with_survivors } => disaster::restore(&world, with_survivors).await,
+            Act::LoseABroker { is_drained } => reshaping::lose_a_broker(&world, is_drained).await,
             Act::Revive => disaster::revive(&world).await,
         }
     }

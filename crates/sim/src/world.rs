@@ -47,6 +47,8 @@ pub struct Counts {
     pub uploads_interrupted: u64,
     pub disks_harmed: u64,
     pub disasters: u64,
+    pub partitions_moved: u64,
+    pub brokers_replaced: u64,
     pub acknowledged: u64,
     pub refused_as_full: u64,
     pub tail_reads: u64,
@@ -150,6 +152,8 @@ impl AddAssign for Counts {
         self.uploads_interrupted += more.uploads_interrupted;
         self.disks_harmed += more.disks_harmed;
         self.disasters += more.disasters;
+        self.partitions_moved += more.partitions_moved;
+        self.brokers_replaced += more.brokers_replaced;
         self.acknowledged += more.acknowledged;
         self.refused_as_full += more.refused_as_full;
         self.tail_reads += more.tail_reads;

@@ -24,6 +24,19 @@ fn every_promise_holds_through_hundreds_of_storms() {
 }
 
 #[test]
+fn every_promise_holds_while_the_cluster_keeps_changing_shape() {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    let threads = available_parallelism().map_or(1, usize::from);
+    run_many(0..SEEDS / 2, threads, Plan::reshaping, |run| {
+        counts += run.counts;
+        failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+    });
+    let failures = failures.join("\n");
+    assert!(failures.is_empty(), "`weir-sim replay --reshaping SEED` shows each:\n{failures}");
+    assert!(counts.partitions_moved > SEEDS && counts.brokers_replaced > SEEDS / 20, "{counts:?}");
+}
+
+#[test]
 fn one_seed_gives_one_run() {
     for seed in 0..20 {
         assert_eq!(run(Plan::of(seed), false), run(Plan::of(seed), false));

@@ -53,6 +53,8 @@ struct Partition {
     start_shown: Offset,
     /// The highest start that anybody has asked for.
     start_asked: Offset,
+    /// The highest that a batch or a lookup has shown.
+    epoch: Term,
 }
 
 struct Seen {
@@ -68,6 +70,7 @@ pub struct Expected {
     pub era: Era,
     start: Offset,
     end: Offset,
+    epoch: Term,
 }
 
 fn stretch(offset: Offset) -> u64 {
@@ -120,7 +123,7 @@ impl Records {
     pub fn expect(&mut self, partition: PartitionId) -> Expected {
         let (era, known) = (self.era, self.of(partition));
         let end = known.promised.values().last().copied().unwrap_or_default();
-        Expected { partition, era, start: known.start_shown, end }
+        Expected { partition, era, start: known.start_shown, end, epoch: known.epoch }
     }
 
     /// A read was told that the partition holds `bounds`.
@@ -139,6 +142,13 @@ impl Records {
         let known = self.of(id);
         raise(&mut known.promised, end);
         known.start_shown = known.start_shown.max(start);
+    }
+
+    /// Clients ignore a leader whose epoch is lower than one that they have seen.
+    pub fn leader_epoch(&mut self, expected: Expected, epoch: Term) {
+        let Expected { partition, epoch: before, .. } = expected;
+        assert!(epoch >= before, "the leader epoch of {partition} fell from {before} to {epoch}");
+        self.of(partition).epoch = self.of(partition).epoch.max(epoch);
     }
 
     /// A start may pass only records that were deleted on purpose or have expired.
@@ -289,6 +299,7 @@ impl Records {
         let seen = seen.entry(base).or_insert(Seen { id, end, epoch });
         seen.epoch = seen.epoch.or(epoch);
         assert!(epoch.is_none() || epoch == seen.epoch, "P4: {id:?} has two leader epochs");
+        self.of(partition).epoch = self.of(partition).epoch.max(epoch.unwrap_or_default());
         end
     }
 
