@@ -77,12 +77,19 @@ class History:
     def successes(self, *ops):
         return (event for event in self.of(*ops) if event["error"] == 0)
 
+    def placed(self):
+        """The acks that name an offset.
+
+        librdkafka gives none when it takes a later batch's ack for that of one whose answer it lost.
+        """
+        return (event for event in self.successes("produce") if event["offset"] is not None)
+
     def reads(self):
         return (event for event in self.of("fetch", "consume") if event.get("records"))
 
     def sightings(self):
         """(event, offset, key, checksum) for each record that was acknowledged or read."""
-        for event in self.successes("produce"):
+        for event in self.placed():
             for offset, (key, checksum) in enumerate(event["sent"], event["offset"]):
                 yield event, offset, key, checksum
         for event in self.reads():
@@ -101,7 +108,7 @@ def proven_end(event):
     if event.get("error", 0) != 0:
         return None
     match event["op"]:
-        case "produce":
+        case "produce" if event["offset"] is not None:
             return event["offset"] + len(event["sent"])
         case "latest":
             return event["offset"]
@@ -125,6 +132,11 @@ def nothing_acknowledged_or_seen_is_lost(history):
             missing = first_missing((e for e in reads if e["partition"] == partition), end)
             if missing is not None:
                 yield f"{sweep['client']} did not get {partition} at {missing} of {end}", [proof]
+        keys = {record[1] for event in reads for record in event["records"]}
+        for event in history.successes("produce"):
+            unplaced = event["offset"] is None and event["end"] < sweep["start"]
+            if unplaced and not all(key in keys for key, _ in event["sent"]):
+                yield f"{sweep['client']} did not get this record", [event]
 
 
 @claim
@@ -182,12 +194,12 @@ def reads_are_dense(history):
 
 @claim
 def offsets_follow_the_order_of_sending(history):
-    for event in history.successes("produce"):
+    for event in history.placed():
         first = min(history.attempts[event["sent"][0][0]], key=lambda attempt: attempt["start"])
         end, proof = history.end_before(first)
         if event["offset"] < max(end, 0):
             yield f"given {event['offset']}, though the end was already {end}", [proof, event]
-    numbered = (event for event in history.successes("produce") if "number" in event)
+    numbered = (event for event in history.placed() if "number" in event)
     last = {}
     for event in sorted(numbered, key=lambda event: event["number"]):
         previous = last.get(stream := (event["client"], event["partition"]))

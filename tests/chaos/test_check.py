@@ -44,6 +44,7 @@ UNKNOWN_C = produce(10, C, -1, error=7)
 BROKEN = {
     "nothing_acknowledged_or_seen_is_lost": {
         "an ack": sweep(10, {0: A}, "later"),
+        "an ack without an offset": [produce(10, C, None), *sweep(12, {0: A, 1: B}, "later")],
         "a record seen but never acknowledged": [
             UNKNOWN_C,
             fetch(11, 2, {2: C}),
@@ -141,6 +142,7 @@ ALLOWED = {
         produce(11, C, 2),
         fetch(12, 2, {2: C}),
     ],
+    "an ack has no offset": [produce(10, C, None), *sweep(12, {0: A, 1: B, 2: C}, "later")],
     "a resend gets its first offset": [produce(10, A, 0)],
     "an answer misses a concurrent write": [produce(10, C, 2), answer("latest", 10.2, 2)],
     "a slow bucket gives an empty fetch": [fetch(10, 0, {})],
