@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -13,8 +14,12 @@ use bytes::Bytes;
 use weir_records::crc32c;
 use weir_tier::{Bucket, BucketError, Faults, Listed, MemoryBucket, OBJECTS};
 
+pub const ARCHIVE: &str = "archive/";
+
 pub struct WatchedBucket {
     pub store: MemoryBucket,
+    /// Ranges are then uploaded and recorded, but never sealed.
+    pub refuses_the_archive: AtomicBool,
     checksums: Mutex<BTreeMap<String, u32>>,
 }
 
@@ -22,7 +27,12 @@ impl WatchedBucket {
     pub fn new(seed: u64) -> Self {
         let store = MemoryBucket::new(seed);
         store.set_faults(healthy());
-        Self { store, checksums: Mutex::default() }
+        Self { store, refuses_the_archive: false.into(), checksums: Mutex::default() }
+    }
+
+    pub fn heal(&self) {
+        self.store.set_faults(healthy());
+        self.refuses_the_archive.store(false, Ordering::Relaxed);
     }
 }
 
@@ -38,6 +48,9 @@ impl Bucket for WatchedBucket {
             let checksum = crc32c(&parts.concat());
             let first = *self.checksums.lock().unwrap().entry(key.into()).or_insert(checksum);
             assert_eq!(first, checksum, "I6: two different objects were both named {key}");
+        }
+        if key.starts_with(ARCHIVE) && self.refuses_the_archive.load(Ordering::Relaxed) {
+            return Err(BucketError::Throttled);
         }
         self.store.create(key, parts).await
     }

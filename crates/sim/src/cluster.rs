@@ -10,7 +10,8 @@ use weir_catalog::Catalog;
 use weir_node::{LogReport, View, first_changes};
 use weir_records::{BrokerId, LogId};
 
-use crate::faults::{Trap, Victim};
+use crate::faults::Trap;
+use crate::harm::Victim;
 use crate::machine::Machine;
 use crate::network::Network;
 use crate::process::Process;
@@ -119,9 +120,12 @@ impl Cluster {
     }
 }
 
-/// A trouble with the bucket says nothing about the broker's replicas.
+/// A trouble with the bucket or with sealing says nothing about the broker's replicas.
 fn has_rejoined(me: BrokerId, view: &View) -> bool {
-    let is_of_a_log =
-        |trouble: &String| trouble.starts_with("catalog") || trouble.starts_with("shard");
+    let is_of_a_log = |trouble: &String| {
+        (trouble.starts_with("catalog") || trouble.starts_with("shard"))
+            && !trouble.contains(": sealing is behind")
+            && !trouble.contains(": cannot seal")
+    };
     view.brokers.get(&me).is_some_and(|own| own.ready && !own.troubles.iter().any(is_of_a_log))
 }

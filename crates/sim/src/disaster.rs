@@ -10,6 +10,7 @@ use weir_catalog::Command;
 use weir_log::Change;
 use weir_records::{Life, LogId};
 
+use crate::bucket::ARCHIVE;
 use crate::clients::{self, admin};
 use crate::cluster::Cluster;
 use crate::world::World;
@@ -19,7 +20,7 @@ use crate::{Fault, faults, reshaping, storm};
 pub async fn restore(world: &Rc<World>, with_survivors: bool) {
     let old = world.cluster();
     // A cluster that has archived nothing has left nothing to restore.
-    if !world.bucket.store.keys().iter().any(|key| key.starts_with("archive/")) {
+    if !world.bucket.store.keys().iter().any(|key| key.starts_with(ARCHIVE)) {
         return;
     }
     world.counts.borrow_mut().disasters += 1;

@@ -1,7 +1,4 @@
 //! Everything that can go wrong short of a disaster. Each fault ends by itself after a while.
-//!
-//! Invariant: these stay within what P1 promises. Only one broker at a time has a disk that has
-//! lost something, and another's turn comes only when every log is whole again.
 
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
@@ -20,8 +17,6 @@ use crate::reshaping;
 use crate::world::World;
 
 const LONGEST_FAULT_MS: u64 = 5000;
-/// By then, what leaders say of a broker is about its present life.
-const REPORTS_ARE_FRESH_AFTER: Duration = Duration::from_millis(700);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -34,6 +29,8 @@ pub enum Fault {
     KillAfterUpload,
     Wipe,
     RollBack,
+    /// The trap of I12: a broker forgets a commit while the only other that has it is down.
+    Ambush,
     FlipBits,
     LoseFile,
     FailFsync,
@@ -48,18 +45,11 @@ pub enum Fault {
     BucketErrors,
     BucketSlow,
     BucketDown,
+    ArchiveDown,
     MoveReplicas,
     MovePartitions,
     AddShard,
     Drain,
-}
-
-/// The one broker whose disk may have lost something.
-#[derive(Clone, Copy)]
-pub struct Victim {
-    broker: BrokerId,
-    /// Rot can lie unnoticed for any length of time, so nothing shows that it has been mended.
-    has_rot: bool,
 }
 
 /// Waits for the next broker that has finished an upload, and has yet to record it.
@@ -70,15 +60,15 @@ pub enum Trap {
 }
 
 /// One fault, at one machine, for one while.
-struct Strike<'a> {
-    world: &'a Rc<World>,
-    cluster: Rc<Cluster>,
-    machine: Rc<Machine>,
-    lasts: Duration,
+pub struct Strike<'a> {
+    pub world: &'a Rc<World>,
+    pub cluster: Rc<Cluster>,
+    pub machine: Rc<Machine>,
+    pub lasts: Duration,
 }
 
 impl Fault {
-    pub const ALL: [Self; 27] = [
+    pub const ALL: [Self; 29] = [
         Self::Kill,
         Self::Leave,
         Self::PowerLoss,
@@ -88,6 +78,7 @@ impl Fault {
         Self::KillAfterUpload,
         Self::Wipe,
         Self::RollBack,
+        Self::Ambush,
         Self::FlipBits,
         Self::LoseFile,
         Self::FailFsync,
@@ -102,6 +93,7 @@ impl Fault {
         Self::BucketErrors,
         Self::BucketSlow,
         Self::BucketDown,
+        Self::ArchiveDown,
         Self::MoveReplicas,
         Self::MovePartitions,
         Self::AddShard,
@@ -128,6 +120,7 @@ impl Fault {
             Self::KillAfterUpload => strike.cluster.trap.set(Some(Trap::Kill)),
             Self::Wipe => strike.harm_disk(false, Strike::wipe),
             Self::RollBack => strike.harm_disk(false, Strike::roll_back),
+            Self::Ambush => strike.harm_disk(false, Strike::ambush),
             Self::FlipBits => strike.harm_disk(true, Strike::flip_bits),
             Self::LoseFile => strike.harm_disk(true, Strike::lose_file),
             Self::FailFsync => strike.machine.disk.fail_next_sync(),
@@ -142,6 +135,7 @@ impl Fault {
             Self::BucketErrors => strike.spoil_bucket(bucket_errors(world), 2),
             Self::BucketSlow => strike.spoil_bucket(slow_bucket(world), 2),
             Self::BucketDown => strike.spoil_bucket(dead_bucket(world), 4),
+            Self::ArchiveDown => strike.refuse_the_archive(),
             Self::MoveReplicas => reshaping::move_replicas(world),
             Self::MovePartitions => reshaping::move_partitions(world),
             Self::AddShard => reshaping::add_shard(world),
@@ -166,7 +160,7 @@ pub fn spring_trap(world: &Rc<World>, cluster: &Rc<Cluster>, machine: &Rc<Machin
 pub fn calm(world: &Rc<World>) {
     world.note(format_args!("CALM"));
     world.call_off_faults();
-    world.bucket.store.set_faults(healthy());
+    world.bucket.heal();
     for cluster in world.clusters.borrow().iter() {
         cluster.trap.take();
         cluster.network.weather.take();
@@ -186,7 +180,7 @@ pub fn calm(world: &Rc<World>) {
 }
 
 impl Strike<'_> {
-    fn kill(&self) {
+    pub fn kill(&self) {
         self.machine.kill(self.world, &self.cluster);
         self.machine.start_after(self.world, &self.cluster, self.lasts);
     }
@@ -236,73 +230,12 @@ impl Strike<'_> {
         self.world.after(self.lasts, move |_| process.resume());
     }
 
-    fn harm_disk(self, is_rot: bool, harm: impl FnOnce(&Self)) {
-        let is_fresh = |machine: &Rc<Machine>| {
-            let since = machine.process().map(|process| process.running_since.get());
-            let since = since.map(|since| since.max(machine.stalled_until.get()));
-            since.is_some_and(|since| since.elapsed() > REPORTS_ARE_FRESH_AFTER)
-        };
-        let is_whole = self.cluster.is_whole() && self.cluster.machines.iter().all(is_fresh);
-        let victim = match self.cluster.victim.get() {
-            Some(victim) if victim.has_rot || !is_whole => victim,
-            _ if is_whole => Victim { broker: self.machine.id, has_rot: false },
-            _ => return,
-        };
-        self.cluster.victim.set(Some(Victim { has_rot: victim.has_rot || is_rot, ..victim }));
-        self.world.note(format_args!("{} is the victim", victim.broker));
-        self.world.counts.borrow_mut().disks_harmed += 1;
-        harm(&Self { machine: self.cluster.machine(victim.broker).clone(), ..self });
-    }
-
-    /// With a reboot, the mark is gone too.
-    fn kill_and_perhaps_reboot(&self) {
-        self.machine.is_losing_power.set(self.world.dice.chance(0.5));
-        self.kill();
-    }
-
-    fn wipe(&self) {
-        self.kill_and_perhaps_reboot();
-        self.machine.disk.wipe();
-    }
-
-    fn roll_back(&self) {
-        self.kill_and_perhaps_reboot();
-        let backups = self.machine.backups.borrow();
-        if !backups.is_empty() {
-            self.machine.disk.roll_back(&backups[self.world.dice.within(0..backups.len())]);
-        }
-    }
-
-    fn flip_bits(&self) {
-        let (disk, dice) = (&self.machine.disk, &self.world.dice);
-        for (name, size) in dice.shuffled(disk.files()).into_iter().take(dice.within(1..=8)) {
-            disk.flip_bit(&name, dice.within(0..=size));
-        }
-        if dice.chance(0.5) {
-            self.kill_and_perhaps_reboot();
-        }
-    }
-
-    fn lose_file(&self) {
-        let (disk, dice) = (&self.machine.disk, &self.world.dice);
-        if dice.chance(0.7) {
-            self.kill_and_perhaps_reboot();
-        }
-        match dice.shuffled(disk.files()).pop() {
-            Some((name, size)) if dice.chance(0.5) => {
-                disk.truncate_file(&name, dice.within(0..=size))
-            }
-            Some((name, _)) => disk.remove_file(&name),
-            None => {}
-        }
-    }
-
     fn fill_disk(self) {
         self.machine.disk.set_full(true);
         self.world.after(self.lasts, move |_| self.machine.disk.set_full(false));
     }
 
-    fn brokers(&self) -> impl Iterator<Item = BrokerId> {
+    pub fn brokers(&self) -> impl Iterator<Item = BrokerId> {
         self.cluster.machines.iter().map(|machine| machine.id)
     }
 
@@ -317,7 +250,7 @@ impl Strike<'_> {
         });
     }
 
-    fn cut(&self, is_cut: impl Fn(BrokerId, BrokerId) -> bool) {
+    pub fn cut(&self, is_cut: impl Fn(BrokerId, BrokerId) -> bool) {
         let until = Instant::now() + self.lasts;
         let cut = Cut { until, holds_messages: self.world.dice.chance(0.3) };
         let links = self.brokers().flat_map(|from| self.brokers().map(move |to| (from, to)));
@@ -354,11 +287,16 @@ impl Strike<'_> {
         }
     }
 
+    fn refuse_the_archive(self) {
+        self.world.bucket.refuses_the_archive.store(true, Ordering::Relaxed);
+        self.world.after(self.lasts * 2, |world| world.bucket.heal());
+    }
+
     fn spoil_bucket(self, faults: Faults, times_as_long: u32) {
         self.world.note(format_args!("the bucket has {faults:?}"));
         self.world.bucket.store.set_faults(faults);
         let wait = self.lasts * times_as_long;
-        self.world.after(wait, |world| world.bucket.store.set_faults(healthy()));
+        self.world.after(wait, |world| world.bucket.heal());
     }
 }
 

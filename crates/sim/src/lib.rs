@@ -18,6 +18,7 @@ mod desk;
 mod dice;
 mod disaster;
 mod faults;
+mod harm;
 mod keeper;
 mod machine;
 mod network;

@@ -57,6 +57,8 @@ pub enum Act {
     LoseTheBucket,
     /// Faults end, and every log gets all its replicas back in sync.
     Recover,
+    /// No log is left more than half full, though the clients go on.
+    CatchUp,
     /// A new cluster is restored from the bucket and resumed. The old one is lost, or runs on.
     Restore {
         with_survivors: bool,
@@ -129,7 +131,11 @@ fn acts(dice: &Dice) -> Vec<Act> {
     let storm = || Act::Storm(dice.millis(3000..=12_000) / (disasters + 1));
     for _ in 0..disasters {
         let restore = Act::Restore { with_survivors: dice.chance(0.4) };
-        acts.extend([storm(), dice.pick(&[restore, Act::Revive])]);
+        acts.push(storm());
+        if dice.chance(0.3) {
+            acts.extend([Act::Strike(Fault::ArchiveDown), Act::Wait(dice.millis(0..=1500))]);
+        }
+        acts.push(dice.pick(&[restore, Act::Revive]));
     }
     if dice.chance(0.1) {
         acts.extend([Act::LoseTheBucket, Act::Wait(dice.millis(0..=20_000))]);

@@ -27,6 +27,7 @@ use crate::{faults, keeper};
 
 /// A node that asks to be polled again this often in one instant would burn a core.
 const MOST_TURNS_AT_ONCE: u32 = 10_000;
+const PEERS_ARE_HEARD_AFTER: Duration = Duration::from_millis(2);
 
 pub struct Process {
     pub id: BrokerId,
@@ -161,7 +162,11 @@ impl Threads {
             let now = Moment::START + uptime;
 
             let mut events = process.desk.take_events();
-            while let Some((from, message)) = machine.inbound.borrow_mut().take_arrived(instant) {
+            // Clients may be heard first after a pause, before the news that another leads.
+            let hears_at = process.running_since.get() + PEERS_ARE_HEARD_AFTER;
+            while instant >= hears_at
+                && let Some((from, message)) = machine.inbound.borrow_mut().take_arrived(instant)
+            {
                 events.push(Event::Message(from, message));
             }
             if !events.is_empty() || wake <= now {
@@ -177,7 +182,8 @@ impl Threads {
                 continue;
             }
             let due = instant + (wake - now).div_f64(clock_rate) + Duration::from_nanos(2);
-            let due = machine.inbound.borrow().next_arrival().map_or(due, |first| first.min(due));
+            let due =
+                machine.inbound.borrow().next_arrival().map_or(due, |at| at.max(hears_at).min(due));
             if alarm.deadline() != due {
                 alarm.as_mut().reset(due);
             }

@@ -26,6 +26,7 @@ pub async fn play(world: Rc<World>) {
             Act::Wait(lasts) => sleep(lasts).await,
             Act::LoseTheBucket => world.bucket.store.set_faults(Faults { down: true, ..healthy() }),
             Act::Recover => recover(&world).await,
+            Act::CatchUp => catch_up(&world).await,
             Act::Restore { with_survivors } => disaster::restore(&world, with_survivors).await,
             Act::LoseABroker { is_drained } => reshaping::lose_a_broker(&world, is_drained).await,
             Act::Revive => disaster::revive(&world).await,
@@ -41,6 +42,15 @@ pub async fn recover(world: &Rc<World>) {
         world.cluster().is_whole().then_some(())
     };
     world.eventually("every log is whole", is_whole).await;
+}
+
+async fn catch_up(world: &World) {
+    let has_room = async || {
+        let views: Vec<_> =
+            world.cluster().processes().map(|process| process.desk.view()).collect();
+        views.iter().flat_map(|view| view.logs.values()).all(|log| log.fullness < 0.5).then_some(())
+    };
+    world.eventually("the backlog is sealed", has_room).await;
 }
 
 async fn storm(world: &Rc<World>, lasts: Duration) {

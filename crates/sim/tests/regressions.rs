@@ -7,7 +7,7 @@ use std::thread::available_parallelism;
 use std::time::Duration;
 
 use weir_node::{PlanRules, SealRules};
-use weir_sim::Act::{LoseTheBucket, Recover, Storm, Strike, Wait};
+use weir_sim::Act::{CatchUp, LoseTheBucket, Recover, Storm, Strike, Wait};
 use weir_sim::Fault::*;
 use weir_sim::{Act, Fault, Plan, run_many};
 
@@ -44,7 +44,7 @@ fn a_backlog_of_small_ranges_drains_under_load() {
         seal: SealRules { size: 4096, interval: ms(1000) },
         largest_record: 3000,
         client_rest_ms: 60,
-        ..quiet(seed, &[], &[Recover, LoseTheBucket, Wait(ms(5000)), Recover])
+        ..quiet(seed, &[], &[Recover, LoseTheBucket, Wait(ms(5000)), Recover, CatchUp])
     });
 }
 
