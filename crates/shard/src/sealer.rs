@@ -116,7 +116,7 @@ impl Sealer {
                     continue;
                 }
                 None if memory > self.rules.size * 3 / 2 => return None,
-                None => tail.contents(now, to).ok()?.runs(&retention_class),
+                None => tail.contents_to_upload(now, to).ok()?.runs(&retention_class),
             };
             self.stages.insert(to, Stage::Uploading(runs.clone()));
             return Some(SealStep::Upload(range, runs));

@@ -16,7 +16,7 @@ use crate::{Contents, Limit, ReadBack, Records, Shard, Verdict};
 /// were a little behind at the cut need not go to the disk or the bucket.
 const IDLE_STAY: Duration = Duration::from_secs(1);
 /// Readers of a long backlog take turns. Each range stays for long enough to have been worth it,
-/// and no longer: the sealer waits in the same line, and small ranges come many to a second.
+/// and no longer: the sealer waits for that too, and small ranges come many to a second.
 const STAY_PER_MIB: Duration = Duration::from_millis(1);
 /// Long enough for whoever asked for the range to look again.
 const LEAST_STAY: Duration = Duration::from_millis(15);
@@ -93,8 +93,18 @@ impl Tail {
         self.closed.extend(contents.map(closed));
     }
 
+    /// For the sealer, who goes first. Otherwise the more readers a backlog had, the slower it
+    /// would drain.
+    pub fn contents_to_upload(&mut self, now: Moment, to: LogIndex) -> Result<&Contents, Loading> {
+        if !self.closed.iter().any(|range| range.to == to) && self.wanted.front() != Some(&to) {
+            self.wanted.retain(|&wanted| wanted != to);
+            self.wanted.push_front(to);
+        }
+        self.contents(now, to)
+    }
+
     /// The records of the closed range that ends at `to`.
-    pub fn contents(&mut self, now: Moment, to: LogIndex) -> Result<&Contents, Loading> {
+    fn contents(&mut self, now: Moment, to: LogIndex) -> Result<&Contents, Loading> {
         let Some(range) = self.closed.iter_mut().find(|range| range.to == to) else {
             if !self.wanted.contains(&to) {
                 self.wanted.push_back(to);
