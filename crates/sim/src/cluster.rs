@@ -120,12 +120,9 @@ impl Cluster {
     }
 }
 
-/// A trouble with the bucket or with sealing says nothing about the broker's replicas.
+/// A trouble with the bucket says nothing about the broker's replicas.
 fn has_rejoined(me: BrokerId, view: &View) -> bool {
-    let is_of_a_log = |trouble: &String| {
-        (trouble.starts_with("catalog") || trouble.starts_with("shard"))
-            && !trouble.contains(": sealing is behind")
-            && !trouble.contains(": cannot seal")
-    };
+    let is_of_a_log =
+        |trouble: &String| trouble.starts_with("catalog") || trouble.starts_with("shard");
     view.brokers.get(&me).is_some_and(|own| own.ready && !own.troubles.iter().any(is_of_a_log))
 }
