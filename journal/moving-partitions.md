@@ -56,6 +56,10 @@ would be at risk.
 
 ## What the tests found
 
+The simulator found nothing in the move itself: 3,000 seeds of `--reshaping`, with 17,861 moves and 1,520
+restores and revivals. To see that it could, three bugs were planted, each for 200 seeds: no shift of the
+epoch failed 100, producers left behind 88, and a released source that still answers reads only 1.
+
 Eight stock clients followed their partitions round the shards at the first try. KafkaJS lost records
 every time, with no gap in what its consumer read. The cause is in its producer: a retry passes over
 each broker that has answered part of that send, so a partition whose leader moved to one of those is
