@@ -1,11 +1,12 @@
 """/metrics tells the truth, and the alert rules that rest on it fire when they should."""
 
 import re
+import shutil
 import subprocess
 from collections import Counter
 from pathlib import Path
 
-from cluster import ROOT, http, wait_until
+from cluster import ROOT, http, wait_until, weir
 from traffic import Topic
 
 ALERTS = ROOT / "deploy/alerts.yml"
@@ -83,6 +84,22 @@ def test_lag_is_exact_wherever_a_group_and_its_partition_are_led(start_cluster):
     assert sum("weir_group_lag{" in scrape(broker) for broker in cluster.brokers) > 1
     for broker in cluster.brokers:
         promtool("check", "metrics", text=scrape(broker))
+
+
+def test_the_hole_after_a_restore_is_no_lag(start_cluster):
+    cluster = start_cluster(brokers=1, settings={"seal.interval": "1s"})
+    topic = Topic(cluster, partitions=1)
+    topic.write(10)
+    topic.commit("billing", 4)
+    topic.write(10)
+    cluster.wait_sealed()
+    (broker,) = cluster.brokers
+    cluster.stop()
+    shutil.rmtree(broker.data_dir)
+    cluster.start("--restore")
+    weir("resume", f"--dir={cluster.dir}")
+    topic.write(5)
+    wait_for(cluster, 'weir_group_lag{group="billing"}', lambda lag: lag == 21)
 
 
 def test_a_log_that_fills_shows_why_and_how_soon(start_cluster):

@@ -141,6 +141,12 @@ mod tests {
     }
 
     #[test]
+    fn the_example_configuration_is_accepted() {
+        let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/broker.toml");
+        Overrides::read(Path::new(file)).unwrap().settings().unwrap().check().unwrap();
+    }
+
+    #[test]
     fn a_bad_value_is_an_error_that_names_its_key() {
         let error = assign(&["seal.interval=soon"]).unwrap_err().to_string();
         assert!(error.contains("seal.interval"), "{error}");

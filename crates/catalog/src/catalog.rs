@@ -4,6 +4,7 @@
 //! an `Arc`, and a command copies only the parts that it changes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -171,6 +172,11 @@ impl Catalog {
     /// `offset` itself, or the end of the archived hole that it is in.
     pub fn past_holes(&self, partition: PartitionId, offset: Offset) -> Offset {
         self.span(partition).map_or(offset, |span| span.past_holes(offset, self.archive.through))
+    }
+
+    /// How many records there are among `offsets`, which must not run past the partition's end.
+    pub fn count_records(&self, partition: PartitionId, offsets: Range<Offset>) -> u64 {
+        self.span(partition).map_or(0, |span| span.count(offsets, self.archive.through))
     }
 
     /// The users and the ACLs.

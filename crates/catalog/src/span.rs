@@ -4,6 +4,8 @@
 //! nobody is shown a hole before it is archived, or a second disaster could forget it after the
 //! offsets beyond it had been handed out.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use weir_records::{CatalogVersion, Offset};
 
@@ -38,6 +40,13 @@ impl Span {
         self.shown(archived).fold(offset, |offset, hole| {
             if (hole.from..hole.to).contains(&offset) { hole.to } else { offset }
         })
+    }
+
+    pub fn count(&self, offsets: Range<Offset>, archived: CatalogVersion) -> u64 {
+        let (start, end) = (offsets.start.max(self.start), offsets.end);
+        let among = |from: Offset, to: Offset| to.min(end).0.saturating_sub(from.max(start).0);
+        let holes = self.shown(archived).map(|hole| among(hole.from, hole.to));
+        holes.fold(among(start, end), u64::saturating_sub)
     }
 
     fn shown(&self, archived: CatalogVersion) -> impl Iterator<Item = &Hole> {

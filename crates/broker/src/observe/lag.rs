@@ -21,7 +21,7 @@ pub(super) struct Ends<'a> {
 pub(super) struct Lag {
     pub group: String,
     pub topics: BTreeSet<String>,
-    /// Offsets still to be read, over the partitions for which the group has committed.
+    /// Records still to be read, over the partitions for which the group has committed.
     pub lag: u64,
 }
 
@@ -31,12 +31,11 @@ impl<'a> Ends<'a> {
         Self { catalog, heard }
     }
 
-    /// How many of the partition's offsets there are from `offset` on.
+    /// How many records the partition has from `offset` on.
     pub fn after(&self, partition: PartitionId, offset: Offset) -> u64 {
-        let Some(start) = self.catalog.start(partition) else { return 0 };
         let sealed = || self.catalog.history().sealed_end(partition);
         let end = self.heard.get(&partition).copied().unwrap_or_else(sealed);
-        end.0.saturating_sub(self.catalog.past_holes(partition, offset.max(start)).0)
+        self.catalog.count_records(partition, offset..end)
     }
 
     /// The `most` groups that are furthest behind.

@@ -132,7 +132,7 @@ fn groups(out: &mut Exposition, view: &View, own: &Reading, others: &[Reading]) 
     let ends = Ends::new(&view.catalog, others.iter().chain([own]));
     let lags = ends.worst(own.groups.iter(), MOST_GROUPS);
     out.family("weir_groups", "Groups that this broker coordinates.").is(own.groups.len());
-    out.family("weir_group_lag", "Offsets still to be read, for the groups furthest behind.")
+    out.family("weir_group_lag", "Records still to be read, for the groups furthest behind.")
         .by("group", lags.iter().map(|it| (&it.group, it.lag)));
     out.family("weir_backward_commits", "Members' commits below the stored offset, all ignored.")
         .is(own.backward_commits);

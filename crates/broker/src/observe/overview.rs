@@ -31,7 +31,7 @@ pub(super) struct Overview {
 struct TopicRow {
     name: String,
     partitions: usize,
-    offsets: u64,
+    records: u64,
     retention_s: Option<u64>,
 }
 
@@ -40,7 +40,7 @@ impl Overview {
         let ends = Ends::new(&view.catalog, &readings);
         let mut topics: Vec<_> = view.catalog.topics().map(|it| TopicRow::of(it, &ends)).collect();
         let topic_count = topics.len();
-        topics.sort_unstable_by(|a, b| b.offsets.cmp(&a.offsets).then(a.name.cmp(&b.name)));
+        topics.sort_unstable_by(|a, b| b.records.cmp(&a.records).then(a.name.cmp(&b.name)));
         topics.truncate(MOST_ROWS);
         let groups = readings.iter().flat_map(|reading| reading.groups.iter());
         Self {
@@ -64,7 +64,7 @@ impl TopicRow {
         Self {
             name: topic.name.clone(),
             partitions: topic.shards.len(),
-            offsets: partitions.map(|id| ends.after(id, Offset(0))).fold(0, u64::saturating_add),
+            records: partitions.map(|id| ends.after(id, Offset(0))).fold(0, u64::saturating_add),
             retention_s: topic.settings.retention.map(|kept| kept.as_secs()),
         }
     }

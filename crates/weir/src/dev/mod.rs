@@ -160,7 +160,8 @@ fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout) {
     println!("  bootstrap  {bootstrap}");
     println!("  produce    echo hello | kcat -b {} -P -t scans", first.kafka);
     println!("  consume    kcat -b {} -C -t scans -e", first.kafka);
-    println!("  watch      {0}  in a browser, or: weir status --admin {0}", first.admin);
+    println!("  watch      {}  (in a browser)", first.admin);
+    println!("  look       weir status --admin {}", first.admin);
     if let [_, _, .., last] = &brokers[..] {
         println!("  break      kill -9 {}  (broker {}; the others carry on)", last.pid, last.id);
     }

@@ -193,8 +193,8 @@ function drawLists({ topics, topic_count, groups, group_count }) {
   const counted = (rows, all, order) => (rows.length < all ? `${rows.length} of ${all}, ${order}` : all ? `${all}, ${order}` : "none yet");
   byId("topic-count").textContent = counted(topics, topic_count, "the largest first");
   byId("group-count").textContent = counted(groups, group_count, "the furthest behind first");
-  table("topics", 1, ["Topic", "Partitions", "Kept for", "Offsets"], topics.map((it) =>
-    [it.name, it.partitions, it.retention_s === null ? "ever" : period(it.retention_s), it.offsets.toLocaleString("en")]));
+  table("topics", 1, ["Topic", "Partitions", "Kept for", "Records"], topics.map((it) =>
+    [it.name, it.partitions, it.retention_s === null ? "ever" : period(it.retention_s), it.records.toLocaleString("en")]));
   table("groups", 2, ["Group", "Reads", "Lag"], groups.map((it) =>
     [it.group, it.topics.length > 1 ? plural(it.topics.length, "topic") : it.topics.join(), it.lag.toLocaleString("en")]));
 }
