@@ -180,11 +180,6 @@ mod tests {
         proposals.reached(Term(2));
         assert!(proposals.expire(now).eq([(Purpose::Unwatched, Refusal::FateUnknown)]));
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
 
     #[test]
     fn old_news_of_a_leader_does_not_strand_a_command() {
