@@ -13,6 +13,7 @@ mod targets;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
@@ -21,6 +22,7 @@ use rand::{Rng, SeedableRng};
 pub use targets::TARGETS;
 
 pub const ROUND: u64 = 2000;
+pub static ROUND_UNDER_WAY: AtomicU64 = AtomicU64::new(0);
 /// A batch may inflate to 64 MiB, in a buffer that doubles, beside zstd's window of 128 MiB.
 const MOST_BYTES: usize = 320 << 20;
 /// Inputs that were accepted are changed further, up to this many of them.
@@ -59,6 +61,7 @@ pub fn fuzz(start: Start, first_round: u64, inputs: u64) -> Tally {
         if tally.inputs >= inputs {
             break;
         }
+        ROUND_UNDER_WAY.store(round, Ordering::Relaxed);
         tally.play(&mut *start(round), round);
     }
     tally

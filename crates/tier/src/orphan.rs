@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use weir_records::encoding::Undecodable;
 use weir_records::{Generation, Incarnation};
 
 use crate::index::{Child, IndexContents, live_children, read_index};
@@ -99,6 +100,10 @@ impl<'a> Judge<'a> {
         };
         if toward(&children, key).is_some_and(|child| self.history.is_swept(&child.witness)) {
             children = live_children(self.history, &read_index(self.bucket, index).await?);
+        }
+        // Or the search could go round in circles.
+        if children.iter().any(|child| child.object.key.kind.level() >= index.key.kind.level()) {
+            return Err(ReadFailure::Unreadable(index.key, Undecodable::Malformed));
         }
         let child = toward(&children, key);
         self.remembered.push_front((index.key, children));
