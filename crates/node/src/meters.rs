@@ -106,7 +106,7 @@ impl From<Refusal> for Reason {
             Refusal::CatchingUp => Self::CatchingUp,
             Refusal::UnknownPartition => Self::UnknownPartition,
             Refusal::OutOfRange => Self::OutOfRange,
-            Refusal::OutOfOrder => Self::OutOfOrder,
+            Refusal::OutOfOrder | Refusal::StaleSequence => Self::OutOfOrder,
             Refusal::UnknownProducer { .. } => Self::UnknownProducer,
             Refusal::StaleProducerEpoch => Self::StaleProducerEpoch,
         }

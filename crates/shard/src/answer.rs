@@ -36,8 +36,10 @@ pub enum Refusal {
     CatchingUp,
     UnknownPartition,
     OutOfRange,
-    /// The batch is neither the producer's next nor one of its last five.
+    /// The batch skips ahead of the producer's next.
     OutOfOrder,
+    /// The batch starts before the producer's next, but is not one of its last five.
+    StaleSequence,
     /// The batch is not a producer's first, and that producer may have been forgotten.
     UnknownProducer {
         start: Offset,

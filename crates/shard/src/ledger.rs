@@ -153,6 +153,7 @@ impl Ledger {
                 Admission::New => self.producer_count += partition.producers.len() - known,
                 Admission::Duplicate(base) => return Verdict::Duplicate(Appended { base, start }),
                 Admission::OutOfOrder => return Verdict::Refused(Refusal::OutOfOrder),
+                Admission::StaleSequence => return Verdict::Refused(Refusal::StaleSequence),
                 Admission::Forgotten => {
                     return Verdict::Refused(Refusal::UnknownProducer { start });
                 }

@@ -27,6 +27,7 @@ pub(crate) enum Admission {
     New,
     Duplicate(Offset),
     OutOfOrder,
+    StaleSequence,
     Forgotten,
     StaleEpoch,
 }
@@ -104,7 +105,9 @@ impl Producer {
     fn admit(&mut self, batch: Written, now: Uptime) -> Admission {
         let last = self.recent[0];
         // Sequence numbers wrap from 2³¹ - 1 to zero.
-        if batch.first == last.first.wrapping_add_unsigned(last.count) & i32::MAX {
+        let next = last.first.wrapping_add_unsigned(last.count);
+        let skipped = batch.first.wrapping_sub(next) & i32::MAX;
+        if skipped == 0 {
             self.recent.copy_within(..REMEMBERED - 1, 1);
             self.recent[0] = batch;
             self.last_seen = now;
@@ -112,8 +115,11 @@ impl Producer {
         }
         let same =
             |earlier: &&Written| (earlier.first, earlier.count) == (batch.first, batch.count);
-        let repeated = self.recent.iter().find(same);
-        repeated.map_or(Admission::OutOfOrder, |earlier| Admission::Duplicate(earlier.base))
+        match self.recent.iter().find(same) {
+            Some(earlier) => Admission::Duplicate(earlier.base),
+            None if skipped <= i32::MAX / 2 => Admission::OutOfOrder,
+            None => Admission::StaleSequence,
+        }
     }
 }
 
@@ -134,8 +140,8 @@ mod tests {
             assert_eq!(send(&mut producers, 0, batch * 2, 2), New);
         }
         assert_eq!(send(&mut producers, 0, 2, 2), Duplicate(Offset(1002)));
-        assert_eq!(send(&mut producers, 0, 0, 2), OutOfOrder);
-        assert_eq!(send(&mut producers, 0, 10, 1), OutOfOrder);
+        assert_eq!(send(&mut producers, 0, 0, 2), StaleSequence);
+        assert_eq!(send(&mut producers, 0, 10, 1), StaleSequence);
         assert_eq!(send(&mut producers, 0, 13, 1), OutOfOrder);
     }
 

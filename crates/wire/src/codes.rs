@@ -16,6 +16,10 @@ use crate::produce::Unfit;
 /// The only answer to InitProducerId at which every client gives up at once.
 pub const NO_TRANSACTIONS: Code = Code::TransactionalIdAuthorizationFailed;
 
+/// For a batch that is out of order only because the one before it was refused.
+pub const BEHIND_A_REFUSAL: (Code, &str) =
+    (Code::NotEnoughReplicas, "the batch before this one was refused; send both again");
+
 /// Clients retry this, and keep their position.
 pub const COLD_SEARCH_FAILED: Code = Code::KafkaStorageError;
 
@@ -55,7 +59,7 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
         Refusal::FateUnknown => (Code::RequestTimedOut, None),
         Refusal::UnknownPartition => (Code::UnknownTopicOrPartition, None),
         Refusal::OutOfRange => (Code::OffsetOutOfRange, None),
-        Refusal::OutOfOrder => (Code::OutOfOrderSequenceNumber, None),
+        Refusal::OutOfOrder | Refusal::StaleSequence => (Code::OutOfOrderSequenceNumber, None),
         Refusal::UnknownProducer { .. } => (Code::UnknownProducerId, None),
         Refusal::StaleProducerEpoch => (Code::InvalidProducerEpoch, None),
     }
@@ -88,7 +92,10 @@ fn batch(bad: BadBatch) -> Code {
 /// The refusals that only a produce can earn.
 macro_rules! about_producers {
     () => {
-        Refusal::OutOfOrder | Refusal::UnknownProducer { .. } | Refusal::StaleProducerEpoch
+        Refusal::OutOfOrder
+            | Refusal::StaleSequence
+            | Refusal::UnknownProducer { .. }
+            | Refusal::StaleProducerEpoch
     };
 }
 

@@ -15,6 +15,7 @@ mod codes;
 mod connection;
 mod dispatch;
 mod fetch;
+mod gaps;
 mod groups;
 mod leaders;
 mod metadata;
@@ -23,6 +24,7 @@ mod produce;
 mod producer_id;
 mod security;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +37,7 @@ pub use security::Security;
 
 use connection::{Budget, ReadBuffer};
 use fetch::Sessions;
+use gaps::Gaps;
 
 #[derive(Clone, Debug)]
 pub struct WireConfig {
@@ -79,6 +82,7 @@ pub struct Wire<B> {
     budget: Budget,
     read_buffer: ReadBuffer,
     sessions: Sessions,
+    gaps: RefCell<Gaps>,
 }
 
 impl<B: Backend> Wire<B> {
@@ -88,6 +92,7 @@ impl<B: Backend> Wire<B> {
             budget: Budget::new(config.thread_bytes),
             read_buffer: ReadBuffer::default(),
             sessions: Sessions::new(config.session_bytes),
+            gaps: RefCell::new(Gaps::new()),
             config,
         })
     }

@@ -14,12 +14,13 @@ use smallvec::SmallVec;
 use weir_access::{Operation, Resource};
 use weir_catalog::TimestampType;
 use weir_node::{Appended, Refusal, Reply, Request};
-use weir_records::{BadBatch, Batch, BatchRules, Offset, PartitionId, Timestamp};
+use weir_records::{BadBatch, Batch, BatchRules, BatchView, Offset, PartitionId, Timestamp};
 
 use crate::api::Frame;
 use crate::call::{Client, mismatched};
 use crate::codec::{Malformed, Writer, put_size};
 use crate::codes::{self, Code};
+use crate::gaps::{Gaps, Stream};
 use crate::leaders::{self, locate};
 use crate::{Backend, Closed, Wire};
 
@@ -147,6 +148,7 @@ impl<B: Backend> Producing<B> {
         &mut self,
         cx: &mut Context,
         wire: &Wire<B>,
+        client: &Client,
         out: &mut Vec<u8>,
     ) -> Poll<Result<(), Closed>> {
         let results = match &mut self.answer {
@@ -157,7 +159,7 @@ impl<B: Backend> Producing<B> {
             None => Vec::new(),
         };
         if self.request.acks != 0 {
-            self.request.respond(results, wire, out);
+            self.request.respond(results, wire, client, out);
         } else if results.iter().flatten().count() < self.request.parts.len() {
             return Poll::Ready(Err(Closed::UnacknowledgedProduceFailed));
         }
@@ -170,6 +172,7 @@ impl Produce {
         &self,
         results: Vec<Result<Appended, Refusal>>,
         wire: &Wire<B>,
+        client: &Client,
         out: &mut Vec<u8>,
     ) {
         let (start, version) = (out.len(), self.frame.version);
@@ -182,7 +185,10 @@ impl Produce {
             writer.string(&self.frame.bytes[parts[0].topic.clone()]);
             writer.count(parts.len());
             for part in parts {
-                let outcome = self.outcome(part, &mut results);
+                let mut outcome = self.outcome(part, &mut results);
+                if outcome.code.is_some() {
+                    self.mind_the_gap(&mut wire.gaps.borrow_mut(), client, part, &mut outcome);
+                }
                 outcome.write(&mut writer, part.index, version);
                 let hint = outcome.code.filter(|_| version >= 10).and_then(|code| {
                     let (view, topic) = (wire.backend.view(), part.topic_in(&self.frame));
@@ -209,6 +215,24 @@ impl Produce {
         }
         let size = out.len() - start;
         put_size(&mut out[start..], size);
+    }
+
+    /// Excuses a gap that an earlier refusal made, and notes the gap that this one makes.
+    #[cold]
+    fn mind_the_gap(&self, gaps: &mut Gaps, client: &Client, part: &Part, outcome: &mut Outcome) {
+        let Some(batch) = BatchView::first_of(&self.frame.bytes[part.batch.clone()]) else {
+            return;
+        };
+        let topic = part.topic_in(&self.frame);
+        let stream = Stream { connection: client.connection, topic, index: part.index };
+        if outcome.skips && gaps.excuse(stream, batch) {
+            let (code, message) = codes::BEHIND_A_REFUSAL;
+            *outcome =
+                Outcome { code: Some(code), message: Some(message.into()), ..Outcome::default() };
+        }
+        if outcome.code.is_some_and(|code| code.is_retriable()) {
+            gaps.open(stream, batch);
+        }
     }
 
     fn outcome(
@@ -241,6 +265,7 @@ impl Produce {
                     code: Some(code),
                     message: message.map(String::from),
                     start,
+                    skips: matches!(refusal, Refusal::OutOfOrder | Refusal::UnknownProducer { .. }),
                     ..Outcome::default()
                 }
             }
@@ -262,6 +287,8 @@ struct Outcome {
     base: Option<Offset>,
     start: Option<Offset>,
     append_time: Option<Timestamp>,
+    /// The batch was refused because the shard has not seen the one before it.
+    skips: bool,
 }
 
 impl Outcome {

@@ -84,7 +84,11 @@ async fn session(world: &Rc<World>) -> Option<()> {
                     unacknowledged.pop_front();
                 }
                 Some(Err(Refusal::UnknownPartition)) if world.dice.chance(0.3) => return None,
-                Some(Err(why @ (Refusal::OutOfOrder | Refusal::StaleProducerEpoch))) => {
+                Some(Err(
+                    why @ (Refusal::OutOfOrder
+                    | Refusal::StaleSequence
+                    | Refusal::StaleProducerEpoch),
+                )) => {
                     panic!("I2: the oldest batch of producer {producer} to {partition} is {why:?}")
                 }
                 Some(Err(Refusal::UnknownProducer { .. })) => {

@@ -210,7 +210,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             && let Some((request, bytes)) = self.queue.front_mut()
         {
             let answered = match request {
-                Queued::Produce(produce) => produce.poll(cx, self.wire, self.outbox.open())?,
+                Queued::Produce(produce) => {
+                    produce.poll(cx, self.wire, self.client, self.outbox.open())?
+                }
                 Queued::Other(_) if busy && turn_is_over() => break,
                 Queued::Other(running) => running.poll_unpin(cx)?.map(|r| self.outbox.push(r)),
             };

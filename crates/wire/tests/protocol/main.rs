@@ -7,6 +7,7 @@ mod bad_input;
 mod client;
 mod fake;
 mod fetch;
+mod gaps;
 mod groups;
 mod memory;
 mod offsets;
