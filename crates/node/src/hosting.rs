@@ -76,7 +76,7 @@ impl Hosting {
             } else if info.unseeded.contains(&cx.config.me) {
                 self.seeds.advance(cx, log, info, may_seed && has_room);
             } else if has_room && !self.seeds.is_claiming(log) {
-                let seed = self.seeds.take(log);
+                let seed = self.seeds.take_claimed(log, cx.out);
                 if seed.is_some() || info.replicas.contains(&cx.config.me) || is_awaited(cx, log) {
                     self.start(cx.config, id, info.incarnation, |c| Replica::open(c, seed, cx.now));
                     self.steer(cx, id, info);
@@ -94,12 +94,12 @@ impl Hosting {
         self.hosts.values().flat_map(awaited).collect()
     }
 
-    /// The catalog has answered a claim, or never will.
-    pub fn claimed(&mut self, cx: &mut Context, log: LogId, is_granted: bool) {
+    /// The catalog has answered a claim, or (`None`) never will.
+    pub fn claimed(&mut self, cx: &mut Context, log: LogId, is_granted: Option<bool>) {
         let LogId::Shard(id, incarnation) = log else { return };
         let info = cx.catalog.shards().get(&id).filter(|info| info.incarnation == incarnation);
-        let Some(info) = info.filter(|_| is_granted) else {
-            return self.seeds.not_granted(cx.now, log);
+        let Some(info) = info.filter(|_| is_granted == Some(true)) else {
+            return self.seeds.not_granted(cx.now, log, is_granted.is_some());
         };
         let Some(Recovered { checkpoint, .. }) = self.seeds.take(log) else { return };
         let host = self.start(cx.config, id, incarnation, |c| Replica::seed(c, checkpoint, cx.now));

@@ -224,7 +224,7 @@ impl Node {
             }
             Purpose::Seed(log) => {
                 let (hosting, mut cx) = self.split(now);
-                hosting.claimed(&mut cx, log, matches!(outcome, Ok(Ok(_))));
+                hosting.claimed(&mut cx, log, outcome.ok().map(|answer| answer.is_ok()));
             }
             Purpose::Plan | Purpose::Unwatched => {}
         }

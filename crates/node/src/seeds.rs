@@ -6,7 +6,7 @@
 //! Invariant (P9): a seed runs with a vote only in the process that was granted it. Any other that
 //! finds it on disk waits until the catalog says that it was claimed, and then starts it mute.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +18,7 @@ use weir_tier::ReadFailure;
 
 use crate::host::Context;
 use crate::job::Transfer;
+use crate::outbox::Output;
 use crate::proposals::Purpose;
 use crate::{BucketJob, FlushId};
 
@@ -28,6 +29,8 @@ pub(crate) struct Seeds {
     steps: BTreeMap<LogId, Step>,
     /// What the disk holds of the logs that have not been started.
     on_disk: BTreeMap<LogId, Recovered>,
+    /// Those of them that may have been granted without this process seeing it.
+    perhaps_granted: BTreeSet<LogId>,
 }
 
 enum Step {
@@ -53,6 +56,7 @@ impl Seeds {
             found.standing = Standing::Unproven;
         }
         self.on_disk.insert(log, found);
+        self.perhaps_granted.insert(log);
         None
     }
 
@@ -86,7 +90,8 @@ impl Seeds {
     }
 
     /// The claim was rejected, or its fate is unknown.
-    pub fn not_granted(&mut self, now: Moment, log: LogId) {
+    pub fn not_granted(&mut self, now: Moment, log: LogId, is_certain: bool) {
+        self.perhaps_granted.extend((!is_certain).then_some(log));
         if let Some(&Step::Claiming(flush)) = self.steps.get(&log) {
             self.steps.insert(log, Step::Written { flush, claim_at: now + TRY_AGAIN_AFTER });
         }
@@ -95,7 +100,19 @@ impl Seeds {
     /// The log is about to be started, from whatever the disk holds of it.
     pub fn take(&mut self, log: LogId) -> Option<Recovered> {
         self.steps.remove(&log);
+        self.perhaps_granted.remove(&log);
         self.on_disk.remove(&log)
+    }
+
+    /// Likewise, once the catalog shows the seed as claimed. If the grant cannot have been for what
+    /// is on disk, it was for a log that has been lost, and a fresh seed must not pass for that.
+    pub fn take_claimed(&mut self, log: LogId, out: &mut Output) -> Option<Recovered> {
+        let is_ours = self.perhaps_granted.contains(&log);
+        let seed = self.take(log)?;
+        if !is_ours {
+            out.remove(log);
+        }
+        is_ours.then_some(seed)
     }
 
     /// Forgets the incarnations that have been replaced, and names those that are on disk.
@@ -106,6 +123,7 @@ impl Seeds {
             }
             LogId::Catalog => false,
         };
+        self.perhaps_granted.retain(|log| !is_replaced(log));
         self.steps.retain(|log, _| !is_replaced(log));
         self.on_disk.extract_if(.., |log, _| is_replaced(log)).map(|(log, _)| log).collect()
     }
