@@ -91,7 +91,9 @@ impl Catalog {
         let placed = placement::place(&hosts, held, added, replicas);
 
         // Like a revived shard, a new one is not seeded before the archive knows of it.
-        let progress = Progress { revived: now, briefed: now, ..Progress::default() };
+        // Its epochs start no lower than the others': it may get a partition that a restore lost.
+        let incarnation = self.progress.iter().map(|it| it.incarnation).max().unwrap_or_default();
+        let progress = Progress { incarnation, revived: now, briefed: now, ..Progress::default() };
         Arc::make_mut(&mut self.progress).resize(total.into(), progress);
         (first as u16..).zip(placed).for_each(|(id, replicas)| self.sow(ShardId(id), replicas));
         Ok(Accepted::Changed(Outcome::Done, Reveals::Holes))
