@@ -132,10 +132,12 @@ impl World {
     ) -> T {
         let deadline = Instant::now() + PATIENCE;
         loop {
+            // An audit of a large bucket takes minutes, and tells of when it began.
+            let is_last = Instant::now() >= deadline;
             if let Some(success) = attempt().await {
                 return success;
             }
-            assert!(Instant::now() < deadline, "stuck before {goal}:{}", self.cluster().describe());
+            assert!(!is_last, "stuck before {goal}:{}", self.cluster().describe());
             sleep(Duration::from_millis(50)).await;
         }
     }
