@@ -99,11 +99,16 @@ impl Catalog {
         Ok(Accepted::Changed(Outcome::Done, Reveals::Holes))
     }
 
-    /// Where new partitions go: not to a shard that waits for the archive, if there is any other.
+    /// Where new partitions go: not to a shard that was added or revived, and has yet to start.
+    ///
+    /// This must not ask how far the archive has come. A replay knows that sooner than the cluster
+    /// did, and a restore would then put partitions on other shards than those that sealed them.
     pub(crate) fn open_shards(&self) -> Vec<ShardId> {
-        let is_open = |id: &ShardId| self.progress(*id).revived <= self.archive.through;
-        let (open, waiting): (Vec<_>, _) = self.shards.keys().copied().partition(is_open);
-        if open.is_empty() { waiting } else { open }
+        let oldest = self.progress.iter().map(|progress| progress.revived).min();
+        let is_open = |(id, info): &(&ShardId, &ShardInfo)| {
+            Some(self.progress(**id).revived) == oldest || info.unseeded != info.seed.voters
+        };
+        self.shards.iter().filter(is_open).map(|(&id, _)| id).collect()
     }
 
     /// Starts the shard's present incarnation on these brokers, from its recorded end.

@@ -105,3 +105,16 @@ async fn added_shards_take_no_group_and_outlive_a_restore() {
     let new = old.restored().await;
     assert_eq!((new.now().shards().len(), homes(&new)), (5, before));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_puts_each_partition_on_the_shard_that_had_it() {
+    let old = Cluster::found(2);
+    archive(&old).await;
+    old.apply(Command::AddShards { total: 4, among: [].into() }).unwrap();
+    // The shards' slot is written, but the catalog has yet to hear so when the topic is created.
+    archive(&old.succeeded_by((*old.now()).clone())).await;
+    let scans = old.topic("scans", 4, &[]);
+    archive(&old).await;
+    let places = |cluster: &Cluster| cluster.now().topic_by_id(scans).unwrap().shards.clone();
+    assert_eq!(places(&old.restored().await), places(&old));
+}
