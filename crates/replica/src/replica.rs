@@ -245,7 +245,7 @@ impl Replica {
         self.is_dismissed
     }
 
-    /// The share of the quota in use. On a leader, of the smallest quota among the live voters.
+    /// The share of the quota in use. On a leader, of the smallest quota among the voters.
     pub fn fullness(&self) -> f64 {
         self.store().space.used() as f64 / self.smallest_quota().max(1) as f64
     }
