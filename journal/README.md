@@ -1,0 +1,49 @@
+# The journal
+
+Why Weir is as it is. Each entry gives a problem, the options with their numbers, and what went wrong. It says which
+options were measured and which only reasoned about. Entries tell what was true when they were written;
+[ARCHITECTURE.md](../ARCHITECTURE.md) tells what is true now.
+
+## The shape
+
+- [The job and the target](job-and-target.md): the load, the number that matters, and what Kafka made of it.
+- [One node on one thread](one-node-thread.md): one state machine, the leader's tail, confirmed reads, seeds and briefs.
+
+## Replication and the disk
+
+- [The Raft library](raft-library.md): why raft-rs, and how little of it is used.
+- [Rejoining](rejoining.md): how an old or empty disk earns its vote again.
+- [One log per broker](one-log-per-broker.md): one fsync for all replicas.
+- [A manifest in every write](a-manifest-in-every-write.md): recovery that replays nothing.
+
+## The bucket
+
+- [Big ranges](big-ranges.md): write once, and never compact.
+- [The object format](object-format.md): checksums live in the index.
+- [The tiered index](tiered-index.md): billions of extents, three reads away.
+- [Cold reads](cold-reads.md): 200 readers in 1 GiB.
+- [The archive](archive.md): the catalog's log in the bucket, and how to prune it.
+- [Deletion by proof](deletion-by-proof.md): only what an archived catalog shows to be dead.
+- [Restore](restore.md): skipping what the archive never heard of.
+
+## Clients
+
+- [The wire](wire.md): what pipelines, what is written by hand, and who pays for memory.
+- [Groups](groups.md): what goes through the log.
+- [Gaps after a refusal](gaps-after-a-refusal.md): how Kafka's own error code made duplicates.
+- [Stock clients](stock-clients.md): what nine of them turned up.
+
+## Running it
+
+- [Placement](placement.md): repair, joining, draining and even load.
+- [Moving partitions](moving-partitions.md): seal first, then hand over.
+- [Security](security.md): one secret, and a login before the request loop.
+- [Observability](observability.md): latency and lag, without slowing the node.
+
+## Testing and measuring
+
+- [Model checking](model-checking.md): three ways to lose a commit while promoting a learner.
+- [Fuzzing](fuzzing.md): ten decoders, and what broke them.
+- [Real-process tests](real-process-tests.md): what the binary showed that no crate had.
+- [The load generator](load-generator.md): two million checked records a second.
+- [The local bucket](local-bucket.md): fast, and polite to the logs.
