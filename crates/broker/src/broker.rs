@@ -17,6 +17,7 @@ use weir_tier::S3Bucket;
 use weir_wire::WireConfig;
 
 use crate::clock::Clock;
+use crate::nap::Nap;
 use crate::node_thread::{NodeHandle, NodeThread, Outlets};
 use crate::peers::{Peers, Trust};
 use crate::security::{self, ClientTls};
@@ -69,7 +70,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             number,
             to_node,
             cold.clone(),
-            wire.clone(),
+            (wire.clone(), Nap(settings.tuning.client_nap)),
             tls.clone(),
         )?);
     }
@@ -91,7 +92,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         background: background.handle().clone(),
     };
     let (join, to_node) = (settings.join.clone(), handle.clone());
-    threads::pinned("node".into(), move || async move {
+    threads::pinned("node".into(), None, move || async move {
         let listener = TcpListener::from_std(peer_listener).expect("this thread has a reactor");
         let peers = Peers::start(own_address, listener, join, trust, to_node.clone());
         NodeThread::new(to_node, outlets, peers).run(node, clock).await;

@@ -17,6 +17,7 @@ use weir_node::Event;
 use weir_wire::{Closed, ConnectionId, Wire, WireConfig};
 
 use crate::desk::{Desk, Replies};
+use crate::nap::Nap;
 use crate::node_thread::NodeHandle;
 use crate::security::ClientTls;
 use crate::threads;
@@ -36,11 +37,11 @@ pub(crate) fn spawn_thread(
     number: usize,
     (node, replies): (NodeHandle, Arc<Replies>),
     cold: ColdReader,
-    config: WireConfig,
+    (config, nap): (WireConfig, Nap),
     tls: Option<ClientTls>,
 ) -> io::Result<mpsc::Sender<Accepted>> {
     let (sender, mut connections) = mpsc::channel(64);
-    threads::pinned(format!("clients-{number}"), move || async move {
+    threads::pinned(format!("clients-{number}"), Some(nap), move || async move {
         let wire = Wire::new(Desk::open(number, node, replies, cold), config);
         while let Some(Accepted { stream, from, id, seat }) = connections.recv().await {
             let Ok(stream) = TcpStream::from_std(stream) else { continue };

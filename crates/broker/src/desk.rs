@@ -20,9 +20,9 @@ use weir_records::{Offset, PartitionId, RecordTime, Ticket, Timestamp};
 use weir_tier::History;
 use weir_wire::{Backend, ConnectionId};
 
-use crate::clock;
 use crate::mailbox::Mailbox;
 use crate::node_thread::{Input, NodeHandle};
+use crate::{clock, nap};
 
 pub(crate) type Replies = Mailbox<(Ticket, Reply)>;
 
@@ -111,6 +111,7 @@ impl Backend for Desk {
     }
 
     fn ask(&self, request: Request) -> Answer {
+        nap::count_request();
         let key = self.shared.places.borrow_mut().insert(Place::Waiting(None));
         let mut unposted = self.shared.unposted.borrow_mut();
         if unposted.is_empty() {

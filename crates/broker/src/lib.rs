@@ -19,6 +19,7 @@ mod founding;
 mod keeper;
 mod log_thread;
 mod mailbox;
+mod nap;
 mod node_thread;
 mod observe;
 mod overrides;

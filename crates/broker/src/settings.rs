@@ -125,6 +125,9 @@ pub struct Logging {
 pub struct Tuning {
     /// Threads that serve Kafka connections. By default half the cores, and four at most.
     pub client_threads: u8,
+    /// A busy client thread looks at its sockets at most this often.
+    #[serde(with = "humantime_serde")]
+    pub client_nap: Duration,
     /// A busy shard proposes an entry at most this often.
     #[serde(with = "humantime_serde")]
     pub entry_pace: Duration,
@@ -178,7 +181,8 @@ impl Default for Tuning {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             client_threads: (cores / 2).clamp(1, 4) as u8,
-            entry_pace: Duration::from_micros(500),
+            client_nap: Duration::from_micros(500),
+            entry_pace: Duration::from_micros(900),
             fetch_pace: Duration::from_millis(4),
             chore_interval: Duration::from_secs(10),
         }

@@ -5,12 +5,20 @@ use std::io;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::LocalSet;
 
+use crate::nap::Nap;
+
 /// A thread on the acknowledgement path. Its tasks never move, so they share without locks.
 pub(crate) fn pinned<F: Future<Output = ()>>(
     name: String,
+    nap: Option<Nap>,
     main: impl FnOnce() -> F + Send + 'static,
 ) -> io::Result<()> {
-    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let mut builder = Builder::new_current_thread();
+    if let Some(nap) = nap {
+        builder.on_thread_park(move || nap.take()).on_thread_unpark(move || nap.wake());
+    }
+    // Looking at the sockets in mid-turn would only break a batch of requests in two.
+    let runtime = builder.event_interval(1024).enable_all().build()?;
     let run = move || LocalSet::new().block_on(&runtime, async { main().await });
     std::thread::Builder::new().name(name).spawn(run).map(drop)
 }

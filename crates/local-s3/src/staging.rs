@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 
-pub const PIECE_BYTES: usize = 256 << 10;
+pub const PIECE_BYTES: usize = 512 << 10;
 const PIECES_IN_FLIGHT: usize = 2;
 
 /// First come, first served, so that a small PUT never waits for a large one to finish.
