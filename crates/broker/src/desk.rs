@@ -3,7 +3,7 @@
 //! A wake-up across threads costs more than all the work on a small produce. So a desk gathers the
 //! requests of all its connections and posts them together, and replies come back the same way.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::pin::Pin;
 use std::rc::Rc;
@@ -15,11 +15,12 @@ use slab::Slab;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_local;
 use weir_cold::{ColdReader, ReaderId};
-use weir_node::{Event, Reply, Request, View};
-use weir_records::{Offset, PartitionId, RecordTime, Ticket, Timestamp};
+use weir_node::{Event, Refusal, Reply, Request, View};
+use weir_records::{Batch, Offset, PartitionId, RecordTime, Ticket, Timestamp};
 use weir_tier::History;
 use weir_wire::{Backend, ConnectionId};
 
+use crate::bundles::{Bundle, Bundles, Origin, Results};
 use crate::mailbox::Mailbox;
 use crate::node_thread::{Input, NodeHandle};
 use crate::{clock, nap};
@@ -45,15 +46,26 @@ pub(crate) struct Desk {
 #[derive(Default)]
 struct Shared {
     unposted: RefCell<Vec<Input>>,
+    bundles: RefCell<Bundles>,
     has_unposted: Notify,
+    /// `has_unposted` has been notified since the last post.
+    is_due: Cell<bool>,
     places: RefCell<Slab<Place>>,
 }
 
 /// A place is freed only when its reply has come, so a ticket is never in use twice.
 enum Place {
-    Waiting(Option<Waker>),
-    Answered(Reply),
-    Abandoned,
+    Request(Awaited),
+    Bundle(Vec<Origin>),
+}
+
+#[derive(Default)]
+struct Awaited {
+    /// A produce's is here from the start, and is filled in as its bundles come back.
+    reply: Option<Reply>,
+    missing: usize,
+    waker: Option<Waker>,
+    is_abandoned: bool,
 }
 
 pub(crate) struct Answer {
@@ -65,9 +77,20 @@ impl Desk {
     pub fn open(number: usize, node: NodeHandle, replies: Arc<Replies>, cold: ColdReader) -> Self {
         let shared = Rc::<Shared>::default();
         let view = RefCell::new((node.views.clone(), node.view()));
-        spawn_local(post_requests(shared.clone(), node));
+        spawn_local(post_requests(number, shared.clone(), node));
         spawn_local(deliver_replies(shared.clone(), replies));
         Self { number, shared, view, cold }
+    }
+
+    fn bundle(&self, key: usize, batches: Vec<(PartitionId, Batch)>) -> Awaited {
+        let (view, mut bundles) = (&self.view.borrow().1, self.shared.bundles.borrow_mut());
+        let missing = batches.len();
+        for (place, batch) in batches.into_iter().enumerate() {
+            let origin = Origin { produce: key as u32, batch: place as u32 };
+            bundles.push(view.catalog.shard_of(batch.0), batch, origin);
+        }
+        let reply = Reply::Produced(vec![Err(Refusal::FateUnknown); missing]);
+        Awaited { reply: Some(reply), missing, ..Awaited::default() }
     }
 
     fn history(&self) -> Arc<History> {
@@ -76,10 +99,16 @@ impl Desk {
 }
 
 /// Runs after every connection that was ready in the same turn, since it was woken after them.
-async fn post_requests(shared: Rc<Shared>, node: NodeHandle) {
+async fn post_requests(desk: usize, shared: Rc<Shared>, node: NodeHandle) {
     loop {
         shared.has_unposted.notified().await;
-        node.inbox.post(shared.unposted.borrow_mut().drain(..));
+        let (mut unposted, mut places) = (shared.unposted.borrow_mut(), shared.places.borrow_mut());
+        for Bundle { batches, origins, .. } in shared.bundles.borrow_mut().drain() {
+            let ticket = ticket(desk, places.insert(Place::Bundle(origins)));
+            unposted.push(Input::Event(Event::Request(ticket, Request::Produce(batches))));
+        }
+        node.inbox.post(unposted.drain(..));
+        shared.is_due.set(false);
     }
 }
 
@@ -91,10 +120,45 @@ async fn deliver_replies(shared: Rc<Shared>, mailbox: Arc<Replies>) {
         let mut places = shared.places.borrow_mut();
         for (ticket, reply) in replies.drain(..) {
             let (_, key) = locate(ticket);
-            match std::mem::replace(&mut places[key], Place::Answered(reply)) {
-                Place::Waiting(waker) => waker.into_iter().for_each(Waker::wake),
-                Place::Answered(_) | Place::Abandoned => drop(places.remove(key)),
+            match (&mut places[key], reply) {
+                (Place::Bundle(origins), Reply::Produced(results)) => {
+                    let origins = std::mem::take(origins);
+                    places.remove(key);
+                    unbundle(&mut places, origins, results);
+                }
+                (_, reply) => deliver(&mut places, key, |whole| *whole = Some(reply)),
             }
+        }
+    }
+}
+
+fn unbundle(places: &mut Slab<Place>, origins: Vec<Origin>, results: Results) {
+    for (origin, result) in origins.into_iter().zip(results) {
+        deliver(places, origin.produce as usize, |reply| {
+            if let Some(Reply::Produced(results)) = reply {
+                results[origin.batch as usize] = result;
+            }
+        });
+    }
+}
+
+/// Adds one missing part to a reply.
+fn deliver(places: &mut Slab<Place>, key: usize, add: impl FnOnce(&mut Option<Reply>)) {
+    let awaited = places[key].awaited();
+    add(&mut awaited.reply);
+    awaited.missing -= 1;
+    if awaited.missing == 0 && awaited.is_abandoned {
+        places.remove(key);
+    } else if let Some(waker) = awaited.waker.take_if(|_| awaited.missing == 0) {
+        waker.wake();
+    }
+}
+
+impl Place {
+    fn awaited(&mut self) -> &mut Awaited {
+        match self {
+            Self::Request(awaited) => awaited,
+            Self::Bundle(_) => unreachable!("a bundle is answered as the produce that it is"),
         }
     }
 }
@@ -106,18 +170,27 @@ impl Backend for Desk {
         let (views, copy) = &mut *self.view.borrow_mut();
         if views.has_changed().unwrap_or(false) {
             *copy = Arc::new(View::clone(&views.borrow_and_update()));
+            self.shared.bundles.borrow_mut().close();
         }
         copy.clone()
     }
 
     fn ask(&self, request: Request) -> Answer {
         nap::count_request();
-        let key = self.shared.places.borrow_mut().insert(Place::Waiting(None));
-        let mut unposted = self.shared.unposted.borrow_mut();
-        if unposted.is_empty() {
+        let mut places = self.shared.places.borrow_mut();
+        let key = places.vacant_key();
+        let awaited = match request {
+            Request::Produce(batches) => self.bundle(key, batches),
+            request => {
+                let event = Event::Request(ticket(self.number, key), request);
+                self.shared.unposted.borrow_mut().push(Input::Event(event));
+                Awaited { missing: 1, ..Awaited::default() }
+            }
+        };
+        places.insert(Place::Request(awaited));
+        if !self.shared.is_due.replace(true) {
             self.shared.has_unposted.notify_one();
         }
-        unposted.push(Input::Event(Event::Request(ticket(self.number, key), request)));
         Answer { shared: self.shared.clone(), key: Some(key) }
     }
 
@@ -163,13 +236,15 @@ impl Future for Answer {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Reply> {
         let key = self.key.expect("not polled after it was ready");
         let mut places = self.shared.places.borrow_mut();
-        if let Place::Waiting(waker) = &mut places[key] {
-            if !waker.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
-                *waker = Some(context.waker().clone());
+        let awaited = places[key].awaited();
+        if awaited.missing > 0 {
+            if !awaited.waker.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
+                awaited.waker = Some(context.waker().clone());
             }
             return Poll::Pending;
         }
-        let Place::Answered(reply) = places.remove(key) else { unreachable!("we still wait") };
+        let reply = awaited.reply.take().expect("nothing is missing");
+        places.remove(key);
         drop(places);
         self.key = None;
         Poll::Ready(reply)
@@ -180,7 +255,9 @@ impl Drop for Answer {
     fn drop(&mut self) {
         let Some(key) = self.key else { return };
         let mut places = self.shared.places.borrow_mut();
-        if let Place::Answered(_) = std::mem::replace(&mut places[key], Place::Abandoned) {
+        let awaited = places[key].awaited();
+        awaited.is_abandoned = true;
+        if awaited.missing == 0 {
             places.remove(key);
         }
     }

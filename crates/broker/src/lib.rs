@@ -11,6 +11,7 @@
 
 mod admin;
 mod broker;
+mod bundles;
 mod changes;
 mod clients;
 mod clock;

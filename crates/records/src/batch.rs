@@ -45,6 +45,18 @@ impl Batch {
     pub fn bytes(&self) -> &Bytes {
         &self.0
     }
+
+    /// Moves the small batches of a list next to each other in memory.
+    pub fn gather<T>(batches: &mut [(T, Self)]) {
+        let is_small = |batch: &Self| batch.0.len() <= 4096;
+        let small = batches.iter().map(|(_, batch)| batch).filter(|batch| is_small(batch));
+        let mut all = Vec::with_capacity(small.clone().map(|batch| batch.0.len()).sum());
+        small.for_each(|batch| all.extend_from_slice(&batch.0));
+        let mut all = Bytes::from(all);
+        for (_, batch) in batches.iter_mut().filter(|(_, batch)| is_small(batch)) {
+            batch.0 = all.split_to(batch.0.len());
+        }
+    }
 }
 
 /// An idempotent producer's claim about where a batch belongs in what it sends to a partition.

@@ -10,6 +10,7 @@ mod compression;
 pub mod encoding;
 mod ids;
 mod record;
+mod stripped;
 mod time;
 mod validation;
 
@@ -18,6 +19,7 @@ pub use builder::BatchBuilder;
 pub use compression::Compression;
 pub use ids::*;
 pub use record::RecordTime;
+pub use stripped::{Header, Stripped};
 pub use time::{Moment, Now, Timestamp};
 pub use validation::{BadBatch, BatchRules};
 

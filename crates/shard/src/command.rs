@@ -1,7 +1,6 @@
 //! What the entries of a shard's log say, and how they are laid out.
 //!
-//! An entry is empty, or a tag and a body. Nearly all hold batches, which lie end to end just as
-//! they were sent. A batch has no offset yet, so that field carries its partition instead.
+//! An entry is empty, or a tag and a body. Nearly all hold batches, as `packing` lays them out.
 
 use std::time::Duration;
 
@@ -10,9 +9,8 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::Brief;
 use weir_group::GroupChange;
 use weir_records::encoding::{self, Undecodable};
-use weir_records::{Batch, BatchView, Offset, PartitionId, Term, TopicId, batches, stamp};
 
-const BATCHES: u8 = 0;
+pub(crate) const BATCHES: u8 = 0;
 const COMMAND: u8 = 1;
 
 /// Everything that a shard's leader proposes, other than batches.
@@ -50,24 +48,4 @@ pub(crate) fn decode(data: &[u8]) -> Result<Decoded<'_>, Undecodable> {
         Some((&COMMAND, body)) => encoding::decode(body).map(Decoded::Command),
         Some((&tag, _)) => Err(Undecodable::NewerFormat(tag)),
     }
-}
-
-pub(crate) fn start_batches(size: usize) -> Vec<u8> {
-    let mut entry = Vec::with_capacity(1 + size);
-    entry.push(BATCHES);
-    entry
-}
-
-pub(crate) fn push_batch(entry: &mut Vec<u8>, partition: PartitionId, batch: &Batch) {
-    let at = entry.len();
-    let address = u64::from(partition.topic.0) << 32 | u64::from(partition.index);
-    entry.extend_from_slice(batch.bytes());
-    stamp(&mut entry[at..], Offset(address), Term(0));
-}
-
-pub(crate) fn addressed(body: &[u8]) -> impl Iterator<Item = (PartitionId, BatchView<'_>)> {
-    batches(body).map(|batch| {
-        let Offset(address) = batch.base_offset();
-        (PartitionId::new(TopicId((address >> 32) as u32), address as u32), batch)
-    })
 }

@@ -1,7 +1,7 @@
 //! The records of one range, in memory and by partition.
 
 use rustc_hash::FxHashMap;
-use weir_records::{BatchView, PartitionId, Term, TopicId};
+use weir_records::{PartitionId, Stripped, Term, TopicId};
 
 use crate::Verdict;
 use crate::run::Run;
@@ -15,10 +15,10 @@ pub struct Contents {
 impl Contents {
     /// Keeps the batch if it was appended, in an entry of `term`.
     #[inline]
-    pub(crate) fn keep(&mut self, id: PartitionId, batch: BatchView, verdict: Verdict, term: Term) {
+    pub(crate) fn keep(&mut self, id: PartitionId, batch: &Stripped, verdict: Verdict, term: Term) {
         if let Verdict::Appended(appended, shift) = verdict {
             self.runs.entry(id).or_default().append(batch, appended.base, shift.epoch(term));
-            self.bytes += batch.bytes().len() as u64;
+            self.bytes += batch.size() as u64;
         }
     }
 

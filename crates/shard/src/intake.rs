@@ -10,7 +10,8 @@ use bytes::Bytes;
 use weir_log::footprint;
 use weir_records::{Batch, Moment, PartitionId};
 
-use crate::command;
+use crate::command::BATCHES;
+use crate::packing::Packer;
 
 const QUEUE_BYTES: usize = 128 << 20;
 const ENTRY_BYTES: usize = 1 << 20;
@@ -99,19 +100,20 @@ impl<T> Intake<T> {
     pub fn pack(&mut self, now: Moment, fullness: f64, quota: u64) -> Option<Packed<T>> {
         let room = Room::Records.left(fullness) * quota as f64;
         let (first, since) = self.queue.front().map(|w| (w.batch.bytes().len(), w.since))?;
-        if now < self.slowed_until || footprint(first + 1) as f64 > room {
+        if now < self.slowed_until || footprint(first + 16) as f64 > room {
             return None;
         }
         let most = ENTRY_BYTES.min((room / 16.0) as usize).max(first);
-        let mut data = command::start_batches(most.min(self.bytes));
+        let mut packer = Packer::new(BATCHES, most.min(self.bytes));
         let mut askers = Vec::with_capacity(self.queue.len().min(most / first));
         let mut size = 0;
         while let Some(next) = self.queue.pop_front_if(|w| size + w.batch.bytes().len() <= most) {
-            command::push_batch(&mut data, next.partition, &next.batch);
+            packer.push(next.partition, &next.batch);
             size += next.batch.bytes().len();
             askers.push(next.asker);
         }
         self.bytes -= size;
+        let data = packer.finish();
         if fullness > Room::SLOW_FROM {
             self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
         }

@@ -13,7 +13,7 @@ use weir_catalog::{Brief, EpochShift, PartitionBrief, Passage, Tenure};
 use weir_group::Groups;
 use weir_records::encoding::{self, Undecodable};
 use weir_records::{
-    BatchView, CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, Timestamp, TopicId,
+    CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, Stripped, Timestamp, TopicId,
     UNSEALED_OFFSET_LIMIT,
 };
 
@@ -129,7 +129,7 @@ impl Ledger {
     }
 
     #[inline]
-    pub fn append(&mut self, id: PartitionId, batch: BatchView) -> Verdict {
+    pub fn append(&mut self, id: PartitionId, batch: &Stripped) -> Verdict {
         let Some(partition) = self.partitions.get_mut(&id) else {
             // If its topic is alive, it has moved away or is about to arrive.
             let is_alive = self.topics.binary_search(&id.topic).is_ok();
@@ -161,9 +161,9 @@ impl Ledger {
             }
         }
         partition.open.end = base + count.into();
-        partition.open.newest = partition.open.newest.max(batch.max_timestamp());
+        partition.open.newest = partition.open.newest.max(batch.header.max_timestamp);
         self.records += u64::from(count);
-        partition.bytes_taken += batch.bytes().len() as u64;
+        partition.bytes_taken += batch.size() as u64;
         Verdict::Appended(Appended { base, start }, partition.tenure.shift)
     }
 

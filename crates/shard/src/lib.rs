@@ -12,6 +12,7 @@ mod contents;
 mod departures;
 mod intake;
 mod ledger;
+mod packing;
 mod producers;
 mod read_back;
 mod run;

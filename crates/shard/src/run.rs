@@ -6,7 +6,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use weir_records::{BatchView, Offset, RecordTime, Term, Timestamp, batches, stamp};
+use weir_records::{BatchView, Offset, RecordTime, Stripped, Term, Timestamp, batches};
 use weir_tier::Chunk;
 
 /// Chunks start small, for the many quiet partitions, and grow with the run.
@@ -52,8 +52,8 @@ impl Limit {
 
 impl Run {
     #[inline]
-    pub fn append(&mut self, batch: BatchView, base: Offset, term: Term) {
-        let size = batch.bytes().len();
+    pub fn append(&mut self, batch: &Stripped, base: Offset, term: Term) {
+        let size = batch.size();
         if self.growing.capacity() - self.growing.len() < size {
             self.finish_chunk();
             self.offsets.start = self.full.first().map_or(base, |chunk| chunk.base);
@@ -62,11 +62,10 @@ impl Run {
             self.growing = Vec::with_capacity((wanted / size).max(1) * size);
         }
         let at = self.growing.len();
-        self.growing.extend_from_slice(batch.bytes());
-        stamp(&mut self.growing[at..], base, term);
+        batch.write(&mut self.growing, base, term);
         self.offsets.end = base + batch.record_count().into();
         self.rows.push((self.offsets.end, at));
-        self.newest = self.newest.max(Some(batch.max_timestamp()));
+        self.newest = self.newest.max(Some(batch.header.max_timestamp));
     }
 
     pub fn finish_chunk(&mut self) {
@@ -163,7 +162,7 @@ mod tests {
         for base in (0..2000).step_by(2) {
             let batch = BatchBuilder::default().record(Timestamp(base), &[1; 100]);
             let batch = batch.record(Timestamp(base + 1), &[2; 100]).build();
-            run.append(batch.view(), Offset(base as u64), Term(3));
+            run.append(&batch.strip(), Offset(base as u64), Term(3));
             size = batch.bytes().len();
         }
         (run, size)

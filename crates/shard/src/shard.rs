@@ -12,11 +12,11 @@ use weir_catalog::Tenure;
 use weir_group::{GroupOutcome, Groups};
 use weir_log::{Entry, EntryKind, footprint};
 use weir_records::encoding::{self, Undecodable};
-use weir_records::{BatchView, CatalogVersion, LogIndex, Offset, PartitionId, Position};
+use weir_records::{CatalogVersion, LogIndex, Offset, PartitionId, Position, Stripped};
 
 use crate::command::{self, Decoded};
 use crate::ledger::{Ledger, PRODUCERS_KEPT, Span};
-use crate::{Bounds, Command, Departure, Departures, Verdict};
+use crate::{Bounds, Command, Departure, Departures, Verdict, packing};
 
 pub struct Shard {
     ledger: Ledger,
@@ -86,7 +86,7 @@ impl Shard {
     pub fn apply(
         &mut self,
         entry: &Entry,
-        mut judged: impl FnMut(PartitionId, BatchView, Verdict),
+        mut judged: impl FnMut(PartitionId, &Stripped, Verdict),
     ) -> Result<Applied, Undecodable> {
         self.open.footprint += footprint(entry.data.len());
         if entry.kind == EntryKind::Membership {
@@ -94,13 +94,13 @@ impl Shard {
         }
         Ok(match command::decode(&entry.data)? {
             Decoded::Batches(body) => {
-                for (partition, batch) in command::addressed(body) {
-                    let verdict = self.ledger.append(partition, batch);
+                for (partition, batch) in packing::unpack(body) {
+                    let verdict = self.ledger.append(partition, &batch);
                     if let Verdict::Appended(..) = verdict {
-                        self.open.record_bytes += batch.bytes().len() as u64;
+                        self.open.record_bytes += batch.size() as u64;
                         self.open.dirty = true;
                     }
-                    judged(partition, batch, verdict);
+                    judged(partition, &batch, verdict);
                 }
                 Applied::Nothing
             }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use weir_records::{BatchView, LogIndex, Moment, Offset, PartitionId, RecordTime, Term, Timestamp};
+use weir_records::{LogIndex, Moment, Offset, PartitionId, RecordTime, Stripped, Term, Timestamp};
 
 use crate::run::Run;
 use crate::{Contents, Limit, ReadBack, Records, Shard, Verdict};
@@ -58,7 +58,7 @@ impl Tail {
     }
 
     #[inline]
-    pub fn keep(&mut self, partition: PartitionId, batch: BatchView, verdict: Verdict, term: Term) {
+    pub fn keep(&mut self, partition: PartitionId, batch: &Stripped, verdict: Verdict, term: Term) {
         self.open.keep(partition, batch, verdict, term);
     }
 

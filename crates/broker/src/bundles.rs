@@ -1,0 +1,59 @@
+//! Merges the produces of one turn of a client thread into one request for each shard.
+//!
+//! What one thread has written, another reads at the speed of memory, a cache line at a time. A
+//! small produce is several scattered lines, and so is its reply. A bundle is one long run of them,
+//! which the processor fetches ahead. All the scattered work stays on the thread that had it cached.
+
+use weir_node::{Appended, Refusal};
+use weir_records::{Batch, PartitionId, ShardId};
+
+/// Under a full log a bundle is answered only with its last batch, so it should not be large.
+const MOST_BYTES: usize = 256 << 10;
+
+pub(crate) type Results = Vec<Result<Appended, Refusal>>;
+
+/// Where the result of one batch belongs.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub produce: u32,
+    pub batch: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Bundle {
+    pub batches: Vec<(PartitionId, Batch)>,
+    pub origins: Vec<Origin>,
+    shard: Option<ShardId>,
+    bytes: usize,
+}
+
+/// Oldest first, so that each partition's batches stay in order.
+#[derive(Default)]
+pub(crate) struct Bundles(Vec<Bundle>);
+
+impl Bundles {
+    pub fn push(&mut self, shard: Option<ShardId>, batch: (PartitionId, Batch), origin: Origin) {
+        let newest = self.0.iter().rposition(|bundle| bundle.shard == shard);
+        let at = newest.filter(|&at| self.0[at].bytes < MOST_BYTES).unwrap_or_else(|| {
+            let (batches, origins) = (Vec::with_capacity(128), Vec::with_capacity(128));
+            self.0.push(Bundle { batches, origins, shard, bytes: 0 });
+            self.0.len() - 1
+        });
+        let bundle = &mut self.0[at];
+        bundle.bytes += batch.1.bytes().len();
+        bundle.batches.push(batch);
+        bundle.origins.push(origin);
+    }
+
+    /// Later batches go into new bundles. Call when partitions may have changed shards.
+    pub fn close(&mut self) {
+        self.0.iter_mut().for_each(|bundle| bundle.bytes = MOST_BYTES);
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = Bundle> {
+        self.0.drain(..).map(|mut bundle| {
+            Batch::gather(&mut bundle.batches);
+            bundle
+        })
+    }
+}
