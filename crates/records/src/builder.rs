@@ -1,6 +1,7 @@
 //! Writes batches as a producer would, for tests and the simulator.
 
 use crate::batch::{at, put, renew_checksum};
+use crate::varint::put_signed;
 use crate::{Batch, Compression, Sequence, Timestamp};
 
 #[derive(Clone, Debug, Default)]
@@ -23,14 +24,14 @@ impl BatchBuilder {
     /// Adds a record with no key and no headers.
     pub fn record(mut self, time: Timestamp, value: &[u8]) -> Self {
         let mut record = vec![0];
-        put_varint(&mut record, time.0 - self.times.first().unwrap_or(&time).0);
-        put_varint(&mut record, self.times.len() as i64);
-        put_varint(&mut record, -1);
-        put_varint(&mut record, value.len() as i64);
+        put_signed(&mut record, time.0 - self.times.first().unwrap_or(&time).0);
+        put_signed(&mut record, self.times.len() as i64);
+        put_signed(&mut record, -1);
+        put_signed(&mut record, value.len() as i64);
         record.extend(value);
-        put_varint(&mut record, 0);
+        put_signed(&mut record, 0);
 
-        put_varint(&mut self.records, record.len() as i64);
+        put_signed(&mut self.records, record.len() as i64);
         self.records.extend(record);
         self.times.push(time);
         self
@@ -59,13 +60,4 @@ impl BatchBuilder {
         renew_checksum(&mut batch);
         Batch(batch.into())
     }
-}
-
-fn put_varint(out: &mut Vec<u8>, value: i64) {
-    let mut zigzag = ((value << 1) ^ (value >> 63)) as u64;
-    while zigzag >= 0x80 {
-        out.push(zigzag as u8 | 0x80);
-        zigzag >>= 7;
-    }
-    out.push(zigzag as u8);
 }

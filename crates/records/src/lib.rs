@@ -13,6 +13,7 @@ mod record;
 mod stripped;
 mod time;
 mod validation;
+pub mod varint;
 
 pub use batch::{Batch, BatchView, Sequence, batches, stamp};
 pub use builder::BatchBuilder;

@@ -1,7 +1,7 @@
 //! The records inside a batch. Weir opens a batch only to validate it and to search it by time.
 
 use crate::batch::{at, attribute};
-use crate::{BadBatch, BatchView, Compression, Offset, Timestamp};
+use crate::{BadBatch, BatchView, Compression, Offset, Timestamp, varint};
 
 /// The answer to a search by time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +70,7 @@ impl<'a> Fields<'a> {
         let size = self.int()?;
         let mut record = Fields(self.take(size)?);
         let _attributes = record.take(1)?;
-        let time_delta = record.varint(10)?;
+        let time_delta = varint::take_signed(&mut record.0)?;
         if i64::from(record.int()?) != i64::from(offset_delta) {
             return None;
         }
@@ -96,20 +96,10 @@ impl<'a> Fields<'a> {
     }
 
     /// Java consumers throw on a 32-bit varint of more than five bytes, whatever its value.
-    fn int(&mut self) -> Option<i32> {
-        self.varint(5)?.try_into().ok()
-    }
-
     #[inline]
-    fn varint(&mut self, max_bytes: u32) -> Option<i64> {
-        let mut zigzag = 0u64;
-        for place in 0..max_bytes {
-            let byte = *self.0.split_off_first()?;
-            zigzag |= u64::from(byte & 0x7f) << (7 * place);
-            if byte < 0x80 {
-                return Some((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64));
-            }
-        }
-        None
+    fn int(&mut self) -> Option<i32> {
+        let before = self.0.len();
+        let value = varint::take_signed(&mut self.0)?;
+        value.try_into().ok().filter(|_| before - self.0.len() <= 5)
     }
 }

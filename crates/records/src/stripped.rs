@@ -5,9 +5,8 @@
 //!
 //! Invariant: [`Stripped::write`] gives back the very bytes that were stripped, but for the stamp.
 
-use serde::{Deserialize, Serialize};
-
 use crate::batch::{at, put};
+use crate::varint::{self, put_signed, take_signed};
 use crate::{Batch, Offset, ProducerId, Sequence, Term, Timestamp, stamp};
 
 #[derive(Clone, Copy, Debug)]
@@ -16,18 +15,46 @@ pub struct Stripped<'a> {
     pub records: &'a [u8],
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Header {
     checksum: [u8; 4],
     attributes: u16,
     record_count: u32,
-    /// It is small if the writer counts it from a neighbour's, and adds that back when it reads.
     pub max_timestamp: Timestamp,
     /// From the first record's timestamp to `max_timestamp`.
     span: i64,
     producer: i64,
     epoch: i16,
     sequence: i32,
+}
+
+impl Header {
+    /// The timestamp is counted from `near`, such as that of the batch before.
+    #[inline]
+    pub fn encode(&self, near: Timestamp, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.checksum);
+        varint::put(out, self.attributes.into());
+        varint::put(out, self.record_count.into());
+        put_signed(out, self.max_timestamp.0.wrapping_sub(near.0));
+        put_signed(out, self.span);
+        put_signed(out, self.producer);
+        put_signed(out, self.epoch.into());
+        put_signed(out, self.sequence.into());
+    }
+
+    #[inline]
+    pub fn decode(near: Timestamp, bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self {
+            checksum: bytes.split_off(..4)?.try_into().ok()?,
+            attributes: varint::take(bytes)?.try_into().ok()?,
+            record_count: varint::take(bytes)?.try_into().ok().filter(|&count| count > 0)?,
+            max_timestamp: Timestamp(near.0.wrapping_add(take_signed(bytes)?)),
+            span: take_signed(bytes)?,
+            producer: take_signed(bytes)?,
+            epoch: take_signed(bytes)?.try_into().ok()?,
+            sequence: take_signed(bytes)?.try_into().ok()?,
+        })
+    }
 }
 
 impl Batch {

@@ -27,6 +27,7 @@ const PRODUCER_LIFETIME: Uptime = Uptime(24 * 60 * 60);
 pub(crate) const PRODUCERS_KEPT: usize = 100_000;
 /// A partition's producers move with it, through the catalog. This many are under 1 MB.
 const PRODUCERS_MOVED: usize = 8192;
+pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
@@ -126,6 +127,23 @@ impl Ledger {
 
     pub fn open_span(&self, id: PartitionId) -> Option<Span> {
         self.partitions.get(&id).map(|partition| partition.open)
+    }
+
+    /// Brings what these batches will need into the processor's cache, and changes nothing.
+    ///
+    /// One append waits for memory four times in a row. In these short loops nothing depends on the
+    /// step before, so the processor waits for many batches at once.
+    pub fn warm_up(&self, batches: &[(PartitionId, Stripped)]) {
+        let mut partitions = [None; LOOKED_UP_TOGETHER];
+        for (partition, (id, _)) in partitions.iter_mut().zip(batches) {
+            *partition = self.partitions.get(id);
+        }
+        for (partition, (_, batch)) in partitions.iter().zip(batches) {
+            if let (Some(partition), Some(sequence)) = (partition, batch.sequence()) {
+                std::hint::black_box((partition.open.end, partition.bytes_taken));
+                partition.producers.warm_up(sequence.producer);
+            }
+        }
     }
 
     #[inline]

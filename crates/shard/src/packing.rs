@@ -4,16 +4,7 @@
 //! A follower needs only the rows to keep its ledger. They lie together, so it never has to bring
 //! the records into its processor's cache.
 
-use serde::{Deserialize, Serialize};
-use weir_records::{Batch, Header, PartitionId, Stripped, Timestamp};
-
-#[derive(Serialize, Deserialize)]
-struct Row {
-    partition: PartitionId,
-    record_bytes: u32,
-    /// Its timestamp is counted from that of the row before.
-    header: Header,
-}
+use weir_records::{Batch, Header, PartitionId, Stripped, Timestamp, TopicId, varint};
 
 pub(crate) struct Packer {
     entry: Vec<u8>,
@@ -31,12 +22,12 @@ impl Packer {
 
     #[inline]
     pub fn push(&mut self, partition: PartitionId, batch: &Batch) {
-        let Stripped { mut header, records } = batch.strip();
-        let before = std::mem::replace(&mut self.last_time, header.max_timestamp);
-        header.max_timestamp.0 = header.max_timestamp.0.wrapping_sub(before.0);
-        let row = Row { partition, record_bytes: records.len() as u32, header };
-        let mut room = [0; 96];
-        self.table.extend_from_slice(postcard::to_slice(&row, &mut room).expect("any row fits"));
+        let Stripped { header, records } = batch.strip();
+        varint::put(&mut self.table, partition.topic.0.into());
+        varint::put(&mut self.table, partition.index.into());
+        varint::put(&mut self.table, records.len() as u64);
+        header.encode(self.last_time, &mut self.table);
+        self.last_time = header.max_timestamp;
         self.entry.extend_from_slice(records);
     }
 
@@ -55,12 +46,10 @@ pub(crate) fn unpack(body: &[u8]) -> impl Iterator<Item = (PartitionId, Stripped
     let (mut all_records, mut table) = parts.unwrap_or_default();
     let mut time = Timestamp(0);
     std::iter::from_fn(move || {
-        let (Row { partition, record_bytes, mut header }, rest) =
-            postcard::take_from_bytes(table).ok()?;
-        table = rest;
-        time.0 = time.0.wrapping_add(header.max_timestamp.0);
-        header.max_timestamp = time;
-        let batch = Stripped { header, records: all_records.split_off(..record_bytes as usize)? };
-        (batch.record_count() > 0).then_some((partition, batch))
+        let mut number = || u32::try_from(varint::take(&mut table)?).ok();
+        let (partition, size) = (PartitionId::new(TopicId(number()?), number()?), number()?);
+        let header = Header::decode(time, &mut table)?;
+        time = header.max_timestamp;
+        Some((partition, Stripped { header, records: all_records.split_off(..size as usize)? }))
     })
 }

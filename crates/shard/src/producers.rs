@@ -69,6 +69,13 @@ impl Producers {
         }
     }
 
+    #[inline]
+    pub fn warm_up(&self, id: ProducerId) {
+        let both_ends =
+            |producer: &Producer| (producer.epoch, producer.recent[REMEMBERED / 2].base);
+        std::hint::black_box(self.known.get(&id).map(both_ends));
+    }
+
     pub fn len(&self) -> usize {
         self.known.len()
     }

@@ -1,7 +1,7 @@
 //! One partition's batches from one range, stamped and laid end to end in memory.
 //!
 //! The same bytes serve tail reads and become the range's objects, with no further copy.
-//! Invariant (I5): only the chunk that is still growing has a row for each batch.
+//! Invariant (I5): only the two newest chunks have a row for each batch.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -20,6 +20,8 @@ pub(crate) struct Run {
     growing: Vec<u8>,
     /// Each batch of the growing chunk: the offset after it, and where it begins.
     rows: Vec<(Offset, usize)>,
+    /// The same for the last full chunk, where a consumer at the tail often still is.
+    earlier_rows: Vec<(Offset, usize)>,
     newest: Option<Timestamp>,
 }
 
@@ -73,6 +75,7 @@ impl Run {
         let (base, end) = (first.base_offset(), self.offsets.end);
         let max_timestamp = self.newest.take().unwrap_or(Timestamp::MIN);
         let bytes = Bytes::from(std::mem::take(&mut self.growing));
+        std::mem::swap(&mut self.rows, &mut self.earlier_rows);
         self.rows.clear();
         self.full_bytes += bytes.len();
         self.full.push(Chunk { bytes, base, end, max_timestamp });
@@ -104,8 +107,7 @@ impl Run {
     pub fn read(&self, offset: Offset, mut limit: Limit) -> Vec<Bytes> {
         let mut slices = Vec::new();
         for chunk in self.full_from(offset) {
-            let earlier = batches(&chunk.bytes).take_while(|batch| batch.end_offset() <= offset);
-            let from = earlier.map(|batch| batch.bytes().len()).sum();
+            let from = self.place_in(chunk, offset);
             let to = from + limit.take(&chunk.bytes[from..]);
             slices.extend((to > from).then(|| chunk.bytes.slice(from..to)));
             if to < chunk.bytes.len() {
@@ -144,9 +146,25 @@ impl Run {
     }
 
     fn growing_from(&self, offset: Offset) -> &[u8] {
-        let row = self.rows.get(self.rows.partition_point(|&(end, _)| end <= offset));
-        row.map_or(&[], |&(_, at)| &self.growing[at..])
+        place(&self.rows, offset).map_or(&[], |at| &self.growing[at..])
     }
+
+    /// Where in a full chunk the first batch that ends after `offset` begins.
+    fn place_in(&self, chunk: &Chunk, offset: Offset) -> usize {
+        if offset <= chunk.base {
+            0
+        } else if self.earlier_rows.last().is_some_and(|&(end, _)| end == chunk.end) {
+            place(&self.earlier_rows, offset).unwrap_or(chunk.bytes.len())
+        } else {
+            let earlier = batches(&chunk.bytes).take_while(|batch| batch.end_offset() <= offset);
+            earlier.map(|batch| batch.bytes().len()).sum()
+        }
+    }
+}
+
+/// Searches from the end, because that is where nearly all readers are.
+fn place(rows: &[(Offset, usize)], offset: Offset) -> Option<usize> {
+    rows.iter().rev().take_while(|&&(end, _)| end > offset).last().map(|&(_, at)| at)
 }
 
 #[cfg(test)]

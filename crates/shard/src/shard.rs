@@ -15,7 +15,7 @@ use weir_records::encoding::{self, Undecodable};
 use weir_records::{CatalogVersion, LogIndex, Offset, PartitionId, Position, Stripped};
 
 use crate::command::{self, Decoded};
-use crate::ledger::{Ledger, PRODUCERS_KEPT, Span};
+use crate::ledger::{LOOKED_UP_TOGETHER, Ledger, PRODUCERS_KEPT, Span};
 use crate::{Bounds, Command, Departure, Departures, Verdict, packing};
 
 pub struct Shard {
@@ -94,13 +94,12 @@ impl Shard {
         }
         Ok(match command::decode(&entry.data)? {
             Decoded::Batches(body) => {
-                for (partition, batch) in packing::unpack(body) {
-                    let verdict = self.ledger.append(partition, &batch);
-                    if let Verdict::Appended(..) = verdict {
-                        self.open.record_bytes += batch.size() as u64;
-                        self.open.dirty = true;
-                    }
-                    judged(partition, &batch, verdict);
+                let mut batches = packing::unpack(body).fuse().peekable();
+                let mut some = Vec::with_capacity(LOOKED_UP_TOGETHER);
+                while batches.peek().is_some() {
+                    some.clear();
+                    some.extend(batches.by_ref().take(LOOKED_UP_TOGETHER));
+                    self.append(&some, &mut judged);
                 }
                 Applied::Nothing
             }
@@ -128,6 +127,22 @@ impl Shard {
                 Applied::Nothing
             }
         })
+    }
+
+    fn append(
+        &mut self,
+        batches: &[(PartitionId, Stripped)],
+        judged: &mut impl FnMut(PartitionId, &Stripped, Verdict),
+    ) {
+        self.ledger.warm_up(batches);
+        for (partition, batch) in batches {
+            let verdict = self.ledger.append(*partition, batch);
+            if let Verdict::Appended(..) = verdict {
+                self.open.record_bytes += batch.size() as u64;
+                self.open.dirty = true;
+            }
+            judged(*partition, batch, verdict);
+        }
     }
 
     fn cut(&mut self, to: Position, age: Duration) -> Applied {
