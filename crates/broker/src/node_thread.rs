@@ -15,6 +15,7 @@ use crate::clock::Clock;
 use crate::desk::{self, Replies};
 use crate::mailbox::Mailbox;
 use crate::peers::Peers;
+use crate::threads;
 
 /// The node, from any other thread.
 #[derive(Clone)]
@@ -84,6 +85,7 @@ impl NodeThread {
     }
 
     pub async fn run(mut self, mut node: Node, clock: Clock) {
+        threads::ask_for_short_turns();
         let mut inputs = Vec::new();
         let mut alarm = std::pin::pin!(sleep_until(clock.instant(clock.now()).into()));
         loop {

@@ -183,7 +183,7 @@ impl Default for Tuning {
             client_threads: (cores / 2).clamp(1, 4) as u8,
             client_nap: Duration::from_micros(500),
             entry_pace: Duration::from_micros(900),
-            fetch_pace: Duration::from_millis(4),
+            fetch_pace: Duration::from_millis(6),
             chore_interval: Duration::from_secs(10),
         }
     }

@@ -97,6 +97,7 @@ fn run(command: Command) -> Result<()> {
         Command::Broker(args) => {
             let settings = args.settings()?;
             logging::start(settings.logging.json);
+            keep_freed_memory();
             weir_broker::run(&settings)
         }
         Command::Found(args) => block_on(begin::found(args)),
@@ -114,6 +115,12 @@ fn run(command: Command) -> Result<()> {
         Command::Revive(args) => block_on(recover::revive(args)),
         Command::Vouch(args) => block_on(recover::vouch(args)),
     }
+}
+
+/// A leader frees a whole range at a time, and fills as much again within seconds. Pages that went
+/// back to the system meanwhile would each cost a fault on the acknowledgement path.
+fn keep_freed_memory() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 15_000);
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
