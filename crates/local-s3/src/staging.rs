@@ -1,22 +1,28 @@
 //! Writes an upload to a file that no key names yet, without crowding the disk.
 //!
 //! The brokers' logs usually share this disk, and an acknowledgement waits behind whatever is
-//! queued at it. Invariant: an upload has at most one piece of dirty pages, and the whole process
-//! has at most `PIECES_IN_FLIGHT` at the device. The pages stay cached for GETs.
+//! queued at it. Invariant: an upload has at most one piece of dirty pages, and pieces go to the
+//! device `PIECES_IN_FLIGHT` at a time, or else one each `LONGEST_WAIT`. They stay cached for GETs.
 
 use std::fs::File;
 use std::io::{self, IoSlice, Write};
 use std::path::Path;
+use std::sync::{Condvar, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tempfile::NamedTempFile;
-use tokio::sync::Semaphore;
 
 pub const PIECE_BYTES: usize = 512 << 10;
 const PIECES_IN_FLIGHT: usize = 2;
+/// Behind busy logs each piece takes longer, and at a fixed number of them sealing would fall behind
+/// for good. This keeps it a share of 500 MB/s.
+const LONGEST_WAIT: Duration = Duration::from_millis(1);
 
 /// First come, first served, so that a small PUT never waits for a large one to finish.
-static DEVICE: Semaphore = Semaphore::const_new(PIECES_IN_FLIGHT);
+static LINE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+static IN_FLIGHT: Mutex<usize> = Mutex::new(0);
+static LANDED: Condvar = Condvar::new();
 
 /// An upload in progress. Dropping it removes its file.
 pub struct Staged {
@@ -44,14 +50,26 @@ impl Staged {
             self.written += written as u64;
             IoSlice::advance_slices(&mut rest, written);
         }
-        let _turn = futures::executor::block_on(DEVICE.acquire());
-        write_back(self.file.as_file(), start)
+        in_turn(|| write_back(self.file.as_file(), start))
     }
 
     pub fn sync(self) -> io::Result<NamedTempFile> {
         self.file.as_file().sync_all()?;
         Ok(self.file)
     }
+}
+
+fn in_turn<T>(write: impl FnOnce() -> T) -> T {
+    let in_flight = || IN_FLIGHT.lock().expect("nothing panics while holding it");
+    let first_in_line = futures::executor::block_on(LINE.lock());
+    let waited = LANDED.wait_timeout_while(in_flight(), LONGEST_WAIT, |n| *n >= PIECES_IN_FLIGHT);
+    *waited.expect("nothing panics while holding it").0 += 1;
+    drop(first_in_line);
+
+    let outcome = write();
+    *in_flight() -= 1;
+    LANDED.notify_one();
+    outcome
 }
 
 /// Uploads that take turns would otherwise interleave on disk, a piece each.

@@ -34,7 +34,7 @@ const WAIT_FOR_A_LEADER: Duration = Duration::from_millis(700);
 const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
 /// Enough to keep the network and three disks busy. More would only make the entries smaller.
 const ENTRIES_IN_FLIGHT: usize = 2;
-const FULL_ENTRIES_IN_FLIGHT: usize = 8;
+const FULL_ENTRIES_IN_FLIGHT: usize = 4;
 
 /// The rest of the node, as a host sees it.
 pub(crate) struct Context<'a> {

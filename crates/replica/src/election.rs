@@ -57,6 +57,13 @@ impl Election {
         self.suspected = None;
     }
 
+    /// Our vote took this long to write, so the others' may take as long. Standing again before
+    /// they are heard would void the ballot, and under overload every later one too.
+    pub fn allow_for_slow_disks(&mut self, timing: &Timing, now: Moment, vote_took: Duration) {
+        let allowance = (vote_took * 2).min(timing.election_max * 4);
+        self.patient_until = self.patient_until.max(now + allowance);
+    }
+
     fn draw(&mut self, least: Duration, most: Duration) -> Duration {
         self.dice = scramble(self.dice);
         least + most.saturating_sub(least) * (self.dice % 1024) as u32 / 1024
@@ -113,6 +120,7 @@ impl Replica {
         self.standing == Standing::Current
             && store.membership().voters.contains(&self.config.me)
             && self.is_log_durable()
+            && self.writes.is_vote_durable()
             && store.space.room() >= footprint(0)
     }
 

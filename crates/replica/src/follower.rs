@@ -30,6 +30,7 @@ impl Replica {
             room: self.store().space.room_for_proposals(),
             full_since: self.is_full.then(|| self.store().base()),
             may_vote: self.standing == Standing::Current,
+            disk_lag: self.writes.lag(self.now),
         };
         self.send(from, Body::Alive(alive));
     }

@@ -164,9 +164,13 @@ impl Replica {
     }
 
     fn hand_over_if_stalled(&mut self) {
-        // Only to a follower that is ahead of our disk: if all have stalled, moving gains nothing.
-        if self.writes.delay(self.now) >= self.config.timing.stall {
-            let best = self.live_voters().max_by_key(|&voter| self.matched(voter));
+        // Only to a follower whose disk is quick. When all are slow, as under overload, moving gains
+        // nothing, and the new leader must read a range back through the same slow disk.
+        let stall = self.config.timing.stall;
+        if self.writes.delay(self.now) >= stall {
+            let is_quick =
+                |&voter: &_| self.follower(voter).is_some_and(|f| f.disk_lag < stall / 8);
+            let best = self.live_voters().filter(is_quick).max_by_key(|&voter| self.matched(voter));
             if best.is_some_and(|voter| self.matched(voter) > self.writes.persisted) {
                 self.hand_over(best);
             }
@@ -209,7 +213,7 @@ impl Replica {
         follower.kept_up_at = keeps_up.then_some(now).or(follower.kept_up_at);
         follower.round = follower.round.max(alive.round);
         (follower.quota, follower.room) = (alive.quota, alive.room);
-        follower.may_vote = alive.may_vote;
+        (follower.may_vote, follower.disk_lag) = (alive.may_vote, alive.disk_lag);
         // The entry that would let a full follower truncate may be one that it has no room for.
         if alive.full_since.is_some_and(|theirs| theirs < base) && now >= follower.install_at {
             follower.install_at = install_again_at;

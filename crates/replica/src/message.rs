@@ -6,6 +6,8 @@
 //! Invariant: a message that `decode` returns is well formed in itself. Whether it fits the
 //! receiver's log is checked where it is handled.
 
+use std::time::Duration;
+
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use weir_log::{Checkpoint, Entry, EntryKind, Membership};
@@ -128,6 +130,8 @@ pub(crate) struct Alive {
     /// The follower's checkpoint, if its log is too full for the last append.
     pub full_since: Option<LogIndex>,
     pub may_vote: bool,
+    /// How long its writes are taking.
+    pub disk_lag: Duration,
 }
 
 /// A confirmed leader's word that the asker is no voter, and so need not wait for every voter.

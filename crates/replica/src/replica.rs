@@ -191,7 +191,7 @@ impl Replica {
         let heartbeat = self.config.timing.heartbeat;
         self.overslept = !self.overslept && self.now - self.wake > heartbeat;
         if self.overslept {
-            self.election.patient_until = self.now + heartbeat;
+            self.election.patient_until = self.election.patient_until.max(self.now + heartbeat);
         }
     }
 

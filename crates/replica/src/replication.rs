@@ -4,6 +4,7 @@
 //! most a window of bytes is on its way to it (I5).
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use raft::ProgressState;
 use raft::eraftpb::MessageType;
@@ -26,6 +27,7 @@ pub(crate) struct Follower {
     pub quota: u64,
     pub room: u64,
     pub may_vote: bool,
+    pub disk_lag: Duration,
     /// The highest commit index that it has been sent.
     pub told: LogIndex,
     /// The earliest that it may be sent the checkpoint again.
@@ -46,6 +48,7 @@ impl Follower {
             quota: u64::MAX,
             room: 0,
             may_vote: false,
+            disk_lag: Duration::ZERO,
             told: LogIndex(0),
             install_at: now,
             in_flight: VecDeque::new(),
@@ -237,8 +240,10 @@ impl Replica {
         let is_stuck = match self.state_of(peer) {
             Some(ProgressState::Snapshot) => self.now >= follower.install_at,
             _ => {
-                !follower.in_flight.is_empty()
-                    && self.now - follower.owing_since > self.config.timing.heartbeat * 3
+                // One that is only waiting for its disk has lost nothing.
+                let disk_lag = follower.disk_lag.min(self.config.timing.election_max * 2);
+                let patience = self.config.timing.heartbeat * 3 + disk_lag;
+                !follower.in_flight.is_empty() && self.now - follower.owing_since > patience
             }
         };
         if is_stuck {

@@ -26,6 +26,7 @@ pub(crate) struct Writes {
     pub backlog: u64,
     /// The disk holds the log's entries this far.
     pub persisted: LogIndex,
+    last_took: Duration,
     pub vote: Vote,
     /// The latest write without which this replica may say nothing.
     gate: WriteId,
@@ -52,6 +53,15 @@ impl Writes {
         self.pending.front().map_or(Duration::ZERO, |write| now - write.since)
     }
 
+    /// How long a write takes these days.
+    pub fn lag(&self, now: Moment) -> Duration {
+        self.delay(now).max(self.last_took)
+    }
+
+    pub fn is_vote_durable(&self) -> bool {
+        self.gate <= self.durable
+    }
+
     /// Entries after `index` are being replaced, so earlier writes of them no longer count.
     pub fn disown_after(&mut self, index: LogIndex) {
         self.persisted = self.persisted.min(index);
@@ -73,6 +83,10 @@ impl Replica {
             writes.durable = write.id;
             writes.backlog -= write.bytes;
             writes.persisted = write.reaches;
+            writes.last_took = now - write.since;
+            if write.id == writes.gate {
+                self.election.allow_for_slow_disks(&self.config.timing, now, writes.last_took);
+            }
         }
         for (_, to, message) in writes.held.extract_if(.., |held| held.0 <= writes.durable) {
             if let Some(Effect::Send(earlier_to, earlier)) = self.effects.last()
