@@ -87,7 +87,9 @@ impl Desk {
         let missing = batches.len();
         for (place, batch) in batches.into_iter().enumerate() {
             let origin = Origin { produce: key as u32, batch: place as u32 };
-            bundles.push(view.catalog.shard_of(batch.0), batch, origin);
+            // The node may hold a moving partition's batches, and no others should wait with them.
+            let stays = !view.catalog.moves().contains_key(&batch.0);
+            bundles.push(view.catalog.shard_of(batch.0).filter(|_| stays), batch, origin);
         }
         let reply = Reply::Produced(vec![Err(Refusal::FateUnknown); missing]);
         Awaited { reply: Some(reply), missing, ..Awaited::default() }

@@ -10,8 +10,9 @@ use weir_catalog::Brief;
 use weir_group::GroupChange;
 use weir_records::encoding::{self, Undecodable};
 
-pub(crate) const BATCHES: u8 = 0;
 const COMMAND: u8 = 1;
+/// Tag 0 held batches with whole headers, before any release.
+pub(crate) const BATCHES: u8 = 2;
 
 /// Everything that a shard's leader proposes, other than batches.
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,6 +47,7 @@ pub(crate) fn decode(data: &[u8]) -> Result<Decoded<'_>, Undecodable> {
         None => Ok(Decoded::NewLeader),
         Some((&BATCHES, body)) => Ok(Decoded::Batches(body)),
         Some((&COMMAND, body)) => encoding::decode(body).map(Decoded::Command),
+        Some((0, _)) => Err(Undecodable::Malformed),
         Some((&tag, _)) => Err(Undecodable::NewerFormat(tag)),
     }
 }

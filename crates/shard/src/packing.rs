@@ -4,6 +4,7 @@
 //! A follower needs only the rows to keep its ledger. They lie together, so it never has to bring
 //! the records into its processor's cache.
 
+use weir_records::encoding::Undecodable;
 use weir_records::{Batch, Header, PartitionId, Stripped, Timestamp, TopicId, varint};
 
 pub(crate) struct Packer {
@@ -38,18 +39,33 @@ impl Packer {
     }
 }
 
-/// The batches of an entry, after its tag. Stops at anything that a `Packer` would not have written.
-pub(crate) fn unpack(body: &[u8]) -> impl Iterator<Item = (PartitionId, Stripped<'_>)> {
-    let parts = body.split_last_chunk().and_then(|(rest, table_bytes)| {
-        rest.split_at_checked(rest.len().checked_sub(u32::from_le_bytes(*table_bytes) as usize)?)
-    });
-    let (mut all_records, mut table) = parts.unwrap_or_default();
-    let mut time = Timestamp(0);
-    std::iter::from_fn(move || {
-        let mut number = || u32::try_from(varint::take(&mut table)?).ok();
+/// Reads the batches of an entry, in order.
+pub(crate) struct Unpacker<'a> {
+    records: &'a [u8],
+    table: &'a [u8],
+    last_time: Timestamp,
+}
+
+impl<'a> Unpacker<'a> {
+    /// `body` is the entry after its tag.
+    pub fn new(body: &'a [u8]) -> Result<Self, Undecodable> {
+        let (rest, table_bytes) = body.split_last_chunk().ok_or(Undecodable::Malformed)?;
+        let table_at = rest.len().checked_sub(u32::from_le_bytes(*table_bytes) as usize);
+        let (records, table) = rest.split_at(table_at.ok_or(Undecodable::Malformed)?);
+        Ok(Self { records, table, last_time: Timestamp(0) })
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.table.is_empty() && self.records.is_empty()
+    }
+
+    /// `None` if there is no next row, or it is malformed.
+    #[inline]
+    pub fn next(&mut self) -> Option<(PartitionId, Stripped<'a>)> {
+        let mut number = || u32::try_from(varint::take(&mut self.table)?).ok();
         let (partition, size) = (PartitionId::new(TopicId(number()?), number()?), number()?);
-        let header = Header::decode(time, &mut table)?;
-        time = header.max_timestamp;
-        Some((partition, Stripped { header, records: all_records.split_off(..size as usize)? }))
-    })
+        let header = Header::decode(self.last_time, &mut self.table)?;
+        self.last_time = header.max_timestamp;
+        Some((partition, Stripped { header, records: self.records.split_off(..size as usize)? }))
+    }
 }

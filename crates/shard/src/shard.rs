@@ -16,7 +16,8 @@ use weir_records::{CatalogVersion, LogIndex, Offset, PartitionId, Position, Stri
 
 use crate::command::{self, Decoded};
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger, PRODUCERS_KEPT, Span};
-use crate::{Bounds, Command, Departure, Departures, Verdict, packing};
+use crate::packing::Unpacker;
+use crate::{Bounds, Command, Departure, Departures, Verdict};
 
 pub struct Shard {
     ledger: Ledger,
@@ -94,13 +95,7 @@ impl Shard {
         }
         Ok(match command::decode(&entry.data)? {
             Decoded::Batches(body) => {
-                let mut batches = packing::unpack(body).fuse().peekable();
-                let mut some = Vec::with_capacity(LOOKED_UP_TOGETHER);
-                while batches.peek().is_some() {
-                    some.clear();
-                    some.extend(batches.by_ref().take(LOOKED_UP_TOGETHER));
-                    self.append(&some, &mut judged);
-                }
+                self.append_all(Unpacker::new(body)?, &mut judged)?;
                 Applied::Nothing
             }
             // A new leader has no records in memory. Cutting here means that a range is either
@@ -129,20 +124,28 @@ impl Shard {
         })
     }
 
-    fn append(
+    fn append_all(
         &mut self,
-        batches: &[(PartitionId, Stripped)],
+        mut unpacker: Unpacker,
         judged: &mut impl FnMut(PartitionId, &Stripped, Verdict),
-    ) {
-        self.ledger.warm_up(batches);
-        for (partition, batch) in batches {
-            let verdict = self.ledger.append(*partition, batch);
-            if let Verdict::Appended(..) = verdict {
-                self.open.record_bytes += batch.size() as u64;
-                self.open.dirty = true;
+    ) -> Result<(), Undecodable> {
+        let mut batches = Vec::with_capacity(LOOKED_UP_TOGETHER);
+        while !unpacker.is_done() {
+            while batches.len() < LOOKED_UP_TOGETHER && !unpacker.is_done() {
+                batches.push(unpacker.next().ok_or(Undecodable::Malformed)?);
             }
-            judged(*partition, batch, verdict);
+            self.ledger.warm_up(&batches);
+            for (partition, batch) in &batches {
+                let verdict = self.ledger.append(*partition, batch);
+                if let Verdict::Appended(..) = verdict {
+                    self.open.record_bytes += batch.size() as u64;
+                    self.open.dirty = true;
+                }
+                judged(*partition, batch, verdict);
+            }
+            batches.clear();
         }
+        Ok(())
     }
 
     fn cut(&mut self, to: Position, age: Duration) -> Applied {

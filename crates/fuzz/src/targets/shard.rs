@@ -21,7 +21,12 @@ pub fn start(_: u64) -> Box<dyn Target> {
     let adopt =
         |catalog: &weir_catalog::Catalog| Command::Adopt(catalog.brief(SHARD)).encode().to_vec();
     // A tag, and then batches whose base offset names their partition: both are zero here.
-    let produce = |first| [&[0], &batch(Compression::None, first).bytes()[..]].concat();
+    let produce = |first| {
+        let (mut intake, now) = (weir_shard::Intake::default(), weir_records::Moment::START);
+        let queued = intake.push(now, PartitionId::default(), batch(Compression::None, first), ());
+        let packed = queued.ok().and_then(|()| intake.pack(now, 0.0, 1 << 30));
+        packed.expect("an empty log has room").data.to_vec()
+    };
     let committed = Committed { offset: Offset(1), leader_epoch: Some(1), metadata: "m".into() };
     let (group, offsets) = (|| "g".to_owned(), vec![(SCANS, committed)]);
     let change = |change| Command::Group(change).encode().to_vec();
