@@ -85,6 +85,17 @@ impl Hosting {
         }
     }
 
+    /// A broker that will not answer clients must not keep a shard from them. The preferred leader
+    /// comes first, since any other would soon have to hand over again.
+    pub fn hand_over_all(&mut self, cx: &Context) {
+        for host in self.hosts.values_mut().filter(|host| host.replica.takes_proposals()) {
+            if let Some(preferred) = ready_preferred_leader(cx, host) {
+                host.replica.hand_over(Some(preferred));
+            }
+            host.replica.hand_over(None);
+        }
+    }
+
     /// The brokers whose answers this one's mute replicas are waiting for.
     pub fn awaited(&self) -> Vec<(LogId, BrokerId)> {
         let awaited = |host: &Host| {
@@ -140,13 +151,9 @@ impl Hosting {
         host.replica.set_contacts(cx.catalog.brokers().keys().copied().collect());
         host.replica.set_wanted(Membership { voters, ..Membership::default() });
 
-        let Some(&preferred) = info.replicas.first().filter(|&&b| b != cx.config.me) else {
-            return;
-        };
         if host.leading_since().is_some_and(|since| cx.now - since >= LEAD_AT_LEAST)
             && cx.now >= self.next_hand_over
-            && cx.directory.is_ready(preferred)
-            && host.replica.in_sync(cx.now).contains(&preferred)
+            && let Some(preferred) = ready_preferred_leader(cx, host)
         {
             host.replica.hand_over(Some(preferred));
             // Each new leader reads a range back from its disk, so go one at a time.
@@ -175,6 +182,15 @@ impl Hosting {
         let quota = config.shard_quota(self.shares.max(self.hosts.len()));
         self.hosts.values_mut().for_each(|host| host.set_quota(quota));
     }
+}
+
+/// The broker that the catalog wants to lead the shard, if that is another, and it could do so now.
+fn ready_preferred_leader(cx: &Context, host: &Host) -> Option<BrokerId> {
+    let preferred = *cx.catalog.shards().get(&host.id)?.replicas.first()?;
+    let is_ready = preferred != cx.config.me
+        && cx.directory.is_ready(preferred)
+        && host.replica.in_sync(cx.now).contains(&preferred);
+    is_ready.then_some(preferred)
 }
 
 /// A broker that lost its disk while a shard was moving away from it may still be a voter there.

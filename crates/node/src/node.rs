@@ -259,12 +259,13 @@ impl Node {
                 self.copy.proposals.propose(now, step, Purpose::Plan);
             }
         }
-        // A broker that will not answer clients must not keep a shard from them.
-        let (leaving, caught_up) = (self.leaving, self.caught_up);
-        for (log, replica) in self.replicas().filter(|(_, replica)| replica.takes_proposals()) {
-            if leaving || (!caught_up && log != LogId::Catalog) {
-                replica.hand_over(None);
-            }
+        if self.leaving {
+            self.replicas().for_each(|(_, replica)| replica.leave());
+            self.copy.replica.hand_over(None);
+        }
+        if self.leaving || !self.caught_up {
+            let (hosting, cx) = self.split(now);
+            hosting.hand_over_all(&cx);
         }
     }
 

@@ -80,6 +80,11 @@ impl Replica {
         }
     }
 
+    /// Its broker is shutting down: it goes on voting, but no longer stands.
+    pub fn leave(&mut self) {
+        self.is_leaving = true;
+    }
+
     /// Returns when to look again.
     pub(crate) fn run_election(&mut self) -> Moment {
         if self.is_mute() || self.leadership.is_some() {
@@ -118,6 +123,7 @@ impl Replica {
     fn may_stand(&self) -> bool {
         let store = self.store();
         self.standing == Standing::Current
+            && !self.is_leaving
             && store.membership().voters.contains(&self.config.me)
             && self.is_log_durable()
             && self.writes.is_vote_durable()

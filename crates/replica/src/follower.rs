@@ -31,6 +31,7 @@ impl Replica {
             full_since: self.is_full.then(|| self.store().base()),
             may_vote: self.standing == Standing::Current,
             disk_lag: self.writes.lag(self.now),
+            is_leaving: self.is_leaving,
         };
         self.send(from, Body::Alive(alive));
     }

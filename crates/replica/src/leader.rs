@@ -74,9 +74,10 @@ impl Replica {
     }
 
     /// Takes no more proposals, and has the voter stand as soon as it holds every entry. `None`
-    /// picks the best one. Nothing happens if the voter is not live.
+    /// picks the best one. Nothing happens if the voter is not live or is leaving, nor during
+    /// another hand-over.
     pub fn hand_over(&mut self, to: Option<BrokerId>) {
-        let candidates = self.live_voters().filter(|&voter| to.is_none_or(|to| to == voter));
+        let candidates = self.heirs().filter(|&voter| to.is_none_or(|to| to == voter));
         let best = candidates.max_by_key(|&v| (self.wanted.voters.contains(&v), self.matched(v)));
         if let (Some(broker), Some(leadership)) = (best, &mut self.leadership) {
             let deadline = self.now + self.config.timing.election_min;
@@ -170,7 +171,7 @@ impl Replica {
         if self.writes.delay(self.now) >= stall {
             let is_quick =
                 |&voter: &_| self.follower(voter).is_some_and(|f| f.disk_lag < stall / 8);
-            let best = self.live_voters().filter(is_quick).max_by_key(|&voter| self.matched(voter));
+            let best = self.heirs().filter(is_quick).max_by_key(|&voter| self.matched(voter));
             if best.is_some_and(|voter| self.matched(voter) > self.writes.persisted) {
                 self.hand_over(best);
             }
@@ -182,7 +183,7 @@ impl Replica {
     fn hand_over_if_full(&mut self) {
         let scant = self.config.quota / 128;
         if self.store().space.room_for_proposals() < scant {
-            let rooms = self.live_voters().filter_map(|v| Some((self.follower(v)?.room, v)));
+            let rooms = self.heirs().filter_map(|v| Some((self.follower(v)?.room, v)));
             if let Some((_, voter)) = rooms.max().filter(|(room, _)| *room > scant * 2) {
                 self.hand_over(Some(voter));
             }
@@ -214,6 +215,7 @@ impl Replica {
         follower.round = follower.round.max(alive.round);
         (follower.quota, follower.room) = (alive.quota, alive.room);
         (follower.may_vote, follower.disk_lag) = (alive.may_vote, alive.disk_lag);
+        follower.is_leaving = alive.is_leaving;
         // The entry that would let a full follower truncate may be one that it has no room for.
         if alive.full_since.is_some_and(|theirs| theirs < base) && now >= follower.install_at {
             follower.install_at = install_again_at;
@@ -252,15 +254,24 @@ impl Replica {
             call_at = self.now + self.config.timing.round_trip();
             self.send(broker, Body::Stand { term: self.term() });
         }
+        let may_yet_stand = self.now < deadline && !self.is_follower_leaving(broker);
         if let Some(leadership) = &mut self.leadership {
-            leadership.successor =
-                (self.now < deadline).then_some(Successor { broker, call_at, deadline });
+            leadership.successor = may_yet_stand.then_some(Successor { broker, call_at, deadline });
         }
     }
 
     /// The other voters that have answered lately.
     pub(crate) fn live_voters(&self) -> impl Iterator<Item = BrokerId> {
         self.store().membership().voters.iter().copied().filter(|&voter| self.is_live(voter))
+    }
+
+    /// The live voters that would stand if they were asked to.
+    fn heirs(&self) -> impl Iterator<Item = BrokerId> {
+        self.live_voters().filter(|&voter| !self.is_follower_leaving(voter))
+    }
+
+    fn is_follower_leaving(&self, broker: BrokerId) -> bool {
+        self.follower(broker).is_some_and(|follower| follower.is_leaving)
     }
 
     /// A silent voter counts too. Entries that it has no room for may be the only way to a majority

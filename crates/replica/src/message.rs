@@ -132,6 +132,7 @@ pub(crate) struct Alive {
     pub may_vote: bool,
     /// How long its writes are taking.
     pub disk_lag: Duration,
+    pub is_leaving: bool,
 }
 
 /// A confirmed leader's word that the asker is no voter, and so need not wait for every voter.

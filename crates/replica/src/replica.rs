@@ -40,6 +40,8 @@ pub struct Replica {
     pub(crate) expected_peers: usize,
     pub(crate) wanted: Membership,
     pub(crate) is_dismissed: bool,
+    /// Its broker is shutting down.
+    pub(crate) is_leaving: bool,
     /// The quota kept out some of the last entries that a peer sent.
     pub(crate) is_full: bool,
 
@@ -103,6 +105,7 @@ impl Replica {
             expected_peers: 0,
             wanted: Membership::default(),
             is_dismissed: false,
+            is_leaving: false,
             is_full: false,
             applied: LogIndex(0),
             applied_membership: Membership::default(),

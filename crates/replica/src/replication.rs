@@ -28,6 +28,7 @@ pub(crate) struct Follower {
     pub room: u64,
     pub may_vote: bool,
     pub disk_lag: Duration,
+    pub is_leaving: bool,
     /// The highest commit index that it has been sent.
     pub told: LogIndex,
     /// The earliest that it may be sent the checkpoint again.
@@ -49,6 +50,7 @@ impl Follower {
             room: 0,
             may_vote: false,
             disk_lag: Duration::ZERO,
+            is_leaving: false,
             told: LogIndex(0),
             install_at: now,
             in_flight: VecDeque::new(),

@@ -67,6 +67,34 @@ fn a_hand_over_is_quick_and_keeps_every_accepted_proposal() {
 }
 
 #[test]
+fn replicas_that_all_leave_do_not_pass_the_lead_around() {
+    let mut cluster = Cluster::of_three();
+    let before = cluster.leaders();
+    [A, B, C].into_iter().for_each(|broker| cluster.replica(broker).leave());
+    for _ in 0..20 {
+        [A, B, C].into_iter().for_each(|broker| cluster.replica(broker).hand_over(None));
+        cluster.run(50);
+    }
+    assert_eq!(cluster.leaders(), before);
+    assert!(cluster.propose(A, 10).is_some(), "with no heir, it serves for as long as it can");
+}
+
+#[test]
+fn the_lead_goes_to_the_voter_that_stays() {
+    for (leaves, stays) in [(B, C), (C, B)] {
+        let mut cluster = Cluster::of_three();
+        let term = cluster.leaders()[0].0;
+        [A, leaves].into_iter().for_each(|broker| cluster.replica(broker).leave());
+        cluster.replica(A).hand_over(Some(id(leaves)));
+        cluster.run_until(200, |cluster| {
+            cluster.replica(A).hand_over(None);
+            cluster.leader() == Some(stays)
+        });
+        assert_eq!(cluster.leaders()[0].0.0, term.0 + 1);
+    }
+}
+
+#[test]
 fn a_leader_with_a_stalled_disk_goes_on_committing_and_then_hands_over() {
     let mut cluster = Cluster::of_three();
     cluster.brokers[A].stalled_until = u64::MAX;
