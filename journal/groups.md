@@ -34,5 +34,13 @@ assignment it would never read the new ones.
 | 120 | 0.5 µs | 9 µs | 1.4 ms, 0.4 MB | 1.9 ms | 2.9 MB |
 | 1,200 | 0.7 µs | 160 µs | 17 ms, 4.2 MB | 23 ms | 29 MB |
 
-So clone on the shard's thread and encode elsewhere. The second row is close to the 32 MiB at which a
+The cut encodes on the shard's thread, on every replica, so those 17 ms held up acknowledgements. A
+roster now keeps its encoding and a cut only copies it, into a buffer sized by the last checkpoint. On
+a like shard with a 10.6 MB checkpoint (busy machine, median of 15) that took the encoding from 17 ms
+to 7-9 ms. The price is a second copy of each roster, which the weight does not count. Sharing profiles
+with the roster did little for a new coordinator (40 ms to 38); no longer building a reply for members
+that wait for none brought it to 21-26 ms. Encoding on another thread would remove the rest of the
+pause, but makes a range's checkpoint something to wait for; it was not built.
+
+The second row is close to the 32 MiB at which a
 shard takes no new groups. Groups are never dropped by age, even ones with no offsets: an operator deletes them.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_records::{PartitionId, TopicId};
 
+use crate::roster::StoredRoster;
 use crate::{Committed, GroupChange, GroupOutcome, GroupRefusal, Roster, limits};
 
 /// A clone shares every group with the original until one of them changes it.
@@ -23,7 +24,7 @@ pub struct Groups {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Group {
     offsets: BTreeMap<PartitionId, Committed>,
-    roster: Arc<Roster>,
+    stored: StoredRoster,
 }
 
 impl Groups {
@@ -82,7 +83,7 @@ impl Groups {
     }
 
     pub(crate) fn roster(&self, group: &str) -> Option<&Roster> {
-        self.groups.get(group).map(|group| &*group.roster)
+        self.groups.get(group).map(|group| &*group.stored.roster)
     }
 
     pub(crate) fn admits(&self, group: &str) -> bool {
@@ -123,8 +124,8 @@ impl Groups {
         }
         self.create(name)?;
         let group = edit(&mut self.groups, name)?;
-        reweigh(&mut self.weight, group.roster.weight(), roster.weight())?;
-        group.roster = roster.clone();
+        reweigh(&mut self.weight, group.stored.roster.weight(), roster.weight())?;
+        group.stored = roster.clone().into();
         Ok(GroupOutcome::Done)
     }
 
@@ -161,7 +162,7 @@ impl Groups {
 impl Group {
     fn weight(&self, name: &str) -> usize {
         let offsets: usize = self.offsets.values().map(offset_weight).sum();
-        bare_weight(name) + self.roster.weight() + offsets
+        bare_weight(name) + self.stored.roster.weight() + offsets
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! Invariant: at most one of its requests is held, and each that was held is answered once.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use weir_records::{Moment, Ticket};
 
@@ -10,15 +12,20 @@ use crate::roster::Profile;
 use crate::{GroupRefusal, GroupReply, Join, Protocol, limits};
 
 pub(crate) struct Member {
-    pub profile: Profile,
+    /// Shared with the roster, so that a new coordinator has little to copy.
+    pub profile: Arc<Profile>,
     heard: Moment,
     /// Its join while the group gathers joins, and its sync at any other time.
     held: Option<Ticket>,
 }
 
 impl Member {
-    pub fn new(profile: Profile, now: Moment) -> Self {
+    pub fn new(profile: Arc<Profile>, now: Moment) -> Self {
         Self { profile, heard: now, held: None }
+    }
+
+    pub fn assign(&mut self, assignment: Bytes) {
+        Arc::make_mut(&mut self.profile).assignment = assignment;
     }
 
     pub fn hear(&mut self, now: Moment) {

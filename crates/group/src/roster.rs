@@ -4,17 +4,27 @@
 //! new coordinator knows everyone who can own a partition, and need not rebalance to find out.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use weir_records::encoding;
 
 use crate::{GroupGeneration, Protocol};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     pub(crate) terms: Terms,
-    pub(crate) members: BTreeMap<String, Profile>,
+    pub(crate) members: BTreeMap<String, Arc<Profile>>,
+}
+
+/// A roster with its encoding. Every cut puts all rosters in a checkpoint while acknowledgements
+/// wait, and few have changed since the last, so each is encoded once and from then on only copied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct StoredRoster {
+    pub roster: Arc<Roster>,
+    encoded: Bytes,
 }
 
 /// What all members of one generation agree on.
@@ -46,6 +56,32 @@ impl Roster {
     }
 }
 
+impl From<Arc<Roster>> for StoredRoster {
+    fn from(roster: Arc<Roster>) -> Self {
+        // Copied, because an encoding is built with room to spare.
+        Self { encoded: Bytes::copy_from_slice(&encoding::encode(&roster)), roster }
+    }
+}
+
+impl Default for StoredRoster {
+    fn default() -> Self {
+        Arc::<Roster>::default().into()
+    }
+}
+
+impl Serialize for StoredRoster {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.encoded.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for StoredRoster {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let encoded = Bytes::deserialize(deserializer)?;
+        Ok(Self { roster: encoding::decode(&encoded).map_err(de::Error::custom)?, encoded })
+    }
+}
+
 impl Terms {
     pub fn weight(&self) -> usize {
         self.protocol_type.len() + self.protocol.len() + self.leader.len()
@@ -64,5 +100,40 @@ impl Profile {
 
     pub fn metadata(&self, protocol: &str) -> Option<&Bytes> {
         self.protocols.iter().find(|p| p.name == protocol).map(|p| &p.metadata)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_records::Moment;
+
+    use super::*;
+    use crate::membership::Membership;
+
+    fn roster() -> Arc<Roster> {
+        let profile = Profile {
+            instance: None,
+            client_id: "biller".into(),
+            client_host: "/10.0.0.1".into(),
+            session_timeout: Duration::from_secs(45),
+            rebalance_timeout: Duration::from_secs(300),
+            protocols: vec![Protocol { name: "range".into(), metadata: "scans".into() }],
+            assignment: "scans/0".into(),
+        };
+        Arc::new(Roster { terms: Terms::default(), members: [("m".into(), profile.into())].into() })
+    }
+
+    #[test]
+    fn a_checkpoint_copies_a_roster_without_walking_it() {
+        let stored = StoredRoster::from(roster());
+        let hollow = StoredRoster { roster: Arc::default(), ..stored.clone() };
+        assert_eq!(encoding::decode(&encoding::encode(&hollow)), Ok(stored));
+    }
+
+    #[test]
+    fn a_new_coordinator_copies_no_profile() {
+        let roster = roster();
+        let membership = Membership::new("billing".into(), &roster, Moment::START);
+        assert!(Arc::ptr_eq(&membership.members["m"].profile, &roster.members["m"]));
     }
 }

@@ -18,7 +18,14 @@ pub enum Undecodable {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_extend(value, vec![FORMAT]).expect("plain data always encodes").into()
+    encode_about(0, value)
+}
+
+/// For a large value whose size is roughly known, and that would be copied each time it doubled.
+pub fn encode_about<T: Serialize + ?Sized>(size: usize, value: &T) -> Bytes {
+    let mut bytes = Vec::with_capacity(size + size / 8);
+    bytes.push(FORMAT);
+    postcard::to_extend(value, bytes).expect("plain data always encodes").into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Undecodable> {

@@ -43,7 +43,7 @@ impl Membership {
             profile.assignment = old.assignment.clone();
             profile.instance.clone_from(&old.instance);
         }
-        let growth = profile.weight().saturating_sub(old.as_ref().map_or(0, Profile::weight));
+        let growth = profile.weight().saturating_sub(old.as_deref().map_or(0, Profile::weight));
         if growth > room.min(limits::ROSTER_BYTES.saturating_sub(self.weight())) {
             return Err(GroupRefusal::Full);
         }
@@ -62,7 +62,7 @@ impl Membership {
             }
         }
         self.terms.protocol_type.clone_from(&join.protocol_type);
-        let mut member = Member::new(profile, now);
+        let mut member = Member::new(profile.into(), now);
 
         if changes_nothing {
             self.members.insert(id.clone(), member);

@@ -160,7 +160,7 @@ impl Membership {
         self.terms.generation = next(self.terms.generation);
         self.terms.protocol = self.elect_protocol().unwrap_or_default();
         self.phase = Phase::Syncing { deadline };
-        self.members.values_mut().for_each(|member| member.profile.assignment = Bytes::new());
+        self.members.values_mut().for_each(|member| member.assign(Bytes::new()));
         for id in &joined {
             let reply = GroupReply::Joined(self.joined(id));
             if let Some(member) = self.members.get_mut(id) {
@@ -193,7 +193,7 @@ impl Membership {
         }
         for (id, assignment) in assignments {
             if let Some(member) = self.members.get_mut(id) {
-                member.profile.assignment = Bytes::copy_from_slice(assignment);
+                member.assign(Bytes::copy_from_slice(assignment));
             }
         }
         Ok(())
