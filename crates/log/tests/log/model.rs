@@ -16,10 +16,19 @@ const LOGS: [LogId; 4] =
 
 #[test]
 fn the_log_keeps_what_it_confirmed_through_every_fault() {
+    for_each_seed(Run::new);
+}
+
+#[test]
+fn a_spoiled_log_is_not_trusted_for_having_died_while_it_was_opened() {
+    for_each_seed(|seed| Run { dies_when_spoiled: true, unrest: 0.1, ..Run::new(seed) });
+}
+
+fn for_each_seed(plan: fn(u64) -> Run) {
     let seeds = std::env::var("WEIR_LOG_SEEDS").unwrap_or_else(|_| "0..150".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let outcome = std::panic::catch_unwind(|| Run::new(seed).run());
+        let outcome = std::panic::catch_unwind(|| plan(seed).run());
         assert!(outcome.is_ok(), "seed {seed} failed");
     }
 }
@@ -103,6 +112,8 @@ struct Run {
     tidiness: f64,
     /// How often the process dies. Calm runs are the ones that fill the log.
     unrest: f64,
+    /// It may also be killed, or meet a failed sync, while it opens a damaged or old disk.
+    dies_when_spoiled: bool,
 }
 
 impl Run {
@@ -119,6 +130,7 @@ impl Run {
             history: vec![Model::new()],
             image: None,
             term: 1,
+            dies_when_spoiled: false,
         }
     }
 
@@ -276,13 +288,28 @@ impl Run {
     /// Opens the log, perhaps dying at it, and checks what it found.
     fn start(&mut self, mut fault: Fault) -> Log {
         let spoiled = matches!(fault, Fault::Damage | Fault::RollBack);
+        let mut has_lost_mark = false;
         let (log, recovered) = loop {
+            if spoiled && self.dies_when_spoiled {
+                self.disk.disarm();
+                match self.rng.random_range(0..8) {
+                    0 => self.disk.fail_next_sync(),
+                    1..5 => self.disk.crash_after(self.rng.random_range(0..5)),
+                    _ => {}
+                }
+            }
             if !spoiled && self.rng.random_bool(0.3) {
                 self.disk.crash_after(self.rng.random_range(0..5));
             }
             let config = LogConfig { life: Life(self.rng.random()), ..config(CAPACITY) };
             match Log::open(Arc::new(self.disk.clone()), config) {
                 Ok(opened) => break opened,
+                Err(_) if spoiled && self.dies_when_spoiled && self.disk.has_crashed() => {
+                    self.disk.restart();
+                }
+                Err(LogError::SyncFailed { .. }) if spoiled && self.dies_when_spoiled => {
+                    has_lost_mark = true;
+                }
                 Err(error) if self.disk.has_crashed() => fault = self.end_process(&error, fault),
                 Err(LogError::SyncFailed { .. }) if !spoiled => fault = Fault::Reboot,
                 Err(error) => panic!("{error}"),
@@ -293,7 +320,7 @@ impl Run {
             .map(|(&id, found)| (id, Self::read_back(&log, id, found).into()))
             .collect();
         if spoiled {
-            self.check_spoiled(&found);
+            self.check_spoiled(&found, has_lost_mark);
         } else {
             self.check_crashed(&found, fault);
         }
@@ -345,10 +372,13 @@ impl Run {
     }
 
     /// Each replica is all there, or says that it is not and holds only what it once held.
-    fn check_spoiled(&self, found: &Model) {
+    /// Without its mark it cannot know that it is old, and must only not claim to be current.
+    fn check_spoiled(&self, found: &Model, has_lost_mark: bool) {
         for (id, replica) in found {
             let now = self.model.get(id);
-            if replica.proven {
+            if has_lost_mark {
+                assert!(!replica.proven, "{id} is not current");
+            } else if replica.proven {
                 assert!(now.is_some_and(|now| now.proven && now.holds(replica, false)), "{id}");
             } else if replica.whole {
                 assert!(
