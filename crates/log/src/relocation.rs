@@ -1,6 +1,7 @@
 //! Keeps segments free, by copying what is live out of the sparsest.
 //!
 //! One stuck or trickling replica would otherwise pin every segment that it has a byte in.
+//! The segments that a lowered capacity leaves out are emptied in the same way, last first.
 //! Invariant: appends leave two segments' worth free, so there is always room to empty another.
 
 use std::collections::BTreeMap;
@@ -8,6 +9,7 @@ use std::ops::Range;
 
 use crate::LogError;
 use crate::frame::{SegmentId, StreamId};
+use crate::index::Segment;
 use crate::writer::Writer;
 
 /// In segments. With less than this free, an append waits while room is made.
@@ -75,12 +77,19 @@ impl Relocation {
     pub fn step(&mut self, writer: &mut Writer) -> Result<bool, LogError> {
         let (size, free) = (writer.reader.segment_size(), writer.free_bytes());
         if self.under_way.is_none() {
-            self.under_way = if free + writer.unmade_bytes() < SHORT_BELOW * size {
+            self.under_way = if let Some(excess) = writer.excess_segment()
+                && free >= SWEEP_BELOW * size
+            {
+                if writer.is_in_line(excess) {
+                    return writer.move_on(STEP_BYTES.min(size / 4)).map(|()| true);
+                } else if writer.shrink()? {
+                    return Ok(true);
+                }
+                writer.reader.index().segment(excess).map(|segment| Move::of(excess, segment))
+            } else if free + writer.unmade_bytes() < SHORT_BELOW * size {
                 Move::sparsest(writer, size / 4 * 3)
             } else if free < SWEEP_BELOW * size {
                 Move::sparsest(writer, size / 32)
-            } else if free >= (SHORT_BELOW + 1) * size {
-                return writer.shrink();
             } else {
                 None
             };
@@ -115,11 +124,11 @@ impl Move {
             .segments()
             .filter(|(id, segment)| segment.live > 0 && Some(*id) != writer.active())
             .min_by_key(|(_, segment)| segment.live)?;
-        (segment.live <= most_live as u64).then(|| Self {
-            segment: id,
-            reuses: segment.reuses,
-            left: segment.contents.clone(),
-        })
+        (segment.live <= most_live as u64).then(|| Self::of(id, segment))
+    }
+
+    fn of(id: SegmentId, segment: &Segment) -> Self {
+        Self { segment: id, reuses: segment.reuses, left: segment.contents.clone() }
     }
 
     /// Copies the next piece as it is, damage and all. Says how much it read; `None` at the end.

@@ -199,6 +199,7 @@ impl Writer {
     }
 
     fn describe_segments(&mut self, active: SegmentId) {
+        self.manifest.spare.take_if(|spare| spare.place() >= self.segment_limit);
         self.choose_spare();
         let index = self.reader.index();
         self.manifest.in_use = vec![0; index.segment_count().div_ceil(8)];
@@ -288,14 +289,32 @@ impl Writer {
         Ok(!self.refused)
     }
 
-    /// Gives up the last segment, if it is free and the capacity was lowered to leave it out.
-    pub fn shrink(&mut self) -> Result<bool, LogError> {
+    /// The last segment, if the capacity was lowered to leave it out.
+    pub fn excess_segment(&self) -> Option<SegmentId> {
         let count = self.segment_count();
-        let last = SegmentId(count.saturating_sub(1) as u16);
-        let needed = [self.active, self.manifest.spare].contains(&Some(last));
-        if count <= self.segment_limit || needed || !self.reader.index().empty().contains(&last) {
-            return Ok(false);
-        }
+        (count > self.segment_limit).then(|| SegmentId((count - 1) as u16))
+    }
+
+    /// It is being written, or is next to be.
+    pub fn is_in_line(&self, segment: SegmentId) -> bool {
+        [self.active, self.manifest.spare].contains(&Some(segment))
+    }
+
+    /// Writes filler toward the end of the active segment. Just leaving it would be quicker, but
+    /// recovery takes a segment that is half empty as proof that no later one has been lost.
+    pub fn move_on(&mut self, bytes: usize) -> Result<(), LogError> {
+        self.prepare()?;
+        let filler = self.new_stream();
+        self.put(filler, 0, &vec![0; bytes])?;
+        self.keep_only(filler, 0..0);
+        self.flush()
+    }
+
+    /// Gives up the excess segment, if it is free.
+    pub fn shrink(&mut self) -> Result<bool, LogError> {
+        let is_free =
+            |id: &SegmentId| !self.is_in_line(*id) && self.reader.index().empty().contains(id);
+        let Some(last) = self.excess_segment().filter(is_free) else { return Ok(false) };
         self.reader.index().drop_last_segment();
         let removed = self.disk.remove(&last.file_name());
         removed.map(|()| true).map_err(|source| self.io_error("remove a segment", source))

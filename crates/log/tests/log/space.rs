@@ -1,6 +1,6 @@
 //! The log keeps within its capacity (I11), and takes no more of it than it needs.
 
-use weir_log::{LogError, footprint, quota_pool};
+use weir_log::{LogError, Standing, footprint, quota_pool};
 
 use super::*;
 
@@ -81,4 +81,26 @@ fn a_lowered_capacity_is_reached_as_segments_empty() {
     let (mut log, _) = Log::open(Arc::new(disk.clone()), config(CAPACITY / 4)).unwrap();
     churn(&mut log, 401..=900, 10, tidy);
     assert!(disk.used_bytes() <= CAPACITY / 4);
+}
+
+#[test]
+fn a_lowered_capacity_is_reached_with_no_more_writes() {
+    // The last segment is by turns the one being written, the next to be, and one that is pinned.
+    for last in 300..340 {
+        let (disk, mut log) = seeded();
+        let mut trickled = 0;
+        churn(&mut log, 1..=last, 300, |log| {
+            trickled += 1;
+            append(log, A, 1, trickled..=trickled, 60);
+        });
+        log.write(&[(B, Change::Truncate(checkpoint(last - 5, 100)))]).unwrap();
+        let reopen = || Log::open(Arc::new(disk.clone()), config(CAPACITY / 4)).unwrap();
+        tidy(&mut reopen().0);
+        assert!(disk.used_bytes() <= CAPACITY / 4, "{} after {last}", disk.used_bytes());
+
+        let (log, recovered) = reopen();
+        assert!(recovered.values().all(|replica| replica.standing == Standing::Current));
+        assert_eq!(read_all(&log, A, 1..=last), entries(A, 1, 1..=last, 60));
+        assert_eq!(read_all(&log, B, last - 4..=last), entries(B, 1, last - 4..=last, 2000));
+    }
 }
