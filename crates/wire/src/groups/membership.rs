@@ -41,7 +41,7 @@ pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> 
         return JoinGroupResponse::default().with_error_code(forbidden.code());
     }
     let (code, member) = match call.ask_group(join).await {
-        Ok(GroupReply::Joined(joined)) => return welcome(joined),
+        Ok(GroupReply::Joined(joined)) => return welcome(joined, call.version()),
         Ok(GroupReply::Refused(refusal)) => match (codes::group(&refusal), refusal) {
             (code, GroupRefusal::MemberIdRequired(member)) => (code, text(member)),
             (code, _) => (code, request.member_id),
@@ -52,7 +52,7 @@ pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> 
     JoinGroupResponse::default().with_error_code(code.code()).with_member_id(member)
 }
 
-fn welcome(joined: Joined) -> JoinGroupResponse {
+fn welcome(joined: Joined, version: i16) -> JoinGroupResponse {
     let members = joined.members.into_iter().map(|member| {
         JoinGroupResponseMember::default()
             .with_member_id(text(member.member))
@@ -64,6 +64,8 @@ fn welcome(joined: Joined) -> JoinGroupResponse {
         .with_protocol_type(Some(text(joined.protocol_type)))
         .with_protocol_name(Some(text(joined.protocol)))
         .with_leader(text(joined.leader))
+        // An older client assigns all the same, and the coordinator ignores what it sends.
+        .with_skip_assignment(joined.skip_assignment && version >= 9)
         .with_member_id(text(joined.member))
         .with_members(members.collect())
 }

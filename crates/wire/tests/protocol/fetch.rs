@@ -5,9 +5,10 @@ use kafka_protocol::messages::fetch_request::ForgottenTopic;
 use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use tokio::time::Instant;
+use weir_catalog::{Command, Rejection};
 use weir_node::{Fetched, Refusal, Reply, Request};
-use weir_records::{BrokerId, Term};
-use weir_wire::{Wire, WireConfig};
+use weir_records::{BrokerId, Term, UNSEALED_OFFSET_LIMIT};
+use weir_wire::{Backend, Wire, WireConfig};
 
 use crate::client::{Client, fetch, name};
 use crate::fake::{Fake, batch, cold, tail};
@@ -173,4 +174,27 @@ async fn a_failed_cold_read_is_no_error_and_no_records_after_the_wait() {
     serve(&fake, vec![cold()]).await;
     assert_eq!(said(&client.receive().await), [(0, 0, 90, Bytes::new())]);
     assert!(began.elapsed() >= Duration::from_millis(500));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    for (&shard, info) in fake.view().catalog.shards() {
+        let (incarnation, among) = (info.incarnation, Default::default());
+        fake.apply(Command::Revive { shard, incarnation, among }).unwrap();
+    }
+    let end = UNSEALED_OFFSET_LIMIT;
+    let request = fetch(&[(0, 5), (1, end as i64 - 1), (2, end as i64 + 5)]);
+    client.send(&request, 12).await;
+    assert_eq!(serve(&fake, vec![tail(&[]); 3]).await, [(0, 5), (1, end - 1), (2, end + 5)]);
+    client.receive::<FetchResponse>().await;
+
+    let archive =
+        |slot| fake.apply(Command::Archived { slot, through: fake.view().catalog.version() });
+    if let Err(Rejection::WrongSlot { next }) = archive(Default::default()) {
+        archive(next).unwrap();
+    }
+    client.send(&request, 12).await;
+    assert_eq!(serve(&fake, vec![tail(&[]); 3]).await, [(0, end), (1, end), (2, end + 5)]);
 }

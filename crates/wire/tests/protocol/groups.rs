@@ -4,7 +4,7 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::*;
 use weir_catalog::Command;
-use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest};
+use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest, Joined};
 use weir_node::{Refusal, Reply, Request};
 use weir_records::Offset;
 
@@ -128,4 +128,16 @@ async fn a_list_of_groups_is_whole_or_an_error() {
     fake.answer(Reply::Group(Ok(GroupReply::Listed(Vec::new())))).await;
     fake.answer(Reply::Group(Err(Refusal::NoMajority))).await;
     assert_eq!(client.receive::<ListGroupsResponse>().await.error_code, 14);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_static_leader_that_returns_is_told_not_to_assign_if_its_version_can_say_so() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    for (version, skip_assignment, told) in [(8, true, false), (9, true, true), (9, false, false)] {
+        client.send(&JoinGroupRequest::default().with_group_id(name("billing")), version).await;
+        let joined = Joined { skip_assignment, ..Default::default() };
+        fake.answer(Reply::Group(Ok(GroupReply::Joined(joined)))).await;
+        assert_eq!(client.receive::<JoinGroupResponse>().await.skip_assignment, told);
+    }
 }
