@@ -118,8 +118,12 @@ impl Host {
         to: PartitionId,
         batch: Batch,
         slot: Slot,
-    ) -> Result<(), Slot> {
-        self.intake.push(now, to, batch, slot)
+    ) -> Result<(), (Slot, Refusal)> {
+        // It would hold up every batch behind it, and its producer would send it again for ever.
+        if self.lead.is_some() && !Intake::<Slot>::could_take(&batch, self.quota) {
+            return Err((slot, Refusal::TooLarge));
+        }
+        self.intake.push(now, to, batch, slot).map_err(|slot| (slot, Refusal::QueueFull))
     }
 
     /// False if this broker does not lead, so that no confirmation will come.

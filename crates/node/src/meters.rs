@@ -39,6 +39,7 @@ pub enum Reason {
     NoMajority,
     LogFull,
     QueueFull,
+    TooLarge,
     ReadOnly,
     FateUnknown,
     CatchingUp,
@@ -78,11 +79,12 @@ impl Meters {
 }
 
 impl Reason {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::NotLeader,
         Self::NoMajority,
         Self::LogFull,
         Self::QueueFull,
+        Self::TooLarge,
         Self::ReadOnly,
         Self::FateUnknown,
         Self::CatchingUp,
@@ -101,6 +103,7 @@ impl From<Refusal> for Reason {
             Refusal::NoMajority => Self::NoMajority,
             Refusal::LogFull => Self::LogFull,
             Refusal::QueueFull => Self::QueueFull,
+            Refusal::TooLarge => Self::TooLarge,
             Refusal::ReadOnly => Self::ReadOnly,
             Refusal::FateUnknown => Self::FateUnknown,
             Refusal::CatchingUp => Self::CatchingUp,

@@ -126,3 +126,14 @@ async fn a_brief_that_does_not_fit_in_the_log_stops_nothing_else() {
     }
     assert_eq!(broker.produce().await, Ok(Offset(0)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_could_never_fit_in_the_log_is_refused_for_good_and_holds_up_no_other() {
+    let mut broker = Broker::found().await;
+    let batch = |size| BatchBuilder::default().record(Timestamp(1), &vec![0; size]).build();
+    let batches = [700_000, 590_000].map(|size| (SCANS, batch(size)));
+    let Reply::Produced(results) = broker.ask(Request::Produce(batches.into())).await else {
+        panic!("a produce got another kind of reply")
+    };
+    assert!(matches!(results[..], [Err(Refusal::TooLarge), Ok(_)]), "{results:?}");
+}

@@ -28,6 +28,8 @@ pub enum Refusal {
     NoMajority,
     LogFull,
     QueueFull,
+    /// The batch would not fit in the shard's log even if that were empty.
+    TooLarge,
     /// The cluster was restored, and the operator has not yet resumed it.
     ReadOnly,
     /// The write was proposed, and may or may not commit.

@@ -16,6 +16,8 @@ use crate::packing::Packer;
 const QUEUE_BYTES: usize = 128 << 20;
 const ENTRY_BYTES: usize = 1 << 20;
 
+const NEARLY_EMPTY: f64 = 0.03;
+
 /// A slowed producer may use up the room that is left at a rate that would take this long. The
 /// log then settles where that rate equals the rate of sealing.
 const SLOW_OVER: Duration = Duration::from_secs(1);
@@ -81,6 +83,12 @@ impl<T> Intake<T> {
         self.bytes += batch.bytes().len();
         self.queue.push_back(Waiting { partition: to, batch, asker, since: now });
         Ok(())
+    }
+
+    /// Could the batch ever be packed? A log that is all sealed still holds a few small entries.
+    #[inline]
+    pub fn could_take(batch: &Batch, quota: u64) -> bool {
+        footprint(batch.bytes().len()) as f64 <= Room::Records.left(NEARLY_EMPTY) * quota as f64
     }
 
     pub fn is_empty(&self) -> bool {

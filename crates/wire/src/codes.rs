@@ -53,6 +53,10 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
             (Code::NotEnoughReplicas, Some("the log is full until sealing catches up"))
         }
         Refusal::QueueFull => (Code::NotEnoughReplicas, Some("the broker is overloaded")),
+        Refusal::TooLarge => (
+            Code::MessageTooLarge,
+            Some("the batch is larger than its shard's share of the log; raise log.capacity"),
+        ),
         Refusal::ReadOnly => {
             (Code::NotEnoughReplicas, Some("the cluster is read-only after a restore"))
         }
@@ -94,6 +98,7 @@ macro_rules! about_producers {
     () => {
         Refusal::OutOfOrder
             | Refusal::StaleSequence
+            | Refusal::TooLarge
             | Refusal::UnknownProducer { .. }
             | Refusal::StaleProducerEpoch
     };

@@ -129,6 +129,7 @@ async fn a_refusal_says_whether_the_batch_may_have_been_written_and_gives_no_off
         (Refusal::NoMajority, 6, -1),
         (Refusal::FateUnknown, 7, -1),
         (Refusal::QueueFull, 19, -1),
+        (Refusal::TooLarge, 10, -1),
         (Refusal::OutOfOrder, 45, -1),
         (Refusal::StaleProducerEpoch, 47, -1),
         (Refusal::UnknownProducer { start: Offset(4) }, 59, 4),
