@@ -109,7 +109,7 @@ impl From<Refusal> for Reason {
             Refusal::CatchingUp => Self::CatchingUp,
             Refusal::UnknownPartition => Self::UnknownPartition,
             Refusal::OutOfRange => Self::OutOfRange,
-            Refusal::OutOfOrder | Refusal::StaleSequence => Self::OutOfOrder,
+            Refusal::OutOfOrder | Refusal::Overtaking | Refusal::StaleSequence => Self::OutOfOrder,
             Refusal::UnknownProducer { .. } => Self::UnknownProducer,
             Refusal::StaleProducerEpoch => Self::StaleProducerEpoch,
         }

@@ -137,3 +137,23 @@ async fn a_batch_that_could_never_fit_in_the_log_is_refused_for_good_and_holds_u
     };
     assert!(matches!(results[..], [Err(Refusal::TooLarge), Ok(_)]), "{results:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_overtakes_one_sent_to_the_old_leader_is_asked_to_retry() {
+    let send = async |broker: &mut Broker, first| {
+        let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
+        let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
+        match broker.ask(Request::Produce(vec![(SCANS, batch)])).await {
+            Reply::Produced(results) => results[0].map(|appended| appended.base),
+            other => panic!("{other:?}"),
+        }
+    };
+    let mut broker = Broker::found().await;
+    assert_eq!(send(&mut broker, 0).await, Ok(Offset(0)));
+    assert_eq!(send(&mut broker, 2).await, Err(Refusal::OutOfOrder));
+
+    let mut broker = Broker::start(broker.disk, Life(3)).await;
+    assert_eq!(send(&mut broker, 2).await, Err(Refusal::Overtaking));
+    assert_eq!(send(&mut broker, 1).await, Ok(Offset(1)));
+    assert_eq!(send(&mut broker, 2).await, Ok(Offset(2)));
+}

@@ -40,6 +40,9 @@ pub enum Refusal {
     OutOfRange,
     /// The batch skips ahead of the producer's next.
     OutOfOrder,
+    /// It skips ahead just after the leader changed, so the batch before it may have gone to the
+    /// old one. A producer is told so once, and after that `OutOfOrder`.
+    Overtaking,
     /// The batch starts before the producer's next, but is not one of its last five.
     StaleSequence,
     /// The batch is not a producer's first, and that producer may have been forgotten.

@@ -98,10 +98,15 @@ impl Shard {
                 self.append_all(Unpacker::new(body)?, &mut judged)?;
                 Applied::Nothing
             }
-            // A new leader has no records in memory. Cutting here means that a range is either
-            // wholly in its memory or wholly on its disk.
-            Decoded::NewLeader if self.open.dirty => self.cut(entry.position, Duration::ZERO),
-            Decoded::NewLeader => Applied::Nothing,
+            Decoded::NewLeader => {
+                self.ledger.change_leader();
+                // A new leader has no records in memory. Cutting here means that a range is either
+                // wholly in its memory or wholly on its disk.
+                match self.open.dirty {
+                    true => self.cut(entry.position, Duration::ZERO),
+                    false => Applied::Nothing,
+                }
+            }
             Decoded::Command(Command::Cut { age }) => self.cut(entry.position, age),
             Decoded::Command(Command::Adopt(brief)) => {
                 let sealed = brief.sealed;

@@ -60,6 +60,10 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
         Refusal::ReadOnly => {
             (Code::NotEnoughReplicas, Some("the cluster is read-only after a restore"))
         }
+        Refusal::Overtaking => (
+            Code::NotLeaderOrFollower,
+            Some("the leader has changed, and the batch before this one has not reached it"),
+        ),
         Refusal::FateUnknown => (Code::RequestTimedOut, None),
         Refusal::UnknownPartition => (Code::UnknownTopicOrPartition, None),
         Refusal::OutOfRange => (Code::OffsetOutOfRange, None),
@@ -97,6 +101,7 @@ fn batch(bad: BadBatch) -> Code {
 macro_rules! about_producers {
     () => {
         Refusal::OutOfOrder
+            | Refusal::Overtaking
             | Refusal::StaleSequence
             | Refusal::TooLarge
             | Refusal::UnknownProducer { .. }

@@ -86,6 +86,7 @@ async fn session(world: &Rc<World>) -> Option<()> {
                 Some(Err(Refusal::UnknownPartition)) if world.dice.chance(0.3) => return None,
                 Some(Err(
                     why @ (Refusal::OutOfOrder
+                    | Refusal::Overtaking
                     | Refusal::StaleSequence
                     | Refusal::StaleProducerEpoch),
                 )) => {

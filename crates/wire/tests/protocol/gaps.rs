@@ -50,7 +50,8 @@ impl Producer {
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn batches_behind_a_refused_one_are_asked_to_retry() {
-    for refusal in [NotLeader, NoMajority, CatchingUp, LogFull, QueueFull, ReadOnly, FateUnknown] {
+    let of_leaders = [NotLeader, NoMajority, CatchingUp, FateUnknown, Overtaking];
+    for refusal in of_leaders.into_iter().chain([LogFull, QueueFull, ReadOnly]) {
         for gap in [OutOfOrder, FORGOTTEN] {
             let mut producer = Producer::new();
             producer.hears(0, refusal).await;
