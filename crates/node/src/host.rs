@@ -118,12 +118,8 @@ impl Host {
         to: PartitionId,
         batch: Batch,
         slot: Slot,
-    ) -> Result<(), (Slot, Refusal)> {
-        // It would hold up every batch behind it, and its producer would send it again for ever.
-        if self.lead.is_some() && !Intake::<Slot>::could_take(&batch, self.quota) {
-            return Err((slot, Refusal::TooLarge));
-        }
-        self.intake.push(now, to, batch, slot).map_err(|slot| (slot, Refusal::QueueFull))
+    ) -> Result<(), Slot> {
+        self.intake.push(now, to, batch, slot)
     }
 
     /// False if this broker does not lead, so that no confirmation will come.
@@ -278,6 +274,11 @@ impl Host {
     fn propose_batches(&mut self, cx: &mut Context) {
         while self.may_propose(cx.now) {
             let Some(lead) = &mut self.lead else { return };
+            // It would hold up every batch behind it, and its producer would send it for ever.
+            if let Some(slot) = self.intake.drop_too_large(self.replica.smallest_quota()) {
+                cx.produces.settle(slot, Err(Refusal::TooLarge), cx.out);
+                continue;
+            }
             let fullness = self.replica.fullness();
             let Some(packed) = self.intake.pack(cx.now, fullness, self.quota) else { break };
             lead.confirmations.ask(&mut self.replica);

@@ -168,7 +168,7 @@ impl Node {
                 Some(None) => (slot, Refusal::NotLeader),
                 Some(Some(host)) => match host.produce(now, partition, batch, slot) {
                     Ok(()) => continue,
-                    Err(refused) => refused,
+                    Err(slot) => (slot, Refusal::QueueFull),
                 },
             };
             self.produces.settle(slot, Err(refusal), &mut self.out);

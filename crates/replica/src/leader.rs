@@ -276,7 +276,7 @@ impl Replica {
 
     /// A silent voter counts too. Entries that it has no room for may be the only way to a majority
     /// when it is back, and the entry that would free it would wait behind them for ever.
-    pub(crate) fn smallest_quota(&self) -> u64 {
+    pub fn smallest_quota(&self) -> u64 {
         let followers = self.store().membership().voters.iter().filter_map(|&v| self.follower(v));
         followers.map(|follower| follower.quota).fold(self.config.quota, u64::min)
     }

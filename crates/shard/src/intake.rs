@@ -16,6 +16,7 @@ use crate::packing::Packer;
 const QUEUE_BYTES: usize = 128 << 20;
 const ENTRY_BYTES: usize = 1 << 20;
 
+/// A log that is all sealed still holds a few small entries.
 const NEARLY_EMPTY: f64 = 0.03;
 
 /// A slowed producer may use up the room that is left at a rate that would take this long. The
@@ -85,12 +86,6 @@ impl<T> Intake<T> {
         Ok(())
     }
 
-    /// Could the batch ever be packed? A log that is all sealed still holds a few small entries.
-    #[inline]
-    pub fn could_take(batch: &Batch, quota: u64) -> bool {
-        footprint(batch.bytes().len()) as f64 <= Room::Records.left(NEARLY_EMPTY) * quota as f64
-    }
-
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }
@@ -126,6 +121,15 @@ impl<T> Intake<T> {
             self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
         }
         Some(Packed { data: data.into(), askers, since })
+    }
+
+    /// Gives up on the oldest batch if no amount of sealing would make room for it.
+    pub fn drop_too_large(&mut self, quota: u64) -> Option<T> {
+        let most = Room::Records.left(NEARLY_EMPTY) * quota as f64;
+        let dropped =
+            self.queue.pop_front_if(|w| footprint(w.batch.bytes().len()) as f64 > most)?;
+        self.bytes -= dropped.batch.bytes().len();
+        Some(dropped.asker)
     }
 
     /// Gives up on the batches that have waited for `patience` or longer.
