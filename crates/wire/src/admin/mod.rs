@@ -99,9 +99,10 @@ async fn submit<B: Backend>(
             Ok(Err(rejection)) if rejection.is_retriable() => trouble = rejection.to_string(),
             Ok(Err(rejection)) => return Err(Failure::new(codes::catalog(&rejection), rejection)),
             // If it did go through, a second try could delete a new topic of the same name.
+            // Whether to risk that is left to the client.
             Err(Refusal::FateUnknown) if matches!(command, Command::DeleteTopic { .. }) => {
                 return Err(Failure::new(
-                    Code::RequestTimedOut,
+                    codes::CATALOG_DOWN,
                     "the topic may or may not be deleted",
                 ));
             }

@@ -209,3 +209,16 @@ async fn records_count_as_deleted_only_once_their_shard_says_so() {
         90
     );
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_deletion_of_unknown_fate_is_retried_by_the_client_and_never_by_the_broker() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let request = DeleteTopicsRequest::default().with_topic_names(vec![name("scans")]);
+    client.send(&request, 5).await;
+    fake.answer(Reply::Catalog(Err(Refusal::FateUnknown))).await;
+    let said = &client.receive::<DeleteTopicsResponse>().await.responses[0];
+    assert_eq!(said.error_code, 41);
+    assert!(said.error_message.as_ref().unwrap().contains("may or may not be deleted"));
+    assert!(fake.asked.borrow().is_empty());
+}
