@@ -45,5 +45,13 @@ Their longest fetch took about 2 s.
 - The read-ahead test first used index pages of three extents, and only 89 of 195 extents were there
   when asked for. A stream reads one page at a time, so it cannot pass one page (64 ranges) per round trip.
 
+**Memory outside the budget.** With `cold.memory` at 32 MB, a replay by 200 groups grew the broker by
+88 MiB. The same groups reading the tail grew it by 3. Making the allocator return memory at once
+(`MIMALLOC_PURGE_DELAY=0`) left 59, and the rest was the HTTP library: each of up to 128 connections
+keeps a read buffer of up to 408 KiB, and has no setting for it. Connections are now paid for out of
+`cold.memory`, a quarter of it at most, which at 32 MB allows 16 downloads at once. Growth fell to 54-56
+MiB, or 29 with the eager allocator; the replay slowed from 78 MB/s to 71. From 256 MiB up all 128 run.
+The allocator's delay was left alone, since the whole broker shares it.
+
 **Left as it is.** A joined block is freed only when all its extents have been served. Eviction is
 O(log n), not constant. Pages of the index are outside the bandwidth cap.

@@ -55,7 +55,7 @@ No test lost, duplicated or altered an acknowledged record.
   times ingest. 1.9 s of that passed before the first range was sealed; a failing PUT pauses for up to 2 s.
 - 576,000 one-record batches in a full log grew a broker by 26 MB.
 - 200 groups replayed 78 MB/s through 32 MB of `cold.memory`; the slowest kept 99% of its pace. The process grew by
-  84 MB. The other 52 MB were not traced, and the test allows 100 for connections, answers and the allocator.
+  84 MB. The excess was traced later: see `cold-reads.md`.
 
 ## Seen and left
 

@@ -7,7 +7,7 @@ from traffic import MB
 
 COLD_MEMORY = 32 * MB
 # The connections of 200 groups, the answers on their way to them, and what the allocator keeps.
-OUTSIDE_THE_READER = 100 * MB
+OUTSIDE_THE_READER = 50 * MB
 WARMUP_S = 20
 WANTED_MB_PER_S = 80
 

@@ -2,7 +2,7 @@
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ColdConfig {
-    /// All the memory of cold reads. Only an extent that is by itself too large can exceed it, and
+    /// All the memory of the reader. Only an extent that is by itself too large can exceed it, and
     /// is then the only one held: refusing it would stop its partition's consumers for good.
     pub memory: u64,
     /// A cap on downloads of records, retries and hedges included.
@@ -17,7 +17,18 @@ impl Default for ColdConfig {
     }
 }
 
+/// The HTTP library lets a connection's read buffer grow to 408 KiB, and keeps it while idle.
+const CONNECTION_BYTES: u64 = 512 << 10;
+
 impl ColdConfig {
+    /// For a bucket that is read over HTTP: each download's connection is paid for out of `memory`.
+    pub fn with_connections_within(memory: u64) -> Self {
+        let usual = Self::default();
+        let downloads = (memory / 4 / CONNECTION_BYTES).clamp(1, usual.downloads as u64);
+        let memory = memory.saturating_sub(downloads * CONNECTION_BYTES);
+        Self { memory, downloads: downloads as usize, ..usual }
+    }
+
     /// Pages of the index have a part of their own, so that records never push them out.
     pub(crate) fn page_bytes(&self) -> u64 {
         self.memory / 16
@@ -39,5 +50,19 @@ impl ColdConfig {
     /// Joining stops here. A longer GET keeps its first extent waiting, and is freed only whole.
     pub(crate) fn joined_bytes(&self) -> u64 {
         (self.block_bytes() / 16).min(4 << 20)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_are_paid_for_out_of_the_memory_that_was_given() {
+        for (memory, downloads) in [(16 << 20, 8), (32 << 20, 16), (1 << 30, 128)] {
+            let config = ColdConfig::with_connections_within(memory);
+            assert_eq!(config.downloads as u64, downloads);
+            assert_eq!(config.memory + downloads * CONNECTION_BYTES, memory);
+        }
     }
 }

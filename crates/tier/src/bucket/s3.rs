@@ -209,7 +209,10 @@ impl Bucket for S3Bucket {
         };
         let bytes = response.bytes().await.map_err(|error| self.failure(&error))?;
         self.count().get_bytes += bytes.len() as u64;
-        Ok(bytes)
+        // A short body is a slice of the connection's buffer, and would keep all of that alive.
+        let mut own = Vec::from(bytes);
+        own.shrink_to_fit();
+        Ok(own.into())
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError> {
