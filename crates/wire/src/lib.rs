@@ -83,6 +83,8 @@ pub struct Wire<B> {
     read_buffer: ReadBuffer,
     sessions: Sessions,
     gaps: RefCell<Gaps>,
+    /// Requests for large Metadata wait here in line.
+    large_metadata: tokio::sync::Mutex<()>,
 }
 
 impl<B: Backend> Wire<B> {
@@ -93,6 +95,7 @@ impl<B: Backend> Wire<B> {
             read_buffer: ReadBuffer::default(),
             sessions: Sessions::new(config.session_bytes),
             gaps: RefCell::new(Gaps::new()),
+            large_metadata: Default::default(),
             config,
         })
     }

@@ -27,6 +27,9 @@ const CREATION_WAIT: Duration = Duration::from_secs(1);
 /// The rest are created when the client asks again.
 const CREATIONS_PER_REQUEST: usize = 64;
 
+/// An answer with more partitions than this costs as much as several produces.
+const LARGE: usize = 256;
+
 /// Kafka's way of saying that it was not asked, or will not tell, what the client may do.
 const NO_OPERATIONS: i32 = i32::MIN;
 
@@ -45,6 +48,12 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         Some(asked) if may_create => create_missing(call, asked).await,
         _ => BTreeMap::new(),
     };
+
+    if is_large(&call.view(), asked.as_deref()) {
+        // One such answer for each look at the sockets, however many clients ask at once.
+        let _first_in_line = call.wire.large_metadata.lock().await;
+        tokio::task::yield_now().await;
+    }
 
     let (view, me) = (call.view(), call.wire.config.me);
     let caught_up = view.brokers.get(&me).is_some_and(|me| me.ready);
@@ -87,6 +96,11 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
 pub fn topic_uuid(view: &View, topic: TopicId) -> Uuid {
     // The top bit keeps it clear of the small ids that Kafka reserves.
     Uuid::from_u64_pair(view.catalog.cluster().0, 1 << 63 | u64::from(topic.0))
+}
+
+fn is_large(view: &View, asked: Option<&[MetadataRequestTopic]>) -> bool {
+    let partitions = |asked| find(view, asked).map_or(1, |topic| topic.shards.len());
+    asked.is_none_or(|asked| asked.iter().map(partitions).sum::<usize>() > LARGE)
 }
 
 fn find<'a>(view: &'a View, asked: &MetadataRequestTopic) -> Option<&'a Topic> {

@@ -97,7 +97,18 @@ pub async fn serve<B: Backend>(
         queued_bytes: 0,
         outbox: Outbox::default(),
     };
-    poll_fn(|cx| connection.poll(cx)).await
+    while poll_fn(|cx| connection.poll(cx)).await? == Pause::TurnIsOver {
+        // A task that only woke itself would get dozens of turns before the thread next looked at
+        // its sockets, and so before any other connection was known to want one.
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}
+
+#[derive(PartialEq)]
+enum Pause {
+    TurnIsOver,
+    HungUp,
 }
 
 /// Requests pass through the fields from `inbox` to `outbox` in that order.
@@ -123,7 +134,7 @@ enum Queued<'a, B: Backend> {
 }
 
 impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
-    fn poll(&mut self, cx: &mut Context) -> Poll<Result<(), Closed>> {
+    fn poll(&mut self, cx: &mut Context) -> Poll<Result<Pause, Closed>> {
         let turn_ends = Instant::now() + TURN;
         let turn_is_over = || Instant::now() >= turn_ends;
         loop {
@@ -131,7 +142,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             busy |= self.answer(cx, &turn_is_over)?;
             busy |= self.outbox.send(cx, Pin::new(&mut self.stream))?;
             match self.receive(cx)? {
-                Poll::Ready(0) => return Poll::Ready(Ok(())),
+                Poll::Ready(0) => return Poll::Ready(Ok(Pause::HungUp)),
                 Poll::Ready(_) => busy = true,
                 Poll::Pending => {}
             }
@@ -139,8 +150,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 break;
             }
             if turn_is_over() {
-                cx.waker().wake_by_ref();
-                break;
+                self.share.hold(self.inbox.bytes(), self.in_flight());
+                return Poll::Ready(Ok(Pause::TurnIsOver));
             }
         }
         let in_flight = self.in_flight();

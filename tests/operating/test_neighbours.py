@@ -1,0 +1,84 @@
+"""One client's bad manners cost the others neither their records nor the broker its memory."""
+
+import contextlib
+import json
+import resource
+from pathlib import Path
+
+import pytest
+
+import raw_kafka as kafka
+from cluster import wait_until
+from neighbours import API_VERSIONS, KINDS, Neighbour
+from traffic import MB, Topic
+
+SMALL = {"log.capacity": "256MiB"}
+
+
+def is_served(connection):
+    with contextlib.suppress(ConnectionError):
+        connection.sendall(API_VERSIONS)
+        with connection.makefile("rb") as answers:
+            return kafka.receive(answers) is not None
+
+
+def resident(broker):
+    return int(Path(f"/proc/{broker.pid}/statm").read_text().split()[1]) * resource.getpagesize()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_others_are_served_beside_a_bad_neighbour(start_cluster, kind):
+    cluster = start_cluster(brokers=1, settings=SMALL)
+    (broker,) = cluster.brokers
+    theirs, ours = Topic(cluster, "theirs", partitions=1), Topic(cluster, "ours")
+    theirs.write(10_000)
+    before = broker.peak_memory()
+
+    with Neighbour(kind, 4, broker.kafka, theirs.name) as neighbour:
+        wait_until(lambda: neighbour.rounds >= 20, "the neighbour to get going")
+        for _ in range(5):
+            ours.write(200)
+        ours.check()
+        ours.commit("auditors", 7)
+        assert ours.committed("auditors") == 7
+
+    # Their records are kept until sealed, so the bound is the log's size and a few copies of it.
+    assert broker.peak_memory() - before < 1000 * MB
+    assert "panicked" not in cluster.logs(lines=10_000)
+
+
+def test_an_idle_connection_takes_under_16_kb(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL)
+    (broker,), topic, count = cluster.brokers, Topic(cluster, partitions=1), 900
+    request = kafka.produce_frame(topic.name, 0, kafka.batch(kafka.record(b"a position")))
+    topic.write(10)
+    before = resident(broker)
+    with contextlib.ExitStack() as open_connections:
+        for _ in range(count):
+            connection = open_connections.enter_context(kafka.connect(broker.kafka))
+            connection.sendall(request)
+            assert connection.recv(1 << 10)
+        assert (resident(broker) - before) / count < 16_000
+
+
+def test_at_the_limit_of_open_files_new_clients_are_refused_and_old_ones_served(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL)
+    (broker,), topic = cluster.brokers, Topic(cluster)
+    broker.kill()
+    broker.command = ["sh", "-c", 'ulimit -n 400 && exec "$@"', "sh", *broker.command]
+    broker.restart()
+    producer = topic.producer()
+    topic.send(producer, 100)
+    topic.settle(producer)
+
+    with contextlib.ExitStack() as crowd:
+        connections = [crowd.enter_context(kafka.connect(broker.kafka)) for _ in range(500)]
+        served = [connection for connection in connections if is_served(connection)]
+        assert 150 < len(served) <= 200
+        cluster.wait_for_trouble("refusing more than 200; raise the limit on open files")
+        topic.send(producer, 100_000)
+        topic.settle(producer)
+        wait_until(cluster.bucket.files, "a seal, which needs descriptors too")
+
+    topic.check()
+    cluster.wait_for_all(lambda status: "refusing" not in json.dumps(status), "the alarm to end")
