@@ -104,3 +104,23 @@ fn a_lowered_capacity_is_reached_with_no_more_writes() {
         assert_eq!(read_all(&log, B, last - 4..=last), entries(B, 1, last - 4..=last, 2000));
     }
 }
+
+#[test]
+fn a_loss_of_power_while_the_log_shrinks_loses_nothing() {
+    for changes in 0..120 {
+        let (disk, mut log) = seeded();
+        churn(&mut log, 1..=310, 300, |_| {});
+        log.write(&[(B, Change::Truncate(checkpoint(280, 100)))]).unwrap();
+        let reopen = || Log::open(Arc::new(disk.clone()), config(CAPACITY / 4)).unwrap();
+        let (mut log, _) = reopen();
+        disk.crash_after(changes);
+        while log.tidy().unwrap_or(false) {}
+        disk.power_loss();
+
+        let (mut log, recovered) = reopen();
+        assert!([A, B].iter().all(|id| recovered[id].standing == Standing::Unproven), "{changes}");
+        tidy(&mut log);
+        assert!(disk.used_bytes() <= CAPACITY / 4);
+        assert_eq!(read_all(&log, B, 281..=310), entries(B, 1, 281..=310, 2000));
+    }
+}
