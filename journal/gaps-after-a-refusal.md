@@ -39,6 +39,7 @@ its log). The new leader cannot know of the refusal, and a dead one could not te
 or a partition's new shard, excuses one gap for each producer that it inherits**, among that producer's
 next five batches. It answers NOT_LEADER_OR_FOLLOWER, which any client expects just then, and the wire
 excuses the batches behind it. A real gap there costs one retry before it is called out of order.
+The same six minutes (seed 12, 5 brokers, 96 faults) then started no new epoch at all.
 
 **Still as in Kafka.** A batch behind one that was refused for good (too large, invalid) is out of
 order. **Not covered:** a producer whose very first batch to a partition went to the old leader.
