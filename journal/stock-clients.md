@@ -76,3 +76,12 @@ cause has not been found.
 - kafka-go is the slowest through three failovers: 36 to 44 s, where the rest took 5 to 23 s.
 - A cluster on `weir dev`'s default capacity lays out over 700 MB of log, and the first run left
   15 GB behind. The suite's clusters have a 512 MiB log.
+
+## A member whose coordinator moves just after assigning
+Twice in 80 minutes of `scripts/chaos`, a librdkafka member's OffsetFetch met NOT_COORDINATOR and its
+application saw the error. librdkafka does not ask again (its issue 5586 tells of the same), so those
+partitions wait for the next rebalance, and Weir's coordinators move without one. Answering "load in
+progress" would make it retry, but would keep other clients at the wrong broker (reasoned, not tried).
+So on a connection that has been given an assignment, Weir hangs up instead: every client knows what to
+do about that. Any other connection still gets NOT_COORDINATOR. Pausing the coordinator from inside
+`on_assign` showed the error before the change, and not after it.

@@ -2,14 +2,15 @@
 
 import json
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from confluent_kafka import ConsumerGroupTopicPartitions
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions
 
 from cluster import SMALL_LOG, http, wait_until, weir
 from observer import Observer
-from stock import each_client
+from stock import LIBRDKAFKA, each_client
 from topic import Topic, records_of, wait_to_read
 
 pytestmark = pytest.mark.weir_only
@@ -109,3 +110,32 @@ def test_idle_admin_clients_find_a_group_after_its_coordinator_dies(start_cluste
         "new leaders",
     )
     ask_each()
+
+
+def test_a_member_reads_though_its_coordinator_moves_just_after_assigning(start_cluster):
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    cluster.wait_in_sync()
+
+    def move_the_coordinator(*_):
+        # Not before the first heartbeat is answered, or that would tell the member of the move.
+        time.sleep(0.5)
+        old = cluster.leader()
+        old.pause()
+        time.sleep(2)
+        old.resume()
+        time.sleep(0.3)
+
+    with Topic(cluster.bootstrap).create() as topic:
+        stored, read = topic.produce(LIBRDKAFKA), []
+        rarely = {"heartbeat.interval.ms": 60_000, "session.timeout.ms": 200_000}
+        group = {"group.id": topic.group, "auto.offset.reset": "earliest"}
+        member = Consumer(topic.observer.settings | rarely | group)
+        member.subscribe([topic.name], on_assign=move_the_coordinator)
+
+        def has_read_all():
+            read.extend(member.consume(len(stored), 0.1))
+            assert not any(message.error() for message in read), read[-1].error()
+            return len(read) == len(stored)
+
+        wait_until(has_read_all, "the member to read")
+        member.close()

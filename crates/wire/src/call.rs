@@ -1,6 +1,6 @@
 //! One request being answered: who sent it, and the questions that it may put to the node.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,13 +28,21 @@ pub struct Client {
     pub connection: ConnectionId,
     pub peer: SocketAddr,
     pub session: RefCell<Option<Session>>,
+    /// A member has been given its partitions on this connection.
+    pub is_assigned: Cell<bool>,
     /// `None` where nobody logs in.
     pub pass: Option<Box<Pass>>,
 }
 
 impl Client {
     pub fn new(connection: ConnectionId, peer: SocketAddr) -> Self {
-        Self { connection, peer, session: RefCell::default(), pass: None }
+        Self {
+            connection,
+            peer,
+            session: RefCell::default(),
+            is_assigned: Cell::new(false),
+            pass: None,
+        }
     }
 
     pub fn may(&self, view: &View, operation: Operation, on: Resource) -> Result<(), Code> {

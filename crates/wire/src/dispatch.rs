@@ -39,7 +39,7 @@ fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::Heartbeat => run(call, membership::heartbeat),
         Api::LeaveGroup => run(call, membership::leave),
         Api::OffsetCommit => run(call, commits::commit),
-        Api::OffsetFetch => run(call, commits::fetch),
+        Api::OffsetFetch => commits::fetch(call).boxed_local(),
         Api::OffsetDelete => run(call, commits::delete),
 
         Api::CreateTopics => run(call, topics::create),

@@ -62,6 +62,8 @@ pub enum Closed {
     Malformed { api: ApiKey },
     #[error("a produce with acks=0 failed, and closing is the only way to tell the client")]
     UnacknowledgedProduceFailed,
+    #[error("a group's coordinator has moved, and closing makes its member ask the new one")]
+    CoordinatorMoved,
     #[error("the client neither finished its request nor read its responses, and memory ran short")]
     Stalled,
     #[error("the client sent {api:?} without having logged in; give it a user and SASL")]

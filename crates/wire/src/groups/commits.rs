@@ -28,10 +28,10 @@ use weir_records::{Offset, PartitionId};
 
 use super::membership::caller;
 use super::{GROUPS_AT_ONCE, ask_each, authorize};
-use crate::Backend;
-use crate::call::{Call, distinct, mismatched, text};
+use crate::call::{Call, Response, distinct, mismatched, text};
 use crate::codes::{self, Code};
 use crate::leaders::locate;
+use crate::{Backend, Closed};
 
 pub async fn commit<B: Backend>(
     call: &Call<'_, B>,
@@ -132,7 +132,19 @@ fn merge(settled: Vec<Option<i16>>, answered: Vec<i16>) -> Vec<i16> {
 /// Partitions by topic. `None` asks for all that have an offset.
 type Asked = Option<Vec<(TopicName, Vec<i32>)>>;
 
-pub async fn fetch<B: Backend>(
+/// Told that the coordinator has moved, a librdkafka member never asks again, and leaves its new
+/// partitions unread until the next rebalance. It does ask again after losing its connection.
+pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    let response = fetch_groups(call, call.decode()?).await;
+    let mut codes =
+        response.groups.iter().map(|group| group.error_code).chain([response.error_code]);
+    if call.client.is_assigned.get() && codes.any(|code| code == Code::NotCoordinator.code()) {
+        return Err(Closed::CoordinatorMoved);
+    }
+    call.encode(&response, call.version())
+}
+
+async fn fetch_groups<B: Backend>(
     call: &Call<'_, B>,
     request: OffsetFetchRequest,
 ) -> OffsetFetchResponse {

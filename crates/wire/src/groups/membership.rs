@@ -80,10 +80,13 @@ pub async fn sync<B: Backend>(call: &Call<'_, B>, request: SyncGroupRequest) -> 
         assignments: assignments.map(|a| (a.member_id.to_string(), a.assignment)).collect(),
     };
     match ask(call, GroupRequest::Sync(sync)).await {
-        Ok(GroupReply::Synced(synced)) => SyncGroupResponse::default()
-            .with_protocol_type(Some(text(synced.protocol_type)))
-            .with_protocol_name(Some(text(synced.protocol)))
-            .with_assignment(synced.assignment),
+        Ok(GroupReply::Synced(synced)) => {
+            call.client.is_assigned.set(true);
+            SyncGroupResponse::default()
+                .with_protocol_type(Some(text(synced.protocol_type)))
+                .with_protocol_name(Some(text(synced.protocol)))
+                .with_assignment(synced.assignment)
+        }
         Ok(other) => mismatched(other),
         Err(code) => SyncGroupResponse::default().with_error_code(code.code()),
     }
