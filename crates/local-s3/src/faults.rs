@@ -12,6 +12,8 @@ use tokio::time::sleep;
 const MAX_LATENCY_MS: f64 = 3_600_000.0;
 /// A capped PUT looks again this often, so that lifting the cap frees it at once.
 const LONGEST_PAUSE_S: f64 = 0.05;
+/// A capped PUT is charged this much at a time, since nobody waits for its last overdraft.
+const PACED_BYTES: usize = 64 << 10;
 
 /// What goes wrong. The default is nothing; each rate is a share of requests, from 0 to 1.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, clap::Args)]
@@ -137,8 +139,10 @@ impl Injector {
 
     /// Waits until `bytes` more fit under `put_mb_per_s`.
     pub async fn pace_put(&self, bytes: usize) {
-        while let Some(pause) = self.charge_put(bytes) {
-            sleep(pause).await;
+        for paced in (0..bytes).step_by(PACED_BYTES) {
+            while let Some(pause) = self.charge_put(PACED_BYTES.min(bytes - paced)) {
+                sleep(pause).await;
+            }
         }
     }
 
