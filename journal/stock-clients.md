@@ -83,5 +83,6 @@ application saw the error. librdkafka does not ask again (its issue 5586 tells o
 partitions wait for the next rebalance, and Weir's coordinators move without one. Answering "load in
 progress" would make it retry, but would keep other clients at the wrong broker (reasoned, not tried).
 So on a connection that has been given an assignment, Weir hangs up instead: every client knows what to
-do about that. Any other connection still gets NOT_COORDINATOR. Pausing the coordinator from inside
-`on_assign` showed the error before the change, and not after it.
+do about that. A test that pauses the coordinator from inside `on_assign` passed twice, and then failed
+3 times in 8: the member can reconnect to the same broker and ask again. So for ten seconds that broker
+hangs up on all who ask for that group's offsets (16 passes in 16). Anyone else gets NOT_COORDINATOR.

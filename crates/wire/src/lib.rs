@@ -33,6 +33,7 @@ use weir_records::BrokerId;
 
 pub use backend::{Backend, ConnectionId};
 pub use connection::{Closed, serve};
+pub use groups::hang_ups::HangUps;
 pub use security::Security;
 
 use connection::{Budget, ReadBuffer};
@@ -57,6 +58,7 @@ pub struct WireConfig {
     pub session_bytes: usize,
     /// `None` lets anybody do anything.
     pub security: Option<Arc<Security>>,
+    pub hang_ups: HangUps,
 }
 
 impl Default for WireConfig {
@@ -71,6 +73,7 @@ impl Default for WireConfig {
             fetch_bytes: 16 << 20,
             session_bytes: 64 << 20,
             security: None,
+            hang_ups: HangUps::default(),
         }
     }
 }

@@ -132,16 +132,16 @@ fn merge(settled: Vec<Option<i16>>, answered: Vec<i16>) -> Vec<i16> {
 /// Partitions by topic. `None` asks for all that have an offset.
 type Asked = Option<Vec<(TopicName, Vec<i32>)>>;
 
-/// Told that the coordinator has moved, a librdkafka member never asks again, and leaves its new
-/// partitions unread until the next rebalance. It does ask again after losing its connection.
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
-    let response = fetch_groups(call, call.decode()?).await;
-    let mut codes =
-        response.groups.iter().map(|group| group.error_code).chain([response.error_code]);
-    if call.client.is_assigned.get() && codes.any(|code| code == Code::NotCoordinator.code()) {
-        return Err(Closed::CoordinatorMoved);
-    }
-    call.encode(&response, call.version())
+    let request: OffsetFetchRequest = call.decode()?;
+    let only_group = request.group_id.clone();
+    let response = fetch_groups(call, request).await;
+    let groups = response.groups.iter().map(|group| (&group.group_id, group.error_code));
+    let hangs_up = groups.chain([(&only_group, response.error_code)]).any(|(group, code)| {
+        code == Code::NotCoordinator.code()
+            && call.wire.config.hang_ups.is_due(group, call.client.is_assigned.get())
+    });
+    if hangs_up { Err(Closed::CoordinatorMoved) } else { call.encode(&response, call.version()) }
 }
 
 async fn fetch_groups<B: Backend>(

@@ -3,6 +3,7 @@
 
 pub mod commits;
 pub mod directory;
+pub mod hang_ups;
 pub mod membership;
 
 use weir_access::{Operation, Resource};

@@ -7,7 +7,7 @@ use weir_catalog::Command;
 use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest, Joined};
 use weir_node::{Refusal, Reply, Request};
 use weir_records::Offset;
-use weir_wire::Closed;
+use weir_wire::{Closed, Wire, WireConfig};
 
 use crate::client::{Client, name};
 use crate::fake::{Fake, TERM, settle};
@@ -146,13 +146,22 @@ async fn a_static_leader_that_returns_is_told_not_to_assign_if_its_version_can_s
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_member_that_asks_its_former_coordinator_for_offsets_is_hung_up_on() {
     let fake = Fake::new();
-    let (mut member, mut tool) = (Client::of(&fake), Client::of(&fake));
+    let wire = Wire::new(fake.clone(), WireConfig::default());
+    let [mut member, mut returned, mut tool] = [(); 3].map(|()| Client::on(&wire));
     member.call(&SyncGroupRequest::default().with_group_id(name("billing")), 3).await;
     fake.by_hand.set(true);
-    for client in [&mut member, &mut tool] {
+    let ask = async |client: &mut Client| {
         client.send(&offset_fetch("scans"), 7).await;
         fake.answer(Reply::Group(Err(Refusal::NotLeader))).await;
-    }
+    };
+    ask(&mut tool).await;
+    assert_eq!(tool.receive::<OffsetFetchResponse>().await.error_code, 16);
+    ask(&mut member).await;
     assert!(matches!(member.closed().await, Closed::CoordinatorMoved));
+    ask(&mut returned).await;
+    assert!(matches!(returned.closed().await, Closed::CoordinatorMoved));
+
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    ask(&mut tool).await;
     assert_eq!(tool.receive::<OffsetFetchResponse>().await.error_code, 16);
 }
