@@ -45,5 +45,6 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Model checking](model-checking.md): three ways to lose a commit while promoting a learner.
 - [Fuzzing](fuzzing.md): ten decoders, and what broke them.
 - [Real-process tests](real-process-tests.md): what the binary showed that no crate had.
+- [The independent check](chaos.md): real clients, real faults, and the duplicates they found.
 - [The load generator](load-generator.md): two million checked records a second.
 - [The local bucket](local-bucket.md): fast, and polite to the logs.

@@ -11,12 +11,12 @@ import itertools
 ANSWER_SECONDS = 10
 
 OFFSET_OUT_OF_RANGE, POLICY_VIOLATION = 1, 44
-# UNKNOWN_TOPIC_OR_PARTITION, NOT_LEADER_OR_FOLLOWER and NOT_ENOUGH_REPLICAS say "not written".
-NOT_WRITTEN = {3, 6, 19}
+# Success, no answer and REQUEST_TIMED_OUT. Every other code says "not written".
+MAYBE_WRITTEN = {0, None, 7}
 # For each request, the refusals that every stock client retries.
 RETRIABLE = {
-    "produce": NOT_WRITTEN | {5, 7, 20, 56},
-    "chaff": NOT_WRITTEN | {5, 7, 20, 56},
+    "produce": {3, 5, 6, 7, 19, 20, 56},
+    "chaff": {3, 5, 6, 7, 19, 20, 56},
     "fetch": {3, 6, 56},
     "latest": {3, 5, 6, 56},
     "earliest": {3, 5, 6, 56},
@@ -164,7 +164,7 @@ def only_what_was_sent_and_not_refused_is_read(history):
             attempts = history.attempts.get(key, [])
             possible = (
                 attempt["start"] < event["end"]
-                and attempt["error"] not in NOT_WRITTEN
+                and attempt["error"] in MAYBE_WRITTEN
                 and attempt["partition"] == event["partition"]
                 and [key, checksum] in attempt["sent"]
                 for attempt in attempts
@@ -218,10 +218,9 @@ def what_was_acknowledged_is_visible(history):
         end, proof = history.end_before(event)
         if event["error"] == OFFSET_OUT_OF_RANGE and event["offset"] <= max(end, 0):
             yield f"out of range, though the end was already {end}", [proof, event]
-        # Empty with a higher watermark says "ask again", which a slow bucket can cause.
-        empty = event["error"] == 0 and not event["records"]
-        if empty and event["watermark"] <= event["offset"] < end:
-            yield f"nothing more, though the end was already {end}", [proof, event]
+        # A slow bucket may leave a fetch empty, but its watermark still tells the truth.
+        if event["error"] == 0 and event.get("watermark", end) < end:
+            yield f"a stale watermark: the end was already {end}", [proof, event]
 
 
 @claim

@@ -79,6 +79,7 @@ class Network:
         async def wind_up():
             for server in self.servers:
                 server.close()
+            await asyncio.sleep(0.1)  # A task that is cancelled before it has begun makes noise.
             tasks = asyncio.all_tasks() - {asyncio.current_task()}
             for task in tasks:
                 task.cancel()

@@ -39,6 +39,8 @@ def summary(history):
         yield f"  {op}: {tally(codes)}"
     commands = (event["command"][0] for event in history.of("command") if event["worked"])
     yield f"commands that worked: {tally(collections.Counter(commands))}"
+    if slow := len(list(history.of("slow_relay"))):
+        yield f"the relays themselves held up {slow} connections between brokers"
     if waits := sorted(event["end"] - event["start"] for event in history.of("progress")):
         yield f"progress took {waits[len(waits) // 2]:.1f} s, and {waits[-1]:.1f} s at worst"
 

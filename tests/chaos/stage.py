@@ -158,7 +158,11 @@ class Stage(contextlib.AbstractContextManager):
 
     def caller(self, relay_port, port):
         pids = {broker.id: child.pid for broker in self.brokers if (child := broker.child)}
-        return owner(port, relay_port, pids)
+        start, name = self.recorder.now(), owner(port, relay_port, pids)
+        # The kernel's table grows with the whole machine's sockets. A slow look delays a connection.
+        if self.recorder.now() - start > 0.5:
+            self.recorder.record("slow_relay", start)
+        return name
 
     def start(self, how="found"):
         """`how` is the command that begins the cluster: found or restore."""

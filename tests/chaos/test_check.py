@@ -16,11 +16,9 @@ def produce(start, record, offset, error=0, **more):
     return event("produce", start, sent=[record], offset=offset, error=error, **more)
 
 
-def fetch(start, offset, records, watermark=2, error=0, **more):
+def fetch(start, offset, records, error=0, **more):
     read = [[at, *record] for at, record in records.items()]
-    return event(
-        "fetch", start, offset=offset, records=read, watermark=watermark, error=error, **more
-    )
+    return event("fetch", start, offset=offset, records=read, error=error, **more)
 
 
 def consume(start, offset, records):
@@ -33,7 +31,7 @@ def answer(op, start, offset, error=0, **more):
 
 
 def sweep(start, records, name="sweep"):
-    read = fetch(start + 1, 0, records, watermark=0, client=name)
+    read = fetch(start + 1, 0, records, client=name)
     return [read, event("sweep", start, start + 2, client=name, partitions=[P])]
 
 
@@ -82,6 +80,7 @@ BROKEN = {
     "what_was_acknowledged_is_visible": {
         "a stale latest offset": [answer("latest", 10, 1)],
         "a stale empty fetch": [fetch(10, 1, {}, watermark=1)],
+        "records with a stale watermark": [fetch(10, 0, {0: A}, watermark=1)],
     },
     "committed_offsets_never_go_back": {
         "forgotten": [answer("committed", 10, -1)],
@@ -145,7 +144,7 @@ ALLOWED = {
     "an ack has no offset": [produce(10, C, None), *sweep(12, {0: A, 1: B, 2: C}, "later")],
     "a resend gets its first offset": [produce(10, A, 0)],
     "an answer misses a concurrent write": [produce(10, C, 2), answer("latest", 10.2, 2)],
-    "a slow bucket gives an empty fetch": [fetch(10, 0, {})],
+    "a slow bucket gives an empty fetch": [fetch(10, 0, {}, watermark=2)],
     "a batch starts before the offset asked for": [fetch(10, 1, {0: A, 1: B})],
     "a member's old commit is ignored": [answer("commit", 10, 1, member=True)],
     "a rewind is refused": [answer("commit", 10, 1, error=44)],

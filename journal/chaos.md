@@ -1,0 +1,49 @@
+# The independent check
+
+**Problem.** Tests written beside the code share its assumptions. So `tests/chaos` was written from the
+public documents alone: 17 claims, checked offline against what clients sent and got back.
+
+## Choices
+
+- **Two kinds of client.** librdkafka shows what applications see, but hides codes and never asks a deposed
+  leader twice. So probes make single attempts, and stay with one broker for as long as it claims to lead.
+- **Relays, not namespaces,** for partitions: they need no privilege, and can deliver a dead broker's bytes
+  late. (Namespaces were not tried.) The price: a relay asks `/proc/net/tcp` who called, which slows with
+  every socket on the machine.
+- **No search for a linearization.** Offsets already order everything, so each claim is one pass.
+
+## What was run
+
+| Where | Runs | Minutes | Records acknowledged | Faults |
+|---|---|---|---|---|
+| One busy machine; 3 or 5 brokers; some with TLS and SASL, some with `repair.after=4s` | 18 | 103 | 2.3 million | 1,616 |
+| Three machines, real power loss | 1 | 8.8 | 219,000 | 18 power cuts of all, 8 of one, 8 pauses, 10 partitions |
+| The same, with `weir bench peak --scale 0.02` alongside | 1 | 7.1 | 161,000, and 16 million of the bench's | 11 power cuts of all, 17 of one (10 with a wipe), 8 partitions |
+
+The runs span six builds; only the last three had every fix below, and none of those on separate machines.
+No run altered a record, reused an offset, gave a stale answer, moved a group back, overwrote an object,
+outgrew its log, or had a broker exit. None is known to have lost a record: see the open case.
+
+**The check can fail.** Besides its unit tests, it was run with an operator who falsely vouches for a
+rolled-back disk. Nine claims broke, the first within seconds.
+
+## What it found
+
+1. **Idempotent librdkafka producers wrote duplicates**, in most runs. The two copies had different producer
+   epochs, and the client's log said why: a batch behind a refused one got OUT_OF_ORDER_SEQUENCE_NUMBER,
+   on which librdkafka starts a new epoch and resends on all partitions. The first cure, per connection, was
+   too narrow: 5 new epochs in 13 minutes, and duplicates still, because the batch before can fail at the
+   old leader. See [gaps after a refusal](gaps-after-a-refusal.md).
+2. DeleteTopics could get REQUEST_TIMED_OUT, which no client retries. Seen twice.
+3. librdkafka's `poll` could return NOT_COORDINATOR from fetching offsets. Seen twice; the groups went on.
+4. Brokers that stopped together handed the lead around, 25 terms in 0.3 s.
+
+Each has had a fix, after which 10 minutes showed none of 1 to 3. That is too short to prove the rare ones gone.
+
+The checker was wrong once: it crashed on a librdkafka ack without an offset. It now looks for such a record by key.
+
+## Open
+
+Once (seed 12, 5 brokers) a restored cluster's brokers took 120 s to find each other, so the sweep gave up on
+its first partition. The other 14 were then read whole, and `weir verify` was clean. Either Weir waited, or
+the relays were slow to accept connections; nothing recorded tells which. A slow relay is now recorded.
