@@ -131,7 +131,8 @@ pub struct Tuning {
     /// A busy shard proposes an entry at most this often.
     #[serde(with = "humantime_serde")]
     pub entry_pace: Duration,
-    /// A consumer that keeps up with a busy partition is answered at most this often.
+    /// A consumer that keeps up with a busy partition is answered at most this often. Hundreds of
+    /// them stretch it, up to four times.
     #[serde(with = "humantime_serde")]
     pub fetch_pace: Duration,
     /// How often retention, deletion and index folds look for work.

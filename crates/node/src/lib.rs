@@ -11,6 +11,7 @@ mod config;
 mod confirmations;
 mod directory;
 mod event;
+mod fetch_pace;
 mod host;
 mod hosting;
 mod job;

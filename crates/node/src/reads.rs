@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use weir_catalog::Catalog;
 use weir_records::{Moment, PartitionId, ShardId, Ticket};
 
+use crate::fetch_pace::FetchPace;
 use crate::hosting::Hosts;
 use crate::outbox::Output;
 use crate::query::{Query, Source, Wait};
@@ -27,13 +28,14 @@ pub(crate) struct Reads {
     due: BTreeSet<(Moment, ReadKey)>,
     /// The fetches that have found a partition idle, and cost nothing until it is not.
     watchers: FxHashMap<PartitionId, SmallVec<[ReadKey; 2]>>,
-    pace: Duration,
+    pace: FetchPace,
 }
 
 struct Read {
     ticket: Ticket,
     query: Query,
     arrived: Moment,
+    paced_until: Moment,
     unconfirmed: usize,
     confirmed: SmallVec<[ShardId; 4]>,
     /// `NEVER` until no confirmation is outstanding.
@@ -44,6 +46,7 @@ struct Read {
 
 impl Reads {
     pub fn new(pace: Duration) -> Self {
+        let pace = FetchPace::new(pace);
         Self { reads: Slab::new(), due: BTreeSet::new(), watchers: FxHashMap::default(), pace }
     }
 
@@ -66,6 +69,7 @@ impl Reads {
             ticket,
             query,
             arrived: now,
+            paced_until: now + self.pace.get(),
             unconfirmed: shards.len(),
             confirmed: SmallVec::new(),
             due: Moment::NEVER,
@@ -93,7 +97,7 @@ impl Reads {
             return;
         }
         for key in self.watchers.remove(&partition).into_iter().flatten() {
-            self.look_by(key, self.reads[key.0].last_look + self.pace);
+            self.look_by(key, self.reads[key.0].last_look + self.pace.get());
         }
     }
 
@@ -113,7 +117,7 @@ impl Reads {
             let Some((_, key)) = self.due.pop_first() else { break };
             let read = &mut self.reads[key.0];
             (read.due, read.last_look) = (Moment::NEVER, now);
-            let (waited, paced) = (now - read.arrived, read.arrived + self.pace);
+            let (waited, paced) = (now - read.arrived, read.paced_until);
             let deadline = read.arrived + read.query.max_wait();
 
             let (confirmed, meters) = (&read.confirmed, &mut out.meters);
@@ -122,7 +126,10 @@ impl Reads {
                 Ok(reply) => out.reply(self.finish(key), reply),
                 Err(Wait::Loading) => self.look_by(key, deadline.min(now + LOOK_WHILE_LOADING)),
                 // On a busy partition the second look finds records, and nothing is ever watched.
-                Err(Wait::Records) if now < paced => self.look_by(key, deadline.min(paced)),
+                Err(Wait::Records) if now < paced => {
+                    self.pace.held(now);
+                    self.look_by(key, deadline.min(paced));
+                }
                 Err(Wait::Records) => {
                     self.watch(key);
                     self.look_by(key, deadline);
