@@ -11,12 +11,19 @@ NOT_ENOUGH_REPLICAS, INVALID_RECORD = 19, 87
 RETRIABLE = {5, NOT_LEADER, REQUEST_TIMED_OUT, NOT_ENOUGH_REPLICAS, 20}
 
 
+def crc_of_byte(crc):
+    for _ in range(8):
+        crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc
+
+
+CRC_TABLE = [crc_of_byte(byte) for byte in range(256)]
+
+
 def crc32c(data):
     crc = 0xFFFFFFFF
     for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+        crc = crc >> 8 ^ CRC_TABLE[(crc ^ byte) & 0xFF]
     return crc ^ 0xFFFFFFFF
 
 
@@ -40,9 +47,10 @@ def record(value, delta=0):
     return varint(len(body)) + body
 
 
-def batch(records, count=1, codec=0):
+def batch(records, count=1, codec=0, sequence=(-1, -1, -1)):
+    """`sequence` is an idempotent producer's id, epoch and first sequence number."""
     now = 4_000_000_000_000
-    checked = struct.pack(">hiqqqhii", codec, count - 1, now, now, -1, -1, -1, count) + records
+    checked = struct.pack(">hiqqqhii", codec, count - 1, now, now, *sequence, count) + records
     return struct.pack(">q", 0) + sized(struct.pack(">ibI", -1, 2, crc32c(checked)) + checked)
 
 

@@ -1,6 +1,7 @@
 """One client's bad manners cost the others neither their records nor the broker its memory."""
 
 import contextlib
+import itertools
 import json
 import resource
 from pathlib import Path
@@ -82,3 +83,24 @@ def test_at_the_limit_of_open_files_new_clients_are_refused_and_old_ones_served(
 
     topic.check()
     cluster.wait_for_all(lambda status: "refusing" not in json.dumps(status), "the alarm to end")
+
+
+def test_producers_that_come_and_go_do_not_grow_the_checkpoint(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL | {"seal.interval": "1s"})
+    topic, ids = Topic(cluster, partitions=1), itertools.count()
+    topic.write(1)
+
+    def checkpoint_after(producers):
+        with kafka.connect(cluster.bootstrap) as connection, connection.makefile("rb") as answers:
+            for _ in range(producers // 1000):
+                for producer in itertools.islice(ids, 1000):
+                    first = kafka.batch(kafka.record(b""), sequence=(1 << 20 | producer, 0, 0))
+                    connection.sendall(kafka.produce_frame(topic.name, 0, first))
+                for _ in range(1000):
+                    assert kafka.produce_error(topic.name, kafka.receive(answers)) == 0
+        cluster.wait_sealed()
+        return cluster.bucket.files("*.checkpoint")[-1].stat().st_size
+
+    full = checkpoint_after(120_000)
+    assert full > MB
+    assert checkpoint_after(240_000) < 1.1 * full
