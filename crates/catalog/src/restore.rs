@@ -3,7 +3,7 @@
 use weir_records::Life;
 use weir_tier::{Bucket, OBJECTS, probe, retry};
 
-use crate::archive::{Archive, Body, read_catalog};
+use crate::archive::{Archive, Body, catch_up, read_catalog};
 use crate::{ArchiveError, Catalog};
 
 /// Fails if a cluster has used the bucket, so that empty disks never found a new one over it.
@@ -53,5 +53,7 @@ async fn claim(
         if won {
             return Ok(());
         }
+        // A lost try takes a PUT and a GET, in which a busy survivor fills two more slots.
+        catch_up(archive, catalog).await?;
     }
 }

@@ -20,7 +20,7 @@ mod slot;
 mod store;
 
 pub use error::ArchiveError;
-pub(crate) use replay::read_catalog;
+pub(crate) use replay::{catch_up, read_catalog};
 pub use slot::SlotNumber;
 pub(crate) use slot::{Body, Slot};
 pub(crate) use store::Archive;

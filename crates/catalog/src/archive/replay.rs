@@ -31,6 +31,20 @@ pub(crate) async fn read_catalog(
     }
 }
 
+/// Replays the slots that follow, faster than they can be written, up to the first that is free.
+pub(crate) async fn catch_up(
+    archive: Archive<'_>,
+    catalog: &mut Catalog,
+) -> Result<(), ArchiveError> {
+    let mut slots = stream::iter(catalog.archive.next_slot.0..=u64::MAX)
+        .map(|number| archive.slot(SlotNumber(number)))
+        .buffered(PARALLEL_READS);
+    while let Some(slot) = slots.try_next().await?.flatten() {
+        catalog.replay(slot)?;
+    }
+    Ok(())
+}
+
 async fn read_from(
     archive: Archive<'_>,
     snapshots: &[SlotNumber],

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use weir_catalog::{ArchiveError, Command, Outcome, Rejection, restore};
 use weir_records::{
     BrokerId, Generation, Incarnation, Life, LogIndex, Offset, PartitionId, ShardId,
@@ -246,4 +246,30 @@ async fn a_restore_that_pauses_while_its_slot_is_filled_and_pruned_loses_nothing
     assert_eq!(old.succeeded_by(restored.unwrap()).read(scans).await.len(), 63);
     old.seal(SHARD, 1).await;
     assert_eq!(old.now().fenced_by(), Some(Generation(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_overtakes_a_survivor_that_never_stops_archiving() {
+    for head_start in 1..=20 {
+        let (mut old, scans) = sealed(3).await;
+        old.config.slots_per_snapshot = 1000;
+        let (latency_p50, latency_p99) = (Duration::from_millis(50), Duration::from_millis(100));
+        old.bucket.set_faults(Faults { latency_p50, latency_p99, ..Faults::default() });
+        let _survivor = old.keeper();
+        let stay_busy = async {
+            for turn in 0..2000 {
+                drop(old.apply(register(0, Some(format!("rack-{turn}")))));
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let restore_soon = async {
+            sleep(Duration::from_millis(100) * head_start).await;
+            old.restored().await
+        };
+        tokio::select! {
+            biased;
+            () = stay_busy => panic!("the restore waits for the old cluster to fall silent"),
+            new = restore_soon => assert_eq!(new.read(scans).await.len(), 3),
+        }
+    }
 }
