@@ -14,6 +14,8 @@ use crate::{Command, Range, Shard, Tail};
 
 /// A backlog drains several ranges at a time, within two ranges' worth of memory.
 const UPLOADS_AT_ONCE: usize = 8;
+/// A range overshoots its size by up to one entry, so tiny ones would go up one at a time.
+const LEAST_UPLOAD_MEMORY: u64 = 1 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug)]
@@ -115,7 +117,7 @@ impl Sealer {
                     memory += range.record_bytes;
                     continue;
                 }
-                None if memory > self.rules.size * 3 / 2 => return None,
+                None if memory > LEAST_UPLOAD_MEMORY.max(self.rules.size * 3 / 2) => return None,
                 None => tail.contents_to_upload(now, to).ok()?.runs(&retention_class),
             };
             self.stages.insert(to, Stage::Uploading(runs.clone()));

@@ -16,7 +16,7 @@ use crate::{Contents, Limit, ReadBack, Records, Shard, Verdict};
 /// were a little behind at the cut need not go to the disk or the bucket.
 const IDLE_STAY: Duration = Duration::from_secs(1);
 /// Readers of a long backlog take turns. Each range stays for long enough to have been worth it,
-/// and no longer: the sealer waits for that too, and small ranges come many to a second.
+/// and no longer: small ranges come many to a second.
 const STAY_PER_MIB: Duration = Duration::from_millis(1);
 /// Long enough for whoever asked for the range to look again.
 const LEAST_STAY: Duration = Duration::from_millis(15);
@@ -26,10 +26,12 @@ pub struct Tail {
     open: Contents,
     /// In order of arrival.
     closed: VecDeque<Closed>,
-    /// No range is read back while the closed ones take this much.
+    /// No range is read back for a reader while the closed ones take this much.
     budget: u64,
     /// The ranges to read back, by their cuts.
     wanted: VecDeque<LogIndex>,
+    /// The range that the sealer last asked for.
+    to_upload: Option<LogIndex>,
     /// `NEVER` while a range is being read back.
     read_back_at: Moment,
 }
@@ -53,8 +55,8 @@ pub struct Loading;
 
 impl Tail {
     pub fn new(budget: u64) -> Self {
-        let (closed, wanted) = Default::default();
-        Self { open: Contents::default(), closed, budget, wanted, read_back_at: Moment::START }
+        let (open, closed, wanted, to_upload) = Default::default();
+        Self { open, closed, budget, wanted, to_upload, read_back_at: Moment::START }
     }
 
     #[inline]
@@ -78,8 +80,12 @@ impl Tail {
         }
         self.wanted.retain(|&to| shard.range(to).is_some());
         let range = shard.range(*self.wanted.front()?)?;
-        while self.is_over_budget() {
-            self.closed.pop_front_if(|range| range.has_had_its_turn(now))?;
+        while self.is_over_budget()
+            && self.closed.pop_front_if(|range| range.has_had_its_turn(now)).is_some()
+        {}
+        // The sealer has a bound of its own, and an upload shares the range's buffers.
+        if self.is_over_budget() && self.to_upload != Some(range.to.index) {
+            return None;
         }
         self.read_back_at = Moment::NEVER;
         Some(ReadBack::of(range))
@@ -100,6 +106,7 @@ impl Tail {
             self.wanted.retain(|&wanted| wanted != to);
             self.wanted.push_front(to);
         }
+        self.to_upload = Some(to);
         self.contents(now, to)
     }
 

@@ -38,7 +38,7 @@ fn passes(seeds: u64, plan: impl Fn(u64) -> Plan + Sync) {
 
 #[test]
 fn a_backlog_of_small_ranges_drains_under_load() {
-    passes(3, |seed| Plan {
+    passes(24, |seed| Plan {
         shards: 1,
         log_capacity: 1 << 20,
         seal: SealRules { size: 4096, interval: ms(1000) },
