@@ -3,11 +3,12 @@
 
 use std::rc::Rc;
 
+use tokio::time::Instant;
 use weir_catalog::{Command, verify};
 use weir_records::{LogId, PartitionId};
 
 use crate::clients::{admin, consumer, member, producer};
-use crate::world::World;
+use crate::world::{PATIENCE, World};
 use crate::{disaster, faults, storm};
 
 pub async fn conclude(world: &Rc<World>) {
@@ -50,17 +51,25 @@ async fn audit(world: &Rc<World>) {
     storm::recover(world).await;
 
     world.bucket.store.land_late_puts();
-    let is_tidy = async || {
-        let orphans = verify(&*world.bucket, |_| {}).await.orphan_keys;
-        world.note(format_args!("orphans: {orphans:?}"));
-        world.rest(0..=500 * u64::from(!orphans.is_empty())).await;
-        orphans.is_empty().then_some(())
-    };
-    world.eventually("the orphans are deleted", is_tidy).await;
+    check_orphans_are_deleted(world).await;
     world.clusters.borrow().iter().for_each(|cluster| cluster.destroy(world));
     let report = verify(&*world.bucket, |_| {}).await;
     assert!(report.is_sound(), "I8: the bucket is not sound: {:?}", report.problems);
     assert_eq!(world.bucket.store.overwrites(), 0, "I6: an object was overwritten");
+}
+
+/// To verify a large bucket takes minutes, so each look is judged by when it began.
+async fn check_orphans_are_deleted(world: &World) {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let is_last = Instant::now() >= deadline;
+        let orphans = verify(&*world.bucket, |_| {}).await.orphan_keys;
+        if orphans.is_empty() {
+            return;
+        }
+        assert!(!is_last, "stuck before the orphans are deleted: {orphans:?}");
+        world.rest(50..=550).await;
+    }
 }
 
 async fn write_and_read_back(world: &Rc<World>, id: PartitionId) {

@@ -7,8 +7,8 @@ use weir_catalog::{Catalog, Command};
 use weir_node::Request;
 use weir_records::ShardId;
 
-use crate::storm;
 use crate::world::World;
+use crate::{Fault, storm};
 
 const MOST_SHARDS: usize = 5;
 
@@ -70,6 +70,7 @@ pub async fn lose_a_broker(world: &Rc<World>, is_drained: bool) {
         order(world, |catalog| {
             let mut others = cluster.machines.iter().map(|it| it.id).filter(|&it| it != lost.id);
             let stray = others.find(|&it| catalog.is_draining(it) || catalog.is_retired(it));
+            let stray = stray.filter(|_| world.plan.faults.contains(&Fault::Drain));
             stray.map(Command::Undrain).or(is_drained.then_some(Command::Drain(lost.id)))
         });
         let catalog = cluster.catalog().filter(|it| !is_drained || it.is_retired(lost.id))?;

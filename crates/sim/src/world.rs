@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHasher;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_records::Timestamp;
 
 use crate::Plan;
@@ -20,7 +20,7 @@ use crate::dice::Dice;
 use crate::oracle::Oracle;
 
 /// How long a cluster that is left in peace may take over any one step of its recovery.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct World {
     pub plan: Plan,
@@ -124,22 +124,22 @@ impl World {
         self.calms.update(|calms| calms + 1);
     }
 
-    /// Tries until `attempt` succeeds. A cluster without faults that never gets there is stuck.
+    /// Tries until `attempt` succeeds. A cluster without faults that is not there in time is stuck.
     pub async fn eventually<T>(
         &self,
         goal: &str,
         mut attempt: impl AsyncFnMut() -> Option<T>,
     ) -> T {
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            // An audit of a large bucket takes minutes, and tells of when it began.
-            let is_last = Instant::now() >= deadline;
-            if let Some(success) = attempt().await {
-                return success;
+        let tries = async {
+            loop {
+                if let Some(success) = attempt().await {
+                    return success;
+                }
+                sleep(Duration::from_millis(50)).await;
             }
-            assert!(!is_last, "stuck before {goal}:{}", self.cluster().describe());
-            sleep(Duration::from_millis(50)).await;
-        }
+        };
+        let success = timeout(PATIENCE, tries).await;
+        success.unwrap_or_else(|_| panic!("stuck before {goal}:{}", self.cluster().describe()))
     }
 }
 

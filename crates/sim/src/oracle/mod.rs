@@ -41,8 +41,7 @@ impl Oracle {
     }
 
     pub fn lose_shard(&mut self, catalog: &Catalog, shard: ShardId) {
-        let is_arriving = |id| catalog.moves().get(&id).is_some_and(|moving| moving.to == shard);
-        self.records.lose_unsealed(|id| catalog.shard_of(id) == Some(shard) || is_arriving(id));
+        self.records.lose_unsealed(|id| catalog.shard_of(id) == Some(shard));
         self.offsets.lose(|group| catalog.shard_of_group(group) == Some(shard));
     }
 }
