@@ -86,7 +86,11 @@ impl Schedule {
             stream.last_asked = now;
             let mut offset = read.offset;
             let served = this.serve(now, read, &mut stream, &mut offset, pages);
+            // One that has read all that is sealed is kept only for its pace, if there is room.
+            let is_in_the_way =
+                || this.is_half_full() && offset >= read.history.sealed_end(read.partition);
             match served {
+                Ok(Served::Now(_)) if is_in_the_way() => stream.close(&mut this.cache),
                 Ok(_) => share.put((read.partition, offset), stream, &mut this.cache),
                 Err(_) => stream.close(&mut this.cache),
             }
@@ -224,7 +228,11 @@ impl Schedule {
 
     /// Long plans give way before new streams are refused.
     fn longest_plan(&self) -> usize {
-        if self.weight() < self.config.stream_bytes() / 2 { LONGEST_PLAN } else { SHORTEST_PLAN }
+        if self.is_half_full() { SHORTEST_PLAN } else { LONGEST_PLAN }
+    }
+
+    fn is_half_full(&self) -> bool {
+        self.weight() >= self.config.stream_bytes() / 2
     }
 
     /// Each of these streams claims its next extent, and goes to the back of the line.

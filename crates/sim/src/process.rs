@@ -81,8 +81,7 @@ impl Process {
         };
         let mut node = Node::new(Moment::START, config, recovered);
         let view = node.poll(Moment::START).view.clone().expect("a new node has news");
-        let memory =
-            world.dice.pick(&[256 << 10, 16 << 20]) * u64::from(world.plan.partitions.div_ceil(8));
+        let memory = world.dice.pick(&[256 << 10, 16 << 20]);
         let cold = ColdConfig { memory, ..ColdConfig::default() };
         let process = Rc::new(Self {
             id: machine.id,
