@@ -68,6 +68,25 @@ def test_corrupt_and_failing_gets_never_become_wrong_data(start_cluster):
     assert cluster.bucket.stats()["get_bytes"] > 10_000 * topic.record_size
 
 
+OUTAGES = {
+    "503": {"down": True},
+    "500": {"error_rate": 1.0},
+    "silence": {"latency_ms": {"p50": 50_000, "p99": 60_000}},
+}
+
+
+@pytest.mark.parametrize("outage", OUTAGES)
+def test_brokers_start_and_serve_the_tail_while_the_bucket_fails(start_cluster, outage):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    topic = Topic(cluster)
+    cluster.bucket.set_faults(**OUTAGES[outage])
+    topic.write(500)
+    restart_brokers(cluster)
+    topic.write(500)
+    topic.check()
+    assert cluster.bucket.stats()["put_bytes"] < 500 * topic.record_size
+
+
 MISTAKES = {
     "bucket.secret_key=wrong": "check the access key and secret key",
     "bucket.name=absent": "bucket absent does not exist; create it",

@@ -31,6 +31,9 @@ pub enum Fault {
     RollBack,
     /// The trap of I12: a broker forgets a commit while the only other that has it is down.
     Ambush,
+    /// The trap of P1: a broker dies before its disk has what it wrote, with the only other that
+    /// has it. Stories use it; a storm would rarely find the calm that it needs.
+    Outrun,
     FlipBits,
     LoseFile,
     FailFsync,
@@ -121,6 +124,7 @@ impl Fault {
             Self::Wipe => strike.harm_disk(false, Strike::wipe),
             Self::RollBack => strike.harm_disk(false, Strike::roll_back),
             Self::Ambush => strike.harm_disk(false, Strike::ambush),
+            Self::Outrun => strike.outrun(),
             Self::FlipBits => strike.harm_disk(true, Strike::flip_bits),
             Self::LoseFile => strike.harm_disk(true, Strike::lose_file),
             Self::FailFsync => strike.machine.disk.fail_next_sync(),
@@ -214,6 +218,22 @@ impl Strike<'_> {
             let lasts = world.dice.millis_of_any_scale(1000);
             Strike { world, cluster: self.cluster.clone(), machine, lasts }.kill_after(wait);
         }
+    }
+
+    fn outrun(self) {
+        let Self { world, cluster, machine, .. } = self;
+        let others = cluster.machines.iter().filter(|other| other.id != machine.id).cloned();
+        let [laggard, witness, ..] = &world.dice.shuffled(others)[..] else { return };
+        let (witness, lasts) = (witness.clone(), world.dice.millis(50..=200));
+        machine.stalled_until.set(Instant::now() + lasts);
+        let cut = Strike { world, cluster: cluster.clone(), machine: machine.clone(), lasts };
+        cut.cut(|from, to| from == laggard.id || to == laggard.id);
+        world.after(lasts, move |world| {
+            for (machine, millis) in [(witness, 1500), (machine, 10)] {
+                let lasts = Duration::from_millis(millis);
+                Strike { world, cluster: cluster.clone(), machine, lasts }.kill();
+            }
+        });
     }
 
     fn leave(self) {

@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, sleep_until};
-use weir_catalog::BrokerInfo;
+use weir_catalog::{BrokerInfo, Catalog};
 use weir_cold::{ColdConfig, ColdReader};
 use weir_log::{Log, LogError, LogReader, Recovered};
 use weir_node::{Event, Flush, Node, NodeConfig, Outbox, Timing};
@@ -206,6 +206,7 @@ impl Threads {
             cluster.network.send(world, machine.id, cluster.machine(to), message);
         }
         if let Some(view) = outbox.view.take() {
+            check_history_only_grows(&process.desk.view().catalog, &view.catalog);
             process.desk.publish(view);
         }
         for (ticket, reply) in outbox.replies.drain(..) {
@@ -267,5 +268,13 @@ impl Threads {
     async fn wait_for_the_disk(&self) {
         let stall = self.machine.stalled_until.get().saturating_duration_since(Instant::now());
         sleep(stall + self.world.dice.millis(0..=self.world.plan.longest_fsync_ms)).await;
+    }
+}
+
+/// A late seal of a range with no records would show to no client, until a restore lost commits.
+fn check_history_only_grows(before: &Catalog, after: &Catalog) {
+    for shard in before.history().shards() {
+        let (was, is) = (before.recorded_end(shard), after.recorded_end(shard));
+        assert!(was <= is, "P2: shard {shard} was recorded through {was}, and now through {is}");
     }
 }

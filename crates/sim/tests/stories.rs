@@ -62,6 +62,21 @@ fn an_acknowledgement_waits_for_fsync_on_a_majority() {
     assert!(failures.iter().any(is_a_lost_record), "no loss was noticed: {failures:?}");
 }
 
+fn trap_three_brokers(trap: Fault) -> Counts {
+    let acts = [Recover, wait(1000), Strike(trap), wait(2800)].repeat(5);
+    tell(2 * TELLINGS, |seed| Plan { brokers: 3, shards: 3, partitions: 6, ..story(seed, &acts) })
+}
+
+#[test]
+fn no_broker_counts_toward_a_majority_before_its_own_disk_has_the_entry() {
+    trap_three_brokers(Fault::Outrun);
+}
+
+#[test]
+fn a_broker_that_forgot_a_commit_elects_nobody_who_lacks_it() {
+    assert!(trap_three_brokers(Fault::Ambush).disks_harmed > 5 * TELLINGS);
+}
+
 #[test]
 fn a_log_that_fills_while_the_bucket_is_down_survives_new_leaders_and_then_drains() {
     let acts = [

@@ -39,6 +39,33 @@ async fn a_partition_is_trimmed_to_its_size_as_it_grows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn uploads_that_were_never_recorded_count_for_nothing_in_a_partitions_size() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    let limit = (RECORD_BYTES * 5).to_string();
+    let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.bytes", &limit)]), 0);
+    cluster.seal(SHARD, 4).await;
+    for _ in 0..10 {
+        cluster.upload(SHARD).await;
+    }
+    settle().await;
+    assert_eq!(cluster.keys(".data").len(), 14);
+    assert_eq!(cluster.read(scans).await.len(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_that_retention_has_emptied_seals_on_from_its_end() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.ms", "20000")]), 0);
+    cluster.seal(SHARD, 7).await;
+    settle().await;
+    assert!(cluster.keys(".data").is_empty());
+    cluster.seal(SHARD, 1).await;
+    assert_eq!(Vec::from_iter(cluster.read(scans).await.into_keys()), [Offset(7)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn retention_reads_nothing_while_nothing_is_due() {
     let mut cluster = Cluster::found(1);
     cluster.config.orphan_interval = Duration::from_secs(3600);

@@ -105,6 +105,24 @@ fn a_leader_with_a_stalled_disk_goes_on_committing_and_then_hands_over() {
 }
 
 #[test]
+fn a_dead_silent_or_stalled_follower_delays_no_commit() {
+    let harms: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.kill(B),
+        |cluster| cluster.isolate(B),
+        |cluster| cluster.brokers[B].stalled_until = u64::MAX,
+    ];
+    for harm in harms {
+        let mut cluster = Cluster::of_three();
+        harm(&mut cluster);
+        for _ in 0..300 {
+            let x = cluster.propose(A, 10).unwrap();
+            cluster.run_until(10, |cluster| cluster.has_applied(A, x));
+            cluster.run(7);
+        }
+    }
+}
+
+#[test]
 fn nothing_commits_before_it_is_durable_on_a_majority() {
     let mut cluster = Cluster::of_three();
     let term = cluster.replica(A).term();
