@@ -43,6 +43,8 @@ options were measured and which only reasoned about. Entries tell what was true 
 ## Testing and measuring
 
 - [Model checking](model-checking.md): three ways to lose a commit while promoting a learner.
+- [The simulator](simulator.md): whole clusters from a seed, and the bugs that they found.
+- [Planted bugs](planted-bugs.md): 25 of them, what caught each, and what a look at the checks turned up.
 - [Fuzzing](fuzzing.md): ten decoders, and what broke them.
 - [Real-process tests](real-process-tests.md): what the binary showed that no crate had.
 - [The independent check](chaos.md): real clients, real faults, and the duplicates they found.

@@ -58,10 +58,10 @@ then failed too, which led to the sealer's place in line. The check is as strict
 
 Random faults missed the subtle ones. "Then" is after adding three aimed faults: a broker that hears clients before peers after
 a pause, an archive that alone is down, and the ambush of I12. Removing the wait for fsync is a test of its own.
+[A second round](planted-bugs.md) planted 25.
 
 ## Known and not fixed
 
-- A restore can lose the race for the archive's next slot to busy survivors: once for 93 simulated seconds. Stop them first.
 - A cluster that was founded with one broker, has grown, and has that disk rolled back to when it was alone is not protected.
 - The one failure, seed 212030 as of the last fix above: a partition's leader epoch fell from 1048580 to 1048578. Not yet traced.
   Our guess is a partition that a restore lost, added again on a shard with fewer incarnations than the one that had it.

@@ -3,6 +3,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use weir_catalog::{Catalog, Command, verify};
 use weir_records::{Offset, PartitionId};
+use weir_tier::Bucket;
 
 use crate::cluster::{Cluster, RECORD_BYTES, SHARD, settle};
 
@@ -143,6 +144,31 @@ async fn a_stale_or_empty_catalog_deletes_nothing() {
         assert_eq!(cluster.keys("objects/"), before);
         assert_ne!(impostor.trouble("archive"), "");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_copy_of_the_bucket_that_is_put_back_under_a_running_keeper_loses_nothing() {
+    let mut cluster = Cluster::found(1);
+    cluster.config.orphan_interval = Duration::from_secs(10);
+    let _keeper = cluster.keeper();
+    cluster.topic("scans", 1, &[]);
+    cluster.seal(SHARD, 2).await;
+    settle().await;
+    let (keys, mut copy) = (cluster.bucket.keys(), Vec::new());
+    for key in &keys {
+        copy.push((key, cluster.bucket.get(key, None).await.unwrap()));
+    }
+    cluster.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    settle().await;
+    assert!(cluster.keys(".data").is_empty());
+
+    // The catalog can prove these dead, but the archive that comes back with them names them.
+    cluster.bucket.delete(&cluster.bucket.keys()).await.unwrap();
+    for (key, bytes) in copy {
+        cluster.bucket.create(key, vec![bytes]).await.unwrap();
+    }
+    settle().await;
+    assert_eq!(cluster.bucket.keys(), keys);
 }
 
 #[tokio::test(start_paused = true)]

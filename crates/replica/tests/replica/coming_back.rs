@@ -180,8 +180,13 @@ fn an_acknowledgement_from_an_earlier_life_commits_nothing() {
 
 #[test]
 fn a_commit_made_between_two_answers_is_still_copied() {
+    commit_between_two_answers(Disk::image);
+    commit_between_two_answers(|_| Disk::default());
+}
+
+fn commit_between_two_answers(what_is_left: fn(&Disk) -> Disk) {
     let mut cluster = Cluster::of_three();
-    let before_x = cluster.brokers[B].disk.image();
+    let before_x = what_is_left(&cluster.brokers[B].disk);
     cluster.tapped = Some(Vec::new());
     cluster.brokers[A].stalled_until = u64::MAX;
     cluster.cuts.insert((A, C));
@@ -189,7 +194,7 @@ fn a_commit_made_between_two_answers_is_still_copied() {
     cluster.run(20);
     let delayed = cluster.tapped.replace(Vec::new()).unwrap();
 
-    // C answers the rolled-back B before x reaches it. A has not heard of B's new life, so it counts
+    // C answers the forgetful B before x reaches it. A has not heard of B's new life, so it counts
     // the old one, commits, and dies before its own disk has x.
     cluster.restart_with(B, before_x);
     cluster.cuts.insert((B, A));
