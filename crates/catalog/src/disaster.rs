@@ -35,8 +35,9 @@ impl Catalog {
         self.generation = self.generation.next();
         self.founding.brokers = brokers;
         (self.brokers, self.roster, self.shards, self.moves) = Default::default();
+        // A partition that the archive never heard of may be added again, on any shard.
+        let incarnation = self.highest_incarnation().next();
         for progress in Arc::make_mut(&mut self.progress) {
-            let incarnation = progress.incarnation.next();
             *progress = Progress { incarnation, revived: now, briefed: now, ..*progress };
         }
 

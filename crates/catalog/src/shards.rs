@@ -92,11 +92,15 @@ impl Catalog {
 
         // Like a revived shard, a new one is not seeded before the archive knows of it.
         // Its epochs start no lower than the others': it may get a partition that a restore lost.
-        let incarnation = self.progress.iter().map(|it| it.incarnation).max().unwrap_or_default();
+        let incarnation = self.highest_incarnation();
         let progress = Progress { incarnation, revived: now, briefed: now, ..Progress::default() };
         Arc::make_mut(&mut self.progress).resize(total.into(), progress);
         (first as u16..).zip(placed).for_each(|(id, replicas)| self.sow(ShardId(id), replicas));
         Ok(Accepted::Changed(Outcome::Done, Reveals::Holes))
+    }
+
+    pub(crate) fn highest_incarnation(&self) -> Incarnation {
+        self.progress.iter().map(|progress| progress.incarnation).max().unwrap_or_default()
     }
 
     /// Where new partitions go: not to a shard that was added or revived, and has yet to start.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_catalog::{ArchiveError, Command, Outcome, Rejection, restore};
 use weir_records::{
-    BrokerId, Generation, Incarnation, Life, LogIndex, Offset, PartitionId, ShardId,
+    BrokerId, Generation, Incarnation, Life, LogIndex, Offset, PartitionId, ShardId, Term,
     UNSEALED_OFFSET_LIMIT as HOLE,
 };
 use weir_tier::{Bucket, BucketError, Faults, Listed, MemoryBucket, download_checkpoint};
@@ -212,6 +212,46 @@ async fn a_revived_shard_starts_past_a_hole_once_that_is_archived_and_spares_the
     settle().await;
     download_checkpoint(&cluster.bucket, &seed.checkpoint.unwrap()).await.unwrap();
     assert_eq!(cluster.restored().await.now().shards()[&SHARD].incarnation, Incarnation(2));
+}
+
+fn first_epoch(cluster: &Cluster, partition: PartitionId) -> Term {
+    let catalog = cluster.now();
+    let shard = &catalog.shards()[&catalog.shard_of(partition).unwrap()];
+    catalog.tenure(partition).unwrap().shift.epoch(shard.incarnation.first_term())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_lost_with_a_revived_shard_has_a_higher_epoch_wherever_it_is_added_again() {
+    let old = Cluster::found(2);
+    let added = PartitionId::new(old.topic("scans", 2, &[]), 2);
+    old.apply(revive(0, &[])).unwrap();
+    archive(&old).await;
+    old.apply(claim(1)).unwrap();
+    old.apply(grow("scans", 3)).unwrap();
+    assert_eq!(old.now().shard_of(added), Some(SHARD));
+
+    let new = old.restored().await;
+    new.topic("other", 1, &[]);
+    new.apply(grow("scans", 3)).unwrap();
+    assert_eq!(new.now().shard_of(added), Some(ShardId(1)));
+    assert!(first_epoch(&new, added) > first_epoch(&old, added));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_partition_has_a_higher_epoch_on_a_shard_that_was_added_after_the_restore() {
+    let (old, scans) = sealed(1).await;
+    let added = PartitionId::new(scans.topic, 1);
+    old.apply(grow("scans", 2)).unwrap();
+
+    let new = old.restored().await;
+    new.apply(Command::AddShards { total: 2, among: BTreeSet::new() }).unwrap();
+    resume(&new).await;
+    let (shard, broker) = (ShardId(1), BrokerId(1));
+    let incarnation = new.now().shards()[&shard].incarnation;
+    new.apply(Command::ClaimSeed { shard, incarnation, broker }).unwrap();
+    new.apply(grow("scans", 2)).unwrap();
+    assert_eq!(new.now().shard_of(added), Some(shard));
+    assert!(first_epoch(&new, added) > first_epoch(&old, added));
 }
 
 /// Holds every write back until a given time.
