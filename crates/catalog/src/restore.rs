@@ -3,7 +3,7 @@
 use weir_records::Life;
 use weir_tier::{Bucket, OBJECTS, probe, retry};
 
-use crate::archive::{Archive, Body, catch_up, read_catalog};
+use crate::archive::{Archive, Body, catch_up, try_read_catalog};
 use crate::{ArchiveError, Catalog};
 
 /// Fails if a cluster has used the bucket, so that empty disks never found a new one over it.
@@ -25,35 +25,42 @@ pub async fn restore(
     brokers: u16,
     life: Life,
 ) -> Result<Catalog, ArchiveError> {
-    let archive = Archive(bucket);
+    let (archive, body) = (Archive(bucket), Body::Claim { brokers, by: life });
     loop {
-        let (mut catalog, _) = read_catalog(archive).await?;
-        probe(bucket).await?;
-        let first_tried = catalog.archive.next_slot;
-        let claimed = claim(archive, &mut catalog, Body::Claim { brokers, by: life }).await;
-        // A claim in a slot that had been pruned fences nobody.
-        match archive.check_never_pruned(first_tried).await {
-            Ok(()) => return claimed.map(|()| catalog),
-            Err(ArchiveError::Overtaken { .. }) => continue,
-            Err(error) => return Err(error),
+        match try_restore(archive, &body).await {
+            Err(ArchiveError::Overtaken { slot }) => archive.give_notice(slot).await?,
+            result => return result,
         }
     }
 }
 
+async fn try_restore(archive: Archive<'_>, body: &Body) -> Result<Catalog, ArchiveError> {
+    let (mut catalog, _) = try_read_catalog(archive).await?;
+    probe(archive.0).await?;
+    let first_tried = catalog.archive.next_slot;
+    let claimed = claim(archive, &mut catalog, body).await;
+    // A claim in a slot that had been pruned fences nobody.
+    archive.check_never_pruned(first_tried).await?;
+    claimed.map(|()| catalog)
+}
+
 /// Takes the first free slot. What a surviving cluster archives meanwhile is restored too.
+///
+/// A survivor that is busy, and nearer to the bucket, would win every race. So it is given notice,
+/// and then stops within a few slots. That only bounds the time: the claim alone fences it.
 async fn claim(
     archive: Archive<'_>,
     catalog: &mut Catalog,
-    body: Body,
+    body: &Body,
 ) -> Result<(), ArchiveError> {
     loop {
         let held = archive.fill(catalog.next_slot(body.clone())).await?;
-        let won = held.body == body;
+        let (number, won) = (held.number, held.body == *body);
         catalog.replay(held)?;
         if won {
             return Ok(());
         }
-        // A lost try takes a PUT and a GET, in which a busy survivor fills two more slots.
+        archive.give_notice(number).await?;
         catch_up(archive, catalog).await?;
     }
 }

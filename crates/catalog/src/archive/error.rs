@@ -18,6 +18,11 @@ pub enum ArchiveError {
     Foreign { found: ClusterId },
     #[error("generation {by} was restored from this cluster's bucket; stop this cluster's brokers")]
     Fenced { by: Generation },
+    #[error(
+        "a restore is taking over this cluster's bucket; stop this cluster's brokers, or delete \
+         the keys under archive/notices/ if the restore was given up"
+    )]
+    GivingWay,
     #[error("{key} is missing from the bucket; put it back from a copy or an older version")]
     Missing { key: String },
     #[error("{key} fails its checksum; put it back from a copy or an older version")]

@@ -8,6 +8,7 @@
 //! archive/slots/1..    commands                                pruned behind two snapshots
 //! archive/slots/n      a restore's claim: begins a generation  never pruned
 //! archive/snapshots/n  a catalog from which replay goes on at slot n
+//! archive/notices/n    a restore asks the writer of slot n to give way
 //! ```
 //!
 //! Pruning frees a slot's name, and whoever is behind could fill it again. Invariant: a slot is
@@ -20,7 +21,7 @@ mod slot;
 mod store;
 
 pub use error::ArchiveError;
-pub(crate) use replay::{catch_up, read_catalog};
+pub(crate) use replay::{catch_up, read_catalog, try_read_catalog};
 pub use slot::SlotNumber;
 pub(crate) use slot::{Body, Slot};
 pub(crate) use store::Archive;

@@ -19,15 +19,27 @@ const PARALLEL_READS: usize = 16;
 pub(crate) async fn read_catalog(
     archive: Archive<'_>,
 ) -> Result<(Catalog, Vec<ArchiveError>), ArchiveError> {
-    let mut snapshots = archive.snapshots().await?;
     loop {
-        let result = read_from(archive, &snapshots).await;
-        // A cluster that is still running may have pruned slots under the reader, and a paused
-        // leader filled them again. It can have done so only after writing a newer snapshot.
-        let before = std::mem::replace(&mut snapshots, archive.snapshots().await?);
-        if before.last() == snapshots.last() {
-            return result;
+        match try_read_catalog(archive).await {
+            Err(ArchiveError::Overtaken { .. }) => {}
+            result => return result,
         }
+    }
+}
+
+/// Likewise, but fails with `Overtaken` and a slot that has been filled, if it must be read again.
+pub(crate) async fn try_read_catalog(
+    archive: Archive<'_>,
+) -> Result<(Catalog, Vec<ArchiveError>), ArchiveError> {
+    let snapshots = archive.snapshots().await?;
+    let result = read_from(archive, &snapshots).await;
+    // A cluster that is still running may have pruned slots under the reader, and a paused
+    // leader filled them again. It can have done so only after writing a newer snapshot.
+    match archive.snapshots().await?.last() {
+        Some(newest) if Some(newest) != snapshots.last() => {
+            Err(ArchiveError::Overtaken { slot: newest.previous().unwrap_or_default() })
+        }
+        _ => result,
     }
 }
 

@@ -4,13 +4,14 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_records::{crc32c, encoding};
-use weir_tier::{Bucket, BucketError, retry};
+use weir_tier::{Bucket, BucketError, LISTING_PAGE, retry};
 
 use super::{ArchiveError, Slot, SlotNumber};
 use crate::Catalog;
 
 const SLOTS: &str = "archive/slots/";
 const SNAPSHOTS: &str = "archive/snapshots/";
+const NOTICES: &str = "archive/notices/";
 
 /// A checksum that fails may have been damaged on its way, and not in the bucket.
 const READS_BEFORE_CORRUPT: usize = 5;
@@ -69,6 +70,19 @@ impl Archive<'_> {
         self.delete(SNAPSHOTS, numbers).await
     }
 
+    /// Asks the generation that filled this slot to leave a later one free for a restore's claim.
+    pub async fn give_notice(self, filled: SlotNumber) -> Result<(), ArchiveError> {
+        match self.create(&key(NOTICES, filled), &filled).await {
+            Ok(()) | Err(BucketError::AlreadyExists) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Whether the generation that began with this claim has been given notice.
+    pub async fn has_notice(self, claim: SlotNumber) -> Result<bool, ArchiveError> {
+        Ok(!self.list(NOTICES, claim).await?.is_empty())
+    }
+
     /// Fails if the slot may have been pruned at some time, and so may have been filled twice.
     pub async fn check_never_pruned(self, slot: SlotNumber) -> Result<(), ArchiveError> {
         let beyond = self.list(SNAPSHOTS, slot.next()).await?;
@@ -101,11 +115,12 @@ impl Archive<'_> {
         let mut numbers = Vec::new();
         let mut after = first.previous().map(|number| key(prefix, number));
         loop {
-            let mut page = retry(|| self.0.list(prefix, after.as_deref())).await?;
+            let page = retry(|| self.0.list(prefix, after.as_deref())).await?;
             let names = page.iter().filter_map(|listed| listed.key.strip_prefix(prefix));
             numbers.extend(names.filter_map(|name| name.parse().ok()).map(SlotNumber));
-            let Some(last) = page.pop() else { return Ok(numbers) };
-            after = Some(last.key);
+            // Going on to an empty page would chase a busy keeper for ever.
+            let Some(last) = page.get(LISTING_PAGE - 1) else { return Ok(numbers) };
+            after = Some(last.key.clone());
         }
     }
 

@@ -9,13 +9,15 @@ use tokio::time::sleep;
 use weir_tier::probe;
 
 use super::Keeper;
-use crate::archive::Slot;
+use crate::archive::{Archive, Slot};
 use crate::{ArchiveError, Catalog, Command};
 
 pub(super) const CHORE: &str = "archive";
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// A restore that has given notice loses at most this many more slots to a busy keeper.
+const SLOTS_PER_LOOK_FOR_NOTICE: u64 = 16;
 
 /// Returns once the bucket is known to be this catalog's, and to honour create-only PUTs. Without
 /// those, two leaders could both believe that they had filled a slot.
@@ -62,7 +64,7 @@ async fn write(
     slot: Slot,
     at_head: bool,
 ) -> Result<Command, ArchiveError> {
-    let held = keeper.archive().fill(slot).await?;
+    let held = fill_or_give_way(keeper.archive(), catalog, slot).await?;
     keeper.check_own(catalog, &held).await?;
     // Raft cannot tell a catalog whose every disk is an old copy that its slot had been pruned.
     // Once it has written at the archive's head, only its own successors prune, and Raft can.
@@ -70,4 +72,18 @@ async fn write(
         keeper.archive().check_never_pruned(held.number).await?;
     }
     Ok(Command::Archived { slot: held.number, through: held.through() })
+}
+
+/// Returns what the slot holds. After a notice that is left to the restore, whose claim turns up here.
+async fn fill_or_give_way(
+    archive: Archive<'_>,
+    catalog: &Catalog,
+    slot: Slot,
+) -> Result<Slot, ArchiveError> {
+    if slot.number.0.is_multiple_of(SLOTS_PER_LOOK_FOR_NOTICE)
+        && archive.has_notice(catalog.archive.claim).await?
+    {
+        return archive.slot(slot.number).await?.ok_or(ArchiveError::GivingWay);
+    }
+    archive.fill(slot).await
 }

@@ -313,3 +313,84 @@ async fn a_restore_overtakes_a_survivor_that_never_stops_archiving() {
         }
     }
 }
+
+/// Each request takes this long to get there.
+struct Distant(MemoryBucket, Duration);
+
+#[async_trait]
+impl Bucket for Distant {
+    async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+        sleep(self.1).await;
+        self.0.create(key, parts).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        sleep(self.1).await;
+        self.0.get(key, range).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError> {
+        sleep(self.1).await;
+        self.0.list(prefix, after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        sleep(self.1).await;
+        self.0.delete(keys).await
+    }
+}
+
+async fn stay_busy(cluster: &Cluster, seconds: u32) {
+    for turn in 0..seconds * 50 {
+        drop(cluster.apply(register(0, Some(format!("rack-{turn}")))));
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survivor_that_would_win_every_race_gives_way_and_its_successor_does_not() {
+    // With the second, the survivor also writes snapshots faster than the archive can be read.
+    for slots_per_snapshot in [100_000, 8] {
+        let (mut old, scans) = sealed(3).await;
+        old.config.slots_per_snapshot = slots_per_snapshot;
+        old.config.chore_interval = Duration::from_millis(200);
+        let _survivor = old.keeper();
+        let distant = Distant(old.bucket.clone(), Duration::from_millis(100));
+        let new = tokio::select! {
+            biased;
+            () = stay_busy(&old, 10) => panic!("the restore waits for the old cluster to fall silent"),
+            new = restore(&distant, 3, Life(1)) => old.succeeded_by(new.unwrap()),
+        };
+        let _keeper = new.keeper();
+        new.apply(Command::Resume).unwrap();
+        settle().await;
+        assert_eq!(old.now().fenced_by(), Some(Generation(1)));
+        new.seal(SHARD, 40).await;
+        assert_eq!(new.restored().await.read(scans).await.len(), 43);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_goes_on_once_the_notice_of_an_abandoned_restore_is_deleted() {
+    let (cluster, scans) = sealed(3).await;
+    let _keeper = cluster.keeper();
+    let distant = Distant(cluster.bucket.clone(), Duration::from_millis(100));
+    let notice_is_given = async {
+        while cluster.keys("archive/notices").is_empty() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = notice_is_given => {}
+        _ = restore(&distant, 3, Life(1)) => panic!("the restore met no rival"),
+        () = stay_busy(&cluster, 10) => panic!("the restore gave no notice"),
+    }
+    cluster.seal(SHARD, 20).await;
+    assert!(cluster.trouble("archive").contains("archive/notices/"));
+
+    cluster.bucket.delete(&cluster.keys("archive/notices")).await.unwrap();
+    settle().await;
+    assert_eq!(cluster.trouble("archive"), "");
+    assert_eq!(cluster.restored().await.read(scans).await.len(), 23);
+}

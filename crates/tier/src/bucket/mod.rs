@@ -23,14 +23,14 @@ pub trait Bucket: Send + Sync {
     /// A range that runs past the object's end gives fewer bytes and no error.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError>;
 
-    /// The next keys under `prefix` in order, a thousand at most. Only an empty page is the end.
+    /// The next keys under `prefix` in order, [`LISTING_PAGE`] of them unless there are no more.
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError>;
 
     /// A key that is absent counts as deleted. After an error, any of them may be left.
     async fn delete(&self, keys: &[String]) -> Result<(), BucketError>;
 }
 
-const LISTING_PAGE: usize = 1000;
+pub const LISTING_PAGE: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listed {

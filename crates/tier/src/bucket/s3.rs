@@ -222,18 +222,18 @@ impl Bucket for S3Bucket {
             max_keys: Some(LISTING_PAGE),
             ..PaginatedListOptions::default()
         };
+        let mut listed = Vec::new();
         loop {
             self.count().lists += 1;
             let request = self.store.list_paginated(Some(&prefix), options.clone());
             let page = self.promptly(request).await?;
-            let listed: Vec<Listed> = (page.result.objects.iter())
-                .filter_map(|object| {
-                    let key = object.location.as_ref().strip_prefix(&self.prefix)?;
-                    Some(Listed { key: key.into(), size: object.size })
-                })
-                .collect();
-            // S3 may give an empty page that is not the last, after many deletions.
-            if !listed.is_empty() || page.page_token.is_none() {
+            listed.extend(page.result.objects.iter().filter_map(|object| {
+                let key = object.location.as_ref().strip_prefix(&self.prefix)?;
+                Some(Listed { key: key.into(), size: object.size })
+            }));
+            // S3 may give a short or empty page that is not the last, after many deletions.
+            if listed.len() >= LISTING_PAGE || page.page_token.is_none() {
+                listed.truncate(LISTING_PAGE);
                 return Ok(listed);
             }
             options.page_token = page.page_token;
