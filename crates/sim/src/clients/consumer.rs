@@ -10,8 +10,9 @@ use weir_cold::ReaderId;
 use weir_node::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply, Request};
 use weir_records::{Offset, PartitionId, Timestamp};
 
+use super::member::GROUPS;
 use super::{leader_of, next_turn, patiently, some_partitions};
-use crate::oracle::{Era, Expected};
+use crate::oracle::{Era, Expected, Stay};
 use crate::process::Process;
 use crate::world::World;
 
@@ -53,6 +54,7 @@ pub async fn search(world: Rc<World>) {
 pub async fn look_up(world: &Rc<World>, partition: PartitionId, lookup: Lookup) -> Option<Found> {
     let broker = leader_of(world, &world.cluster(), partition)?;
     let expected = world.oracle.borrow_mut().records.expect(partition);
+    let watch_groups = watch_groups(world, &broker, expected);
     world.note(format_args!("{} is asked for {lookup:?} of {expected:?}", broker.id));
     let (world, reply) =
         (world.clone(), broker.desk.ask(Request::Lookup(vec![(partition, lookup)])));
@@ -62,6 +64,7 @@ pub async fn look_up(world: &Rc<World>, partition: PartitionId, lookup: Lookup) 
         let found = found[0].ok()?;
         take_bounds(&world, &broker, expected, found.start..found.end);
         world.oracle.borrow_mut().records.leader_epoch(expected, found.term);
+        watch_groups(&found);
         if found.sealed_end > found.start {
             world.oracle.borrow_mut().records.sealed(expected, found.sealed_end);
         }
@@ -86,6 +89,33 @@ pub async fn look_up(world: &Rc<World>, partition: PartitionId, lookup: Lookup) 
         Some(found)
     })
     .await
+}
+
+/// Call as a lookup is sent, and give the result its reply: that tells which commits are sealed.
+fn watch_groups(
+    world: &Rc<World>,
+    broker: &Rc<Process>,
+    Expected { partition, era, .. }: Expected,
+) -> impl FnOnce(&Found) + use<> {
+    let (world, broker) = (world.clone(), broker.clone());
+    let before = broker.desk.view().catalog.clone();
+    let neighbours = GROUPS
+        .into_iter()
+        .filter(|group| before.shard_of_group(group) == before.shard_of(partition))
+        .map(|group| (group, world.oracle.borrow().offsets.floors(group)));
+    let (neighbours, tenure) = (Vec::from_iter(neighbours), before.tenure(partition));
+    move |found| {
+        let mut oracle = world.oracle.borrow_mut();
+        let is_same = era == oracle.era() && tenure == broker.desk.view().catalog.tenure(partition);
+        let Some(tenure) = tenure.filter(|_| is_same) else { return };
+        let stay = Stay(partition, tenure.moves);
+        if found.sealed_end > found.start {
+            oracle.offsets.sealed(stay, found.sealed_end);
+        }
+        for (group, floors) in neighbours {
+            oracle.offsets.came_before(group, floors, stay, found.end);
+        }
+    }
 }
 
 impl Reader {

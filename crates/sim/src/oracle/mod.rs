@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use weir_catalog::Catalog;
 use weir_records::{ProducerId, ShardId};
 
-pub use offsets::Offsets;
+pub use offsets::{Offsets, Stay};
 pub use records::{BatchId, Expected, Records};
 pub use topics::Topics;
 

@@ -73,7 +73,7 @@ pub struct Expected {
     epoch: Term,
 }
 
-fn stretch(offset: Offset) -> u64 {
+pub(super) fn stretch(offset: Offset) -> u64 {
     offset.0 / UNSEALED_OFFSET_LIMIT
 }
 
