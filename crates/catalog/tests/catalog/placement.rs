@@ -91,6 +91,15 @@ fn a_seed_is_granted_once_to_each_first_voter_wherever_the_shard_moves() {
     assert_eq!(catalog.apply(claim(2)), Ok(Outcome::SeedGranted));
     catalog.apply(place(&[0, 1, 2])).unwrap();
     assert_eq!(catalog.apply(claim(2)), Err(Rejection::SeedTaken));
+
+    // A broker that has had its seed and comes back may have voted, and a newcomer is no voter yet.
+    catalog.apply(register(3, None)).unwrap();
+    catalog.apply(place(&[2, 3])).unwrap();
+    catalog.apply(place(&[0, 1, 3])).unwrap();
+    assert_eq!(catalog.apply(claim(0)), Err(Rejection::SeedTaken));
+    assert_eq!(catalog.apply(claim(3)), Err(Rejection::SeedTaken));
+    assert_eq!(catalog.apply(claim(1)), Ok(Outcome::SeedGranted));
+    assert_eq!(catalog.shards()[&SHARD].seed.voters, [0, 1, 2].map(BrokerId).into());
 }
 
 #[test]

@@ -46,6 +46,31 @@ fn a_log_caught_above_a_lowered_quota_can_still_take_the_entry_that_frees_it() {
 }
 
 #[test]
+fn a_leader_takes_no_more_than_its_followers_have_room_for_while_they_are_silent() {
+    for silence in (0..600).step_by(20) {
+        let mut cluster = Cluster::of_three();
+        for follower in [B, C] {
+            cluster.replica(follower).set_quota(QUOTA / 4);
+            cluster.brokers[follower].quota = QUOTA / 4;
+        }
+        cluster.commit(10);
+        cluster.run(100);
+        cluster.isolate(A);
+        cluster.cuts.extend([(B, C), (C, B)]);
+        cluster.run(silence);
+        // As a shard does, which refuses batches by the leader's fullness.
+        let mut taken = 0;
+        while cluster.replica(A).fullness() < 0.8 && cluster.propose(A, 1000).is_some() {
+            taken += 1000;
+        }
+        assert!(taken < QUOTA / 4, "it took {taken} bytes after {silence} ms");
+        cluster.cuts.clear();
+        cluster.run(1000);
+        cluster.commit(1);
+    }
+}
+
+#[test]
 fn a_laggard_is_served_from_the_disk_or_with_the_checkpoint() {
     for truncates in [false, true] {
         let mut cluster = Cluster::of_three();
