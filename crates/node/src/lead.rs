@@ -32,7 +32,8 @@ pub(crate) struct Lead {
     pub meter: Meter,
     sealer: Sealer,
     uploads: u64,
-    upload_error: Option<BucketError>,
+    /// With the cut of the range that failed.
+    upload_error: Option<(LogIndex, BucketError)>,
     brief_proposed: CatalogVersion,
     coordinator: Coordinator,
     group_effects: Vec<GroupEffect>,
@@ -103,7 +104,7 @@ impl Lead {
     }
 
     pub fn uploaded(&mut self, now: Moment, to: LogIndex, seal: Result<Seal, BucketError>) {
-        self.upload_error = seal.as_ref().err().cloned();
+        self.upload_error = seal.as_ref().err().map(|error| (to, error.clone()));
         self.sealer.uploaded(now, to, seal.ok());
     }
 
@@ -114,6 +115,8 @@ impl Lead {
         shard: &Shard,
         replica: &mut Replica,
     ) {
+        // An earlier leader's upload may seal the range, and then no retry clears the error.
+        self.upload_error.take_if(|(to, _)| shard.range(*to).is_none());
         let LogId::Shard(id, incarnation) = log else { return };
         self.release_readers(cx, id, shard, replica);
         self.coordinate(cx, shard, replica);
@@ -159,8 +162,8 @@ impl Lead {
             format!("its log is {:.0}% full, so producers are held back", fullness * 100.0)
         });
         match (&self.upload_error, effect) {
-            (Some(error), Some(effect)) => Some(format!("cannot seal, and {effect}: {error}")),
-            (Some(error), None) => Some(format!("cannot seal: {error}")),
+            (Some((_, error)), Some(effect)) => Some(format!("cannot seal, and {effect}: {error}")),
+            (Some((_, error)), None) => Some(format!("cannot seal: {error}")),
             (None, effect) => effect.map(|effect| format!("sealing is behind, and {effect}")),
         }
     }
