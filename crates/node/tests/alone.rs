@@ -29,12 +29,16 @@ fn open(disk: &MemoryDisk, life: Life) -> (Log, BTreeMap<LogId, weir_log::Recove
     Log::open(Arc::new(disk.clone()), LogConfig { broker: ME, capacity: CAPACITY, life }).unwrap()
 }
 
+fn founded_disk() -> MemoryDisk {
+    let founding = Founding { cluster: ClusterId(1), brokers: 1, shards: 1, replicas: 1 };
+    let disk = MemoryDisk::new(1);
+    open(&disk, Life(1)).0.write(&first_changes(ME, &Catalog::found(founding))).unwrap();
+    disk
+}
+
 impl Broker {
     async fn found() -> Self {
-        let founding = Founding { cluster: ClusterId(1), brokers: 1, shards: 1, replicas: 1 };
-        let disk = MemoryDisk::new(1);
-        open(&disk, Life(1)).0.write(&first_changes(ME, &Catalog::found(founding))).unwrap();
-        let mut broker = Self::start(disk, Life(2)).await;
+        let mut broker = Self::start(founded_disk(), Life(2)).await;
         broker.create("scans", 1).await;
         broker
     }
@@ -116,6 +120,22 @@ async fn a_shard_whose_every_log_ends_before_its_recorded_history_stops() {
     let bounds = broker.ask(Request::Lookup(vec![(SCANS, Lookup::Bounds)])).await;
     assert!(matches!(&bounds, Reply::Found(found) if found[0].is_err()), "{bounds:?}");
     assert!(broker.view.unwrap().brokers[&ME].troubles.concat().contains("revive"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fresh_seed_does_not_pass_for_a_log_that_was_lost() {
+    let written = Broker::found().await.written;
+    let catalog: Vec<_> = written.into_iter().filter(|(log, _)| *log == LogId::Catalog).collect();
+    // The hint of what is committed may be lost, and the catalog then shows the seed as unclaimed.
+    for hint in (1..10).map(LogIndex) {
+        let disk = founded_disk();
+        let is_hint = |(_, change): &(LogId, Change)| matches!(change, Change::Commit(_));
+        let entries = catalog.iter().filter(|change| !is_hint(change)).cloned();
+        let changes = Vec::from_iter(entries.chain([(LogId::Catalog, Change::Commit(hint))]));
+        open(&disk, Life(3)).0.write(&changes).unwrap();
+        let mut broker = Broker::start(disk, Life(4)).await;
+        assert!(broker.produce().await.is_err(), "with the catalog committed to {hint}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
