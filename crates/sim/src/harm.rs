@@ -22,6 +22,12 @@ pub struct Victim {
     has_rot: bool,
 }
 
+impl Victim {
+    pub fn rotten(self) -> Option<BrokerId> {
+        self.has_rot.then_some(self.broker)
+    }
+}
+
 impl Strike<'_> {
     pub fn harm_disk(self, is_rot: bool, harm: impl FnOnce(&Self)) {
         let is_fresh = |machine: &Rc<Machine>| {

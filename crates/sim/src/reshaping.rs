@@ -7,6 +7,7 @@ use weir_catalog::{Catalog, Command};
 use weir_node::Request;
 use weir_records::ShardId;
 
+use crate::harm::Victim;
 use crate::world::World;
 use crate::{Fault, storm};
 
@@ -61,7 +62,10 @@ pub async fn lose_a_broker(world: &Rc<World>, is_drained: bool) {
     if cluster.machines.len() <= 3 {
         return;
     }
-    let lost = world.dice.pick(&cluster.machines);
+    let any = world.dice.pick(&cluster.machines);
+    // Rot may come to light at any time, and its replica then rightly waits for the dead one (P9).
+    let rotten = cluster.victim.get().and_then(Victim::rotten).filter(|_| !is_drained);
+    let lost = rotten.map_or(any, |broker| cluster.machine(broker).clone());
     if !is_drained {
         lost.kill(world, &cluster);
     }
