@@ -201,7 +201,7 @@ impl Host {
         self.step_down(cx);
         self.lose_track(cx);
         cx.produces.refuse(self.intake.expire(cx.now, Duration::ZERO), Refusal::NotLeader, cx.out);
-        cx.out.remove(self.log());
+        cx.out.disown_writes(self.log());
     }
 
     fn apply_committed(&mut self, cx: &mut Context) {

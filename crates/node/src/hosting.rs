@@ -19,6 +19,7 @@ use crate::NodeConfig;
 use crate::host::{Context, Host};
 use crate::outbox::Output;
 use crate::seeds::Seeds;
+use crate::tombstones::Tombstones;
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
 const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
@@ -29,6 +30,7 @@ pub(crate) type Hosts = BTreeMap<ShardId, Host>;
 pub(crate) struct Hosting {
     pub hosts: Hosts,
     pub seeds: Seeds,
+    tombstones: Tombstones,
     /// How many replicas share the budget: those that run, and those that are about to.
     shares: usize,
     awaits_room: bool,
@@ -50,6 +52,7 @@ impl Hosting {
             if let Some(earlier) = hosting.hosts.remove(&id) {
                 out.remove(earlier.log());
             }
+            let Some(recovered) = hosting.tombstones.keep_if_one(log, recovered) else { continue };
             if let Some(recovered) = hosting.seeds.keep_if_seed(log, incarnation, recovered) {
                 hosting.start(config, id, incarnation, |c| Replica::open(c, Some(recovered), now));
             }
@@ -65,10 +68,14 @@ impl Hosting {
     /// Call only with a catalog that has caught up. `may_seed` says that it is safely replicated.
     pub fn reconcile(&mut self, cx: &mut Context, may_seed: bool) {
         self.seeds.drop_replaced(cx.catalog).into_iter().for_each(|log| cx.out.remove(log));
+        self.tombstones.drop_replaced(cx.catalog, cx.out);
         let has_room = self.make_room(cx);
         for (&id, info) in cx.catalog.shards() {
             if self.hosts.get(&id).is_some_and(|host| is_dismissed(cx, host, info)) {
-                self.hosts.remove(&id).expect("just found").close(cx);
+                let host = self.hosts.remove(&id).expect("just found");
+                let (log, dismissed_at) = (host.log(), host.replica.dismissed_at());
+                host.close(cx);
+                self.tombstones.bury(log, dismissed_at, cx.out);
             }
             let log = LogId::Shard(id, info.incarnation);
             if self.hosts.contains_key(&id) {
@@ -78,7 +85,11 @@ impl Hosting {
             } else if has_room && !self.seeds.is_claiming(log) {
                 let seed = self.seeds.take_claimed(log, cx.out);
                 if seed.is_some() || info.replicas.contains(&cx.config.me) || is_awaited(cx, log) {
-                    self.start(cx.config, id, info.incarnation, |c| Replica::open(c, seed, cx.now));
+                    let tombstone = self.tombstones.take(log).filter(|_| seed.is_none());
+                    self.start(cx.config, id, info.incarnation, |config| match tombstone {
+                        Some(at) => Replica::after_dismissal(config, at, cx.now),
+                        None => Replica::open(config, seed, cx.now),
+                    });
                     self.steer(cx, id, info);
                 }
             }

@@ -30,6 +30,7 @@ mod reads;
 mod request;
 mod sample;
 mod seeds;
+mod tombstones;
 mod traffic;
 mod view;
 

@@ -92,9 +92,13 @@ impl Output {
         committed
     }
 
-    pub fn remove(&mut self, log: LogId) {
-        // A later replica of the same log must not take this one's writes for its own.
+    /// A later replica of the same log must not take this one's writes for its own.
+    pub fn disown_writes(&mut self, log: LogId) {
         self.unflushed.retain(|&(_, writer, ..)| writer != log);
+    }
+
+    pub fn remove(&mut self, log: LogId) {
+        self.disown_writes(log);
         self.write(log, Change::Remove);
     }
 

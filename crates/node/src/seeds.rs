@@ -117,12 +117,7 @@ impl Seeds {
 
     /// Forgets the incarnations that have been replaced, and names those that are on disk.
     pub fn drop_replaced(&mut self, catalog: &Catalog) -> Vec<LogId> {
-        let is_replaced = |log: &LogId| match *log {
-            LogId::Shard(id, ours) => {
-                catalog.shards().get(&id).is_some_and(|s| s.incarnation > ours)
-            }
-            LogId::Catalog => false,
-        };
+        let is_replaced = |log: &LogId| is_replaced(catalog, log);
         self.perhaps_granted.retain(|log| !is_replaced(log));
         self.steps.retain(|log, _| !is_replaced(log));
         self.on_disk.extract_if(.., |log, _| is_replaced(log)).map(|(log, _)| log).collect()
@@ -156,6 +151,11 @@ impl Seeds {
         self.on_disk.insert(log, seed);
         Step::Written { flush, claim_at: cx.now }
     }
+}
+
+pub(crate) fn is_replaced(catalog: &Catalog, log: &LogId) -> bool {
+    let LogId::Shard(id, ours) = *log else { return false };
+    catalog.shards().get(&id).is_some_and(|info| info.incarnation > ours)
 }
 
 fn download(cx: &mut Context, log: LogId, info: &ShardInfo) -> Step {

@@ -22,6 +22,8 @@ pub(crate) struct Testimony {
     is_whole: bool,
     settled: Electorate,
     pending: Option<Electorate>,
+    /// A committed entry, which this replica was told of when it was dismissed.
+    dismissed_at: Position,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,7 +33,7 @@ struct Electorate {
 }
 
 impl Testimony {
-    pub fn of(store: &Store, term: Term, standing: Standing) -> Self {
+    pub fn of(store: &Store, term: Term, standing: Standing, dismissed_at: Position) -> Self {
         let at = |as_of| Electorate { as_of, voters: store.membership_at(as_of).voters.clone() };
         Self {
             term: term.max(store.last.term),
@@ -39,6 +41,7 @@ impl Testimony {
             is_whole: standing != Standing::Incomplete,
             settled: at(store.settled_through()),
             pending: store.pending_membership().map(at),
+            dismissed_at,
         }
     }
 }
@@ -106,6 +109,12 @@ impl Census {
 
     pub fn best_log(&self) -> Option<(Position, BrokerId)> {
         self.counted().filter_map(|(&voter, answer)| Some((answer.last?, voter))).max()
+    }
+
+    /// Whether the log has gone on without the voters that are known. One that was removed has
+    /// dropped its log, and would otherwise pass for a voter that has nothing newer.
+    pub fn is_outdated(&self, best: Position) -> bool {
+        self.answers.values().any(|answer| answer.dismissed_at > best)
     }
 
     /// Removed members never count.

@@ -112,7 +112,7 @@ impl Replica {
     }
 
     fn testimony(&self) -> Testimony {
-        Testimony::of(self.store(), self.term(), self.standing)
+        Testimony::of(self.store(), self.term(), self.standing, self.dismissed_at)
     }
 
     /// Returns when to look again.
@@ -182,8 +182,9 @@ impl Replica {
         if census.is_promoting(me) && !rejoin.is_vouched {
             return;
         }
+        let has_every_commit = census.lost_majority().is_none() && !census.is_outdated(best);
         // Not even the operator's word lets the log end before what has been applied from it.
-        if (census.lost_majority().is_none() || rejoin.is_vouched) && best.index >= self.applied {
+        if (has_every_commit || rejoin.is_vouched) && best.index >= self.applied {
             self.be_admitted(census.highest_term(), None, source, best);
         }
     }
@@ -245,6 +246,11 @@ impl Replica {
     pub(crate) fn on_release(&mut self, from: BrokerId, release: Release) {
         if release.term >= self.term() {
             self.is_dismissed = !release.is_learner;
+        }
+        if !release.is_learner {
+            // A leader releases nobody before it has committed an entry of its own term.
+            let committed = Position { term: release.term, index: release.commit };
+            self.dismissed_at = self.dismissed_at.max(committed);
         }
         if self.rejoin.as_ref().is_some_and(|rejoin| rejoin.admission.is_none()) {
             // Raft will bring the entries. It only needs some log to add them to.

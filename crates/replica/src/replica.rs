@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raft::Raft;
 use weir_log::{Change, Checkpoint, Membership, Recovered, Standing, Vote};
-use weir_records::{BrokerId, LogIndex, Moment, Term};
+use weir_records::{BrokerId, LogIndex, Moment, Position, Term};
 
 use crate::confirmation::Confirmation;
 use crate::copy::Fetch;
@@ -40,6 +40,7 @@ pub struct Replica {
     pub(crate) expected_peers: usize,
     pub(crate) wanted: Membership,
     pub(crate) is_dismissed: bool,
+    pub(crate) dismissed_at: Position,
     /// Its broker is shutting down.
     pub(crate) is_leaving: bool,
     /// The quota kept out some of the last entries that a peer sent.
@@ -76,6 +77,14 @@ impl Replica {
         replica
     }
 
+    /// Starts without a log, on a broker that dropped its log when it was dismissed.
+    pub fn after_dismissal(config: ReplicaConfig, dismissed_at: Position, now: Moment) -> Self {
+        let mut replica = Self::open(config, None, now);
+        replica.dismissed_at = dismissed_at;
+        replica.begin_round();
+        replica
+    }
+
     /// Starts a brand-new log. The caller guarantees that this replica has never existed.
     pub fn seed(config: ReplicaConfig, checkpoint: Checkpoint, now: Moment) -> Self {
         let vote = Vote { term: checkpoint.position.term.max(Term(1)), voted_for: None };
@@ -105,6 +114,7 @@ impl Replica {
             expected_peers: 0,
             wanted: Membership::default(),
             is_dismissed: false,
+            dismissed_at: Position::default(),
             is_leaving: false,
             is_full: false,
             applied: LogIndex(0),
@@ -246,6 +256,11 @@ impl Replica {
     /// A removed replica is never sent the entry that removes it, so this is how it finds out.
     pub fn is_dismissed(&self) -> bool {
         self.is_dismissed
+    }
+
+    /// How far the log was committed at its last dismissal. Whoever drops the log must keep this.
+    pub fn dismissed_at(&self) -> Position {
+        self.dismissed_at
     }
 
     /// The share of the quota in use. On a leader, of the smallest quota among the voters.

@@ -211,6 +211,15 @@ impl Cluster {
         self.start(broker);
     }
 
+    /// As its broker does with a replica that was dismissed, and is later wanted or awaited.
+    pub fn drop_log(&mut self, broker: usize) {
+        let dismissed_at = self.replica(broker).dismissed_at();
+        self.kill(broker);
+        self.brokers[broker].disk = Disk::default();
+        let replica = Replica::after_dismissal(self.config(broker), dismissed_at, self.now());
+        self.install(broker, replica);
+    }
+
     pub fn isolate(&mut self, broker: usize) {
         for other in 0..self.brokers.len() {
             self.cuts.extend([(broker, other), (other, broker)]);

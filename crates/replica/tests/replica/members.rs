@@ -53,6 +53,30 @@ fn a_disk_from_before_a_change_of_members_asks_the_new_ones_and_not_the_removed(
 }
 
 #[test]
+fn an_old_disk_a_laggard_and_a_removed_voter_that_dropped_its_log_elect_nobody() {
+    let mut cluster = Cluster::new(1, 4, &[A, B, C]);
+    cluster.commit(10);
+    cluster.run(100);
+    let before = cluster.brokers[A].disk.image();
+    cluster.isolate(B);
+    cluster.want(membership(&[A, B, C, D], &[]));
+    cluster.run(500);
+    cluster.want(membership(&[A, B, D], &[]));
+    cluster.run_until(2000, |cluster| cluster.replica(C).is_dismissed());
+    let x = cluster.commit(10);
+
+    cluster.kill(D);
+    cluster.restart_with(A, before);
+    cluster.drop_log(C);
+    cluster.cuts.clear();
+    cluster.run(3000);
+    assert_eq!(cluster.leader(), None);
+
+    cluster.start(D);
+    cluster.run_until(2000, |cluster| [A, B, D].iter().all(|&b| cluster.has_applied(b, x)));
+}
+
+#[test]
 fn a_new_voter_cannot_commit_with_the_leader_behind_the_backs_of_the_old_ones() {
     let mut cluster = Cluster::new(1, 3, &[A, B]);
     cluster.want(membership(&[A, B], &[C]));
