@@ -107,7 +107,7 @@ impl Hosting {
         }
     }
 
-    /// The brokers whose answers this one's mute replicas are waiting for.
+    /// The brokers whose answers or votes this one's replicas are waiting for.
     pub fn awaited(&self) -> Vec<(LogId, BrokerId)> {
         let awaited = |host: &Host| {
             let log = host.log();
@@ -205,7 +205,8 @@ fn ready_preferred_leader(cx: &Context, host: &Host) -> Option<BrokerId> {
 }
 
 /// A broker that lost its disk while a shard was moving away from it may still be a voter there.
-/// Without a leader to remove it, no mute replica can rejoin until it has said that it has nothing.
+/// Without a leader to remove it, no mute replica can rejoin until it has said that it has nothing,
+/// and an election may need its vote.
 fn is_awaited(cx: &Context, log: LogId) -> bool {
     cx.directory.leader(log).is_none() && cx.directory.is_awaited(log, cx.config.me)
 }

@@ -64,8 +64,12 @@ impl Replica {
         (self.expected_peers, self.is_stirred) = (peers, true);
     }
 
-    /// The voters without whose answers this replica cannot rejoin.
+    /// The voters without whose answers this replica cannot rejoin, or whose votes a log that has
+    /// long had no leader may need.
     pub fn awaited(&self) -> Vec<BrokerId> {
+        if !self.is_mute() && self.is_leaderless() {
+            return self.store().membership().voters.iter().copied().collect();
+        }
         let asking = self.rejoin.as_ref().filter(|rejoin| rejoin.admission.is_none());
         asking.map_or(Vec::new(), |rejoin| rejoin.census.missing())
     }

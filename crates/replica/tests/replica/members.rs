@@ -1,6 +1,6 @@
 //! Changing who holds a log.
 
-use crate::cluster::{A, B, C, Cluster, D, membership};
+use crate::cluster::{A, B, C, Cluster, D, id, membership};
 use crate::disk::Disk;
 
 #[test]
@@ -74,6 +74,15 @@ fn an_old_disk_a_laggard_and_a_removed_voter_that_dropped_its_log_elect_nobody()
 
     cluster.start(D);
     cluster.run_until(2000, |cluster| [A, B, D].iter().all(|&b| cluster.has_applied(b, x)));
+}
+
+#[test]
+fn a_log_that_cannot_elect_a_leader_asks_for_its_missing_voters() {
+    let mut cluster = Cluster::of_three();
+    cluster.run(2000);
+    assert_eq!(cluster.replica(C).awaited(), []);
+    [A, B].into_iter().for_each(|broker| cluster.kill(broker));
+    cluster.run_until(2000, |cluster| cluster.replica(C).awaited().contains(&id(B)));
 }
 
 #[test]
