@@ -42,8 +42,18 @@ Each has had a fix, after which 10 minutes showed none of 1 to 3. That is too sh
 
 The checker was wrong once: it crashed on a librdkafka ack without an offset. It now looks for such a record by key.
 
-## Open
+## Brokers that could not find each other
 
 Once (seed 12, 5 brokers) a restored cluster's brokers took 120 s to find each other, so the sweep gave up on
-its first partition. The other 14 were then read whole, and `weir verify` was clean. Either Weir waited, or
-the relays were slow to accept connections; nothing recorded tells which. A slow relay is now recorded.
+its first partition. The other 14 were then read whole, and `weir verify` was clean. Just before, a
+restarted broker had reached almost no peer for 27 s, which stalled a shard that needed it.
+
+The likely cause is both the relays and Weir. This is inferred from the logs; the run was not reproduced.
+
+- Only new connections suffered, and a few of those got through. Weir has no timer of 120 s.
+- A benchmark with 8,000 connections ran on the same machine, and ended within a second of the first stall's end.
+  A relay reads the machine's whole table of sockets for each caller. (Nothing records what ran during the second.)
+- A dialler waited 1 s for the greeting, and then dialled again. Once a relay's queue is longer than that, every
+  caller has left before its turn, and has joined the queue anew.
+
+Any slow proxy would do the same, so a dialler now waits 10 s for each answer. A slow relay is now recorded.

@@ -7,14 +7,20 @@ use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use weir_records::{BrokerId, encoding};
 
 use super::lineage::Lineage;
 use super::socket::Socket;
+use super::trust::Side;
 
 const MAGIC: [u8; 4] = *b"WEIR";
 const LARGEST: u32 = 1 << 20;
+/// Short, so that strangers cannot hold many sockets, and a lost SYN is soon sent again.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A dialler that gave up on a slow proxy or peer would only rejoin the back of its queue, and make
+/// that longer. Then no connection would ever be made.
+const PATIENCE_FOR_AN_ANSWER: Duration = Duration::from_secs(10);
 /// TCP backs off for minutes across a partition. A fresh connection is back as soon as it heals.
 const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(3);
 
@@ -27,8 +33,19 @@ pub(super) struct Greeting {
     pub others: Vec<(BrokerId, String)>,
 }
 
-pub(super) async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    tokio::time::timeout(PATIENCE, step).await?
+pub(super) async fn connect(address: &str) -> io::Result<TcpStream> {
+    timeout(PATIENCE, TcpStream::connect(address)).await?
+}
+
+pub(super) async fn in_time<T>(
+    side: Side,
+    step: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let patience = match side {
+        Side::Dialling => PATIENCE_FOR_AN_ANSWER,
+        Side::Answering => PATIENCE,
+    };
+    timeout(patience, step).await?
 }
 
 pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
@@ -40,11 +57,15 @@ pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
-pub(super) async fn exchange(stream: &mut Socket, ours: &Greeting) -> io::Result<Greeting> {
+pub(super) async fn exchange(
+    stream: &mut Socket,
+    side: Side,
+    ours: &Greeting,
+) -> io::Result<Greeting> {
     let body = encoding::encode(ours);
     stream.write_all(&[&MAGIC[..], &(body.len() as u32).to_be_bytes(), &body].concat()).await?;
     stream.flush().await?;
-    in_time(read(stream)).await
+    in_time(side, read(stream)).await
 }
 
 async fn read(stream: &mut Socket) -> io::Result<Greeting> {
@@ -59,4 +80,29 @@ async fn read(stream: &mut Socket) -> io::Result<Greeting> {
     greeting
         .inspect_err(|why| tracing::warn!(%peer, "a greeting is {why}"))
         .map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_peer_that_is_slow_to_answer_is_still_met() {
+        let of = |id| Greeting {
+            lineage: None,
+            broker: BrokerId(id),
+            address: String::new(),
+            others: Vec::new(),
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        let dial = async { exchange(&mut Socket::Plain(stream), Side::Dialling, &of(0)).await };
+        let answer = async {
+            tokio::time::sleep(PATIENCE * 3 / 2).await;
+            exchange(&mut Socket::Plain(listener.accept().await?.0), Side::Answering, &of(1)).await
+        };
+        assert_eq!(tokio::join!(dial, answer).0.unwrap().broker, BrokerId(1));
+    }
 }

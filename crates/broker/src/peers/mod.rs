@@ -119,17 +119,17 @@ impl Peers {
     }
 
     async fn dial(&self, address: &str) -> io::Result<(BrokerId, Socket)> {
-        let stream = greeting::in_time(TcpStream::connect(address)).await?;
+        let stream = greeting::connect(address).await?;
         let mut stream = self.0.trust.establish(stream, Side::Dialling).await?;
-        Ok((self.greet(&mut stream).await?, stream))
+        Ok((self.greet(&mut stream, Side::Dialling).await?, stream))
     }
 
-    async fn greet(&self, stream: &mut Socket) -> io::Result<BrokerId> {
+    async fn greet(&self, stream: &mut Socket, side: Side) -> io::Result<BrokerId> {
         let Shared { me, address, lineage, known, .. } = &*self.0;
         let others = known.borrow().iter().map(|(&id, peer)| (id, peer.address.clone())).collect();
         let ours =
             Greeting { lineage: lineage.get(), broker: *me, address: address.clone(), others };
-        let theirs = greeting::exchange(stream, &ours).await?;
+        let theirs = greeting::exchange(stream, side, &ours).await?;
         self.admit(&theirs)?;
 
         self.meet(theirs.broker, &theirs.address, true);
@@ -176,7 +176,7 @@ impl Peers {
 
     async fn receive(self, stream: TcpStream) -> io::Result<()> {
         let mut stream = self.0.trust.establish(stream, Side::Answering).await?;
-        let from = self.greet(&mut stream).await?;
+        let from = self.greet(&mut stream, Side::Answering).await?;
         // It is evidently back, so there is no need to wait before dialling it.
         self.0.known.borrow()[&from].links.iter().for_each(|link| link.hurry());
         let mut frames = FrameReader::default();

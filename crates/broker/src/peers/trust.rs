@@ -42,9 +42,9 @@ impl Trust {
         greeting::tune(&stream)?;
         let Some((secret, encryption)) = &self.keys else { return Ok(Socket::Plain(stream)) };
         let address = stream.peer_addr()?;
-        match in_time(self.prove(secret, &mut stream, side)).await {
+        match in_time(side, self.prove(secret, &mut stream, side)).await {
             Ok(false) => Ok(Socket::Plain(stream)),
-            Ok(true) => in_time(encryption.start(stream, side)).await,
+            Ok(true) => in_time(side, encryption.start(stream, side)).await,
             Err(error) => {
                 let is_due = self.complained.get().is_none_or(|at| at.elapsed() > COMPLAIN_EVERY);
                 if error.kind() == io::ErrorKind::PermissionDenied && is_due {
