@@ -16,7 +16,7 @@ use crate::{Replica, Trouble};
 
 /// A copier's request for the next piece.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Fetch {
+pub(crate) struct NextPiece {
     nonce: Nonce,
     target: Position,
     /// The index of the copier's checkpoint, if it has a log.
@@ -29,13 +29,13 @@ pub(crate) struct Copying {
     target: Position,
     /// The two logs are known to agree this far.
     reached: Position,
-    fetch_at: Moment,
+    ask_at: Moment,
     heard_at: Moment,
 }
 
 impl Copying {
     pub fn new(source: BrokerId, target: Position, reached: Position, now: Moment) -> Self {
-        Self { source, target, reached, fetch_at: now, heard_at: now }
+        Self { source, target, reached, ask_at: now, heard_at: now }
     }
 
     pub fn trouble(&self) -> Trouble {
@@ -45,7 +45,7 @@ impl Copying {
     fn reach(&mut self, position: Position, now: Moment) {
         self.heard_at = now;
         if position.index >= self.reached.index {
-            (self.reached, self.fetch_at) = (position, now);
+            (self.reached, self.ask_at) = (position, now);
         }
     }
 }
@@ -55,33 +55,33 @@ impl Replica {
     pub(crate) fn run_copy(&mut self) -> bool {
         let (store, timing, now) = (self.raft.store(), self.config.timing, self.now);
         let Some(rejoin) = &mut self.rejoin else { return false };
-        let Some(admission) = &mut rejoin.admission else { return false };
-        let Copying { source, target, reached, fetch_at, heard_at } = admission.copying;
+        let Some(conditions) = &mut rejoin.conditions else { return false };
+        let Copying { source, target, reached, ask_at, heard_at } = conditions.copying;
         if store.exists() && (store.last >= target || store.base() >= target.index) {
             return true;
         }
         if now - heard_at > timing.election_max * 4 {
             self.begin_round();
-        } else if now >= fetch_at && self.writes.backlog < FOLLOWER_BACKLOG_BYTES {
-            admission.copying.fetch_at = now + timing.election_min;
+        } else if now >= ask_at && self.writes.backlog < FOLLOWER_BACKLOG_BYTES {
+            conditions.copying.ask_at = now + timing.election_min;
             let base = store.exists().then(|| store.base());
             let after = if reached.index < store.commit { store.committed() } else { reached };
-            admission.copying.reached = after;
-            let fetch = Fetch { nonce: rejoin.nonce, target, base, after };
-            self.send(source, Body::Fetch(fetch));
+            conditions.copying.reached = after;
+            let asked = NextPiece { nonce: rejoin.nonce, target, base, after };
+            self.send(source, Body::NextPiece(asked));
         }
         false
     }
 
     fn copying(&mut self, nonce: Nonce) -> Option<&mut Copying> {
         let rejoin = self.rejoin.as_mut().filter(|rejoin| rejoin.nonce == nonce)?;
-        Some(&mut rejoin.admission.as_mut()?.copying)
+        Some(&mut rejoin.conditions.as_mut()?.copying)
     }
 
     pub(crate) fn on_copied_checkpoint(&mut self, nonce: Nonce, checkpoint: Checkpoint) {
         let (now, advances) = (self.now, self.advances(&checkpoint));
         let Some(copying) = self.copying(nonce).filter(|_| advances) else { return };
-        (copying.reached, copying.fetch_at, copying.heard_at) = (checkpoint.position, now, now);
+        (copying.reached, copying.ask_at, copying.heard_at) = (checkpoint.position, now, now);
         self.take_checkpoint(checkpoint);
     }
 
@@ -113,37 +113,37 @@ impl Replica {
         self.realign_library();
     }
 
-    pub(crate) fn on_fetch(&mut self, from: BrokerId, fetch: Fetch) {
+    pub(crate) fn on_next_piece(&mut self, from: BrokerId, asked: NextPiece) {
         let store = self.store();
-        if store.exists() && fetch.base.is_none_or(|theirs| theirs < store.base()) {
+        if store.exists() && asked.base.is_none_or(|theirs| theirs < store.base()) {
             let checkpoint = store.checkpoint.clone().into();
-            self.send(from, Body::CopiedCheckpoint(fetch.nonce, checkpoint));
-        } else if self.can_serve(&fetch) {
-            self.copiers.insert(from, fetch);
-            let next = fetch.after.index.next();
-            if let Some(entries) = self.load(Reader::Copier(from), next, fetch.target.index) {
+            self.send(from, Body::CopiedCheckpoint(asked.nonce, checkpoint));
+        } else if self.can_serve(&asked) {
+            self.copiers.insert(from, asked);
+            let next = asked.after.index.next();
+            if let Some(entries) = self.load(Reader::Copier(from), next, asked.target.index) {
                 self.serve_entries(from, entries);
             }
         } else {
-            self.send(from, Body::CopyGone(fetch.nonce));
+            self.send(from, Body::CopyGone(asked.nonce));
         }
     }
 
     pub(crate) fn serve_entries(&mut self, to: BrokerId, mut entries: Vec<Entry>) {
-        let Some(fetch) = self.copiers.remove(&to) else { return };
-        entries.retain(|entry| entry.position.index <= fetch.target.index);
-        let is_next = |first: &Entry| first.position.index == fetch.after.index.next();
-        if self.can_serve(&fetch) && entries.first().is_some_and(is_next) {
-            let stretch = Stretch { after: fetch.after, entries };
+        let Some(asked) = self.copiers.remove(&to) else { return };
+        entries.retain(|entry| entry.position.index <= asked.target.index);
+        let is_next = |first: &Entry| first.position.index == asked.after.index.next();
+        if self.can_serve(&asked) && entries.first().is_some_and(is_next) {
+            let stretch = Stretch { after: asked.after, entries };
             let commit = self.store().commit;
-            self.send(to, Body::CopiedEntries { nonce: fetch.nonce, commit, stretch });
+            self.send(to, Body::CopiedEntries { nonce: asked.nonce, commit, stretch });
         }
     }
 
-    fn can_serve(&self, fetch: &Fetch) -> bool {
+    fn can_serve(&self, asked: &NextPiece) -> bool {
         let store = self.store();
-        store.holds(fetch.target)
-            && store.holds(fetch.after)
-            && fetch.after.index < fetch.target.index
+        store.holds(asked.target)
+            && store.holds(asked.after)
+            && asked.after.index < asked.target.index
     }
 }

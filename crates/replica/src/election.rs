@@ -1,6 +1,6 @@
 //! When a replica stands for election, and when it will vote.
 //!
-//! A replica that has heard from its leader lately ignores candidates (its *lease*), and every
+//! A replica that has heard from its leader lately ignores candidates (it is *loyal*), and every
 //! election starts with a trial ballot, so one member's bad link cannot depose a healthy leader.
 
 use std::time::Duration;
@@ -205,14 +205,14 @@ impl Replica {
         self.leader().is_none() && silence > self.config.timing.election_max * 2
     }
 
-    fn holds_lease(&self) -> bool {
+    fn is_loyal(&self) -> bool {
         let timing = &self.config.timing;
         // A heartbeat shorter than the least timeout, or the first to stand would find the others
         // still loyal.
-        let lease = timing.election_min.saturating_sub(timing.heartbeat);
+        let loyal_for = timing.election_min.saturating_sub(timing.heartbeat);
         let may_yet_answer = |(_, since)| self.now - since < timing.round_trip();
         self.leadership.is_some()
-            || (self.now - self.election.heard_leader_at < lease
+            || (self.now - self.election.heard_leader_at < loyal_for
                 && self.election.suspected.is_none_or(may_yet_answer))
     }
 
@@ -235,8 +235,7 @@ impl Replica {
         if ballot == Ballot::HandOver {
             canvass.context = raft::CAMPAIGN_TRANSFER.into();
         }
-        self.raft.election_elapsed =
-            if self.holds_lease() { 0 } else { self.raft.election_timeout() };
+        self.raft.election_elapsed = if self.is_loyal() { 0 } else { self.raft.election_timeout() };
         let (before, is_worthy) = (self.writes.vote, last >= self.store().last);
         self.step(canvass, Vec::new());
 

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `replica`, `effect`, `config`, `trouble` | what the node sees |
 //! | `message`, `lives` | what peers see, and the fence between their lives |
-//! | `store`, `tail`, `space`, `writes`, `reads` | the log: its outline, its cache, its quota, its disk |
+//! | `store`, `cache`, `space`, `writes`, `reads` | the log: its outline, its cache, its quota, its disk |
 //! | `library` | the border with raft-rs |
 //! | `election`, `follower`, `leader`, `replication` | the roles |
 //! | `confirmation`, `membership` | I4, and changing the members |
@@ -16,6 +16,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod cache;
 mod census;
 mod config;
 mod confirmation;
@@ -34,7 +35,6 @@ mod replica;
 mod replication;
 mod space;
 mod store;
-mod tail;
 mod trouble;
 mod writes;
 

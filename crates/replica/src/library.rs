@@ -257,7 +257,7 @@ impl Replica {
                     None => Vec::new(),
                     // A new leader's first entry, which the library sends unasked.
                     Some(last) if offered.is_empty() => {
-                        self.store().tail.piece(index.next(), LogIndex(last.index), u64::MAX)?
+                        self.store().cache.piece(index.next(), LogIndex(last.index), u64::MAX)?
                     }
                     Some(_) => std::mem::take(offered),
                 };

@@ -16,7 +16,7 @@ use weir_records::{Life, LogIndex, Position, Term};
 
 use crate::Round;
 use crate::census::Testimony;
-use crate::copy::Fetch;
+use crate::copy::NextPiece;
 use crate::lives::Challenge;
 use crate::rejoin::Nonce;
 
@@ -81,7 +81,7 @@ pub(crate) enum Body {
     Ask(Nonce),
     Answer(Nonce, Testimony),
     Release(Release),
-    Fetch(Fetch),
+    NextPiece(NextPiece),
     CopiedCheckpoint(Nonce, Parcel),
     CopiedEntries {
         nonce: Nonce,
@@ -274,7 +274,7 @@ impl Body {
                 is_term(testimony.term) && testimony.last.is_none_or(is_plausible)
             }
             Self::Release(release) => is_term(release.term) && is_plausible(release.checkpoint),
-            Self::Fetch(fetch) => is_plausible(fetch.after),
+            Self::NextPiece(asked) => is_plausible(asked.after),
             Self::CopiedCheckpoint(_, checkpoint) => checkpoint.is_well_formed(),
             Self::Challenge(_)
             | Self::Proof(_)

@@ -61,7 +61,7 @@ impl Replica {
         through: LogIndex,
     ) -> Option<Vec<Entry>> {
         let max_bytes = self.config.piece_bytes();
-        if let Some(entries) = self.store().tail.piece(from, through, max_bytes) {
+        if let Some(entries) = self.store().cache.piece(from, through, max_bytes) {
             return Some(entries);
         }
         let through = through.min(self.writes.persisted);
@@ -82,7 +82,7 @@ impl Replica {
     pub(crate) fn apply_committed(&mut self) {
         while self.applied < self.store().commit {
             let next = self.applied.next();
-            let Some(entry) = self.store().tail.get(next).cloned() else {
+            let Some(entry) = self.store().cache.get(next).cloned() else {
                 self.load(Reader::StateMachine, next, self.store().commit);
                 return;
             };
@@ -101,9 +101,9 @@ impl Replica {
     pub(crate) fn shrink_cache(&mut self) {
         let (config, persisted) = (self.config, self.writes.persisted);
         let unwanted = self.replicated_everywhere().min(self.applied).min(persisted);
-        let tail = &mut self.store_mut().tail;
-        tail.shrink(config.idle_cache_bytes(), unwanted);
-        tail.shrink(config.cache_bytes(), persisted);
+        let cache = &mut self.store_mut().cache;
+        cache.shrink(config.idle_cache_bytes(), unwanted);
+        cache.shrink(config.cache_bytes(), persisted);
     }
 
     fn apply(&mut self, entry: Entry) {

@@ -38,11 +38,11 @@ pub(crate) struct Rejoin {
     is_vouched: bool,
     /// The disk still holds entries that this replica has disowned as damaged.
     has_damage: bool,
-    pub admission: Option<Admission>,
+    pub conditions: Option<Conditions>,
 }
 
-/// The asking is over. These are the terms on which the replica may start.
-pub(crate) struct Admission {
+/// The asking is over. The replica may start once these are met.
+pub(crate) struct Conditions {
     term: Term,
     probation: Option<LogIndex>,
     pub copying: Copying,
@@ -70,7 +70,7 @@ impl Replica {
         if !self.is_mute() && self.is_leaderless() {
             return self.store().membership().voters.iter().copied().collect();
         }
-        let asking = self.rejoin.as_ref().filter(|rejoin| rejoin.admission.is_none());
+        let asking = self.rejoin.as_ref().filter(|rejoin| rejoin.conditions.is_none());
         asking.map_or(Vec::new(), |rejoin| rejoin.census.missing())
     }
 
@@ -109,7 +109,7 @@ impl Replica {
         let own = self.testimony();
         let Some(rejoin) = &mut self.rejoin else { return };
         rejoin.nonce.0 += 1;
-        rejoin.admission = None;
+        rejoin.conditions = None;
         rejoin.ask_at = self.now;
         rejoin.fenced.extend(rejoin.census.next_round());
         rejoin.census.record(self.config.me, own);
@@ -121,14 +121,14 @@ impl Replica {
 
     /// Returns when to look again.
     pub(crate) fn run_rejoin(&mut self) -> Moment {
-        if self.rejoin.as_ref().is_some_and(|rejoin| rejoin.admission.is_none()) {
+        if self.rejoin.as_ref().is_some_and(|rejoin| rejoin.conditions.is_none()) {
             self.weigh_answers();
         }
         if self.run_copy() {
             self.finish_rejoin();
         }
         let Some(rejoin) = &mut self.rejoin else { return Moment::NEVER };
-        if rejoin.admission.is_some() {
+        if rejoin.conditions.is_some() {
             return Moment::NEVER;
         }
         if self.now >= rejoin.ask_at {
@@ -202,20 +202,20 @@ impl Replica {
     ) {
         let copying = Copying::new(source, target, self.store().committed(), self.now);
         let Some(rejoin) = &mut self.rejoin else { return };
-        rejoin.admission = Some(Admission { term, probation, copying });
+        rejoin.conditions = Some(Conditions { term, probation, copying });
         if std::mem::take(&mut rejoin.has_damage) {
             self.write(Change::Reset(self.store().checkpoint.clone()));
         }
     }
 
     fn finish_rejoin(&mut self) {
-        let Some(admission) = self.rejoin.take().and_then(|rejoin| rejoin.admission) else {
+        let Some(conditions) = self.rejoin.take().and_then(|rejoin| rejoin.conditions) else {
             return;
         };
         // An earlier life may have voted in this term. A vote for itself rules out any other.
-        let term = admission.term.max(self.testimony().term);
+        let term = conditions.term.max(self.testimony().term);
         self.resume_in(Vote { term, voted_for: Some(self.config.me) });
-        self.probation = Some(admission.probation.unwrap_or_default());
+        self.probation = Some(conditions.probation.unwrap_or_default());
         self.election.wait(&self.config.timing, self.now);
     }
 
@@ -256,7 +256,7 @@ impl Replica {
             let committed = Position { term: release.term, index: release.commit };
             self.dismissed_at = self.dismissed_at.max(committed);
         }
-        if self.rejoin.as_ref().is_some_and(|rejoin| rejoin.admission.is_none()) {
+        if self.rejoin.as_ref().is_some_and(|rejoin| rejoin.conditions.is_none()) {
             // Raft will bring the entries. It only needs some log to add them to.
             let store = self.store();
             let target = if store.exists() { store.last } else { release.checkpoint };
@@ -277,7 +277,7 @@ impl Replica {
     }
 
     pub(crate) fn ask_if_awaited(&mut self, peer: BrokerId) {
-        if let Some(rejoin) = self.rejoin.as_ref().filter(|rejoin| rejoin.admission.is_none()) {
+        if let Some(rejoin) = self.rejoin.as_ref().filter(|rejoin| rejoin.conditions.is_none()) {
             self.send(peer, Body::Ask(rejoin.nonce));
         }
     }
@@ -290,10 +290,10 @@ impl Replica {
     }
 
     pub(crate) fn rejoin_trouble(&self) -> Option<Trouble> {
-        let Rejoin { census, admission, .. } = self.rejoin.as_ref()?;
+        let Rejoin { census, conditions, .. } = self.rejoin.as_ref()?;
         let missing = census.missing();
-        Some(if let Some(admission) = admission {
-            admission.copying.trouble()
+        Some(if let Some(conditions) = conditions {
+            conditions.copying.trouble()
         } else if let Some(lost) = census.lost_majority() {
             Trouble::MajorityLost(lost)
         } else if census.voters().is_empty() {

@@ -7,7 +7,7 @@ use weir_log::{Change, Checkpoint, Membership, Recovered, Standing, Vote};
 use weir_records::{BrokerId, LogIndex, Moment, Position, Term};
 
 use crate::confirmation::Confirmation;
-use crate::copy::Fetch;
+use crate::copy::NextPiece;
 use crate::election::Election;
 use crate::leader::Leadership;
 use crate::lives::Lives;
@@ -35,7 +35,7 @@ pub struct Replica {
     /// A learner that a leader let in early is proven once its log is committed this far.
     pub(crate) probation: Option<LogIndex>,
     /// What each copying peer asked for last.
-    pub(crate) copiers: BTreeMap<BrokerId, Fetch>,
+    pub(crate) copiers: BTreeMap<BrokerId, NextPiece>,
     pub(crate) contacts: BTreeSet<BrokerId>,
     pub(crate) expected_peers: usize,
     pub(crate) wanted: Membership,
@@ -141,7 +141,7 @@ impl Replica {
             Body::Ask(nonce) => self.on_ask(from, nonce),
             Body::Answer(nonce, testimony) => self.on_answer(from, nonce, testimony),
             Body::Release(release) => self.on_release(from, release),
-            Body::Fetch(fetch) => self.on_fetch(from, fetch),
+            Body::NextPiece(asked) => self.on_next_piece(from, asked),
             Body::CopiedCheckpoint(nonce, parcel) => {
                 self.on_copied_checkpoint(nonce, parcel.into())
             }

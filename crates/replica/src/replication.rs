@@ -11,11 +11,11 @@ use raft::eraftpb::MessageType;
 use weir_log::Entry;
 use weir_records::{BrokerId, LogIndex, Moment, Position, Term};
 
+use crate::cache::cost;
 use crate::config::WINDOW_BYTES;
 use crate::library::message;
 use crate::message::{Append, Body};
 use crate::reads::Reader;
-use crate::tail::cost;
 use crate::{Replica, Round};
 
 /// What a leader knows of one life of one follower, beside the library's `Progress`.

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use weir_log::{Checkpoint, Entry, EntryKind, Membership, Recovered};
 use weir_records::{LogIndex, Position, Term, encoding};
 
+use crate::cache::{Cache, cost};
 use crate::space::Space;
-use crate::tail::{Tail, cost};
 
 pub(crate) struct Store {
     /// It has no voters while the replica has no log at all.
@@ -18,7 +18,7 @@ pub(crate) struct Store {
     term_starts: Vec<Position>,
     /// The membership entries after the checkpoint.
     memberships: Vec<(LogIndex, Membership)>,
-    pub tail: Tail,
+    pub cache: Cache,
     pub space: Space,
     /// The last entry that raft-rs may put in an append right now, if any.
     pub on_offer: Option<LogIndex>,
@@ -37,7 +37,7 @@ impl Store {
             commit: position.index,
             term_starts: Vec::new(),
             memberships: Vec::new(),
-            tail: Tail::default(),
+            cache: Cache::default(),
             space: Space::new(quota, Vec::new()),
             on_offer: None,
         }
@@ -56,7 +56,7 @@ impl Store {
             memberships: memberships
                 .filter_map(|entry| Some((entry.position.index, membership_in(entry)?)))
                 .collect(),
-            tail: Tail::default(),
+            cache: Cache::default(),
             space: Space::new(quota, recovered.footprints),
             on_offer: None,
         }
@@ -130,7 +130,7 @@ impl Store {
         self.last = entry.position;
         self.memberships.extend(membership_in(&entry).map(|new| (self.last.index, new)));
         self.space.push(self.last.index, cost(&entry));
-        self.tail.push(entry);
+        self.cache.push(entry);
     }
 
     pub fn cut_after(&mut self, index: LogIndex) {
@@ -139,7 +139,7 @@ impl Store {
         self.commit = self.commit.min(index);
         self.term_starts.retain(|start| start.index <= index);
         self.memberships.retain(|(at, _)| *at <= index);
-        self.tail.cut_after(index);
+        self.cache.cut_after(index);
         self.space.cut_after(index);
         self.space.drop_through(self.base());
     }
@@ -151,7 +151,7 @@ impl Store {
         self.commit = self.commit.max(index);
         self.term_starts.retain(|start| start.index > index);
         self.memberships.retain(|(at, _)| *at > index);
-        self.tail.shrink(0, index);
+        self.cache.shrink(0, index);
         self.space.drop_through(index);
     }
 

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use weir_log::{Change, Checkpoint, Entry, EntryKind, Vote};
 use weir_records::{BrokerId, LogIndex, Moment, Position};
 
+use crate::cache::cost;
 use crate::message::{Body, Message};
-use crate::tail::cost;
 use crate::{Effect, Replica, WriteId};
 
 /// Behind a stalled disk, further messages are dropped. Peers ask again.

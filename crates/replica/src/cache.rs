@@ -6,7 +6,7 @@ use weir_log::{Entry, footprint};
 use weir_records::LogIndex;
 
 #[derive(Default)]
-pub(crate) struct Tail {
+pub(crate) struct Cache {
     entries: VecDeque<Entry>,
     bytes: u64,
 }
@@ -15,7 +15,7 @@ pub(crate) fn cost(entry: &Entry) -> u64 {
     footprint(entry.data.len())
 }
 
-impl Tail {
+impl Cache {
     pub fn get(&self, index: LogIndex) -> Option<&Entry> {
         self.entries.get(self.place_of(index)?)
     }
