@@ -21,7 +21,7 @@ use crate::job::{Finished, ReadBackError};
 use crate::lead::Lead;
 use crate::meters::Proposed;
 use crate::outbox::{Committed, Output};
-use crate::produces::{Produces, Slot};
+use crate::produces::{Asker, Produces};
 use crate::proposals::Proposals;
 use crate::reads::{ReadKey, Reads};
 use crate::{LogReport, NodeConfig, Refusal, Reply};
@@ -57,7 +57,7 @@ pub(crate) struct Host {
     quota: u64,
     shard: Shard,
     lead: Option<Lead>,
-    intake: Intake<Slot>,
+    intake: Intake<Asker>,
     in_flight: VecDeque<InFlight>,
     next_entry_at: Moment,
     stepped_down_at: Moment,
@@ -68,7 +68,7 @@ pub(crate) struct Host {
 struct InFlight {
     position: Position,
     bytes: u64,
-    slots: Vec<Slot>,
+    askers: Vec<Asker>,
     proposed: Proposed,
 }
 
@@ -117,9 +117,9 @@ impl Host {
         now: Moment,
         to: PartitionId,
         batch: Batch,
-        slot: Slot,
-    ) -> Result<(), Slot> {
-        self.intake.push(now, to, batch, slot)
+        asker: Asker,
+    ) -> Result<(), Asker> {
+        self.intake.push(now, to, batch, asker)
     }
 
     /// False if this broker does not lead, so that no confirmation will come.
@@ -182,7 +182,7 @@ impl Host {
         Some(LogReport {
             unsealed_bytes: self.unsealed_bytes(),
             unsealed_ms: lead.unsealed_for(now).as_millis() as u64,
-            traffic: lead.meter.traffic.clone(),
+            traffic: lead.gauge.traffic.clone(),
             ..LogReport::of(now, config.me, lead.term, &self.replica)
         })
     }
@@ -229,28 +229,28 @@ impl Host {
         }
         // Terms only rise along a log, so whatever this entry has overtaken can never commit.
         while let Some(lost) = self.in_flight.pop_front_if(|own| own.position < position) {
-            cx.produces.refuse(lost.slots, Refusal::NotLeader, cx.out);
+            cx.produces.refuse(lost.askers, Refusal::NotLeader, cx.out);
         }
         let own = self.in_flight.pop_front_if(|own| own.position == position);
         if let Some(own) = &own {
-            cx.out.meters.committed(cx.now, own.proposed, own.slots.len(), own.bytes);
+            cx.out.meters.committed(cx.now, own.proposed, own.askers.len(), own.bytes);
         }
-        let mut slots = own.map(|own| own.slots).unwrap_or_default().into_iter();
+        let mut askers = own.map(|own| own.askers).unwrap_or_default().into_iter();
 
         let applied = self.shard.apply(entry, |partition, batch, verdict| {
             if let Some(lead) = &mut self.lead {
                 lead.tail.keep(partition, batch, verdict, position.term);
                 cx.reads.appended(partition);
             }
-            if let Some(slot) = slots.next() {
+            if let Some(asker) = askers.next() {
                 let result = match (verdict, &mut self.lead) {
                     (Verdict::Appended(at, _) | Verdict::Duplicate(at), _) => Ok(at),
                     (Verdict::Refused(Refusal::NotLeader), Some(lead)) => {
-                        return lead.mover.hold(cx.now, partition, slot);
+                        return lead.mover.hold(cx.now, partition, asker);
                     }
                     (Verdict::Refused(refusal), _) => Err(refusal),
                 };
-                cx.produces.settle(slot, result, cx.out);
+                cx.produces.settle(asker, result, cx.out);
             }
         });
         let applied =
@@ -275,8 +275,8 @@ impl Host {
         while self.may_propose(cx.now) {
             let Some(lead) = &mut self.lead else { return };
             // It would hold up every batch behind it, and its producer would send it for ever.
-            if let Some(slot) = self.intake.drop_too_large(self.replica.smallest_quota()) {
-                cx.produces.settle(slot, Err(Refusal::TooLarge), cx.out);
+            if let Some(asker) = self.intake.drop_too_large(self.replica.smallest_quota()) {
+                cx.produces.settle(asker, Err(Refusal::TooLarge), cx.out);
                 continue;
             }
             let fullness = self.replica.fullness();
@@ -285,13 +285,13 @@ impl Host {
             self.has_news |= self.unsealed_bytes() == 0;
             self.next_entry_at = cx.now + cx.config.entry_pace;
 
-            let (bytes, slots) = (packed.data.len() as u64, packed.askers);
+            let (bytes, askers) = (packed.data.len() as u64, packed.askers);
             let proposed = Proposed { since: packed.since, at: cx.now };
             match self.replica.propose(packed.data) {
                 Ok(position) => {
-                    self.in_flight.push_back(InFlight { position, bytes, slots, proposed })
+                    self.in_flight.push_back(InFlight { position, bytes, askers, proposed })
                 }
-                Err(_) => cx.produces.refuse(slots, Refusal::NotLeader, cx.out),
+                Err(_) => cx.produces.refuse(askers, Refusal::NotLeader, cx.out),
             }
         }
         if let Some(lead) = self.lead.as_mut().filter(|l| l.confirmations.ask_at() <= cx.now) {
@@ -346,8 +346,8 @@ impl Host {
     }
 
     fn lose_track(&mut self, cx: &mut Context) {
-        let slots = self.in_flight.drain(..).flat_map(|own| own.slots);
-        cx.produces.refuse(slots, Refusal::FateUnknown, cx.out);
+        let askers = self.in_flight.drain(..).flat_map(|own| own.askers);
+        cx.produces.refuse(askers, Refusal::FateUnknown, cx.out);
     }
 
     fn lead_of(&mut self, term: Term) -> Option<&mut Lead> {

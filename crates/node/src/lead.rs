@@ -20,7 +20,7 @@ use crate::job::{Disk, Transfer};
 use crate::mover::Mover;
 use crate::proposals::Purpose;
 use crate::reads::ReadKey;
-use crate::traffic::Meter;
+use crate::traffic::TrafficGauge;
 use crate::{BucketJob, DiskJob, NodeConfig, Refusal, Reply};
 
 pub(crate) struct Lead {
@@ -29,7 +29,7 @@ pub(crate) struct Lead {
     pub tail: Tail,
     pub confirmations: Confirmations<Reader>,
     pub mover: Mover,
-    pub meter: Meter,
+    pub gauge: TrafficGauge,
     sealer: Sealer,
     uploads: u64,
     /// With the cut of the range that failed.
@@ -54,7 +54,7 @@ impl Lead {
             tail: Tail::new(config.seal.size / 2),
             confirmations: Confirmations::new(),
             mover: Mover::new(now, shard),
-            meter: Meter::new(now, shard),
+            gauge: TrafficGauge::new(now, shard),
             sealer: Sealer::new(now, config.seal, shard),
             uploads: 0,
             upload_error: None,
@@ -121,7 +121,7 @@ impl Lead {
         self.release_readers(cx, id, shard, replica);
         self.coordinate(cx, shard, replica);
         self.mover.poll(cx, (id, self.term), shard, replica);
-        self.meter.poll(cx.now, shard);
+        self.gauge.poll(cx.now, shard);
 
         // The catalog's copy here may be too old to know this incarnation, and then has no say.
         if cx.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation) {

@@ -14,7 +14,7 @@ use weir_shard::{Command, Departure, Room, Shard};
 
 use crate::Refusal;
 use crate::host::Context;
-use crate::produces::Slot;
+use crate::produces::Asker;
 use crate::proposals::Purpose;
 
 /// If sealing takes longer than this, the producers get their partition back for a while.
@@ -28,7 +28,7 @@ const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct Mover {
     stage: Stage,
     tell_at: BTreeMap<PartitionId, Moment>,
-    held: Vec<(Moment, PartitionId, Slot)>,
+    held: Vec<(Moment, PartitionId, Asker)>,
 }
 
 #[derive(Clone, Copy)]
@@ -50,12 +50,12 @@ impl Mover {
     }
 
     /// The batch was refused because its partition is leaving, or has left.
-    pub fn hold(&mut self, now: Moment, partition: PartitionId, slot: Slot) {
-        self.held.push((now + HOLD_REFUSALS_FOR, partition, slot));
+    pub fn hold(&mut self, now: Moment, partition: PartitionId, asker: Asker) {
+        self.held.push((now + HOLD_REFUSALS_FOR, partition, asker));
     }
 
-    pub fn abdicate(self) -> impl Iterator<Item = Slot> {
-        self.held.into_iter().map(|(_, _, slot)| slot)
+    pub fn abdicate(self) -> impl Iterator<Item = Asker> {
+        self.held.into_iter().map(|(_, _, asker)| asker)
     }
 
     pub fn sealed(&mut self, now: Moment, through: LogIndex) {
@@ -77,12 +77,12 @@ impl Mover {
         self.tell_the_catalog(cx, (id, term), shard);
 
         let (now, catalog) = (cx.now, cx.catalog);
-        let is_over = |&mut (until, partition, _): &mut (Moment, PartitionId, Slot)| {
+        let is_over = |&mut (until, partition, _): &mut (Moment, PartitionId, Asker)| {
             let is_here = catalog.shard_of(partition) == Some(id);
             now >= until || !is_here || shard.takes_records_of(partition)
         };
-        let slots = self.held.extract_if(.., is_over).map(|(_, _, slot)| slot);
-        cx.produces.refuse(slots, Refusal::NotLeader, cx.out);
+        let askers = self.held.extract_if(.., is_over).map(|(_, _, asker)| asker);
+        cx.produces.refuse(askers, Refusal::NotLeader, cx.out);
     }
 
     fn advance(&mut self, now: Moment, shard: &Shard, replica: &mut Replica) {
@@ -120,7 +120,7 @@ impl Mover {
             }
             let command = match shard.departures().get(partition).filter(|it| it.0 == id) {
                 Some((_, Departure::Released)) => {
-                    shard.luggage(partition).map(|(end, producers)| {
+                    shard.to_hand_over(partition).map(|(end, producers)| {
                         CatalogCommand::HandOver(HandOver { partition, id, end, term, producers })
                     })
                 }

@@ -160,18 +160,18 @@ impl Node {
         if batches.is_empty() {
             return self.out.reply(ticket, Reply::Produced(Vec::new()));
         }
-        for (slot, (partition, batch)) in self.produces.open(ticket, batches.len()).zip(batches) {
+        for (asker, (partition, batch)) in self.produces.open(ticket, batches.len()).zip(batches) {
             let host =
                 self.copy.catalog.shard_of(partition).map(|id| self.hosting.hosts.get_mut(&id));
-            let (slot, refusal) = match host {
-                None => (slot, Refusal::UnknownPartition),
-                Some(None) => (slot, Refusal::NotLeader),
-                Some(Some(host)) => match host.produce(now, partition, batch, slot) {
+            let (asker, refusal) = match host {
+                None => (asker, Refusal::UnknownPartition),
+                Some(None) => (asker, Refusal::NotLeader),
+                Some(Some(host)) => match host.produce(now, partition, batch, asker) {
                     Ok(()) => continue,
-                    Err(slot) => (slot, Refusal::QueueFull),
+                    Err(asker) => (asker, Refusal::QueueFull),
                 },
             };
-            self.produces.settle(slot, Err(refusal), &mut self.out);
+            self.produces.settle(asker, Err(refusal), &mut self.out);
         }
     }
 

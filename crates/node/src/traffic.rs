@@ -20,14 +20,14 @@ pub struct Traffic {
     pub busiest: Vec<(PartitionId, u64)>,
 }
 
-pub(crate) struct Meter {
+pub(crate) struct TrafficGauge {
     /// `None` during the first window.
     pub traffic: Option<Traffic>,
     since: Moment,
     counts: FxHashMap<PartitionId, u64>,
 }
 
-impl Meter {
+impl TrafficGauge {
     pub fn new(now: Moment, shard: &Shard) -> Self {
         Self { traffic: None, since: now, counts: shard.bytes_taken().collect() }
     }

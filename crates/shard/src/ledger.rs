@@ -203,7 +203,7 @@ impl Ledger {
         self.partitions.get(&id).is_some_and(|it| it.producers.len() <= PRODUCERS_MOVED)
     }
 
-    pub fn luggage(&self, id: PartitionId) -> Option<(Offset, Bytes)> {
+    pub fn to_hand_over(&self, id: PartitionId) -> Option<(Offset, Bytes)> {
         let partition = self.partitions.get(&id)?;
         Some((partition.open.end, encoding::encode(&partition.producers)))
     }

@@ -188,8 +188,8 @@ impl Shard {
     }
 
     /// What a partition takes to another shard: its next offset and its producers.
-    pub fn luggage(&self, partition: PartitionId) -> Option<(Offset, Bytes)> {
-        self.ledger.luggage(partition)
+    pub fn to_hand_over(&self, partition: PartitionId) -> Option<(Offset, Bytes)> {
+        self.ledger.to_hand_over(partition)
     }
 
     /// A count for each partition that only rises, from no particular start.
