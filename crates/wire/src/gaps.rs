@@ -31,7 +31,7 @@ pub struct Gaps {
 
 /// What one connection sends to one partition. The topic goes by name, as it may be unknown here.
 #[derive(Clone, Copy, Hash)]
-pub struct Stream<'a> {
+pub struct Pipeline<'a> {
     pub connection: ConnectionId,
     pub topic: &'a str,
     pub index: i32,
@@ -48,25 +48,25 @@ impl Gaps {
     }
 
     /// The client has been told to send `batch` again.
-    pub fn open(&mut self, stream: Stream, batch: BatchView) {
-        if let Some(successor) = self.fingerprint(stream, batch, batch.record_count()) {
+    pub fn open(&mut self, pipeline: Pipeline, batch: BatchView) {
+        if let Some(successor) = self.fingerprint(pipeline, batch, batch.record_count()) {
             self.age();
             self.newer.insert(successor);
         }
     }
 
     /// True, once, if `batch` directly follows one that was refused.
-    pub fn excuse(&mut self, stream: Stream, batch: BatchView) -> bool {
+    pub fn excuse(&mut self, pipeline: Pipeline, batch: BatchView) -> bool {
         self.age();
-        let own = self.fingerprint(stream, batch, 0);
+        let own = self.fingerprint(pipeline, batch, 0);
         own.is_some_and(|own| self.newer.remove(&own) | self.older.remove(&own))
     }
 
     /// Of the batch that starts `ahead` records after this one does.
-    fn fingerprint(&self, stream: Stream, batch: BatchView, ahead: u32) -> Option<u64> {
+    fn fingerprint(&self, pipeline: Pipeline, batch: BatchView, ahead: u32) -> Option<u64> {
         let sequence = batch.sequence()?;
         let first = sequence.first.wrapping_add_unsigned(ahead) & i32::MAX;
-        Some(self.hasher.hash_one((stream, sequence.producer, sequence.epoch, first)))
+        Some(self.hasher.hash_one((pipeline, sequence.producer, sequence.epoch, first)))
     }
 
     fn age(&mut self) {
@@ -91,11 +91,11 @@ mod tests {
             let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
             BatchBuilder::default().sequence(sequence).record(Timestamp(0), b"").build()
         };
-        let stream = |index| Stream { connection: ConnectionId(0), topic: "scans", index };
+        let pipeline = |index| Pipeline { connection: ConnectionId(0), topic: "scans", index };
         let (mut gaps, refused, next) = (Gaps::new(), batch(i32::MAX), batch(0));
-        (0..3 * KEPT as i32).for_each(|index| gaps.open(stream(index), refused.view()));
+        (0..3 * KEPT as i32).for_each(|index| gaps.open(pipeline(index), refused.view()));
         assert!(gaps.newer.len() + gaps.older.len() <= 2 * KEPT);
-        assert!(!gaps.excuse(stream(0), next.view()));
-        assert!(gaps.excuse(stream(3 * KEPT as i32 - 1), next.view()));
+        assert!(!gaps.excuse(pipeline(0), next.view()));
+        assert!(gaps.excuse(pipeline(3 * KEPT as i32 - 1), next.view()));
     }
 }

@@ -20,7 +20,7 @@ use crate::api::Frame;
 use crate::call::{Client, mismatched};
 use crate::codec::{Malformed, Writer, put_size};
 use crate::codes::{self, Code};
-use crate::gaps::{Gaps, Stream};
+use crate::gaps::{Gaps, Pipeline};
 use crate::leaders::{self, locate};
 use crate::{Backend, Closed, Wire};
 
@@ -224,14 +224,14 @@ impl Produce {
             return;
         };
         let topic = part.topic_in(&self.frame);
-        let stream = Stream { connection: client.connection, topic, index: part.index };
-        if outcome.skips && gaps.excuse(stream, batch) {
+        let pipeline = Pipeline { connection: client.connection, topic, index: part.index };
+        if outcome.skips && gaps.excuse(pipeline, batch) {
             let (code, message) = codes::BEHIND_A_REFUSAL;
             *outcome =
                 Outcome { code: Some(code), message: Some(message.into()), ..Outcome::default() };
         }
         if outcome.code.is_some_and(|code| code.is_retriable()) {
-            gaps.open(stream, batch);
+            gaps.open(pipeline, batch);
         }
     }
 

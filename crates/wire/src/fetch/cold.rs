@@ -8,37 +8,37 @@ use bytes::Bytes;
 use tokio::time::sleep_until;
 use weir_records::batches;
 
-use super::{Limits, Slot, take_warm, warm};
+use super::{Limits, Part, take_warm, warm};
 use crate::Backend;
 use crate::call::Call;
 use crate::connection::Budget;
 
 /// Takes the cold reads that are ready. If that leaves the client with nothing, waits for
 /// whichever comes first: one of them, news of a warm partition, or the deadline.
-pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, slots: &mut [Slot], limits: Limits) {
-    let taken = slots.iter().map(Slot::record_bytes).sum();
-    let mut room = Room { max_bytes: limits.max_bytes, taken, budget: &call.wire.budget };
+pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], limits: Limits) {
+    let taken = parts.iter().map(Part::record_bytes).sum();
+    let mut allowance = Allowance { max_bytes: limits.max_bytes, taken, budget: &call.wire.budget };
     let mut reads = Vec::new();
-    for (place, slot) in slots.iter_mut().enumerate().filter(|(_, slot)| slot.is_cold()) {
-        let Some(asked) = slot.outcome.as_ref().ok().map(|served| served.asked) else { continue };
-        if room.taken > 0 && room.left() == 0 {
+    for (place, part) in parts.iter_mut().enumerate().filter(|(_, part)| part.is_cold()) {
+        let Some(asked) = part.outcome.as_ref().ok().map(|served| served.asked) else { continue };
+        if allowance.taken > 0 && allowance.left() == 0 {
             break;
         }
-        let (backend, max_bytes) = (&call.wire.backend, asked.max_bytes.min(room.left()));
+        let (backend, max_bytes) = (&call.wire.backend, asked.max_bytes.min(allowance.left()));
         let read =
             backend.read_cold(call.client.connection, asked.partition, asked.offset, max_bytes);
         // Even if we do not wait for it, this poll starts the download for the client's next fetch.
         let mut read = Box::pin(read);
         match read.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(records) => room.give(slot, records),
+            Poll::Ready(records) => allowance.give(part, records),
             Poll::Pending => reads.push((place, read)),
         }
     }
-    if room.taken > 0 || slots.iter().any(|slot| slot.outcome.is_err()) {
+    if allowance.taken > 0 || parts.iter().any(|part| part.outcome.is_err()) {
         return;
     }
 
-    let partitions = warm(slots);
+    let partitions = warm(parts);
     let warm_news = async {
         if partitions.is_empty() {
             pending::<()>().await;
@@ -47,42 +47,45 @@ pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, slots: &mut [Slot], lim
     };
     let answers = tokio::select! {
         biased;
-        () = poll_fn(|cx| poll_reads(cx, &mut reads, slots, &mut room)) => return,
+        () = poll_fn(|cx| poll_reads(cx, &mut reads, parts, &mut allowance)) => return,
         () = sleep_until(limits.deadline) => return,
         answers = warm_news => answers,
     };
-    take_warm(slots, answers);
+    take_warm(parts, answers);
 }
 
 /// Ready once any read has brought records. One that fails is forgotten.
 fn poll_reads(
     cx: &mut Context,
     reads: &mut Vec<(usize, Pin<Box<impl Future<Output = Option<Vec<Bytes>>>>>)>,
-    slots: &mut [Slot],
-    room: &mut Room,
+    parts: &mut [Part],
+    allowance: &mut Allowance,
 ) -> Poll<()> {
     reads.retain_mut(|(place, read)| {
-        read.as_mut().poll(cx).map(|records| room.give(&mut slots[*place], records)).is_pending()
+        read.as_mut()
+            .poll(cx)
+            .map(|records| allowance.give(&mut parts[*place], records))
+            .is_pending()
     });
-    if room.taken > 0 { Poll::Ready(()) } else { Poll::Pending }
+    if allowance.taken > 0 { Poll::Ready(()) } else { Poll::Pending }
 }
 
-struct Room<'a> {
+struct Allowance<'a> {
     max_bytes: usize,
     taken: usize,
     /// Asked again each time: hundreds of readers may have begun to wait while it was still empty.
     budget: &'a Budget,
 }
 
-impl Room<'_> {
+impl Allowance<'_> {
     fn left(&self) -> usize {
         self.max_bytes.min(self.budget.room_for_response()).saturating_sub(self.taken)
     }
 
-    /// Gives the slot the whole batches that fit. The first of a response always does, or a
+    /// Gives the part the whole batches that fit. The first of a response always does, or a
     /// consumer whose limit is smaller than a batch would never get past it.
-    fn give(&mut self, slot: &mut Slot, records: Option<Vec<Bytes>>) {
-        let Ok(served) = &mut slot.outcome else { return };
+    fn give(&mut self, part: &mut Part, records: Option<Vec<Bytes>>) {
+        let Ok(served) = &mut part.outcome else { return };
         let mut left = served.asked.max_bytes.min(self.left());
         for mut piece in records.into_iter().flatten() {
             let whole = piece.len();

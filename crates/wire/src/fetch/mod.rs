@@ -30,7 +30,7 @@ use request::{FetchRequest, Wanted};
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 /// One partition of a fetch, and what will be said of it.
-struct Slot {
+struct Part {
     topic: Rc<str>,
     wanted: Wanted,
     outcome: Result<Served, Code>,
@@ -56,14 +56,14 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         Ok(wanted) => wanted,
         Err(code) => return Ok(response::refuse(&call.frame, code)),
     };
-    let mut slots = resolve(&call.view(), call.client, wanted);
-    fill(call, &mut slots, limits).await;
+    let mut parts = resolve(&call.view(), call.client, wanted);
+    fill(call, &mut parts, limits).await;
 
     let session = call.client.session.borrow_mut().as_mut().map_or(0, |session| {
-        session.omit_unchanged(&mut slots);
+        session.omit_unchanged(&mut parts);
         session.id()
     });
-    Ok(response::write(call, session, &slots))
+    Ok(response::write(call, session, &parts))
 }
 
 #[derive(Clone, Copy)]
@@ -80,11 +80,11 @@ impl Limits {
     }
 }
 
-fn resolve(view: &View, client: &Client, wanted: Vec<(Rc<str>, Wanted)>) -> Vec<Slot> {
-    let mut slots: Vec<Slot> = Vec::with_capacity(wanted.len());
+fn resolve(view: &View, client: &Client, wanted: Vec<(Rc<str>, Wanted)>) -> Vec<Part> {
+    let mut parts: Vec<Part> = Vec::with_capacity(wanted.len());
     let mut known = Ok(None);
     for (topic, wanted) in wanted {
-        if !slots.last().is_some_and(|last| Rc::ptr_eq(&last.topic, &topic)) {
+        if !parts.last().is_some_and(|last| Rc::ptr_eq(&last.topic, &topic)) {
             let allowed = client.may(view, Operation::Read, Resource::Topic(&topic));
             known = allowed.map(|()| view.catalog.topic(&topic));
         }
@@ -95,42 +95,42 @@ fn resolve(view: &View, client: &Client, wanted: Vec<(Rc<str>, Wanted)>) -> Vec<
             let asked = FetchPartition { partition, offset, max_bytes: wanted.max_bytes };
             Ok(Served { asked, start: offset, end: offset, records: Vec::new(), is_cold: false })
         });
-        slots.push(Slot { topic, wanted, outcome });
+        parts.push(Part { topic, wanted, outcome });
     }
-    slots
+    parts
 }
 
-async fn fill<B: Backend>(call: &Call<'_, B>, slots: &mut [Slot], mut limits: Limits) {
-    if slots.iter().any(|slot| slot.outcome.is_err()) {
+async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Limits) {
+    if parts.iter().any(|part| part.outcome.is_err()) {
         // The client has to act on the error, and should not learn of it half a second late.
         limits.deadline = Instant::now();
     }
-    let partitions = warm(slots);
+    let partitions = warm(parts);
     if partitions.is_empty() {
-        if slots.is_empty() {
+        if parts.is_empty() {
             sleep_until(limits.deadline).await;
         }
         return;
     }
-    take_warm(slots, call.ask_fetch(limits.fetch(partitions)).await);
-    if slots.iter().any(Slot::is_cold) {
-        cold::fill(call, slots, limits).await;
+    take_warm(parts, call.ask_fetch(limits.fetch(partitions)).await);
+    if parts.iter().any(Part::is_cold) {
+        cold::fill(call, parts, limits).await;
     }
 }
 
 /// The partitions that the node may be able to serve.
-fn warm(slots: &[Slot]) -> Vec<FetchPartition> {
-    let mut partitions = Vec::with_capacity(slots.len());
-    let served = slots.iter().flat_map(|slot| &slot.outcome);
+fn warm(parts: &[Part]) -> Vec<FetchPartition> {
+    let mut partitions = Vec::with_capacity(parts.len());
+    let served = parts.iter().flat_map(|part| &part.outcome);
     partitions.extend(served.filter(|served| !served.is_cold).map(|served| served.asked));
     partitions
 }
 
 /// Takes the node's answer for the partitions that [`warm`] listed.
-fn take_warm(slots: &mut [Slot], answers: Vec<Result<Fetched, Refusal>>) {
+fn take_warm(parts: &mut [Part], answers: Vec<Result<Fetched, Refusal>>) {
     let mut answers = answers.into_iter();
-    for slot in slots.iter_mut().filter(|slot| !slot.is_cold()) {
-        let Ok(served) = &mut slot.outcome else { continue };
+    for part in parts.iter_mut().filter(|part| !part.is_cold()) {
+        let Ok(served) = &mut part.outcome else { continue };
         match answers.next().unwrap_or(Err(Refusal::NotLeader)) {
             Ok(Fetched { start, end, records }) => {
                 (served.start, served.end) = (start, end);
@@ -139,12 +139,12 @@ fn take_warm(slots: &mut [Slot], answers: Vec<Result<Fetched, Refusal>>) {
                     Records::Cold => served.is_cold = true,
                 }
             }
-            Err(refusal) => slot.outcome = Err(codes::read(refusal)),
+            Err(refusal) => part.outcome = Err(codes::read(refusal)),
         }
     }
 }
 
-impl Slot {
+impl Part {
     fn is_cold(&self) -> bool {
         self.outcome.as_ref().is_ok_and(|served| served.is_cold)
     }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 
-use super::Slot;
+use super::Part;
 use crate::api::Frame;
 use crate::call::{Call, Response, finish};
 use crate::codec::{Writer, put_size};
@@ -17,33 +17,33 @@ const COPY_BELOW: usize = 2 << 10;
 /// More than the fields of one partition take, or of one topic besides its name.
 const FIELD_BYTES: usize = 64;
 
-pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, slots: &[Slot]) -> Response {
+pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, parts: &[Part]) -> Response {
     let version = call.version();
-    let topics = || slots.chunk_by(|a, b| Rc::ptr_eq(&a.topic, &b.topic));
-    let lengths = slots.iter().flat_map(Slot::records).map(Bytes::len);
+    let topics = || parts.chunk_by(|a, b| Rc::ptr_eq(&a.topic, &b.topic));
+    let lengths = parts.iter().flat_map(Part::records).map(Bytes::len);
     let copied: usize = lengths.filter(|&length| length < COPY_BELOW).sum();
-    let names: usize = topics().map(|slots| slots[0].topic.len() + FIELD_BYTES).sum();
-    let mut out = Vec::with_capacity(copied + names + (slots.len() + 1) * FIELD_BYTES);
+    let names: usize = topics().map(|parts| parts[0].topic.len() + FIELD_BYTES).sum();
+    let mut out = Vec::with_capacity(copied + names + (parts.len() + 1) * FIELD_BYTES);
     // Records that are not copied, each with the place in `out` where it belongs.
     let mut large = Vec::new();
 
     let mut writer = begin(&call.frame, &mut out, 0, session);
     writer.count(topics().count());
-    for slots in topics() {
-        writer.string(&*slots[0].topic);
-        writer.count(slots.len());
-        for slot in slots {
-            write_fields(&mut writer, slot, version);
-            writer.count(slot.record_bytes());
-            for records in slot.records() {
+    for parts in topics() {
+        writer.string(&*parts[0].topic);
+        writer.count(parts.len());
+        for part in parts {
+            write_fields(&mut writer, part, version);
+            writer.count(part.record_bytes());
+            for records in part.records() {
                 match records.len() < COPY_BELOW {
                     true => writer.raw(records),
                     false => large.push((writer.out.len(), records)),
                 }
             }
-            let hint = slot.outcome.as_ref().err().filter(|_| version >= 12).and_then(|&code| {
+            let hint = part.outcome.as_ref().err().filter(|_| version >= 12).and_then(|&code| {
                 let me = call.wire.config.me;
-                leaders::hint(&call.view(), me, code, &slot.topic, slot.wanted.index)
+                leaders::hint(&call.view(), me, code, &part.topic, part.wanted.index)
             });
             match hint {
                 Some(leader) => writer.end_struct_with(1, |w| leaders::write_hint(w, leader)),
@@ -75,12 +75,12 @@ fn begin<'a>(frame: &Frame, out: &'a mut Vec<u8>, code: i16, session: i32) -> Wr
     writer
 }
 
-fn write_fields(writer: &mut Writer, slot: &Slot, version: i16) {
-    let (code, start, end) = match &slot.outcome {
+fn write_fields(writer: &mut Writer, part: &Part, version: i16) {
+    let (code, start, end) = match &part.outcome {
         Ok(served) => (0, served.start.0 as i64, served.end.0 as i64),
         Err(code) => (code.code(), -1, -1),
     };
-    writer.i32(slot.wanted.index);
+    writer.i32(part.wanted.index);
     writer.i16(code);
     writer.i64(end);
     writer.i64(end); // The last stable offset, at which readers of committed records stop.

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use weir_records::Offset;
 
-use super::Slot;
+use super::Part;
 use super::request::{FetchRequest, Wanted};
 use crate::codec::MAX_ELEMENTS;
 use crate::codes::Code;
@@ -116,28 +116,28 @@ impl Session {
         all
     }
 
-    /// Leaves the slots that tell the client something, and decides who goes first next time.
-    pub(super) fn omit_unchanged(&mut self, slots: &mut Vec<Slot>) {
+    /// Leaves the parts that tell the client something, and decides who goes first next time.
+    pub(super) fn omit_unchanged(&mut self, parts: &mut Vec<Part>) {
         // The client cannot rotate a list that it does not send. So the first partition that was
         // crowded out leads the next round, where it is sure to get at least one batch.
-        let first_served = slots.iter().position(|slot| !slot.records().is_empty());
-        let crowded_out = |slot: &Slot| {
-            let behind = slot.outcome.as_ref().is_ok_and(|served| served.asked.offset < served.end);
-            behind && slot.records().is_empty()
+        let first_served = parts.iter().position(|part| !part.records().is_empty());
+        let crowded_out = |part: &Part| {
+            let behind = part.outcome.as_ref().is_ok_and(|served| served.asked.offset < served.end);
+            behind && part.records().is_empty()
         };
         if let Some(from) = first_served {
             self.first +=
-                slots[from..].iter().position(crowded_out).map_or(0, |place| from + place);
+                parts[from..].iter().position(crowded_out).map_or(0, |place| from + place);
         }
 
-        slots.retain(|slot| {
-            let partitions = self.topics.get_mut(&slot.topic);
-            let Some(followed) = partitions.and_then(|all| all.get_mut(&slot.wanted.index)) else {
+        parts.retain(|part| {
+            let partitions = self.topics.get_mut(&part.topic);
+            let Some(followed) = partitions.and_then(|all| all.get_mut(&part.wanted.index)) else {
                 return true;
             };
-            let bounds = slot.outcome.as_ref().ok().map(|served| (served.start, served.end));
+            let bounds = part.outcome.as_ref().ok().map(|served| (served.start, served.end));
             let told = std::mem::replace(&mut followed.told, bounds);
-            bounds.is_none() || told != bounds || !slot.records().is_empty()
+            bounds.is_none() || told != bounds || !part.records().is_empty()
         });
     }
 }
