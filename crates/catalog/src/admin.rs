@@ -104,7 +104,7 @@ impl Catalog {
                 continue;
             };
             let index = partition.index as usize;
-            topic.spans[index].start = start.max(topic.spans[index].start);
+            topic.numberings[index].start = start.max(topic.numberings[index].start);
             let shard = topic.shards[index];
             if let Some(progress) = self.progress_mut(shard) {
                 progress.briefed = now;

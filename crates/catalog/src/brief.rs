@@ -51,12 +51,12 @@ impl Catalog {
         let archived = self.archive.through;
         let mut partitions = Vec::new();
         for topic in self.topics() {
-            let places = topic.partitions().zip(&topic.shards).zip(&topic.spans);
+            let places = topic.partitions().zip(&topic.shards).zip(&topic.numberings);
             partitions.extend(places.filter(|((_, on), _)| **on == shard).map(
-                |((id, _), span)| PartitionBrief {
+                |((id, _), numbering)| PartitionBrief {
                     id,
-                    start: span.start,
-                    floor: span.floor(archived),
+                    start: numbering.start,
+                    floor: numbering.floor(archived),
                     tenure: topic.tenures[id.index as usize],
                 },
             ));

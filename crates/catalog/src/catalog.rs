@@ -18,9 +18,9 @@ use weir_records::{
 use weir_tier::History;
 
 use crate::backlog::Backlog;
-use crate::roster::Roster;
+use crate::numbering::Numbering;
+use crate::roles::Roles;
 use crate::shards::Progress;
-use crate::span::Span;
 use crate::topics::Topics;
 use crate::{BrokerInfo, Move, ShardInfo, SlotNumber, Topic};
 
@@ -30,7 +30,7 @@ pub struct Catalog {
     pub(crate) generation: Generation,
     pub(crate) version: CatalogVersion,
     pub(crate) brokers: Arc<BTreeMap<BrokerId, BrokerInfo>>,
-    pub(crate) roster: Arc<Roster>,
+    pub(crate) roles: Arc<Roles>,
     pub(crate) shards: Arc<BTreeMap<ShardId, ShardInfo>>,
     /// By shard, placed or not.
     pub(crate) progress: Arc<Vec<Progress>>,
@@ -85,7 +85,7 @@ impl Catalog {
             generation: Generation(0),
             version: CatalogVersion(0),
             brokers: Arc::default(),
-            roster: Arc::default(),
+            roles: Arc::default(),
             shards: Arc::default(),
             progress: Arc::new(vec![Progress::default(); founding.shards.into()]),
             topics: Arc::default(),
@@ -166,17 +166,19 @@ impl Catalog {
 
     /// The log start.
     pub fn start(&self, partition: PartitionId) -> Option<Offset> {
-        self.span(partition).map(|span| span.start)
+        self.numbering(partition).map(|numbering| numbering.start)
     }
 
     /// `offset` itself, or the end of the archived hole that it is in.
     pub fn past_holes(&self, partition: PartitionId, offset: Offset) -> Offset {
-        self.span(partition).map_or(offset, |span| span.past_holes(offset, self.archive.through))
+        self.numbering(partition)
+            .map_or(offset, |numbering| numbering.past_holes(offset, self.archive.through))
     }
 
     /// How many records there are among `offsets`, which must not run past the partition's end.
     pub fn count_records(&self, partition: PartitionId, offsets: Range<Offset>) -> u64 {
-        self.span(partition).map_or(0, |span| span.count(offsets, self.archive.through))
+        self.numbering(partition)
+            .map_or(0, |numbering| numbering.count(offsets, self.archive.through))
     }
 
     /// The users and the ACLs.
@@ -215,8 +217,8 @@ impl Catalog {
         self.backlog.bytes()
     }
 
-    pub(crate) fn span(&self, partition: PartitionId) -> Option<&Span> {
-        self.topics.get(partition.topic)?.spans.get(partition.index as usize)
+    pub(crate) fn numbering(&self, partition: PartitionId) -> Option<&Numbering> {
+        self.topics.get(partition.topic)?.numberings.get(partition.index as usize)
     }
 
     pub(crate) fn progress(&self, shard: ShardId) -> Progress {

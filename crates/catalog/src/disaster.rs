@@ -22,8 +22,8 @@ use weir_records::{
 use crate::apply::{Accepted, PRODUCER_ID_BLOCK};
 use crate::backlog::{MAX_UNARCHIVED_COMMANDS, Reveals};
 use crate::catalog::{ArchiveEnd, Writes};
+use crate::numbering::Hole;
 use crate::shards::Progress;
-use crate::span::Hole;
 use crate::{Catalog, Outcome, Rejection, placement};
 
 impl Catalog {
@@ -34,7 +34,7 @@ impl Catalog {
         (self.version, self.all_briefed) = (now, now);
         self.generation = self.generation.next();
         self.founding.brokers = brokers;
-        (self.brokers, self.roster, self.shards, self.moves) = Default::default();
+        (self.brokers, self.roles, self.shards, self.moves) = Default::default();
         // A partition that the archive never heard of may be added again, on any shard.
         let incarnation = self.highest_incarnation().next();
         for progress in Arc::make_mut(&mut self.progress) {
@@ -57,7 +57,11 @@ impl Catalog {
         let Some(topic) = Arc::make_mut(&mut self.topics).get_mut(id) else { return };
         topic.fresh_start = topic.fresh_start + UNSEALED_OFFSET_LIMIT;
         // Records may have been deleted that were never sealed, and a start is never past the end.
-        topic.spans.iter_mut().zip(ends).for_each(|(span, end)| span.start = span.start.min(end));
+        topic
+            .numberings
+            .iter_mut()
+            .zip(ends)
+            .for_each(|(numbering, end)| numbering.start = numbering.start.min(end));
     }
 
     pub(crate) fn resume(&mut self, now: CatalogVersion) -> Accepted {
@@ -101,7 +105,7 @@ impl Catalog {
         for (partition, from) in ends {
             if let Some(topic) = topics.get_mut(partition.topic) {
                 let hole = Hole { from, to: from + UNSEALED_OFFSET_LIMIT, made: now };
-                topic.spans[partition.index as usize].holes.push(hole);
+                topic.numberings[partition.index as usize].holes.push(hole);
             }
         }
     }
@@ -109,6 +113,6 @@ impl Catalog {
     /// Where the partition's next extent must start: a hole counts as sealed.
     pub(crate) fn sealed_end(&self, partition: PartitionId) -> Offset {
         let end = self.history.sealed_end(partition);
-        self.span(partition).map_or(end, |span| span.past_holes(end, self.version))
+        self.numbering(partition).map_or(end, |numbering| numbering.past_holes(end, self.version))
     }
 }

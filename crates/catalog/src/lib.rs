@@ -19,12 +19,12 @@ mod command;
 mod disaster;
 mod keeper;
 mod moves;
+mod numbering;
 mod placement;
 mod restore;
-mod roster;
+mod roles;
 mod settings;
 mod shards;
-mod span;
 mod topics;
 mod verify;
 

@@ -59,7 +59,7 @@ impl Catalog {
         Arc::make_mut(&mut self.brokers).insert(broker, info);
         // Later on the planner chooses, since it knows who is up.
         if self.shards.is_empty() {
-            Arc::make_mut(&mut self.roster).voters = placement::voters(&self.brokers);
+            Arc::make_mut(&mut self.roles).voters = placement::voters(&self.brokers);
         }
         if self.shards.is_empty() && self.brokers.len() >= self.founding.brokers.into() {
             let (shards, replicas) = (self.progress.len(), self.founding.replicas.into());
@@ -170,8 +170,9 @@ impl Catalog {
         self.check_incarnation(shard, seal.range.incarnation)?;
         let (topics, version) = (&self.topics, self.version);
         Arc::make_mut(&mut self.history).record(seal, |partition, sealed_end| {
-            let span = topics.get(partition.topic)?.spans.get(partition.index as usize)?;
-            Some(span.past_holes(sealed_end, version))
+            let numbering =
+                topics.get(partition.topic)?.numberings.get(partition.index as usize)?;
+            Some(numbering.past_holes(sealed_end, version))
         })?;
         Ok(Accepted::Changed(Outcome::Done, Reveals::Sealed(shard, to)))
     }

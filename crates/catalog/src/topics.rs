@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use weir_records::{Offset, PartitionId, ShardId, TopicId};
 
-use crate::span::Span;
+use crate::numbering::Numbering;
 use crate::{Rejection, Tenure, TopicSettings};
 
 pub const MAX_TOPICS: usize = 10_000;
@@ -28,7 +28,7 @@ pub struct Topic {
     pub tenures: Vec<Tenure>,
     pub settings: TopicSettings,
     /// By partition.
-    pub(crate) spans: Vec<Span>,
+    pub(crate) numberings: Vec<Numbering>,
     /// Where a partition that is added to this topic begins. It is not 0 after a restore: the lost
     /// cluster may have added the same partition, and used it, without the archive knowing.
     pub(crate) fresh_start: Offset,
@@ -108,8 +108,17 @@ impl Topics {
     pub fn create(&mut self, name: &str, settings: TopicSettings) -> TopicId {
         let id = self.next_id;
         self.next_id = id.next();
-        let (name, (shards, tenures, spans, fresh_start)) = (name.to_owned(), Default::default());
-        self.insert(Arc::new(Topic { id, name, shards, tenures, settings, spans, fresh_start }));
+        let (name, (shards, tenures, numberings, fresh_start)) =
+            (name.to_owned(), Default::default());
+        self.insert(Arc::new(Topic {
+            id,
+            name,
+            shards,
+            tenures,
+            settings,
+            numberings,
+            fresh_start,
+        }));
         id
     }
 
@@ -133,7 +142,7 @@ impl Topics {
             *top = Reverse((own + 1, all + 1, shard));
             topic.shards.push(shard);
             topic.tenures.push(Tenure::default());
-            topic.spans.push(Span::starting_at(topic.fresh_start));
+            topic.numberings.push(Numbering::starting_at(topic.fresh_start));
         }
         self.partitions_on
             .extend(emptiest.into_iter().map(|Reverse((_, all, shard))| (shard, all)));
@@ -183,7 +192,7 @@ impl TryFrom<Listed> for Topics {
 
     fn try_from(listed: Listed) -> Result<Self, Self::Error> {
         let is_sound = |t: &Arc<Topic>| {
-            [t.spans.len(), t.tenures.len()] == [t.shards.len(); 2] && t.id < listed.next_id
+            [t.numberings.len(), t.tenures.len()] == [t.shards.len(); 2] && t.id < listed.next_id
         };
         if !listed.topics.iter().all(is_sound) || !listed.topics.is_sorted_by(|a, b| a.id < b.id) {
             return Err("the topics are malformed");

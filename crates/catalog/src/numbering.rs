@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use weir_records::{CatalogVersion, Offset};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Span {
+pub(crate) struct Numbering {
     pub start: Offset,
     /// In order.
     pub holes: Vec<Hole>,
@@ -24,7 +24,7 @@ pub(crate) struct Hole {
     pub made: CatalogVersion,
 }
 
-impl Span {
+impl Numbering {
     /// A partition that begins above 0 does so because of a restore, whose claim is archived.
     pub fn starting_at(start: Offset) -> Self {
         let hole = Hole { from: Offset(0), to: start, made: CatalogVersion(0) };

@@ -13,7 +13,7 @@ use crate::apply::Accepted;
 use crate::{BrokerInfo, Catalog, Rejection, placement};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Roster {
+pub(crate) struct Roles {
     pub voters: BTreeSet<BrokerId>,
     draining: BTreeSet<BrokerId>,
     /// Their addresses are kept, so that a drain can be undone even now.
@@ -24,7 +24,7 @@ impl Catalog {
     /// Who should vote in the catalog's own log; every other broker is a learner. Empty until a
     /// broker has registered.
     pub fn voters(&self) -> BTreeSet<BrokerId> {
-        self.roster.voters.clone()
+        self.roles.voters.clone()
     }
 
     /// How many voters suit a cluster of this size.
@@ -33,17 +33,17 @@ impl Catalog {
     }
 
     pub fn is_draining(&self, broker: BrokerId) -> bool {
-        self.roster.draining.contains(&broker)
+        self.roles.draining.contains(&broker)
     }
 
     /// It was drained, and is no longer one of the cluster's brokers.
     pub fn is_retired(&self, broker: BrokerId) -> bool {
-        self.roster.retired.contains_key(&broker)
+        self.roles.retired.contains_key(&broker)
     }
 
     /// It should have a replica of some shard, or a vote in the catalog.
     pub fn relies_on(&self, broker: BrokerId) -> bool {
-        self.roster.voters.contains(&broker)
+        self.roles.voters.contains(&broker)
             || self.shards.values().any(|info| info.replicas.contains(&broker))
     }
 
@@ -55,10 +55,10 @@ impl Catalog {
         if voters.is_empty() {
             return Err(Rejection::BadReplicas);
         }
-        if voters == self.roster.voters {
+        if voters == self.roles.voters {
             return Ok(Accepted::Unchanged);
         }
-        Arc::make_mut(&mut self.roster).voters = voters;
+        Arc::make_mut(&mut self.roles).voters = voters;
         Ok(Accepted::DONE)
     }
 
@@ -74,7 +74,7 @@ impl Catalog {
         if staying < needed {
             return Err(Rejection::TooFewBrokers { staying, needed });
         }
-        Arc::make_mut(&mut self.roster).draining.insert(broker);
+        Arc::make_mut(&mut self.roles).draining.insert(broker);
         Ok(Accepted::DONE)
     }
 
@@ -82,9 +82,9 @@ impl Catalog {
         if !self.is_draining(broker) && !self.is_retired(broker) {
             return self.check_registered(&[broker].into()).map(|()| Accepted::Unchanged);
         }
-        let roster = Arc::make_mut(&mut self.roster);
-        roster.draining.remove(&broker);
-        Arc::make_mut(&mut self.brokers).extend(roster.retired.remove_entry(&broker));
+        let roles = Arc::make_mut(&mut self.roles);
+        roles.draining.remove(&broker);
+        Arc::make_mut(&mut self.brokers).extend(roles.retired.remove_entry(&broker));
         Ok(Accepted::DONE)
     }
 
@@ -92,9 +92,9 @@ impl Catalog {
         if !self.is_draining(broker) || self.relies_on(broker) {
             return Err(Rejection::NotDrained(broker));
         }
-        let roster = Arc::make_mut(&mut self.roster);
-        roster.draining.remove(&broker);
-        roster.retired.extend(Arc::make_mut(&mut self.brokers).remove_entry(&broker));
+        let roles = Arc::make_mut(&mut self.roles);
+        roles.draining.remove(&broker);
+        roles.retired.extend(Arc::make_mut(&mut self.brokers).remove_entry(&broker));
         Ok(Accepted::DONE)
     }
 
