@@ -12,10 +12,10 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod batch;
 mod change;
 mod checkpoint;
 mod disk;
+mod draft;
 mod entry;
 mod error;
 mod file_disk;

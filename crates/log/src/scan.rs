@@ -7,7 +7,7 @@ use bytes::Bytes;
 use weir_records::crc32c;
 use weir_records::encoding::decode;
 
-use crate::batch::CHECKSUM;
+use crate::draft::CHECKSUM;
 use crate::frame::{Frame, SegmentId, StreamId, WriteNumber};
 use crate::manifest::{Manifest, WriteName};
 use crate::{DiskFile, LogReader, disk};

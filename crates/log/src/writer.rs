@@ -11,7 +11,7 @@ use std::sync::Arc;
 use weir_records::LogId;
 use weir_records::encoding::encode;
 
-use crate::batch::{Batch, CHECKSUM, FRAME_OVERHEAD};
+use crate::draft::{CHECKSUM, Draft, FRAME_OVERHEAD};
 use crate::error::is_out_of_space;
 use crate::frame::{SegmentId, StreamId, WriteNumber};
 use crate::manifest::{Head, Manifest, Stretch, WriteName};
@@ -36,12 +36,12 @@ pub struct Writer {
     disk: Arc<dyn Disk>,
     pub reader: LogReader,
     manifest: Manifest,
-    /// The room at the end of the batch that is kept for the manifest.
+    /// The room at the end of the draft that is kept for the manifest.
     manifest_room: usize,
     /// The heads differ from the disk in more than hints.
     changed: bool,
-    batch: Batch,
-    /// The part of each stream to keep, once the batch is durable.
+    draft: Draft,
+    /// The part of each stream to keep, once the draft is durable.
     releases: Vec<(StreamId, Range<u64>)>,
     number: WriteNumber,
     streams_made: u32,
@@ -59,7 +59,7 @@ impl Writer {
         segment_limit: usize,
         Resume { manifest, number, end }: Resume,
     ) -> Result<Self, LogError> {
-        let batch = Batch::new(reader.segment_size().min(LARGEST_WRITE))
+        let draft = Draft::new(reader.segment_size().min(LARGEST_WRITE))
             .map_err(|source| LogError::io("map memory for the log", disk.location(), source))?;
         let mut writer = Self {
             active: end.map(|(segment, _)| segment),
@@ -69,7 +69,7 @@ impl Writer {
             manifest,
             manifest_room: 0,
             changed: true,
-            batch,
+            draft,
             releases: Vec::new(),
             number,
             streams_made: 0,
@@ -92,7 +92,7 @@ impl Writer {
     pub fn prepare(&mut self) -> Result<(), LogError> {
         let bitmap = self.segment_limit / 8;
         let room = encode(&self.manifest).len() + bitmap + MANIFEST_GROWTH;
-        if !self.batch.is_empty() && self.batch.len() + room + FRAME_OVERHEAD > self.write_limit() {
+        if !self.draft.is_empty() && self.draft.len() + room + FRAME_OVERHEAD > self.write_limit() {
             self.flush()?;
         }
         self.manifest_room = room;
@@ -131,7 +131,7 @@ impl Writer {
         self.keep_only(stretch.stream, 0..0);
     }
 
-    /// Adds bytes to the batch, and writes it whenever it is full.
+    /// Adds bytes to the draft, and writes it whenever it is full.
     pub fn put(&mut self, id: StreamId, mut offset: u64, mut bytes: &[u8]) -> Result<(), LogError> {
         while !bytes.is_empty() {
             if self.room() < SMALLEST_FRAME {
@@ -144,22 +144,22 @@ impl Writer {
             if now.is_empty() {
                 return Err(self.out_of_space());
             }
-            self.batch.push(id, offset, now);
+            self.draft.push(id, offset, now);
             (offset, bytes) = (offset + now.len() as u64, later);
         }
         Ok(())
     }
 
     pub fn unwritten(&self) -> usize {
-        self.batch.len()
+        self.draft.len()
     }
 
     /// Makes all that was put or changed durable, and advances the mark.
     pub fn flush(&mut self) -> Result<(), LogError> {
-        if self.batch.is_empty() && !self.changed {
+        if self.draft.is_empty() && !self.changed {
             return Ok(());
         }
-        if self.batch.is_empty() {
+        if self.draft.is_empty() {
             self.prepare()?;
             if self.room() == 0 {
                 self.next_segment()?;
@@ -172,7 +172,7 @@ impl Writer {
         let (file, broker) = (self.file(active)?, self.reader.identity.broker);
         self.describe_segments(active);
         let (framing, manifest) = (self.reader.framing(active), encode(&self.manifest));
-        let (blocks, checksum) = self.batch.close(framing, self.position, self.number, &manifest);
+        let (blocks, checksum) = self.draft.close(framing, self.position, self.number, &manifest);
         file.write_at(self.position as u64, blocks)
             .map_err(|source| mark::sync_failed(&*self.disk, broker, source))?;
         self.position += blocks.len();
@@ -182,19 +182,19 @@ impl Writer {
         (self.manifest.previous, self.number, self.changed) = (name, self.number.next(), false);
 
         let mut index = self.reader.index();
-        self.batch.drain().for_each(|frame| index.place(active, &frame));
+        self.draft.drain().for_each(|frame| index.place(active, &frame));
         self.releases.drain(..).for_each(|(stream, kept)| index.keep_only(stream, kept));
         index.heads.clone_from(&self.manifest.heads);
         Ok(())
     }
 
     fn write_limit(&self) -> usize {
-        (self.reader.segment_size() - self.position).min(self.batch.capacity())
+        (self.reader.segment_size() - self.position).min(self.draft.capacity())
     }
 
-    /// How many more bytes the batch can take.
+    /// How many more bytes the draft can take.
     fn room(&self) -> usize {
-        let taken = self.batch.len() + self.manifest_room + 2 * FRAME_OVERHEAD + CHECKSUM;
+        let taken = self.draft.len() + self.manifest_room + 2 * FRAME_OVERHEAD + CHECKSUM;
         self.write_limit().saturating_sub(taken)
     }
 
@@ -216,7 +216,7 @@ impl Writer {
             self.manifest.spare.filter(free).or_else(|| index.empty().iter().copied().find(free));
     }
 
-    /// The batch must be empty.
+    /// The draft must be empty.
     fn next_segment(&mut self) -> Result<(), LogError> {
         self.refused = false;
         self.choose_spare();
@@ -260,7 +260,7 @@ impl Writer {
         let (index, size) = (self.reader.index(), self.reader.segment_size());
         let active_is_empty = self.active.is_some_and(|active| index.empty().contains(&active));
         let free_segments = index.empty().len() - usize::from(active_is_empty);
-        (free_segments + 1) * size - self.position - self.batch.len()
+        (free_segments + 1) * size - self.position - self.draft.len()
     }
 
     /// What the segments that have yet to be made would hold.

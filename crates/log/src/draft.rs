@@ -11,14 +11,14 @@ use crate::frame::{ALIGNMENT, Frame, Framing, HEADER, StreamId, WriteNumber};
 pub const FRAME_OVERHEAD: usize = HEADER + ALIGNMENT;
 pub const CHECKSUM: usize = 4;
 
-pub struct Batch {
+pub struct Draft {
     memory: MmapMut,
     len: usize,
-    /// Until the batch is closed, their places count from its own start.
+    /// Until the draft is closed, their places count from its own start.
     frames: Vec<Frame>,
 }
 
-impl Batch {
+impl Draft {
     pub fn new(capacity: usize) -> io::Result<Self> {
         let memory = MmapMut::map_anon(capacity)?;
         // A disk takes only so many separate pages in one request. This is a hint, and may fail.
@@ -79,7 +79,7 @@ impl Batch {
         (&self.memory[..self.len], checksum)
     }
 
-    /// Empties a closed batch, and tells where its frames went.
+    /// Empties a closed draft, and tells where its frames went.
     pub fn drain(&mut self) -> impl Iterator<Item = Frame> {
         self.len = 0;
         self.frames.drain(..).filter(|frame| frame.stream != StreamId::MANIFEST)
