@@ -51,7 +51,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         ColdReader::new(cold_bucket.clone(), cold_threads.handle().clone(), cold_config(settings));
 
     let (clock, config) = (Clock::start(), settings.node(life)?);
-    let own_address = (me, config.info.peer.clone());
+    let own_address = config.info.peer.clone();
     let mut node = Node::new(clock.now(), config, recovered);
     let first_view = node.poll(clock.now()).view.clone().expect("a new node has news");
     let (views, view_receiver) = watch::channel(first_view);
@@ -94,7 +94,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let (join, to_node) = (settings.join.clone(), handle.clone());
     threads::pinned("node".into(), None, move || async move {
         let listener = TcpListener::from_std(peer_listener).expect("this thread has a reactor");
-        let peers = Peers::start(own_address, listener, join, trust, to_node.clone());
+        let peers = Peers::start(me, own_address, listener, join, trust, to_node.clone());
         NodeThread::new(to_node, outlets, peers).run(node, clock).await;
     })?;
 

@@ -127,7 +127,7 @@ impl Schedule {
                 continue;
             }
             let limit = self.config.joined_bytes();
-            let haul = share.haul((cursor, extent), &self.cache, limit, ahead_room);
+            let haul = share.haul(cursor, extent, &self.cache, limit, ahead_room);
             let reservation = self.cache.reserve(weight(&haul.extents))?;
             let block = self.cache.expect(haul.extents.clone());
             self.claim_for(reader, &haul.streams);

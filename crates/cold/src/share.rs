@@ -92,7 +92,8 @@ impl Share {
     /// for those that it waits for, and up to `ahead_limit` for the others.
     pub fn haul(
         &self,
-        (cursor, first): (Cursor, Extent),
+        cursor: Cursor,
+        first: Extent,
         cache: &Cache,
         limit: u64,
         ahead_limit: u64,

@@ -159,10 +159,9 @@ impl Host {
     pub fn poll(&mut self, cx: &mut Context) {
         self.apply_committed(cx);
         self.step_down_if_outdated(cx);
-        let log = self.log();
         if let Some(lead) = &mut self.lead {
             // Before any batch, so that a partition exists by the time that its first one applies.
-            lead.poll(cx, (log, self.quota), &self.shard, &mut self.replica);
+            lead.poll(cx, self.id, self.incarnation, self.quota, &self.shard, &mut self.replica);
             self.propose_batches(cx);
             self.apply_committed(cx);
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use weir_catalog::Command as CatalogCommand;
 use weir_group::{ChangeId, Coordinator, GroupEffect, GroupRequest};
-use weir_records::{CatalogVersion, LogId, LogIndex, Moment, ShardId, Term, Ticket};
+use weir_records::{CatalogVersion, Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
 use weir_replica::Replica;
 use weir_shard::{Applied, Command, Room, SealStep, Sealer, Shard, Tail};
 use weir_tier::{Attempt, BucketError, RangeName, Seal};
@@ -111,29 +111,23 @@ impl Lead {
     pub fn poll(
         &mut self,
         cx: &mut Context,
-        (log, quota): (LogId, u64),
+        id: ShardId,
+        incarnation: Incarnation,
+        quota: u64,
         shard: &Shard,
         replica: &mut Replica,
     ) {
         // An earlier leader's upload may seal the range, and then no retry clears the error.
         self.upload_error.take_if(|(to, _)| shard.range(*to).is_none());
-        let LogId::Shard(id, incarnation) = log else { return };
         self.release_readers(cx, id, shard, replica);
         self.coordinate(cx, shard, replica);
-        self.mover.poll(cx, (id, self.term), shard, replica);
+        self.mover.poll(cx, id, self.term, shard, replica);
         self.gauge.poll(cx.now, shard);
 
         // The catalog's copy here may be too old to know this incarnation, and then has no say.
         if cx.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation) {
             self.follow_the_catalog(cx, id, shard, replica);
-            let generation = cx.catalog.generation();
-            self.seal(cx, shard, |from, to| RangeName {
-                generation,
-                shard: id,
-                incarnation,
-                from,
-                to,
-            });
+            self.seal(cx, id, incarnation, shard);
         }
         if replica.takes_proposals()
             && let Some(cut) = self.sealer.cut_if_due(cx.now, shard, quota)
@@ -142,6 +136,7 @@ impl Lead {
             self.sealer.cut_refused();
         }
         if let Some(range) = self.tail.poll(cx.now, shard) {
+            let log = LogId::Shard(id, incarnation);
             cx.out.outbox.disk_jobs.push(DiskJob(Disk::ReadBack { log, term: self.term, range }));
         }
     }
@@ -242,25 +237,21 @@ impl Lead {
         }
     }
 
-    fn seal(
-        &mut self,
-        cx: &mut Context,
-        shard: &Shard,
-        name: impl Fn(LogIndex, LogIndex) -> RangeName,
-    ) {
+    fn seal(&mut self, cx: &mut Context, id: ShardId, incarnation: Incarnation, shard: &Shard) {
         let Some(oldest) = shard.unsealed().front() else { return };
-        let recorded = cx.catalog.recorded_end(name(oldest.from, oldest.to.index).shard);
         // A catalog that lags behind the shard's own brief would hold up the next record.
-        let recorded = recorded.max(oldest.from);
+        let recorded = cx.catalog.recorded_end(id).max(oldest.from);
         let class = |topic| cx.catalog.retention_class(topic);
-        while let Some(step) = self.sealer.poll(cx.now, (shard, &mut self.tail), recorded, class) {
+        while let Some(step) = self.sealer.poll(cx.now, shard, &mut self.tail, recorded, class) {
             match step {
                 SealStep::Upload(range, runs) => {
                     // A term has one leader, so no one else can ever use this attempt's names.
                     self.uploads += 1;
                     let attempt = Attempt(self.term.0 << 32 | self.uploads);
-                    let (name, checkpoint) =
-                        (name(range.from, range.to.index), range.after.clone());
+                    let (generation, from, to) =
+                        (cx.catalog.generation(), range.from, range.to.index);
+                    let name = RangeName { generation, shard: id, incarnation, from, to };
+                    let checkpoint = range.after.clone();
                     let upload =
                         Transfer::Upload { term: self.term, name, attempt, runs, checkpoint };
                     cx.out.outbox.bucket_jobs.push(BucketJob(upload));

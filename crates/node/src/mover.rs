@@ -69,12 +69,13 @@ impl Mover {
     pub fn poll(
         &mut self,
         cx: &mut Context,
-        (id, term): (ShardId, Term),
+        id: ShardId,
+        term: Term,
         shard: &Shard,
         replica: &mut Replica,
     ) {
         self.advance(cx.now, shard, replica);
-        self.tell_the_catalog(cx, (id, term), shard);
+        self.tell_the_catalog(cx, id, term, shard);
 
         let (now, catalog) = (cx.now, cx.catalog);
         let is_over = |&mut (until, partition, _): &mut (Moment, PartitionId, Asker)| {
@@ -105,7 +106,7 @@ impl Mover {
         self.stage = next.unwrap_or(self.stage);
     }
 
-    fn tell_the_catalog(&mut self, cx: &mut Context, (here, term): (ShardId, Term), shard: &Shard) {
+    fn tell_the_catalog(&mut self, cx: &mut Context, here: ShardId, term: Term, shard: &Shard) {
         let (now, catalog) = (cx.now, cx.catalog);
         self.tell_at.retain(|partition, at| now < *at && catalog.moves().contains_key(partition));
         for (&partition, &Move { id, from, to, ref producers }) in catalog.moves() {

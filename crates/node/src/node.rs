@@ -153,7 +153,7 @@ impl Node {
             }
             Request::ProducerId => return self.producer_ids.ask(ticket, &mut self.out),
         };
-        self.reads.arrive(now, (ticket, query), &self.copy.catalog, &mut self.hosting.hosts);
+        self.reads.arrive(now, ticket, query, &self.copy.catalog, &mut self.hosting.hosts);
     }
 
     fn produce(&mut self, now: Moment, ticket: Ticket, batches: Vec<(PartitionId, Batch)>) {

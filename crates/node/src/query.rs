@@ -111,7 +111,7 @@ impl Source<'_> {
             if wanted.offset >= led.bounds.end {
                 continue;
             }
-            match led.tail.bytes_from(now, led.shard, (wanted.partition, wanted.offset), plenty) {
+            match led.tail.bytes_from(now, led.shard, wanted.partition, wanted.offset, plenty) {
                 Ok(ready) if ready >= wanted.max_bytes => {
                     (bytes, enough) = (bytes + ready, fetch.min_bytes);
                 }
@@ -138,7 +138,7 @@ impl Source<'_> {
             let bytes = wanted.max_bytes.min(fetch.max_bytes.saturating_sub(taken));
             let limit = Limit { bytes, at_least_one: taken == 0 };
             let records = (wanted.offset < end)
-                .then(|| tail.read(now, shard, (wanted.partition, wanted.offset), limit).ok())
+                .then(|| tail.read(now, shard, wanted.partition, wanted.offset, limit).ok())
                 .flatten()
                 .unwrap_or(Records::Tail(Vec::new()));
             if let Records::Tail(slices) = &records {
@@ -157,8 +157,8 @@ impl Source<'_> {
         let Led { shard, tail, term, bounds: Bounds { start, end } } = self.led(id)?;
         let record = match lookup {
             Lookup::Bounds => Ok(None),
-            Lookup::Time(time) => tail.find_time(now, shard, (id, start), time),
-            Lookup::Newest => tail.newest(now, shard, (id, start)),
+            Lookup::Time(time) => tail.find_time(now, shard, id, start, time),
+            Lookup::Newest => tail.newest(now, shard, id, start),
         };
         let sealed_end = shard.sealed_end(id).max(start);
         Ok(record.ok().map(|record| Found { start, sealed_end, end, term, record }))

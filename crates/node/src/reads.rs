@@ -53,7 +53,8 @@ impl Reads {
     pub fn arrive(
         &mut self,
         now: Moment,
-        (ticket, query): (Ticket, Query),
+        ticket: Ticket,
+        query: Query,
         catalog: &Catalog,
         hosts: &mut Hosts,
     ) {

@@ -94,7 +94,8 @@ impl Sealer {
     pub fn poll<'a>(
         &mut self,
         now: Moment,
-        (shard, tail): (&'a Shard, &mut Tail),
+        shard: &'a Shard,
+        tail: &mut Tail,
         recorded: LogIndex,
         retention_class: impl Fn(TopicId) -> u64,
     ) -> Option<SealStep<'a>> {

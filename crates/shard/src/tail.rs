@@ -128,7 +128,8 @@ impl Tail {
         &mut self,
         now: Moment,
         shard: &Shard,
-        (partition, offset): (PartitionId, Offset),
+        partition: PartitionId,
+        offset: Offset,
         enough: usize,
     ) -> Result<usize, Loading> {
         match self.open.run(partition) {
@@ -142,7 +143,8 @@ impl Tail {
         &mut self,
         now: Moment,
         shard: &Shard,
-        (partition, offset): (PartitionId, Offset),
+        partition: PartitionId,
+        offset: Offset,
         limit: Limit,
     ) -> Result<Records, Loading> {
         let run = self.run_holding(now, shard, partition, offset)?;
@@ -154,7 +156,8 @@ impl Tail {
         &mut self,
         now: Moment,
         shard: &Shard,
-        (partition, from): (PartitionId, Offset),
+        partition: PartitionId,
+        from: Offset,
         time: Timestamp,
     ) -> Result<Option<RecordTime>, Loading> {
         for (cut, span) in shard.spans(partition) {
@@ -173,7 +176,8 @@ impl Tail {
         &mut self,
         now: Moment,
         shard: &Shard,
-        at @ (partition, from): (PartitionId, Offset),
+        partition: PartitionId,
+        from: Offset,
     ) -> Result<Option<RecordTime>, Loading> {
         // Only a range that `from` cuts in two may have lost its newest record, so search it alone.
         let mut newest = Timestamp::MIN;
@@ -183,7 +187,7 @@ impl Tail {
                 false => span.newest,
             });
         }
-        self.find_time(now, shard, at, newest)
+        self.find_time(now, shard, partition, from, newest)
     }
 
     /// `None` if the offset is sealed and no longer in memory.

@@ -64,7 +64,8 @@ struct Peer {
 impl Peers {
     /// `join` holds addresses at which to ask for the other brokers.
     pub fn start(
-        (me, address): (BrokerId, String),
+        me: BrokerId,
+        address: String,
         listener: TcpListener,
         join: Vec<String>,
         trust: Trust,
