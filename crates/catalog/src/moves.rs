@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_records::{CatalogVersion, Offset, PartitionId, ShardId, Term};
+use weir_records::{CatalogVersion, LeaderEpoch, Offset, PartitionId, ShardId, Term};
 
 use crate::apply::Accepted;
 use crate::backlog::Reveals;
@@ -58,8 +58,8 @@ pub struct EpochShift(i64);
 
 impl EpochShift {
     #[inline]
-    pub fn epoch(self, term: Term) -> Term {
-        Term(term.0.saturating_add_signed(self.0))
+    pub fn epoch(self, term: Term) -> LeaderEpoch {
+        LeaderEpoch(term.0.saturating_add_signed(self.0))
     }
 }
 

@@ -80,7 +80,7 @@ impl Chair {
         for number in 0..5 {
             let (base, from) = (Offset(number * 2), LogIndex(number));
             let mut bytes = batch(Compression::None, 0).bytes().to_vec();
-            stamp(&mut bytes, base, Term(1));
+            stamp(&mut bytes, base, LeaderEpoch(1));
             let chunk =
                 Chunk { bytes: bytes.into(), base, end: base + 2, max_timestamp: Timestamp(20) };
             let runs = vec![Run { partition: SCANS, retention_class: 0, chunks: vec![chunk] }];

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_catalog::Catalog;
-use weir_records::{Moment, Offset, PartitionId, ShardId, Term};
+use weir_records::{LeaderEpoch, Moment, Offset, PartitionId, ShardId};
 use weir_shard::{Bounds, Limit, Loading, Shard, Tail};
 
 use crate::hosting::Hosts;
@@ -43,7 +43,7 @@ pub(crate) struct Source<'a> {
 struct Led<'a> {
     shard: &'a Shard,
     tail: &'a mut Tail,
-    term: Term,
+    epoch: LeaderEpoch,
     bounds: Bounds,
 }
 
@@ -154,14 +154,14 @@ impl Source<'_> {
     /// `None` while a range is loading.
     fn look_up(&mut self, id: PartitionId, lookup: Lookup) -> Result<Option<Found>, Refusal> {
         let now = self.now;
-        let Led { shard, tail, term, bounds: Bounds { start, end } } = self.led(id)?;
+        let Led { shard, tail, epoch, bounds: Bounds { start, end } } = self.led(id)?;
         let record = match lookup {
             Lookup::Bounds => Ok(None),
             Lookup::Time(time) => tail.find_time(now, shard, id, start, time),
             Lookup::Newest => tail.newest(now, shard, id, start),
         };
         let sealed_end = shard.sealed_end(id).max(start);
-        Ok(record.ok().map(|record| Found { start, sealed_end, end, term, record }))
+        Ok(record.ok().map(|record| Found { start, sealed_end, end, epoch, record }))
     }
 
     fn led_at(&mut self, wanted: &FetchPartition) -> Result<Led<'_>, Refusal> {
@@ -180,6 +180,6 @@ impl Source<'_> {
         let tenure =
             shard.tenure(partition).filter(|&it| Some(it) == self.catalog.tenure(partition));
         let (tenure, bounds) = tenure.zip(shard.bounds(partition)).ok_or(Refusal::NotLeader)?;
-        Ok(Led { shard, tail: &mut lead.tail, term: tenure.shift.epoch(lead.term), bounds })
+        Ok(Led { shard, tail: &mut lead.tail, epoch: tenure.shift.epoch(lead.term), bounds })
     }
 }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::{GroupReply, GroupRequest};
-use weir_records::{Batch, Offset, PartitionId, ProducerId, RecordTime, ShardId, Term, Timestamp};
+use weir_records::{
+    Batch, LeaderEpoch, Offset, PartitionId, ProducerId, RecordTime, ShardId, Timestamp,
+};
 use weir_shard::{Appended, Records, Refusal};
 
 #[derive(Debug)]
@@ -67,8 +69,7 @@ pub struct Found {
     pub start: Offset,
     pub sealed_end: Offset,
     pub end: Offset,
-    /// The partition's leader epoch.
-    pub term: Term,
+    pub epoch: LeaderEpoch,
     /// The answer among offsets from `sealed_end` on. Earlier ones must be searched in the bucket.
     pub record: Option<RecordTime>,
 }

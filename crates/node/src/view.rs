@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Catalog;
 use weir_log::Membership;
-use weir_records::{BrokerId, LogId, Moment, PartitionId, ShardId, Term};
+use weir_records::{BrokerId, LeaderEpoch, LogId, Moment, PartitionId, ShardId, Term};
 use weir_replica::Replica;
 
 use crate::Traffic;
@@ -88,7 +88,7 @@ impl View {
     }
 
     /// The partition's leader epoch. It never falls, not even when the partition changes shards.
-    pub fn epoch(&self, partition: PartitionId) -> Option<Term> {
+    pub fn epoch(&self, partition: PartitionId) -> Option<LeaderEpoch> {
         let term = self.term(self.catalog.shard_of(partition)?);
         Some(self.catalog.tenure(partition)?.shift.epoch(term))
     }

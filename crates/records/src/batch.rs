@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 
-use crate::{Offset, ProducerId, Term, Timestamp, crc32c};
+use crate::{LeaderEpoch, Offset, ProducerId, Timestamp, crc32c};
 
 /// Where each field of the header starts.
 pub(crate) mod at {
@@ -101,9 +101,9 @@ impl<'a> BatchView<'a> {
         u32::from_be_bytes(self.field(at::RECORD_COUNT))
     }
 
-    /// The term in which the batch was appended.
-    pub fn leader_epoch(self) -> Term {
-        Term(u32::from_be_bytes(self.field(at::LEADER_EPOCH)).into())
+    /// The epoch in which the batch was appended.
+    pub fn leader_epoch(self) -> LeaderEpoch {
+        LeaderEpoch(u32::from_be_bytes(self.field(at::LEADER_EPOCH)).into())
     }
 
     #[inline]
@@ -147,9 +147,9 @@ pub fn batches(mut bytes: &[u8]) -> impl Iterator<Item = BatchView<'_>> {
 
 /// Gives the batch at the front of `batch` its place in a partition.
 #[inline]
-pub fn stamp(batch: &mut [u8], base: Offset, term: Term) {
+pub fn stamp(batch: &mut [u8], base: Offset, epoch: LeaderEpoch) {
     put(batch, at::BASE_OFFSET, base.0.to_be_bytes());
-    put(batch, at::LEADER_EPOCH, (term.0 as u32).to_be_bytes());
+    put(batch, at::LEADER_EPOCH, (epoch.0 as u32).to_be_bytes());
 }
 
 #[inline]

@@ -46,8 +46,12 @@ number! {
     LogIndex(u64)
 }
 number! {
-    /// A log has at most one leader in each term. A partition's leader epoch follows it.
+    /// A log has at most one leader in each term.
     Term(u64)
+}
+number! {
+    /// What clients know a partition's leader by. It rises with its shard's term, and at a move.
+    LeaderEpoch(u64)
 }
 number! {
     /// A broker, for as long as it belongs to the cluster, whatever happens to its disk.

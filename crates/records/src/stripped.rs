@@ -7,7 +7,7 @@
 
 use crate::batch::{at, put};
 use crate::varint::{self, put_signed, take_signed};
-use crate::{Batch, Offset, ProducerId, Sequence, Term, Timestamp, stamp};
+use crate::{Batch, LeaderEpoch, Offset, ProducerId, Sequence, Timestamp, stamp};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Stripped<'a> {
@@ -97,7 +97,7 @@ impl Stripped<'_> {
 
     /// Appends the whole batch, stamped with its place in a partition.
     #[inline]
-    pub fn write(&self, out: &mut Vec<u8>, base: Offset, epoch: Term) {
+    pub fn write(&self, out: &mut Vec<u8>, base: Offset, epoch: LeaderEpoch) {
         let (header, mut bytes) = (self.header, [0; at::RECORDS]);
         let base_timestamp = header.max_timestamp.0.wrapping_sub(header.span);
         stamp(&mut bytes, base, epoch);
@@ -130,8 +130,8 @@ mod tests {
             let batch =
                 builder.record(Timestamp(-1), b"a").record(Timestamp(1 << 60), b"b").build();
             let (mut written, mut stamped) = (Vec::new(), batch.bytes().to_vec());
-            batch.strip().write(&mut written, Offset(9), Term(4));
-            stamp(&mut stamped, Offset(9), Term(4));
+            batch.strip().write(&mut written, Offset(9), LeaderEpoch(4));
+            stamp(&mut stamped, Offset(9), LeaderEpoch(4));
             assert_eq!(written, stamped);
             assert_eq!(batch.strip().sequence(), batch.view().sequence());
         }

@@ -6,7 +6,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use weir_records::{BatchView, Offset, RecordTime, Stripped, Term, Timestamp, batches};
+use weir_records::{BatchView, LeaderEpoch, Offset, RecordTime, Stripped, Timestamp, batches};
 use weir_tier::Chunk;
 
 /// Chunks start small, for the many quiet partitions, and grow with the run.
@@ -54,7 +54,7 @@ impl Limit {
 
 impl Run {
     #[inline]
-    pub fn append(&mut self, batch: &Stripped, base: Offset, term: Term) {
+    pub fn append(&mut self, batch: &Stripped, base: Offset, epoch: LeaderEpoch) {
         let size = batch.size();
         if self.growing.capacity() - self.growing.len() < size {
             self.finish_chunk();
@@ -64,7 +64,7 @@ impl Run {
             self.growing = Vec::with_capacity((wanted / size).max(1) * size);
         }
         let at = self.growing.len();
-        batch.write(&mut self.growing, base, term);
+        batch.write(&mut self.growing, base, epoch);
         self.offsets.end = base + batch.record_count().into();
         self.rows.push((self.offsets.end, at));
         self.newest = self.newest.max(Some(batch.header.max_timestamp));
@@ -180,7 +180,7 @@ mod tests {
         for base in (0..2000).step_by(2) {
             let batch = BatchBuilder::default().record(Timestamp(base), &[1; 100]);
             let batch = batch.record(Timestamp(base + 1), &[2; 100]).build();
-            run.append(&batch.strip(), Offset(base as u64), Term(3));
+            run.append(&batch.strip(), Offset(base as u64), LeaderEpoch(3));
             size = batch.bytes().len();
         }
         (run, size)

@@ -2,7 +2,7 @@
 
 use weir_catalog::{BrokerInfo, Topic};
 use weir_node::{Leader, View};
-use weir_records::{BrokerId, PartitionId, ShardId, Term};
+use weir_records::{BrokerId, LeaderEpoch, PartitionId, ShardId};
 
 use crate::codec::Writer;
 use crate::codes::Code;
@@ -32,8 +32,8 @@ pub fn locate_at(
 }
 
 /// A leader epoch must never go back, so it stops at the top rather than wrap.
-pub fn epoch(term: Term) -> i32 {
-    term.0.try_into().unwrap_or(i32::MAX)
+pub fn epoch(epoch: LeaderEpoch) -> i32 {
+    epoch.0.try_into().unwrap_or(i32::MAX)
 }
 
 /// The shard's leader, if a client could reach it.
@@ -42,18 +42,25 @@ pub fn reachable(view: &View, shard: ShardId) -> Option<(Leader, &BrokerInfo)> {
     Some((leader, view.catalog.brokers().get(&leader.broker)?))
 }
 
-/// Where to send a client that met `code` here (KIP-951). Without it some clients wait seconds
-/// for their next metadata.
-pub fn hint(view: &View, me: BrokerId, code: Code, topic: &str, index: i32) -> Option<Leader> {
-    let (partition, shard) = locate(view.catalog.topic(topic), index)?;
-    let leader = Leader { term: view.epoch(partition)?, ..reachable(view, shard)?.0 };
-    let elsewhere = code == Code::NotLeaderOrFollower && leader.broker != me;
-    (elsewhere || code == Code::FencedLeaderEpoch).then_some(leader)
+/// Where a refused client should go (KIP-951). Without it some clients wait seconds for their next
+/// metadata.
+#[derive(Clone, Copy)]
+pub struct Hint {
+    pub broker: BrokerId,
+    epoch: LeaderEpoch,
 }
 
-pub fn write_hint(writer: &mut Writer, leader: Leader) {
-    writer.i32(leader.broker.0.into());
-    writer.i32(epoch(leader.term));
+/// For a client that met `code` here.
+pub fn hint(view: &View, me: BrokerId, code: Code, topic: &str, index: i32) -> Option<Hint> {
+    let (partition, shard) = locate(view.catalog.topic(topic), index)?;
+    let hint = Hint { broker: reachable(view, shard)?.0.broker, epoch: view.epoch(partition)? };
+    let elsewhere = code == Code::NotLeaderOrFollower && hint.broker != me;
+    (elsewhere || code == Code::FencedLeaderEpoch).then_some(hint)
+}
+
+pub fn write_hint(writer: &mut Writer, hint: Hint) {
+    writer.i32(hint.broker.0.into());
+    writer.i32(epoch(hint.epoch));
     writer.end_struct();
 }
 

@@ -135,7 +135,7 @@ fn listed(time: i64, answer: Result<Found, Code>, version: i16) -> ListOffsetsPa
         (_, Some(record)) => (record.offset, record.timestamp.0),
         (_, None) => return nothing,
     };
-    let epoch = if version >= 4 { epoch(found.term) } else { -1 };
+    let epoch = if version >= 4 { epoch(found.epoch) } else { -1 };
     nothing.with_offset(offset.0 as i64).with_timestamp(timestamp).with_leader_epoch(epoch)
 }
 

@@ -198,7 +198,7 @@ impl Produce {
                     Some(leader)
                 });
                 match hint {
-                    Some(leader) => writer.end_struct_with(0, |w| leaders::write_hint(w, leader)),
+                    Some(hint) => writer.end_struct_with(0, |w| leaders::write_hint(w, hint)),
                     None => writer.end_struct(),
                 }
             }

@@ -15,8 +15,8 @@ use weir_catalog::{
     BrokerInfo, Catalog, Command, Founding, KeeperConfig, Outcome, Rejection, Seat, keep, restore,
 };
 use weir_records::{
-    BatchBuilder, BrokerId, CatalogVersion, ClusterId, Life, Offset, PartitionId, ShardId, Term,
-    Timestamp, TopicId, batches, stamp,
+    BatchBuilder, BrokerId, CatalogVersion, ClusterId, LeaderEpoch, Life, Offset, PartitionId,
+    ShardId, Timestamp, TopicId, batches, stamp,
 };
 use weir_tier::{
     Attempt, Chunk, MemoryBucket, RangeName, Run, Seal, Uncached, read_extents, upload,
@@ -150,7 +150,7 @@ impl Cluster {
             let base = catalog.history().sealed_end(partition.id).max(partition.floor);
             let value = self.draw().to_be_bytes().repeat(RECORD_BYTES / 8);
             let mut bytes = BatchBuilder::default().record(time, &value).build().bytes().to_vec();
-            stamp(&mut bytes, base, Term(1));
+            stamp(&mut bytes, base, LeaderEpoch(1));
             runs.push(Run {
                 partition: partition.id,
                 retention_class: catalog.retention_class(partition.id.topic),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_catalog::{ArchiveError, Command, Outcome, Rejection, restore};
 use weir_records::{
-    BrokerId, Generation, Incarnation, Life, LogIndex, Offset, PartitionId, ShardId, Term,
+    BrokerId, Generation, Incarnation, LeaderEpoch, Life, LogIndex, Offset, PartitionId, ShardId,
     UNSEALED_OFFSET_LIMIT as HOLE,
 };
 use weir_tier::{Bucket, BucketError, Faults, Listed, MemoryBucket, download_checkpoint};
@@ -214,7 +214,7 @@ async fn a_revived_shard_starts_past_a_hole_once_that_is_archived_and_spares_the
     assert_eq!(cluster.restored().await.now().shards()[&SHARD].incarnation, Incarnation(2));
 }
 
-fn first_epoch(cluster: &Cluster, partition: PartitionId) -> Term {
+fn first_epoch(cluster: &Cluster, partition: PartitionId) -> LeaderEpoch {
     let catalog = cluster.now();
     let shard = &catalog.shards()[&catalog.shard_of(partition).unwrap()];
     catalog.tenure(partition).unwrap().shift.epoch(shard.incarnation.first_term())

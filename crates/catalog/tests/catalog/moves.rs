@@ -1,6 +1,6 @@
 use weir_catalog::{Command, HandOver, Passage, Rejection};
 use weir_records::{
-    Incarnation, Offset, PartitionId, ShardId, Term, UNSEALED_OFFSET_LIMIT as HOLE,
+    Incarnation, LeaderEpoch, Offset, PartitionId, ShardId, Term, UNSEALED_OFFSET_LIMIT as HOLE,
 };
 
 use crate::cluster::{Cluster, SHARD as SOURCE, settle};
@@ -29,7 +29,7 @@ fn hand_over(cluster: &Cluster, partition: PartitionId, end: u64) -> Command {
 }
 
 /// The lowest epoch that the partition can have from now on, and its next offset.
-fn first(cluster: &Cluster, partition: PartitionId) -> (Term, u64) {
+fn first(cluster: &Cluster, partition: PartitionId) -> (LeaderEpoch, u64) {
     let brief = cluster.now().brief(cluster.now().shard_of(partition).unwrap());
     let told = brief.partitions[0];
     (told.tenure.shift.epoch(brief.incarnation.first_term()), told.floor.max(told.tenure.from).0)
@@ -50,7 +50,7 @@ async fn a_partition_is_handed_over_once_at_its_sealed_end_and_its_history_reads
 
     assert!(cluster.now().brief(SOURCE).partitions.is_empty());
     assert_eq!(cluster.now().brief(TARGET).passages[&scans], Passage::Arriving("producers".into()));
-    assert!(matches!(first(&cluster, scans), (epoch, 5) if epoch > TERM));
+    assert!(matches!(first(&cluster, scans), (epoch, 5) if epoch.0 > TERM.0));
     cluster.seal(TARGET, 4).await;
     archive(&cluster).await;
     assert!(cluster.read(scans).await.into_keys().eq((0..9).map(Offset)));

@@ -59,7 +59,7 @@ pub fn batch(partition: PartitionId, base: Offset) -> Vec<u8> {
     let times = (0..RECORDS_A_BATCH).map(|delta| time_of(base + delta));
     let builder = times.fold(BatchBuilder::default(), |builder, time| builder.record(time, &value));
     let mut bytes = builder.build().bytes().to_vec();
-    stamp(&mut bytes, base, Term(1));
+    stamp(&mut bytes, base, LeaderEpoch(1));
     bytes
 }
 

@@ -30,7 +30,7 @@ impl Target for Batches {
         let rules = BatchRules { max_bytes: 1 << 20, append_time };
         let Ok(batch) = Batch::validate(input.into(), rules) else { return false };
         let mut stored = batch.bytes().to_vec();
-        stamp(&mut stored, Offset(100), Term(1));
+        stamp(&mut stored, Offset(100), LeaderEpoch(1));
         let stored = BatchView::first_of(&stored).expect("a valid batch is whole");
         assert!(stored.checksum_holds());
         assert!(stored.find_time(Offset(0), stored.max_timestamp()).is_some());

@@ -63,7 +63,7 @@ pub async fn look_up(world: &Rc<World>, partition: PartitionId, lookup: Lookup) 
         let Reply::Found(found) = reply else { panic!("a lookup got {reply:?}") };
         let found = found[0].ok()?;
         take_bounds(&world, &broker, expected, found.start..found.end);
-        world.oracle.borrow_mut().records.leader_epoch(expected, found.term);
+        world.oracle.borrow_mut().records.leader_epoch(expected, found.epoch);
         watch_groups(&found);
         if found.sealed_end > found.start {
             world.oracle.borrow_mut().records.sealed(expected, found.sealed_end);

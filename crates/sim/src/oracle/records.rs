@@ -11,8 +11,8 @@ use bytes::Bytes;
 use weir_catalog::Catalog;
 use weir_node::{Lookup, Refusal};
 use weir_records::{
-    Batch, BatchBuilder, BatchView, Offset, PartitionId, RecordTime, Sequence, Term, Timestamp,
-    UNSEALED_OFFSET_LIMIT, batches,
+    Batch, BatchBuilder, BatchView, LeaderEpoch, Offset, PartitionId, RecordTime, Sequence,
+    Timestamp, UNSEALED_OFFSET_LIMIT, batches,
 };
 
 use super::Era;
@@ -54,13 +54,13 @@ struct Partition {
     /// The highest start that anybody has asked for.
     start_asked: Offset,
     /// The highest that a batch or a lookup has shown.
-    epoch: Term,
+    epoch: LeaderEpoch,
 }
 
 struct Seen {
     id: BatchId,
     end: Offset,
-    epoch: Option<Term>,
+    epoch: Option<LeaderEpoch>,
 }
 
 /// What was promised of a partition when a read of it began (I4).
@@ -70,7 +70,7 @@ pub struct Expected {
     pub era: Era,
     start: Offset,
     end: Offset,
-    epoch: Term,
+    epoch: LeaderEpoch,
 }
 
 pub(super) fn stretch(offset: Offset) -> u64 {
@@ -145,7 +145,7 @@ impl Records {
     }
 
     /// Clients ignore a leader whose epoch is lower than one that they have seen.
-    pub fn leader_epoch(&mut self, expected: Expected, epoch: Term) {
+    pub fn leader_epoch(&mut self, expected: Expected, epoch: LeaderEpoch) {
         let Expected { partition, epoch: before, .. } = expected;
         assert!(epoch >= before, "the leader epoch of {partition} fell from {before} to {epoch}");
         self.of(partition).epoch = self.of(partition).epoch.max(epoch);
@@ -275,7 +275,7 @@ impl Records {
     }
 
     /// Returns the batch's end.
-    fn see(&mut self, id: BatchId, base: Offset, epoch: Option<Term>) -> Offset {
+    fn see(&mut self, id: BatchId, base: Offset, epoch: Option<LeaderEpoch>) -> Offset {
         let sent = &mut self.sent[id.0];
         let (partition, end) = (sent.partition, base + sent.times.len() as u64);
         assert!(sent.attempts > 0, "P5: {id:?} was refused, and is at {base} of {partition}");

@@ -20,7 +20,7 @@ pub fn chunk(partition: PartitionId, base: Offset, time: i64) -> Chunk {
         .record(Timestamp(time), value.as_bytes())
         .record(Timestamp(time - 1), value.as_bytes());
     let mut bytes = batch.build().bytes().to_vec();
-    stamp(&mut bytes, base, Term(1));
+    stamp(&mut bytes, base, LeaderEpoch(1));
     Chunk { bytes: bytes.into(), base, end: base + 2, max_timestamp: Timestamp(time) }
 }
 

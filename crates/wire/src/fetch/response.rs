@@ -46,7 +46,7 @@ pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, parts: &[Part]) ->
                 leaders::hint(&call.view(), me, code, &part.topic, part.wanted.index)
             });
             match hint {
-                Some(leader) => writer.end_struct_with(1, |w| leaders::write_hint(w, leader)),
+                Some(hint) => writer.end_struct_with(1, |w| leaders::write_hint(w, hint)),
                 None => writer.end_struct(),
             }
         }

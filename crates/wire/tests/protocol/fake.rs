@@ -21,8 +21,13 @@ use weir_wire::{Backend, ConnectionId};
 /// Every shard is led by broker 0, in this term, until a test says otherwise.
 pub const TERM: Term = Term(7);
 pub const WALL: Timestamp = Timestamp(1_000_000);
-pub const FOUND: Found =
-    Found { start: Offset(10), sealed_end: Offset(50), end: Offset(90), term: TERM, record: None };
+pub const FOUND: Found = Found {
+    start: Offset(10),
+    sealed_end: Offset(50),
+    end: Offset(90),
+    epoch: LeaderEpoch(TERM.0),
+    record: None,
+};
 
 #[derive(Clone)]
 pub struct Fake(Rc<State>);
