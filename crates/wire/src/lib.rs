@@ -47,6 +47,7 @@ pub struct WireConfig {
     /// For a topic whose creator does not say.
     pub default_partitions: u32,
     /// A connection is not read while its unanswered requests and unsent responses exceed this.
+    /// It is also how much of one client's flood the others on its shard can find ahead of them.
     pub connection_bytes: usize,
     /// The same for all of a thread's connections together, beyond a small allowance for each.
     pub thread_bytes: usize,
@@ -67,7 +68,7 @@ impl Default for WireConfig {
             me: BrokerId(0),
             auto_create_topics: false,
             default_partitions: 1,
-            connection_bytes: 8 << 20,
+            connection_bytes: 2 << 20,
             thread_bytes: 256 << 20,
             patience: Duration::from_secs(3),
             fetch_bytes: 16 << 20,
