@@ -132,7 +132,7 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     pub entry_pace: Duration,
     /// A consumer that keeps up with a busy partition is answered at most this often. Hundreds of
-    /// them stretch it, up to four times.
+    /// them stretch it, up to three times.
     #[serde(with = "humantime_serde")]
     pub fetch_pace: Duration,
     /// How often retention, deletion and index folds look for work.

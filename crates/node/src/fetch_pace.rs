@@ -11,7 +11,7 @@ use weir_records::Moment;
 /// About half a core's worth.
 const FETCHES_PER_S: u32 = 25_000;
 /// With the default pace, this keeps a record's whole way to its consumer under 50 ms.
-const LONGEST: u32 = 4;
+const LONGEST: u32 = 3;
 const WINDOW: Duration = Duration::from_millis(100);
 
 pub(crate) struct FetchPace {
@@ -49,7 +49,7 @@ mod tests {
     #[test]
     fn the_pace_follows_the_number_of_consumers_within_its_bounds() {
         let (mut pace, mut now) = (FetchPace::new(Duration::from_millis(6)), Moment::START);
-        for (consumers, millis) in [(40, 6), (300, 12), (5000, 24), (40, 6)] {
+        for (consumers, millis) in [(40, 6), (300, 12), (5000, 18), (40, 6)] {
             let until = now + Duration::from_secs(2);
             while now < until {
                 now = now + pace.get() / consumers;
