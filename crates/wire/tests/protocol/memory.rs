@@ -114,7 +114,9 @@ async fn a_produce_that_takes_long_to_inflate_lets_others_go_first() {
 async fn many_readers_of_history_leave_room_for_a_producer() {
     let fake = Fake::by_hand();
     fake.cold_read.replace((Duration::from_millis(200), Some(vec![batch(10_000); 100])));
-    let config = WireConfig { thread_bytes: 16 * MIB, ..WireConfig::default() };
+    // One producer measures the thread's room, so its own limit must be out of the way.
+    let config =
+        WireConfig { thread_bytes: 16 * MIB, connection_bytes: 8 * MIB, ..WireConfig::default() };
     let wire = Wire::new(fake.clone(), config);
     let mut readers: Vec<_> = (0..40).map(|_| Client::on(&wire)).collect();
     for reader in &mut readers {
