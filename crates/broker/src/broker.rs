@@ -16,6 +16,7 @@ use weir_records::{BrokerId, Life};
 use weir_tier::S3Bucket;
 use weir_wire::WireConfig;
 
+use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
 use crate::nap::Nap;
 use crate::node_thread::{NodeHandle, NodeThread, Outlets};
@@ -62,18 +63,11 @@ pub fn run(settings: &Settings) -> Result<()> {
         WireConfig { security: settings.logins(login_threads.handle())?, ..wire_config(settings) };
     let trust = Trust::new(settings.secret()?, settings.auth.encrypt_peers);
 
-    let desks: Vec<_> = (0..settings.tuning.client_threads).map(|_| Arc::default()).collect();
-    let mut client_threads = Vec::new();
-    for (number, replies) in desks.iter().enumerate() {
-        let to_node = (handle.clone(), Arc::clone(replies));
-        client_threads.push(clients::spawn_thread(
-            number,
-            to_node,
-            cold.clone(),
-            (wire.clone(), Nap(settings.tuning.client_nap)),
-            tls.clone(),
-        )?);
-    }
+    let nap = Nap(settings.tuning.client_nap);
+    let pairs = ClientThreads { node: handle.clone(), cold: cold.clone(), wire, tls, nap };
+    let mut desks = Vec::new();
+    let client_threads = (0..settings.tuning.client_threads).map(|_| pairs.spawn_pair(&mut desks));
+    let client_threads = client_threads.collect::<Result<Vec<_>, _>>()?;
     let observed = observe::routes(observe::Parts {
         me,
         node: handle.clone(),

@@ -3,79 +3,22 @@
 //! Invariant (P9): the port does not listen until the broker has caught up. A client that is
 //! refused tries another broker at once, where one that was told "no such topic" might believe it.
 
-use std::cell::Cell;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use weir_cold::ColdReader;
+use tokio::sync::{Semaphore, mpsc};
 use weir_node::Event;
-use weir_wire::{Closed, ConnectionId, Wire, WireConfig};
+use weir_wire::ConnectionId;
 
-use crate::desk::{Desk, Replies};
-use crate::nap::Nap;
+use crate::client_threads::Accepted;
 use crate::node_thread::NodeHandle;
-use crate::security::ClientTls;
-use crate::threads;
 
 const BACKLOG: u32 = 4096;
 /// Clients may not take the descriptors that the log, the peers and the bucket need.
 const DESCRIPTORS_KEPT: u64 = 2048;
-
-pub(crate) struct Accepted {
-    stream: std::net::TcpStream,
-    from: SocketAddr,
-    id: ConnectionId,
-    seat: OwnedSemaphorePermit,
-}
-
-pub(crate) fn spawn_thread(
-    number: usize,
-    (node, replies): (NodeHandle, Arc<Replies>),
-    cold: ColdReader,
-    (config, nap): (WireConfig, Nap),
-    tls: Option<ClientTls>,
-) -> io::Result<mpsc::Sender<Accepted>> {
-    let (sender, mut connections) = mpsc::channel(64);
-    threads::pinned(format!("clients-{number}"), Some(nap), move || async move {
-        let wire = Wire::new(Desk::open(number, node, replies, cold), config);
-        while let Some(Accepted { stream, from, id, seat }) = connections.recv().await {
-            let Ok(stream) = TcpStream::from_std(stream) else { continue };
-            let (wire, tls) = (wire.clone(), tls.clone());
-            tokio::task::spawn_local(async move {
-                let served = async {
-                    match tls {
-                        Some(tls) => {
-                            weir_wire::serve(wire, tls.accept(stream).await?, id, from).await
-                        }
-                        None => weir_wire::serve(wire, stream, id, from).await,
-                    }
-                };
-                if let Err(why) = served.await {
-                    report(from, why);
-                }
-                drop(seat);
-            });
-        }
-    })?;
-    Ok(sender)
-}
-
-/// An operator should hear of failed logins, but strangers must not be able to flood the log.
-fn report(from: SocketAddr, why: Closed) {
-    thread_local!(static LAST: Cell<Option<Instant>> = const { Cell::new(None) });
-    let is_turned_away = matches!(why, Closed::LoginFailed(_) | Closed::NotLoggedIn { .. });
-    if is_turned_away && LAST.get().is_none_or(|last| last.elapsed() > Duration::from_secs(10)) {
-        LAST.set(Some(Instant::now()));
-        tracing::warn!(%from, "{why}");
-    } else {
-        tracing::debug!(%from, "closed a client's connection: {why}");
-    }
-}
 
 pub(crate) async fn accept(
     socket: TcpSocket,

@@ -13,6 +13,7 @@ mod admin;
 mod broker;
 mod bundles;
 mod changes;
+mod client_threads;
 mod clients;
 mod clock;
 mod desk;

@@ -123,7 +123,7 @@ pub struct Logging {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// Threads that serve Kafka connections. By default half the cores, and four at most.
+    /// Threads for producers, and as many for consumers. By default a quarter of the cores, at most 4.
     pub client_threads: u8,
     /// A busy client thread looks at its sockets at most this often.
     #[serde(with = "humantime_serde")]
@@ -181,7 +181,7 @@ impl Default for Tuning {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
-            client_threads: (cores / 2).clamp(1, 4) as u8,
+            client_threads: (cores / 4).clamp(1, 4) as u8,
             client_nap: Duration::from_micros(500),
             entry_pace: Duration::from_micros(900),
             fetch_pace: Duration::from_millis(6),

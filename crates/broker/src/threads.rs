@@ -58,7 +58,7 @@ pub(crate) fn ask_for_short_turns() {
 pub(crate) fn ask_for_short_turns() {}
 
 /// Only Linux gives each thread a priority of its own.
-fn lower_priority(nice: i32) {
+pub(crate) fn lower_priority(nice: i32) {
     if cfg!(target_os = "linux") {
         // It fails only if the whole process is already nicer, which is as good.
         let _ = rustix::process::setpriority_process(None, nice);

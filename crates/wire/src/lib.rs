@@ -32,7 +32,7 @@ use std::time::Duration;
 use weir_records::BrokerId;
 
 pub use backend::{Backend, ConnectionId};
-pub use connection::{Closed, serve};
+pub use connection::{Closed, Consumer, serve, serve_unless_consumer};
 pub use groups::hang_ups::HangUps;
 pub use security::Security;
 

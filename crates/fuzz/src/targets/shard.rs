@@ -20,7 +20,6 @@ pub fn start(_: u64) -> Box<dyn Target> {
     let sealed = crate::runtime().block_on(Sealed::new());
     let adopt =
         |catalog: &weir_catalog::Catalog| Command::Adopt(catalog.brief(SHARD)).encode().to_vec();
-    // A tag, and then batches whose base offset names their partition: both are zero here.
     let produce = |first| {
         let (mut intake, now) = (weir_shard::Intake::default(), weir_records::Moment::START);
         let queued = intake.push(now, PartitionId::default(), batch(Compression::None, first), ());

@@ -111,8 +111,7 @@ impl Layout {
         defaults.set("log.capacity", "4GB")?;
         defaults.set("seal.interval", "5s")?;
         defaults.set("topics.auto_create", true)?;
-        defaults
-            .set("tuning.client_threads", (cores * 2 / 3 / i64::from(self.brokers)).clamp(1, 4))?;
+        defaults.set("tuning.client_threads", (cores / 4 / i64::from(self.brokers)).clamp(1, 4))?;
         defaults.set("bucket.name", BUCKET)?;
         defaults.set("bucket.access_key", ACCESS_KEY)?;
         defaults.set("bucket.secret_key", SECRET_KEY)?;

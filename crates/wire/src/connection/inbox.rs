@@ -38,6 +38,11 @@ impl Inbox {
         self.unread.is_empty()
     }
 
+    /// Of the next request, once enough of it is here.
+    pub fn api(&self) -> Option<Api> {
+        Some(self.front().ok()??.0)
+    }
+
     pub fn has_frame(&self) -> Result<bool, Closed> {
         Ok(self.front()?.is_some_and(|(_, size)| size <= self.unread.len()))
     }

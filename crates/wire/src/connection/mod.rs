@@ -7,6 +7,7 @@
 //! Invariant: responses leave in the order of their requests.
 
 mod budget;
+mod consumer;
 mod inbox;
 mod outbox;
 
@@ -23,6 +24,7 @@ use kafka_protocol::messages::ApiKey;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use budget::Budget;
+pub use consumer::Consumer;
 pub use inbox::ReadBuffer;
 
 use crate::api::{Api, Frame};
@@ -79,37 +81,41 @@ pub enum Closed {
 /// Serves one client until it hangs up (`Ok`) or has to be cut off.
 pub async fn serve<B: Backend>(
     wire: Rc<Wire<B>>,
-    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
     connection: ConnectionId,
     peer: SocketAddr,
 ) -> Result<(), Closed> {
+    match serve_unless_consumer(wire.clone(), stream, connection, peer).await? {
+        Some(consumer) => consumer.serve(wire).await,
+        None => Ok(()),
+    }
+}
+
+/// Like [`serve`], but gives back a client that has come to consume, for another thread to serve.
+pub async fn serve_unless_consumer<B: Backend, S: AsyncRead + AsyncWrite + Unpin>(
+    wire: Rc<Wire<B>>,
+    mut stream: S,
+    connection: ConnectionId,
+    peer: SocketAddr,
+) -> Result<Option<Consumer<S>>, Closed> {
     let mut client = Client::new(connection, peer);
     if let Some(security) = &wire.config.security {
         client.pass =
             Some(Box::pin(security::log_in(&wire, security, &client, &mut stream)).await?);
     }
-    let mut connection = Connection {
-        wire: &wire,
-        client: &client,
+    let moving = Connection::new(&wire, &client, stream).run().await?;
+    Ok(moving.map(|(stream, inbox)| Consumer {
         stream,
-        share: wire.budget.share(connection, wire.config.patience),
-        inbox: Inbox::default(),
-        checking: None,
-        queue: VecDeque::new(),
-        queued_bytes: 0,
-        outbox: Outbox::default(),
-    };
-    while poll_fn(|cx| connection.poll(cx)).await? == Pause::TurnIsOver {
-        // A task that only woke itself would get dozens of turns before the thread next looked at
-        // its sockets, and so before any other connection was known to want one.
-        tokio::task::yield_now().await;
-    }
-    Ok(())
+        connection,
+        peer,
+        pass: client.pass,
+        inbox,
+    }))
 }
 
-#[derive(PartialEq)]
 enum Pause {
     TurnIsOver,
+    IsAConsumer,
     HungUp,
 }
 
@@ -126,6 +132,8 @@ struct Connection<'a, B: Backend, S> {
     queue: VecDeque<(Queued<'a, B>, usize)>,
     queued_bytes: usize,
     outbox: Outbox,
+    /// It has neither produced nor consumed here, so this thread remembers nothing of it.
+    may_move: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are produces, which a box would slow")]
@@ -136,10 +144,44 @@ enum Queued<'a, B: Backend> {
 }
 
 impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
+    fn new(wire: &'a Wire<B>, client: &'a Client, stream: S) -> Self {
+        Self {
+            wire,
+            client,
+            stream,
+            share: wire.budget.share(client.connection, wire.config.patience),
+            inbox: Inbox::default(),
+            checking: None,
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            outbox: Outbox::default(),
+            may_move: true,
+        }
+    }
+
+    /// Ends when the client hangs up, or with what another thread needs to carry on.
+    async fn run(mut self) -> Result<Option<(S, Inbox)>, Closed> {
+        loop {
+            match poll_fn(|cx| self.poll(cx)).await? {
+                // A task that only woke itself would get dozens of turns before the thread next
+                // looked at its sockets, and so before any other was known to want one.
+                Pause::TurnIsOver => tokio::task::yield_now().await,
+                Pause::IsAConsumer => return Ok(Some((self.stream, self.inbox))),
+                Pause::HungUp => return Ok(None),
+            }
+        }
+    }
+
     fn poll(&mut self, cx: &mut Context) -> Poll<Result<Pause, Closed>> {
         let turn_ends = Instant::now() + TURN;
         let turn_is_over = || Instant::now() >= turn_ends;
         loop {
+            if self.may_move
+                && self.in_flight() == 0
+                && self.inbox.api().is_some_and(Api::is_a_consumers)
+            {
+                return Poll::Ready(Ok(Pause::IsAConsumer));
+            }
             let mut busy = self.accept(&turn_is_over)?;
             busy |= self.answer(cx, &turn_is_over)?;
             busy |= self.outbox.send(cx, Pin::new(&mut self.stream))?;
@@ -186,6 +228,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         if let Some(pass) = &self.client.pass {
             pass.check_user(&self.wire.backend.view().catalog)?;
         }
+        self.may_move &= frame.api != Api::Produce && !frame.api.is_a_consumers();
         if frame.api == Api::Produce {
             let malformed = |_| Closed::Malformed { api: ApiKey::Produce };
             self.check(Checking::decode(frame).map_err(malformed)?, turn_is_over);
