@@ -46,28 +46,21 @@ fn a_log_caught_above_a_lowered_quota_can_still_take_the_entry_that_frees_it() {
 }
 
 #[test]
-fn a_leader_takes_no_more_than_its_followers_have_room_for_while_they_are_silent() {
-    for silence in (0..600).step_by(20) {
-        let mut cluster = Cluster::of_three();
-        for follower in [B, C] {
-            cluster.replica(follower).set_quota(QUOTA / 4);
-            cluster.brokers[follower].quota = QUOTA / 4;
-        }
-        cluster.commit(10);
-        cluster.run(100);
-        cluster.isolate(A);
-        cluster.cuts.extend([(B, C), (C, B)]);
-        cluster.run(silence);
-        // As a shard does, which refuses batches by the leader's fullness.
-        let mut taken = 0;
-        while cluster.replica(A).fullness() < 0.8 && cluster.propose(A, 1000).is_some() {
-            taken += 1000;
-        }
-        assert!(taken < QUOTA / 4, "it took {taken} bytes after {silence} ms");
-        cluster.cuts.clear();
-        cluster.run(1000);
-        cluster.commit(1);
+fn a_voter_that_was_silent_has_room_for_all_that_the_leader_took_meanwhile() {
+    let mut cluster = Cluster::of_three();
+    cluster.replica(C).set_quota(QUOTA / 4);
+    cluster.commit(10);
+    cluster.run(100);
+    cluster.isolate(C);
+    cluster.run(1000);
+    // As a shard does, which refuses batches by the leader's fullness.
+    while cluster.replica(A).fullness() < 0.8 {
+        cluster.commit(1000);
     }
+    cluster.cuts.clear();
+    cluster.kill(B);
+    cluster.run(1000);
+    cluster.commit(10);
 }
 
 #[test]
