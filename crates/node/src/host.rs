@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use weir_catalog::Catalog;
 use weir_group::GroupRequest;
 use weir_log::{Entry, EntryKind};
 use weir_records::{
@@ -16,14 +15,13 @@ use weir_records::{
 use weir_replica::Replica;
 use weir_shard::{Applied, Intake, Shard, Verdict};
 
-use crate::directory::Directory;
+use crate::context::Context;
 use crate::job::{Finished, ReadBackError};
 use crate::lead::Lead;
 use crate::meters::Proposed;
-use crate::outbox::{Committed, Output};
-use crate::produces::{Asker, Produces};
-use crate::proposals::Proposals;
-use crate::reads::{ReadKey, Reads};
+use crate::outbox::Committed;
+use crate::produces::Asker;
+use crate::reads::ReadKey;
 use crate::{LogReport, NodeConfig, Refusal, Reply};
 
 /// Some clients retry only three times, 100 ms apart, so an instant refusal would exhaust them.
@@ -35,18 +33,6 @@ const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
 /// Enough to keep the network and three disks busy. More would only make the entries smaller.
 const ENTRIES_IN_FLIGHT: usize = 2;
 const FULL_ENTRIES_IN_FLIGHT: usize = 4;
-
-/// The rest of the node, as a host sees it.
-pub(crate) struct Context<'a> {
-    pub now: Moment,
-    pub config: &'a NodeConfig,
-    pub catalog: &'a Catalog,
-    pub directory: &'a Directory,
-    pub proposals: &'a mut Proposals,
-    pub produces: &'a mut Produces,
-    pub reads: &'a mut Reads,
-    pub out: &'a mut Output,
-}
 
 pub(crate) struct Host {
     pub id: ShardId,

@@ -16,7 +16,8 @@ use weir_records::{BrokerId, Incarnation, Life, LogId, Moment, ShardId};
 use weir_replica::{Replica, ReplicaConfig};
 
 use crate::NodeConfig;
-use crate::host::{Context, Host};
+use crate::context::Context;
+use crate::host::Host;
 use crate::outbox::Output;
 use crate::seeds::Seeds;
 use crate::tombstones::Tombstones;

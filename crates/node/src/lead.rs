@@ -15,7 +15,7 @@ use weir_shard::{Applied, Command, Room, SealStep, Sealer, Shard, Tail};
 use weir_tier::{Attempt, BucketError, RangeName, Seal};
 
 use crate::confirmations::Confirmations;
-use crate::host::Context;
+use crate::context::Context;
 use crate::job::{Disk, Transfer};
 use crate::mover::Mover;
 use crate::proposals::Purpose;

@@ -9,6 +9,7 @@
 mod catalog_copy;
 mod config;
 mod confirmations;
+mod context;
 mod directory;
 mod event;
 mod fetch_pace;

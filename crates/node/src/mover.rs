@@ -13,7 +13,7 @@ use weir_replica::Replica;
 use weir_shard::{Command, Departure, Room, Shard};
 
 use crate::Refusal;
-use crate::host::Context;
+use crate::context::Context;
 use crate::produces::Asker;
 use crate::proposals::Purpose;
 

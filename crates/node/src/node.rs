@@ -10,8 +10,8 @@ use weir_records::{Batch, BrokerId, LogId, Moment, PartitionId, Ticket};
 use weir_replica::Replica;
 
 use crate::catalog_copy::{CatalogCopy, Settled};
+use crate::context::Context;
 use crate::directory::{ANNOUNCE_EVERY, Announcement, Directory};
-use crate::host::Context;
 use crate::hosting::Hosting;
 use crate::job::Finished;
 use crate::message::Body;

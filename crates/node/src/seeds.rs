@@ -16,7 +16,7 @@ use weir_records::{Incarnation, LogId, Moment, Position};
 use weir_shard::Shard;
 use weir_tier::ReadFailure;
 
-use crate::host::Context;
+use crate::context::Context;
 use crate::job::Transfer;
 use crate::outbox::Output;
 use crate::proposals::Purpose;

@@ -1,0 +1,22 @@
+//! The rest of the node, as the code for one shard sees it.
+
+use weir_catalog::Catalog;
+use weir_records::Moment;
+
+use crate::NodeConfig;
+use crate::directory::Directory;
+use crate::outbox::Output;
+use crate::produces::Produces;
+use crate::proposals::Proposals;
+use crate::reads::Reads;
+
+pub(crate) struct Context<'a> {
+    pub now: Moment,
+    pub config: &'a NodeConfig,
+    pub catalog: &'a Catalog,
+    pub directory: &'a Directory,
+    pub proposals: &'a mut Proposals,
+    pub produces: &'a mut Produces,
+    pub reads: &'a mut Reads,
+    pub out: &'a mut Output,
+}
