@@ -1,21 +1,20 @@
 //! One shard on this broker: its replica, its state, and the batches on their way through it.
 //!
 //! Invariant (P1, P5): a batch is acknowledged, and becomes visible, in the one step that applies
-//! its committed entry. Invariant (I2): a batch that was proposed is refused outright only once the
-//! log shows that its entry can never commit.
+//! its committed entry.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use weir_group::GroupRequest;
 use weir_log::{Entry, EntryKind};
 use weir_records::{
-    Batch, Incarnation, LogId, LogIndex, Moment, PartitionId, Position, ShardId, Term, Ticket,
+    Batch, Incarnation, LogId, LogIndex, Moment, PartitionId, ShardId, Term, Ticket,
 };
 use weir_replica::Replica;
 use weir_shard::{Applied, Intake, Shard, Verdict};
 
 use crate::context::Context;
+use crate::in_flight::{InFlight, OwnEntry};
 use crate::job::{Finished, ReadBackError};
 use crate::lead::Lead;
 use crate::meters::Proposed;
@@ -44,18 +43,11 @@ pub(crate) struct Host {
     shard: Shard,
     lead: Option<Lead>,
     intake: Intake<Asker>,
-    in_flight: VecDeque<InFlight>,
+    in_flight: InFlight,
     next_entry_at: Moment,
     stepped_down_at: Moment,
     /// A term that it won with a log that ends before the shard's recorded history.
     outdated_in: Option<Term>,
-}
-
-struct InFlight {
-    position: Position,
-    bytes: u64,
-    askers: Vec<Asker>,
-    proposed: Proposed,
 }
 
 impl Host {
@@ -69,7 +61,7 @@ impl Host {
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
             lead: None,
             intake: Intake::default(),
-            in_flight: VecDeque::new(),
+            in_flight: InFlight::default(),
             next_entry_at: Moment::START,
             stepped_down_at: Moment::START,
             outdated_in: None,
@@ -184,7 +176,7 @@ impl Host {
     /// This broker no longer holds the replica.
     pub fn close(mut self, cx: &mut Context) {
         self.step_down(cx);
-        self.lose_track(cx);
+        self.in_flight.lose_track(cx);
         cx.produces.refuse(self.intake.expire(cx.now, Duration::ZERO), Refusal::NotLeader, cx.out);
         cx.out.disown_writes(self.log());
     }
@@ -196,7 +188,7 @@ impl Host {
                 Committed::Apply(entry) => self.apply(cx, &entry),
                 Committed::Restore(checkpoint) => {
                     self.step_down(cx);
-                    self.lose_track(cx);
+                    self.in_flight.lose_track(cx);
                     self.shard = Shard::restore(checkpoint.position.index, checkpoint.state)
                         .unwrap_or_else(|error| panic!("the checkpoint of {log} is {error}"));
                 }
@@ -212,15 +204,7 @@ impl Host {
         if self.lead.as_ref().is_some_and(|lead| lead.term != position.term) {
             self.step_down(cx);
         }
-        // Terms only rise along a log, so whatever this entry has overtaken can never commit.
-        while let Some(lost) = self.in_flight.pop_front_if(|own| own.position < position) {
-            cx.produces.refuse(lost.askers, Refusal::NotLeader, cx.out);
-        }
-        let own = self.in_flight.pop_front_if(|own| own.position == position);
-        if let Some(own) = &own {
-            cx.out.meters.committed(cx.now, own.proposed, own.askers.len(), own.bytes);
-        }
-        let mut askers = own.map(|own| own.askers).unwrap_or_default().into_iter();
+        let mut askers = self.in_flight.committed(cx, position).into_iter();
 
         let applied = self.shard.apply(entry, |partition, batch, verdict| {
             if let Some(lead) = &mut self.lead {
@@ -273,9 +257,7 @@ impl Host {
             let (bytes, askers) = (packed.data.len() as u64, packed.askers);
             let proposed = Proposed { since: packed.since, at: cx.now };
             match self.replica.propose(packed.data) {
-                Ok(position) => {
-                    self.in_flight.push_back(InFlight { position, bytes, askers, proposed })
-                }
+                Ok(position) => self.in_flight.push(OwnEntry { position, bytes, askers, proposed }),
                 Err(_) => cx.produces.refuse(askers, Refusal::NotLeader, cx.out),
             }
         }
@@ -297,7 +279,7 @@ impl Host {
 
     fn refuse_the_overdue(&mut self, cx: &mut Context) {
         if self.lead.is_none() && cx.now - self.stepped_down_at >= WAIT_FOR_FATE {
-            self.lose_track(cx);
+            self.in_flight.lose_track(cx);
         }
         if self.intake.is_empty() {
             return;
@@ -330,11 +312,6 @@ impl Host {
         (self.stepped_down_at, self.has_news) = (cx.now, true);
     }
 
-    fn lose_track(&mut self, cx: &mut Context) {
-        let askers = self.in_flight.drain(..).flat_map(|own| own.askers);
-        cx.produces.refuse(askers, Refusal::FateUnknown, cx.out);
-    }
-
     fn lead_of(&mut self, term: Term) -> Option<&mut Lead> {
         self.lead.as_mut().filter(|lead| lead.term == term)
     }
@@ -345,6 +322,6 @@ impl Host {
 
     /// Counts what is in flight too, so that the news travels ahead of the acknowledgement.
     fn unsealed_bytes(&self) -> u64 {
-        self.shard.unsealed_bytes() + self.in_flight.iter().map(|own| own.bytes).sum::<u64>()
+        self.shard.unsealed_bytes() + self.in_flight.bytes()
     }
 }

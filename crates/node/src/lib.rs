@@ -15,6 +15,7 @@ mod event;
 mod fetch_pace;
 mod host;
 mod hosting;
+mod in_flight;
 mod job;
 mod lead;
 mod message;
