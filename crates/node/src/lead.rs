@@ -4,11 +4,10 @@
 //! A lead begins when the first entry of its term is applied, and ends with that term. None of it
 //! needs to outlive it.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use weir_catalog::Command as CatalogCommand;
-use weir_group::{ChangeId, Coordinator, GroupEffect, GroupRequest};
+use weir_group::GroupRequest;
 use weir_records::{CatalogVersion, Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
 use weir_replica::Replica;
 use weir_shard::{Applied, Command, Room, SealStep, Sealer, Shard, Tail};
@@ -16,6 +15,7 @@ use weir_tier::{Attempt, BucketError, RangeName, Seal};
 
 use crate::confirmations::Confirmations;
 use crate::context::Context;
+use crate::coordination::Coordination;
 use crate::job::{Disk, Transfer};
 use crate::mover::Mover;
 use crate::proposals::Purpose;
@@ -35,10 +35,7 @@ pub(crate) struct Lead {
     /// With the cut of the range that failed.
     upload_error: Option<(LogIndex, BucketError)>,
     brief_proposed: CatalogVersion,
-    coordinator: Coordinator,
-    group_effects: Vec<GroupEffect>,
-    /// Proposed and not yet applied, in the log's order.
-    group_changes: VecDeque<ChangeId>,
+    coordination: Coordination,
 }
 
 pub(crate) enum Reader {
@@ -59,9 +56,7 @@ impl Lead {
             uploads: 0,
             upload_error: None,
             brief_proposed: shard.adopted(),
-            coordinator: Coordinator::new(shard.groups(), term, now),
-            group_effects: Vec::new(),
-            group_changes: VecDeque::new(),
+            coordination: Coordination::new(now, term, shard),
         }
     }
 
@@ -80,7 +75,7 @@ impl Lead {
         if request.is_read() {
             self.confirmations.wait(now, busy, Reader::Group(ticket, Box::new(request)));
         } else {
-            self.coordinator.request(now, shard.groups(), ticket, request, &mut self.group_effects);
+            self.coordination.request(now, shard, ticket, request);
         }
     }
 
@@ -90,11 +85,7 @@ impl Lead {
                 self.tail.cut(now, to);
                 self.sealer.cut_applied(now, to);
             }
-            Applied::Group(outcome) => {
-                let change = self.group_changes.pop_front().expect("a term has one proposer");
-                let effects = &mut self.group_effects;
-                self.coordinator.applied(now, shard.groups(), change, Some(outcome), effects);
-            }
+            Applied::Group(outcome) => self.coordination.applied(now, shard, outcome),
             Applied::Sealed(range) => {
                 self.sealer.sealed(range.to.index);
                 self.mover.sealed(now, range.to.index);
@@ -120,7 +111,7 @@ impl Lead {
         // An earlier leader's upload may seal the range, and then no retry clears the error.
         self.upload_error.take_if(|(to, _)| shard.range(*to).is_none());
         self.release_readers(cx, id, shard, replica);
-        self.coordinate(cx, shard, replica);
+        self.coordination.poll(cx, shard, replica);
         self.mover.poll(cx, id, self.term, shard, replica);
         self.gauge.poll(cx.now, shard);
 
@@ -142,10 +133,10 @@ impl Lead {
     }
 
     pub fn next_wake(&self, replica: &Replica) -> Moment {
-        if self.confirmations.has_confirmed(replica) || !self.group_effects.is_empty() {
+        if self.confirmations.has_confirmed(replica) {
             return Moment::START;
         }
-        self.confirmations.ask_at().min(self.coordinator.next_wake())
+        self.confirmations.ask_at().min(self.coordination.next_wake())
     }
 
     pub fn unsealed_for(&self, now: Moment) -> Duration {
@@ -165,20 +156,14 @@ impl Lead {
 
     /// Answers everyone who was waiting for this lead.
     pub fn abdicate(self, cx: &mut Context, shard: ShardId) {
-        let mut tickets = self.coordinator.abdicate();
+        self.coordination.abdicate(cx.out);
         for reader in self.confirmations.abandon() {
             match reader {
                 Reader::Records(key) => cx.reads.confirmed(cx.now, key, None),
-                Reader::Group(ticket, _) => tickets.push(ticket),
+                Reader::Group(ticket, _) => {
+                    cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)))
+                }
             }
-        }
-        for effect in self.group_effects {
-            if let GroupEffect::Reply(ticket, reply) = effect {
-                cx.out.reply(ticket, Reply::Group(Ok(reply)));
-            }
-        }
-        for ticket in tickets {
-            cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)));
         }
         cx.produces.refuse(self.mover.abdicate(), Refusal::NotLeader, cx.out);
         cx.reads.lost(cx.now, shard);
@@ -194,26 +179,7 @@ impl Lead {
                     cx.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
                 }
                 Reader::Group(ticket, request) => {
-                    let effects = &mut self.group_effects;
-                    self.coordinator.request(cx.now, shard.groups(), ticket, *request, effects);
-                }
-            }
-        }
-    }
-
-    fn coordinate(&mut self, cx: &mut Context, shard: &Shard, replica: &mut Replica) {
-        self.coordinator.poll(cx.now, shard.groups(), &mut self.group_effects);
-        for effect in std::mem::take(&mut self.group_effects) {
-            match effect {
-                GroupEffect::Reply(ticket, reply) => cx.out.reply(ticket, Reply::Group(Ok(reply))),
-                GroupEffect::Propose(id, change) => {
-                    let has_room = Room::Groups.left(replica.fullness()) > 0.0;
-                    if has_room && replica.propose(Command::Group(change).encode()).is_ok() {
-                        self.group_changes.push_back(id);
-                    } else {
-                        let effects = &mut self.group_effects;
-                        self.coordinator.applied(cx.now, shard.groups(), id, None, effects);
-                    }
+                    self.coordination.request(cx.now, shard, ticket, *request);
                 }
             }
         }

@@ -10,6 +10,7 @@ mod catalog_copy;
 mod config;
 mod confirmations;
 mod context;
+mod coordination;
 mod directory;
 mod event;
 mod fetch_pace;

@@ -1,0 +1,70 @@
+//! Joins a shard's group coordinator to its log: proposes its changes, and reports what they did.
+
+use std::collections::VecDeque;
+
+use weir_group::{ChangeId, Coordinator, GroupEffect, GroupOutcome, GroupRequest};
+use weir_records::{Moment, Term, Ticket};
+use weir_replica::Replica;
+use weir_shard::{Command, Room, Shard};
+
+use crate::context::Context;
+use crate::outbox::Output;
+use crate::{Refusal, Reply};
+
+pub(crate) struct Coordination {
+    coordinator: Coordinator,
+    /// Carried out at the next poll.
+    effects: Vec<GroupEffect>,
+    /// Not yet applied, in the log's order.
+    proposed: VecDeque<ChangeId>,
+}
+
+impl Coordination {
+    pub fn new(now: Moment, term: Term, shard: &Shard) -> Self {
+        let coordinator = Coordinator::new(shard.groups(), term, now);
+        Self { coordinator, effects: Vec::new(), proposed: VecDeque::new() }
+    }
+
+    pub fn request(&mut self, now: Moment, shard: &Shard, ticket: Ticket, request: GroupRequest) {
+        self.coordinator.request(now, shard.groups(), ticket, request, &mut self.effects);
+    }
+
+    pub fn applied(&mut self, now: Moment, shard: &Shard, outcome: GroupOutcome) {
+        let change = self.proposed.pop_front().expect("a term has one proposer");
+        self.coordinator.applied(now, shard.groups(), change, Some(outcome), &mut self.effects);
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, shard: &Shard, replica: &mut Replica) {
+        self.coordinator.poll(cx.now, shard.groups(), &mut self.effects);
+        for effect in std::mem::take(&mut self.effects) {
+            match effect {
+                GroupEffect::Reply(ticket, reply) => cx.out.reply(ticket, Reply::Group(Ok(reply))),
+                GroupEffect::Propose(id, change) => {
+                    let has_room = Room::Groups.left(replica.fullness()) > 0.0;
+                    if has_room && replica.propose(Command::Group(change).encode()).is_ok() {
+                        self.proposed.push_back(id);
+                    } else {
+                        let effects = &mut self.effects;
+                        self.coordinator.applied(cx.now, shard.groups(), id, None, effects);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        if self.effects.is_empty() { self.coordinator.next_wake() } else { Moment::START }
+    }
+
+    /// Answers everyone who was waiting.
+    pub fn abdicate(self, out: &mut Output) {
+        for effect in self.effects {
+            if let GroupEffect::Reply(ticket, reply) = effect {
+                out.reply(ticket, Reply::Group(Ok(reply)));
+            }
+        }
+        for ticket in self.coordinator.abdicate() {
+            out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)));
+        }
+    }
+}
