@@ -1,17 +1,18 @@
 //! The node itself: it routes each event to the part that it concerns, and polls the parts in order.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::time::Duration;
+mod chores;
+mod news;
 
-use weir_catalog::{Command, Outcome};
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_catalog::Outcome;
 use weir_log::Recovered;
 use weir_records::{Batch, BrokerId, LogId, Moment, PartitionId, Ticket};
 use weir_replica::Replica;
 
 use crate::catalog_copy::{CatalogCopy, Settled};
 use crate::context::Context;
-use crate::directory::{ANNOUNCE_EVERY, Announcement, Directory};
+use crate::directory::Directory;
 use crate::hosting::Hosting;
 use crate::job::Finished;
 use crate::message::Body;
@@ -22,13 +23,7 @@ use crate::produces::Produces;
 use crate::proposals::Purpose;
 use crate::query::Query;
 use crate::reads::Reads;
-use crate::{
-    BrokerReport, Done, Event, LogReport, NodeConfig, Outbox, Refusal, Reply, Request, Sample, View,
-};
-
-/// Deadlines that need no precision are checked this often, and have no timers of their own.
-const CHORES_EVERY: Duration = Duration::from_millis(50);
-const REGISTER_EVERY: Duration = Duration::from_millis(500);
+use crate::{Done, Event, LogReport, NodeConfig, Outbox, Refusal, Reply, Request, Sample};
 
 pub struct Node {
     config: NodeConfig,
@@ -230,72 +225,6 @@ impl Node {
         }
     }
 
-    fn chores(&mut self, now: Moment) {
-        self.chores_at = now + CHORES_EVERY;
-        self.directory.lose_the_silent(now);
-
-        let (me, info) = (self.config.me, &self.config.info);
-        let is_known = self.copy.catalog.brokers().get(&me) == Some(info) || self.is_retired();
-        if !is_known && now >= self.register_at {
-            self.register_at = now + REGISTER_EVERY;
-            let register = Command::Register { broker: me, info: info.clone() };
-            self.copy.proposals.propose(now, register, Purpose::Unwatched);
-        }
-        if !self.is_retired() && self.producer_ids.start_reserving() {
-            self.copy.proposals.propose(now, Command::ReserveProducerIds, Purpose::ProducerIds);
-        }
-        let wanted = self.copy.wanted_members();
-        let is_replicated = self.copy.replica.membership().voters.len() >= wanted.voters.len();
-        if !wanted.voters.is_empty() {
-            self.copy.replica.set_wanted(wanted);
-        }
-        if self.caught_up {
-            let (hosting, mut cx) = self.split(now);
-            hosting.reconcile(&mut cx, is_replicated);
-        }
-        if self.planner.is_due(now) && !self.copy.proposals.has(Purpose::Plan) {
-            for step in self.planner.plan(now, &self.view()) {
-                tracing::info!(?step, "planned");
-                self.copy.proposals.propose(now, step, Purpose::Plan);
-            }
-        }
-        if self.leaving {
-            self.replicas().for_each(|(_, replica)| replica.leave());
-            self.copy.replica.hand_over(None);
-        }
-        if self.leaving || !self.caught_up {
-            let (hosting, cx) = self.split(now);
-            hosting.hand_over_all(&cx);
-        }
-    }
-
-    /// Tells the other brokers what this one leads, and the other threads what it knows.
-    fn spread_news(&mut self, now: Moment) {
-        let was_leading =
-            self.directory.leader(LogId::Catalog).filter(|l| l.broker == self.config.me);
-        let mut is_due =
-            now >= self.announce_at || was_leading.map(|l| l.term) != self.copy.leading;
-        for host in self.hosting.hosts.values_mut() {
-            is_due |= std::mem::take(&mut host.has_news);
-        }
-        if is_due {
-            self.announce(now);
-        }
-        if std::mem::take(&mut self.directory.has_news) | std::mem::take(&mut self.copy.has_news) {
-            self.out.outbox.view = Some(Arc::new(self.view()));
-        }
-    }
-
-    fn view(&self) -> View {
-        View {
-            catalog: self.copy.catalog.clone(),
-            caught_up: self.caught_up && !self.is_retired(),
-            logs: self.directory.logs.clone(),
-            brokers: self.directory.brokers.clone(),
-            lingering: self.directory.lingering.clone(),
-        }
-    }
-
     /// A retired broker no longer follows the catalog, and may never get the entry that says so.
     fn is_retired(&self) -> bool {
         let (me, catalog) = (self.config.me, &self.copy.catalog);
@@ -303,29 +232,6 @@ impl Node {
         catalog.is_retired(me)
             || (catalog.is_draining(me)
                 && self.directory.logs.get(&LogId::Catalog).is_some_and(is_left_out))
-    }
-
-    fn announce(&mut self, now: Moment) {
-        let me = self.config.me;
-        let catalog =
-            self.copy.leading.map(|term| LogReport::of(now, me, term, &self.copy.replica));
-        let shards = self.hosting.hosts.values();
-        let shards = shards.filter_map(|host| Some((host.log(), host.report(now, &self.config)?)));
-        let leading = shards.chain(catalog.map(|report| (LogId::Catalog, report))).collect();
-
-        let catalog = self.copy.replica.trouble().map(|trouble| format!("catalog: {trouble}"));
-        let alarms = self.alarms.iter().map(|(source, trouble)| format!("{source}: {trouble}"));
-        let troubles = catalog.into_iter().chain(self.hosting.troubles()).chain(alarms).collect();
-        let ready = self.caught_up && !self.leaving && !self.is_retired();
-        let broker = BrokerReport { ready, troubles };
-
-        let announcement = Announcement { broker, leading, awaited: self.hosting.awaited() };
-        for &peer in &self.peers {
-            self.out.send(peer, Body::Announce(announcement.clone()));
-        }
-        self.directory.hear(now, me, announcement);
-        self.directory.has_news = true;
-        self.announce_at = now + ANNOUNCE_EVERY;
     }
 
     fn replica(&mut self, log: LogId) -> Option<&mut Replica> {
