@@ -1,7 +1,25 @@
 //! What a shard says to a produce or a fetch.
 
 use bytes::Bytes;
+use weir_catalog::EpochShift;
 use weir_records::Offset;
+
+/// A partition holds the offsets `start..end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bounds {
+    pub start: Offset,
+    pub end: Offset,
+}
+
+/// What became of a committed batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The shift says which leader epoch to stamp on it.
+    Appended(Appended, EpochShift),
+    /// An earlier copy was appended, there.
+    Duplicate(Appended),
+    Refused(Refusal),
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Appended {

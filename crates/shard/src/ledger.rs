@@ -9,16 +9,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use weir_catalog::{Brief, EpochShift, PartitionBrief, Passage, Tenure};
+use weir_catalog::{Brief, Tenure};
 use weir_group::Groups;
 use weir_records::encoding::{self, Undecodable};
 use weir_records::{
-    CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, Stripped, Timestamp, TopicId,
+    CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, Stripped, TopicId,
     UNSEALED_OFFSET_LIMIT,
 };
 
-use crate::producers::{Admission, Producers, Uptime};
-use crate::{Appended, Departures, Refusal};
+use crate::partition::{Partition, Span};
+use crate::producers::{Admission, Uptime};
+use crate::{Appended, Bounds, Departures, Refusal, Verdict};
 
 /// A day, as in Kafka.
 const PRODUCER_LIFETIME: Uptime = Uptime(24 * 60 * 60);
@@ -43,71 +44,6 @@ pub(crate) struct Ledger {
     records: u64,
     records_sealed: u64,
     records_at_cuts: VecDeque<(LogIndex, u64)>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Partition {
-    start: Offset,
-    open: Span,
-    producers: Producers,
-    tenure: Tenure,
-    /// Since this replica last read a checkpoint. It only ever tells the planner a rate.
-    #[serde(skip)]
-    bytes_taken: u64,
-}
-
-impl Partition {
-    /// A partition that is new, or has just moved here.
-    fn new(told: &PartitionBrief, passage: Option<&Passage>, now: Uptime) -> Self {
-        let handed_over = match passage {
-            Some(Passage::Arriving(producers)) => encoding::decode(producers).ok(),
-            Some(Passage::Leaving(_)) | None => None,
-        };
-        let mut producers: Producers = handed_over.unwrap_or_else(|| {
-            let mut unknown = Producers::default();
-            // The log that it first arrived in was lost, and its producers with it.
-            if told.tenure.moves > 0 {
-                unknown.forget_all();
-            }
-            unknown
-        });
-        producers.seen_at(now);
-        producers.change_leader();
-        // A hole since it arrived is left to `adopt`, which then forgets the producers.
-        let open = Span::empty(if told.tenure.moves > 0 { told.tenure.from } else { told.floor });
-        Self { start: told.start, open, producers, tenure: told.tenure, bytes_taken: 0 }
-    }
-}
-
-/// What one range holds of one partition.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Span {
-    pub base: Offset,
-    pub end: Offset,
-    pub newest: Timestamp,
-}
-
-impl Span {
-    fn empty(at: Offset) -> Self {
-        Self { base: at, end: at, newest: Timestamp::MIN }
-    }
-}
-
-/// A partition holds the offsets `start..end`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Bounds {
-    pub start: Offset,
-    pub end: Offset,
-}
-
-/// What became of a committed batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// The shift says which leader epoch to stamp on it.
-    Appended(Appended, EpochShift),
-    /// An earlier copy was appended, there.
-    Duplicate(Appended),
-    Refused(Refusal),
 }
 
 impl Ledger {

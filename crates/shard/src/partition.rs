@@ -1,0 +1,55 @@
+//! What the ledger keeps of one partition.
+
+use serde::{Deserialize, Serialize};
+use weir_catalog::{PartitionBrief, Passage, Tenure};
+use weir_records::{Offset, Timestamp, encoding};
+
+use crate::producers::{Producers, Uptime};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Partition {
+    pub start: Offset,
+    pub open: Span,
+    pub producers: Producers,
+    pub tenure: Tenure,
+    /// Since this replica last read a checkpoint. It only ever tells the planner a rate.
+    #[serde(skip)]
+    pub bytes_taken: u64,
+}
+
+impl Partition {
+    /// A partition that is new, or has just moved here.
+    pub fn new(told: &PartitionBrief, passage: Option<&Passage>, now: Uptime) -> Self {
+        let handed_over = match passage {
+            Some(Passage::Arriving(producers)) => encoding::decode(producers).ok(),
+            Some(Passage::Leaving(_)) | None => None,
+        };
+        let mut producers: Producers = handed_over.unwrap_or_else(|| {
+            let mut unknown = Producers::default();
+            // The log that it first arrived in was lost, and its producers with it.
+            if told.tenure.moves > 0 {
+                unknown.forget_all();
+            }
+            unknown
+        });
+        producers.seen_at(now);
+        producers.change_leader();
+        // A hole since it arrived is left to `adopt`, which then forgets the producers.
+        let open = Span::empty(if told.tenure.moves > 0 { told.tenure.from } else { told.floor });
+        Self { start: told.start, open, producers, tenure: told.tenure, bytes_taken: 0 }
+    }
+}
+
+/// What one range holds of one partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub base: Offset,
+    pub end: Offset,
+    pub newest: Timestamp,
+}
+
+impl Span {
+    pub fn empty(at: Offset) -> Self {
+        Self { base: at, end: at, newest: Timestamp::MIN }
+    }
+}
