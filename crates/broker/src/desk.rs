@@ -8,21 +8,21 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use slab::Slab;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_local;
 use weir_cold::{ColdReader, ReaderId};
-use weir_node::{Event, Refusal, Reply, Request, View};
+use weir_node::{Event, Reply, Request, View};
 use weir_records::{Batch, Offset, PartitionId, RecordTime, Ticket, Timestamp};
 use weir_tier::History;
 use weir_wire::{Backend, ConnectionId};
 
-use crate::bundles::{Bundle, Bundles, Origin, Results};
+use crate::bundles::{Bundle, Bundles, Origin};
 use crate::mailbox::Mailbox;
 use crate::node_thread::{Input, NodeHandle};
+use crate::places::Places;
 use crate::{clock, nap};
 
 pub(crate) type Replies = Mailbox<(Ticket, Reply)>;
@@ -50,22 +50,7 @@ struct Shared {
     has_unposted: Notify,
     /// `has_unposted` has been notified since the last post.
     is_due: Cell<bool>,
-    places: RefCell<Slab<Place>>,
-}
-
-/// A place is freed only when its reply has come, so a ticket is never in use twice.
-enum Place {
-    Request(Awaited),
-    Bundle(Vec<Origin>),
-}
-
-#[derive(Default)]
-struct Awaited {
-    /// A produce's is here from the start, and is filled in as its bundles come back.
-    reply: Option<Reply>,
-    missing: usize,
-    waker: Option<Waker>,
-    is_abandoned: bool,
+    places: RefCell<Places>,
 }
 
 pub(crate) struct Answer {
@@ -82,17 +67,14 @@ impl Desk {
         Self { number, shared, view, cold }
     }
 
-    fn bundle(&self, key: usize, batches: Vec<(PartitionId, Batch)>) -> Awaited {
+    fn bundle(&self, key: usize, batches: Vec<(PartitionId, Batch)>) {
         let (view, mut bundles) = (&self.view.borrow().1, self.shared.bundles.borrow_mut());
-        let missing = batches.len();
         for (place, batch) in batches.into_iter().enumerate() {
             let origin = Origin { produce: key as u32, batch: place as u32 };
             // The node may hold a moving partition's batches, and no others should wait with them.
             let stays = !view.catalog.moves().contains_key(&batch.0);
             bundles.push(view.catalog.shard_of(batch.0).filter(|_| stays), batch, origin);
         }
-        let reply = Reply::Produced(vec![Err(Refusal::FateUnknown); missing]);
-        Awaited { reply: Some(reply), missing, ..Awaited::default() }
     }
 
     fn history(&self) -> Arc<History> {
@@ -106,7 +88,7 @@ async fn post_requests(desk: usize, shared: Rc<Shared>, node: NodeHandle) {
         shared.has_unposted.notified().await;
         let (mut unposted, mut places) = (shared.unposted.borrow_mut(), shared.places.borrow_mut());
         for Bundle { batches, origins, .. } in shared.bundles.borrow_mut().drain() {
-            let ticket = ticket(desk, places.insert(Place::Bundle(origins)));
+            let ticket = ticket(desk, places.await_bundle(origins));
             unposted.push(Input::Event(Event::Request(ticket, Request::Produce(batches))));
         }
         node.inbox.post(unposted.drain(..));
@@ -122,45 +104,7 @@ async fn deliver_replies(shared: Rc<Shared>, mailbox: Arc<Replies>) {
         let mut places = shared.places.borrow_mut();
         for (ticket, reply) in replies.drain(..) {
             let (_, key) = locate(ticket);
-            match (&mut places[key], reply) {
-                (Place::Bundle(origins), Reply::Produced(results)) => {
-                    let origins = std::mem::take(origins);
-                    places.remove(key);
-                    unbundle(&mut places, origins, results);
-                }
-                (_, reply) => deliver(&mut places, key, |whole| *whole = Some(reply)),
-            }
-        }
-    }
-}
-
-fn unbundle(places: &mut Slab<Place>, origins: Vec<Origin>, results: Results) {
-    for (origin, result) in origins.into_iter().zip(results) {
-        deliver(places, origin.produce as usize, |reply| {
-            if let Some(Reply::Produced(results)) = reply {
-                results[origin.batch as usize] = result;
-            }
-        });
-    }
-}
-
-/// Adds one missing part to a reply.
-fn deliver(places: &mut Slab<Place>, key: usize, add: impl FnOnce(&mut Option<Reply>)) {
-    let awaited = places[key].awaited();
-    add(&mut awaited.reply);
-    awaited.missing -= 1;
-    if awaited.missing == 0 && awaited.is_abandoned {
-        places.remove(key);
-    } else if let Some(waker) = awaited.waker.take_if(|_| awaited.missing == 0) {
-        waker.wake();
-    }
-}
-
-impl Place {
-    fn awaited(&mut self) -> &mut Awaited {
-        match self {
-            Self::Request(awaited) => awaited,
-            Self::Bundle(_) => unreachable!("a bundle is answered as the produce that it is"),
+            places.deliver(key, reply);
         }
     }
 }
@@ -181,15 +125,17 @@ impl Backend for Desk {
         nap::count_request();
         let mut places = self.shared.places.borrow_mut();
         let key = places.vacant_key();
-        let awaited = match request {
-            Request::Produce(batches) => self.bundle(key, batches),
+        match request {
+            Request::Produce(batches) => {
+                places.await_produce(batches.len());
+                self.bundle(key, batches);
+            }
             request => {
+                places.await_reply();
                 let event = Event::Request(ticket(self.number, key), request);
                 self.shared.unposted.borrow_mut().push(Input::Event(event));
-                Awaited { missing: 1, ..Awaited::default() }
             }
-        };
-        places.insert(Place::Request(awaited));
+        }
         if !self.shared.is_due.replace(true) {
             self.shared.has_unposted.notify_one();
         }
@@ -237,17 +183,7 @@ impl Future for Answer {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Reply> {
         let key = self.key.expect("not polled after it was ready");
-        let mut places = self.shared.places.borrow_mut();
-        let awaited = places[key].awaited();
-        if awaited.missing > 0 {
-            if !awaited.waker.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
-                awaited.waker = Some(context.waker().clone());
-            }
-            return Poll::Pending;
-        }
-        let reply = awaited.reply.take().expect("nothing is missing");
-        places.remove(key);
-        drop(places);
+        let reply = ready!(self.shared.places.borrow_mut().poll(key, context.waker()));
         self.key = None;
         Poll::Ready(reply)
     }
@@ -255,12 +191,8 @@ impl Future for Answer {
 
 impl Drop for Answer {
     fn drop(&mut self) {
-        let Some(key) = self.key else { return };
-        let mut places = self.shared.places.borrow_mut();
-        let awaited = places[key].awaited();
-        awaited.is_abandoned = true;
-        if awaited.missing == 0 {
-            places.remove(key);
+        if let Some(key) = self.key {
+            self.shared.places.borrow_mut().abandon(key);
         }
     }
 }

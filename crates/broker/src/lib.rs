@@ -28,6 +28,7 @@ mod node_thread;
 mod observe;
 mod overrides;
 mod peers;
+mod places;
 mod reference;
 mod security;
 mod settings;

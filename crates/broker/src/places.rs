@@ -1,0 +1,109 @@
+//! Where a desk's requests wait for their replies. A produce's reply is put together from the
+//! results of the bundles that its batches went in.
+//!
+//! Invariant: a place is freed only when its reply has come, so a ticket is never in use twice.
+
+use std::task::{Poll, Waker};
+
+use slab::Slab;
+use weir_node::{Refusal, Reply};
+
+use crate::bundles::{Origin, Results};
+
+#[derive(Default)]
+pub(crate) struct Places(Slab<Place>);
+
+enum Place {
+    Request(Awaited),
+    Bundle(Vec<Origin>),
+}
+
+#[derive(Default)]
+struct Awaited {
+    /// A produce's is here from the start, and is filled in as its bundles come back.
+    reply: Option<Reply>,
+    missing: usize,
+    waker: Option<Waker>,
+    is_abandoned: bool,
+}
+
+impl Places {
+    /// The key of the next place to be taken.
+    pub fn vacant_key(&self) -> usize {
+        self.0.vacant_key()
+    }
+
+    pub fn await_reply(&mut self) {
+        self.0.insert(Place::Request(Awaited { missing: 1, ..Awaited::default() }));
+    }
+
+    pub fn await_produce(&mut self, batches: usize) {
+        let reply = Some(Reply::Produced(vec![Err(Refusal::FateUnknown); batches]));
+        self.0.insert(Place::Request(Awaited { reply, missing: batches, ..Awaited::default() }));
+    }
+
+    pub fn await_bundle(&mut self, origins: Vec<Origin>) -> usize {
+        self.0.insert(Place::Bundle(origins))
+    }
+
+    pub fn deliver(&mut self, key: usize, reply: Reply) {
+        match (&mut self.0[key], reply) {
+            (Place::Bundle(origins), Reply::Produced(results)) => {
+                let origins = std::mem::take(origins);
+                self.0.remove(key);
+                self.unbundle(origins, results);
+            }
+            (_, reply) => self.add_part(key, |whole| *whole = Some(reply)),
+        }
+    }
+
+    /// Frees the place once it is ready.
+    pub fn poll(&mut self, key: usize, waker: &Waker) -> Poll<Reply> {
+        let awaited = self.awaited(key);
+        if awaited.missing > 0 {
+            if !awaited.waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
+                awaited.waker = Some(waker.clone());
+            }
+            return Poll::Pending;
+        }
+        let reply = awaited.reply.take().expect("nothing is missing");
+        self.0.remove(key);
+        Poll::Ready(reply)
+    }
+
+    pub fn abandon(&mut self, key: usize) {
+        let awaited = self.awaited(key);
+        awaited.is_abandoned = true;
+        if awaited.missing == 0 {
+            self.0.remove(key);
+        }
+    }
+
+    fn unbundle(&mut self, origins: Vec<Origin>, results: Results) {
+        for (origin, result) in origins.into_iter().zip(results) {
+            self.add_part(origin.produce as usize, |reply| {
+                if let Some(Reply::Produced(results)) = reply {
+                    results[origin.batch as usize] = result;
+                }
+            });
+        }
+    }
+
+    fn add_part(&mut self, key: usize, add: impl FnOnce(&mut Option<Reply>)) {
+        let awaited = self.awaited(key);
+        add(&mut awaited.reply);
+        awaited.missing -= 1;
+        if awaited.missing == 0 && awaited.is_abandoned {
+            self.0.remove(key);
+        } else if let Some(waker) = awaited.waker.take_if(|_| awaited.missing == 0) {
+            waker.wake();
+        }
+    }
+
+    fn awaited(&mut self, key: usize) -> &mut Awaited {
+        match &mut self.0[key] {
+            Place::Request(awaited) => awaited,
+            Place::Bundle(_) => unreachable!("a bundle is answered as the produce that it is"),
+        }
+    }
+}
