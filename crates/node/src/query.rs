@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use weir_catalog::Catalog;
-use weir_records::{LeaderEpoch, Moment, Offset, PartitionId, ShardId};
-use weir_shard::{Bounds, Limit, Loading, Shard, Tail};
+use weir_records::{LeaderEpoch, Limit, Moment, Offset, PartitionId, ShardId};
+use weir_shard::{Bounds, Loading, Shard, Tail};
 
 use crate::hosting::Hosts;
 use crate::{Fetch, FetchPartition, Fetched, Found, Lookup, Meters, Records, Refusal, Reply};

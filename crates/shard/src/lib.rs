@@ -27,7 +27,6 @@ pub use contents::Contents;
 pub use departures::{Departure, Departures};
 pub use intake::{Intake, Packed, Room};
 pub use read_back::ReadBack;
-pub use run::Limit;
 pub use sealer::{SealRules, SealStep, Sealer};
 pub use shard::{Applied, Range, Shard};
 pub use tail::{Loading, Tail};

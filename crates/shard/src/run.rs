@@ -6,7 +6,9 @@
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use weir_records::{BatchView, LeaderEpoch, Offset, RecordTime, Stripped, Timestamp, batches};
+use weir_records::{
+    BatchView, LeaderEpoch, Limit, Offset, RecordTime, Stripped, Timestamp, batches,
+};
 use weir_tier::Chunk;
 
 /// Chunks start small, for the many quiet partitions, and grow with the run.
@@ -23,33 +25,6 @@ pub(crate) struct Run {
     /// The same for the last full chunk, where a consumer at the tail often still is.
     earlier_rows: Vec<(Offset, usize)>,
     newest: Option<Timestamp>,
-}
-
-/// How much a read may return.
-#[derive(Clone, Copy, Debug)]
-pub struct Limit {
-    pub bytes: usize,
-    /// Return the first batch whatever its size, or the consumer would never get past it.
-    pub at_least_one: bool,
-}
-
-impl Limit {
-    /// The longest front part of `bytes` that holds whole batches and fits.
-    fn take(&mut self, bytes: &[u8]) -> usize {
-        let mut size = bytes.len();
-        if size > self.bytes {
-            size = 0;
-            for batch in batches(bytes) {
-                let end = size + batch.bytes().len();
-                if end > self.bytes && !(size == 0 && self.at_least_one) {
-                    break;
-                }
-                size = end;
-            }
-        }
-        *self = Self { bytes: self.bytes.saturating_sub(size), at_least_one: false };
-        size
-    }
 }
 
 impl Run {

@@ -7,10 +7,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use weir_records::{LogIndex, Moment, Offset, PartitionId, RecordTime, Stripped, Term, Timestamp};
+use weir_records::{
+    Limit, LogIndex, Moment, Offset, PartitionId, RecordTime, Stripped, Term, Timestamp,
+};
 
 use crate::run::Run;
-use crate::{Contents, Limit, ReadBack, Records, Shard, Verdict};
+use crate::{Contents, ReadBack, Records, Shard, Verdict};
 
 /// A closed range is dropped once nobody has read it for this long. Until then, consumers that
 /// were a little behind at the cut need not go to the disk or the bucket.

@@ -6,7 +6,7 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use tokio::time::sleep_until;
-use weir_records::batches;
+use weir_records::Limit;
 
 use super::{Limits, Part, take_warm, warm};
 use crate::Backend;
@@ -89,17 +89,8 @@ impl Allowance<'_> {
         let mut left = served.asked.max_bytes.min(self.left());
         for mut piece in records.into_iter().flatten() {
             let whole = piece.len();
-            if whole > left {
-                let mut fitting = 0;
-                for size in batches(&piece).map(|batch| batch.bytes().len()) {
-                    if fitting + size > left && self.taken + fitting > 0 {
-                        break;
-                    }
-                    fitting += size;
-                }
-                piece.truncate(fitting);
-            }
-            let size = piece.len();
+            let size = Limit { bytes: left, at_least_one: self.taken == 0 }.take(&piece);
+            piece.truncate(size);
             left = left.saturating_sub(size);
             self.taken += size;
             served.records.extend((size > 0).then_some(piece));
