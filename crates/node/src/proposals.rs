@@ -66,6 +66,8 @@ struct Pending {
     offered_to: Option<Term>,
     send_at: Moment,
     deadline: Moment,
+    /// It may have been applied unseen. So it keeps its term, and expires with its fate unknown.
+    is_lost_track_of: bool,
 }
 
 impl Proposals {
@@ -88,7 +90,14 @@ impl Proposals {
         // A seed is granted only once, so its claim must not be given up while it may yet succeed.
         let deadline =
             if matches!(purpose, Purpose::Seed(_)) { Moment::NEVER } else { now + PATIENCE };
-        let pending = Pending { entry, purpose, offered_to: None, send_at: now, deadline };
+        let pending = Pending {
+            entry,
+            purpose,
+            offered_to: None,
+            send_at: now,
+            deadline,
+            is_lost_track_of: false,
+        };
         self.pending.insert(id.number, pending);
     }
 
@@ -112,8 +121,7 @@ impl Proposals {
     /// An entry of `term` was applied, so nothing more of any earlier term will be.
     pub fn reached(&mut self, term: Term) {
         self.reached = term;
-        // One of which we have lost track keeps its term, and expires with its fate unknown.
-        for pending in self.pending.values_mut().filter(|p| p.deadline > Moment::START) {
+        for pending in self.pending.values_mut().filter(|p| !p.is_lost_track_of) {
             if pending.offered_to.take_if(|offered| *offered < term).is_some() {
                 pending.send_at = Moment::START;
             }
@@ -128,18 +136,16 @@ impl Proposals {
     /// A checkpoint took the place of entries that may have held our proposals.
     pub fn lose_track(&mut self) {
         for pending in self.pending.values_mut().filter(|pending| pending.offered_to.is_some()) {
-            pending.deadline = Moment::START;
+            pending.is_lost_track_of = true;
         }
     }
 
     pub fn expire(&mut self, now: Moment) -> impl Iterator<Item = (Purpose, Refusal)> {
-        self.pending.extract_if(.., move |_, pending| now >= pending.deadline).map(
-            |(_, pending)| {
-                let refusal =
-                    pending.offered_to.map_or(Refusal::NoMajority, |_| Refusal::FateUnknown);
-                (pending.purpose, refusal)
-            },
-        )
+        let is_over = move |_: &u64, it: &mut Pending| it.is_lost_track_of || now >= it.deadline;
+        self.pending.extract_if(.., is_over).map(|(_, pending)| {
+            let refusal = pending.offered_to.map_or(Refusal::NoMajority, |_| Refusal::FateUnknown);
+            (pending.purpose, refusal)
+        })
     }
 }
 
