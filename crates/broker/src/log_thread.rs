@@ -4,7 +4,7 @@
 //! with one write. So the slower the disk, the more each fsync carries.
 
 use std::io;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 
 use weir_log::{Log, LogError};
 use weir_node::{Event, Flush};
@@ -27,8 +27,13 @@ pub(crate) fn spawn(log: Log, node: NodeHandle) -> io::Result<Sender<Flush>> {
 
 fn run(mut log: Log, flushes: &Receiver<Flush>, node: &NodeHandle) -> Result<(), LogError> {
     loop {
-        let first = if log.tidy()? { flushes.try_recv().ok() } else { flushes.recv().ok() };
-        let Some(mut all) = first else { continue };
+        let first =
+            if log.tidy()? { flushes.try_recv() } else { flushes.recv().map_err(From::from) };
+        let mut all = match first {
+            Ok(flush) => flush,
+            Err(TryRecvError::Empty) => continue,
+            Err(TryRecvError::Disconnected) => return Ok(()),
+        };
         for flush in flushes.try_iter() {
             all.id = flush.id;
             all.changes.extend(flush.changes);
