@@ -200,10 +200,6 @@ impl Catalog {
         matches!(self.writes, Writes::Allowed(since) if since <= self.archive.through)
     }
 
-    pub fn awaits_resume(&self) -> bool {
-        matches!(self.writes, Writes::AwaitResume { .. })
-    }
-
     /// The generation that has taken this cluster's bucket over, if one has.
     pub fn fenced_by(&self) -> Option<Generation> {
         match self.writes {
