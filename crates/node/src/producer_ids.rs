@@ -30,7 +30,7 @@ impl ProducerIds {
         starts
     }
 
-    /// `None` if the catalog did not answer.
+    /// `None` if the catalog did not answer, or had no room. Either way the client should retry.
     pub fn reserved(&mut self, block: Option<Range<u64>>, out: &mut Output) {
         self.reserving = false;
         match block {

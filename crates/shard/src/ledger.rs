@@ -153,6 +153,7 @@ impl Ledger {
     /// Ends the open range at `index`, and says what it holds.
     pub fn cut(&mut self, index: LogIndex, age: Duration) -> FxHashMap<PartitionId, Span> {
         self.records_at_cuts.push_back((index, self.records));
+        // Rounding down only keeps producers for longer, and their number has a bound of its own.
         self.uptime.0 = self.uptime.0.saturating_add(age.as_secs().min(3600) as u32);
         self.forget_old_producers();
 

@@ -56,7 +56,7 @@ enum Command {
     /// Run a broker that answers at once and stores nothing, as the floor for benchmarks
     #[command(after_help = "Example:\n  weir null-broker --brokers 9")]
     NullBroker(weir_load::null_broker::Args),
-    /// Audit a bucket, with no broker running
+    /// Audit a bucket, whether or not brokers are running
     #[command(after_help = "Example:\n  weir verify --config broker.toml")]
     Verify(verify::Args),
     /// Begin a new, read-only cluster from a bucket alone. Run it once, in place of `found`
