@@ -37,6 +37,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 
 - [Placement](placement.md): repair, joining, draining and even load.
 - [Moving partitions](moving-partitions.md): seal first, then hand over.
+- [Scale](scale.md): floods, a thousand consumers, ninety brokers, and the limits at ten times Quillmark.
 - [Security](security.md): one secret, and a login before the request loop.
 - [Observability](observability.md): latency and lag, without slowing the node.
 

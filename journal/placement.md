@@ -61,6 +61,6 @@ minutes) and above `balance.above` (5 MB/s), and end below 1.12. A partition mov
 ends well below where its source began, so one giant partition is not passed around. In the planner's
 test, nine brokers with ten shards and 4,000 partitions start above 1.6 times the mean and are under
 1.25 within five minutes of the first move, with no partition moved twice. These thresholds were
-chosen by reasoning, not tuned against traffic whose hot spots move.
+chosen by reasoning, not tuned against traffic whose hot spots move. [Scale](scale.md) later tried them on it.
 
 Consumer groups stay on the shards that the cluster was founded with. Moving them is not built.
