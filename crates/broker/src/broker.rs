@@ -37,7 +37,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let background = threads::pool("background", 2, 3)?;
     let cold_threads = threads::pool("cold", 2, 10)?;
     let login_threads = threads::pool("logins", 2, 3)?;
-    let _entered = background.enter();
+    let entered = background.enter();
 
     let (me, life) = (BrokerId(settings.id), Life(rand::random()));
     let (log, recovered) = founding::open_log(settings, life)?;
@@ -86,7 +86,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         background: background.handle().clone(),
     };
     let (join, to_node) = (settings.join.clone(), handle.clone());
-    threads::pinned("node".into(), None, move || async move {
+    threads::dedicated("node".into(), None, move || async move {
         let listener = TcpListener::from_std(peer_listener).expect("this thread has a reactor");
         let peers = Peers::start(me, own_address, listener, join, trust, to_node.clone());
         NodeThread::new(to_node, outlets, peers).run(node, clock).await;
@@ -112,7 +112,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         }
     });
     // The other threads still use these, and end with the process.
-    drop(_entered);
+    drop(entered);
     std::mem::forget((background, cold_threads, login_threads));
     outcome
 }

@@ -80,7 +80,7 @@ impl ClientThreads {
         let (number, replies) = (desks.len(), Arc::<Replies>::default());
         desks.push(replies.clone());
         let Self { node, cold, wire, nap, .. } = self.clone();
-        threads::pinned(format!("{name}-{}", number / 2), Some(nap), move || {
+        threads::dedicated(format!("{name}-{}", number / 2), Some(nap), move || {
             main(Wire::new(Desk::open(number, node, replies, cold), wire))
         })
     }

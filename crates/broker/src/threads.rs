@@ -8,7 +8,7 @@ use tokio::task::LocalSet;
 use crate::nap::Nap;
 
 /// A thread on the acknowledgement path. Its tasks never move, so they share without locks.
-pub(crate) fn pinned<F: Future<Output = ()>>(
+pub(crate) fn dedicated<F: Future<Output = ()>>(
     name: String,
     nap: Option<Nap>,
     main: impl FnOnce() -> F + Send + 'static,
