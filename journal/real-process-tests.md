@@ -57,9 +57,11 @@ No test lost, duplicated or altered an acknowledged record.
 - 200 groups replayed 78 MB/s through 32 MB of `cold.memory`; the slowest kept 99% of its pace. The process grew by
   84 MB. The excess was traced later: see `cold-reads.md`.
 
-## Seen and left
+## Seen, and mended later
 
 - A batch larger than 88% of its shard's quota is refused as "log full" for ever, and no trouble says why. It took
-  12 shards in 16 MiB to get there.
+  12 shards in 16 MiB to get there. It is now refused at once, as too large.
 - After `log.capacity` was lowered from 256 to 64 MiB on a log that held 100 MB, two disks still took 71 MB.
+  The log now shrinks without waiting for writes.
 - Brokers that are all told to stop hand their shards to one another, six terms in 30 ms, until they exit.
+  One that is stopping no longer takes over.

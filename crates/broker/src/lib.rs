@@ -1,9 +1,10 @@
 //! A broker process: the threads, sockets, disk and bucket around one [`weir_node::Node`].
 //!
 //! ```text
-//! clients (n threads) ──► node (1 thread, with the peers' sockets) ──► log (1 thread)
-//!    │                       │
-//!    └► cold reads           └► background: uploads, log reads, the keeper, the admin port
+//! clients (n pairs of threads) ──► node (1 thread, with the peers' sockets) ──► log (1 thread)
+//!    │                                │
+//!    ├► cold reads                    └► background: uploads, log reads, keeper, admin port
+//!    └► logins
 //! ```
 //!
 //! Nothing here decides anything that a promise depends on. It only carries events to the node and
