@@ -27,7 +27,10 @@ pub struct Consumer<S> {
 impl Api {
     pub(super) fn is_a_consumers(self) -> bool {
         use Api::*;
-        matches!(self, Fetch | ListOffsets | JoinGroup | Heartbeat | OffsetCommit | OffsetFetch)
+        matches!(
+            self,
+            Fetch | ListOffsets | JoinGroup | SyncGroup | Heartbeat | OffsetCommit | OffsetFetch
+        )
     }
 }
 
