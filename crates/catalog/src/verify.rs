@@ -5,7 +5,7 @@
 
 use serde::Serialize;
 use weir_records::{ClusterId, Generation};
-use weir_tier::{Audit, Bucket, Judge, OBJECTS, ObjectKey, Verdict, audit, retry};
+use weir_tier::{Audit, Bucket, Judge, OBJECTS, ObjectKey, ReadFailure, Verdict, audit, retry};
 
 use crate::archive::{Archive, read_catalog};
 use crate::{ArchiveError, Catalog, SlotNumber};
@@ -126,6 +126,9 @@ async fn find_orphans(
                         report.orphan_keys.push(listed.key.clone());
                     }
                 }
+                // The audit has read every index object that is needed. Any other may be gone
+                // already, since a sweep deletes first and tells the catalog afterwards.
+                Err(ReadFailure::Missing(_)) => {}
                 Err(failure) => report.note(failure),
             }
         }

@@ -1,3 +1,6 @@
+use std::time::Duration;
+
+use tokio::time::sleep;
 use weir_catalog::{Command, verify};
 use weir_tier::MemoryBucket;
 
@@ -46,4 +49,20 @@ async fn every_object_that_matters_is_named_when_it_is_damaged() {
 #[tokio::test(start_paused = true)]
 async fn an_empty_bucket_is_not_sound() {
     assert!(!verify(&MemoryBucket::new(1), |_| ()).await.is_sound());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_object_that_a_sweep_has_deleted_and_not_yet_recorded_is_not_missed() {
+    let (cluster, _) = sealed(10).await;
+    let keeper = cluster.keeper();
+    sleep(Duration::from_secs(1)).await;
+    cluster.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    sleep(Duration::from_secs(1)).await;
+    drop(keeper);
+
+    // What is left under them stands for orphans, and for PUTs that landed late.
+    let swept = cluster.keys(".index");
+    assert!(!swept.is_empty());
+    swept.iter().for_each(|key| cluster.bucket.replace(key, None));
+    assert_eq!(verify(&cluster.bucket, |_| {}).await.problems, [""; 0]);
 }
