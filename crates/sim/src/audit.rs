@@ -3,6 +3,7 @@
 
 use std::rc::Rc;
 
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use weir_catalog::{Command, verify};
 use weir_records::{LogId, PartitionId};
@@ -11,9 +12,12 @@ use crate::clients::{admin, consumer, member, producer};
 use crate::world::{PATIENCE, World};
 use crate::{disaster, faults, storm};
 
-pub async fn conclude(world: &Rc<World>) {
+pub async fn conclude(world: &Rc<World>, members: &[JoinHandle<()>]) {
     world.is_closing.set(true);
     faults::calm(world);
+    // A member may commit as it leaves, and that too must be sealed before the last restore.
+    let have_left = async || members.iter().all(JoinHandle::is_finished).then_some(());
+    world.eventually("every member has stopped", have_left).await;
     audit(world).await;
     if world.plan.ends_in_a_restore {
         // All was sealed, so the oracle forgives nothing (P2).

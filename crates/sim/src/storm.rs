@@ -17,7 +17,7 @@ pub async fn play(world: Rc<World>) {
     let (brokers, shards) = (world.plan.brokers, world.plan.shards);
     let founding = Founding { cluster: ClusterId(1), brokers, shards, replicas: 3 };
     Cluster::begin(&world, &Catalog::found(founding));
-    clients::start(&world);
+    let members = clients::start(&world);
     for &act in &world.plan.acts {
         world.note(format_args!("ACT {act:?}"));
         match act {
@@ -32,7 +32,7 @@ pub async fn play(world: Rc<World>) {
             Act::Revive => disaster::revive(&world).await,
         }
     }
-    audit::conclude(&world).await;
+    audit::conclude(&world, &members).await;
 }
 
 pub async fn recover(world: &Rc<World>) {

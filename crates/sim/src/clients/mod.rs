@@ -11,7 +11,7 @@ pub mod producer;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::task::spawn_local;
+use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::timeout;
 use weir_catalog::Catalog;
 use weir_records::{PartitionId, ShardId};
@@ -22,7 +22,8 @@ use crate::world::World;
 
 const GIVE_UP_AFTER: Duration = Duration::from_millis(1500);
 
-pub fn start(world: &Rc<World>) {
+/// Returns the groups' members.
+pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
     spawn_local(admin::run(world.clone()));
     spawn_local(producer::plain(world.clone()));
     spawn_local(consumer::search(world.clone()));
@@ -30,9 +31,8 @@ pub fn start(world: &Rc<World>) {
         spawn_local(producer::idempotent(world.clone()));
         spawn_local(consumer::run(world.clone()));
     }
-    for _ in 0..world.dice.within(1..=3) {
-        spawn_local(member::run(world.clone(), world.dice.pick(&member::GROUPS)));
-    }
+    let member = |_| spawn_local(member::run(world.clone(), world.dice.pick(&member::GROUPS)));
+    (0..world.dice.within(1..=3)).map(member).collect()
 }
 
 /// A producer that nobody has told about the restore.
