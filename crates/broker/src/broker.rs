@@ -93,11 +93,6 @@ pub fn run(settings: &Settings) -> Result<()> {
     })?;
 
     background.spawn(keeper::run(me, handle.clone(), bucket, keeper_config(settings)));
-    #[cfg(target_os = "linux")]
-    background.spawn(crate::affinity::keep_to(
-        settings.tuning.processors.clone(),
-        settings.tuning.keep_apart.clone(),
-    ));
     background.spawn(troubles::log(me, handle.clone()));
     background.spawn(watch_cold_reads(me, handle.clone(), cold, settings.seal.interval));
     let routes = security::guard(admin::routes(handle.clone()).merge(observed), settings.secret()?);

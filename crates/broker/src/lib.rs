@@ -11,8 +11,6 @@
 //! does what the node's outbox says.
 
 mod admin;
-#[cfg(target_os = "linux")]
-mod affinity;
 mod broker;
 mod bundles;
 mod changes;

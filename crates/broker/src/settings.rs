@@ -125,11 +125,6 @@ pub struct Logging {
 pub struct Tuning {
     /// Threads for producers, and as many for consumers. By default a quarter of the cores, at most 4.
     pub client_threads: u8,
-    /// Processors that a busy broker keeps to, on Linux: one for each thread of producers, and one
-    /// or more for the rest. For brokers that share a machine. `weir dev` chooses them if it can.
-    pub processors: Vec<usize>,
-    /// The kinds of thread that each get a processor to themselves while they are busy, on Linux.
-    pub keep_apart: Vec<String>,
     /// A busy client thread looks at its sockets at most this often.
     #[serde(with = "humantime_serde")]
     pub client_nap: Duration,
@@ -187,8 +182,6 @@ impl Default for Tuning {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             client_threads: (cores / 4).clamp(1, 4) as u8,
-            processors: Vec::new(),
-            keep_apart: vec!["log".into(), "node".into(), "consumers".into()],
             client_nap: Duration::from_micros(500),
             entry_pace: Duration::from_micros(900),
             fetch_pace: Duration::from_millis(6),

@@ -97,24 +97,12 @@ impl Layout {
             own.set("kafka.listen", self.address(Block::Kafka, id).to_string())?;
             own.set("peer.listen", self.address(Block::Peer, id).to_string())?;
             own.set("admin.listen", self.address(Block::Admin, id).to_string())?;
-            if !assignments.iter().any(|assignment| assignment.starts_with("tuning.processors")) {
-                let producers = own.settings()?.tuning.client_threads;
-                own.set("tuning.processors", self.processors(id, producers.into()))?;
-            }
             let settings = own.settings()?;
             settings.check()?;
             std::fs::write(self.config(id), own.to_toml())?;
             Ok(settings)
         };
         (0..self.brokers).map(write).collect()
-    }
-
-    /// None unless every broker can have its own, with a third of the machine left for clients.
-    fn processors(&self, id: u16, client_threads: usize) -> Vec<i64> {
-        let (usable, brokers) = (usable_processors(), usize::from(self.brokers));
-        let each = (usable.len() * 2 / 3 / brokers).min(2 * client_threads + 2);
-        let own = usable.into_iter().skip(usize::from(id) * each).take(each);
-        own.filter(|_| each > client_threads).map(|processor| processor as i64).collect()
     }
 
     fn defaults(&self) -> Result<Overrides> {
@@ -166,18 +154,6 @@ impl Layout {
     fn block_size(&self) -> u16 {
         self.brokers.max(Settings::PEER_PORT - Settings::KAFKA_PORT)
     }
-}
-
-#[cfg(target_os = "linux")]
-fn usable_processors() -> Vec<usize> {
-    use rustix::thread::{CpuSet, sched_getaffinity};
-    let allowed = sched_getaffinity(None).unwrap_or_default();
-    (0..CpuSet::MAX_CPU).filter(|&processor| allowed.is_set(processor)).collect()
-}
-
-#[cfg(not(target_os = "linux"))]
-fn usable_processors() -> Vec<usize> {
-    Vec::new()
 }
 
 fn weir(arguments: &[&str]) -> Result<Vec<String>> {
