@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 /// A nap must gather this many requests, on average, to be worth its delay.
-const WORTHWHILE: f32 = 2.0;
+const WORTHWHILE: f32 = 1.0;
 /// The rate of requests is averaged over about this many naps.
 const AVERAGED_OVER: f32 = 16.0;
 

@@ -252,7 +252,9 @@ impl Host {
             let Some(packed) = self.intake.pack(cx.now, fullness, self.quota) else { break };
             lead.confirmations.ask(&mut self.replica);
             self.has_news |= self.unsealed_bytes() == 0;
-            self.next_entry_at = cx.now + cx.config.entry_pace;
+            // A producer that waits for each acknowledgement has nobody to share an entry with.
+            let is_shared = packed.askers.len() > 1;
+            self.next_entry_at = cx.now + cx.config.entry_pace * u32::from(is_shared);
 
             let (bytes, askers) = (packed.data.len() as u64, packed.askers);
             let proposed = Proposed { since: packed.since, at: cx.now };
