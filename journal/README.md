@@ -14,9 +14,12 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [The Raft library](raft-library.md): why raft-rs, and how little of it is used.
 - [Rejoining](rejoining.md): how an old or empty disk earns its vote again.
 - [One log per broker](one-log-per-broker.md): one fsync for all replicas.
-- [the-produce-path.md](the-produce-path.md): what made a small produce cheap, and why threads are not tied to processors.
-- [overload.md](overload.md): how a slow disk became a storm of elections, and what stops that.
 - [A manifest in every write](a-manifest-in-every-write.md): recovery that replays nothing.
+
+## Speed
+
+- [Making a small produce cheap](the-produce-path.md): naps, bundles and stripped headers, and why threads are not tied to processors.
+- [Staying calm when every disk is slow](overload.md): how a slow disk became a storm of elections, and what stops that.
 
 ## The bucket
 
