@@ -55,7 +55,7 @@ That is 3 GB/s, 90 brokers, 40,000 partitions, 400,000 vans, 3,000 hubs and 12,0
 | limit | why | what would lift it |
 |---|---|---|
 | Requests for each record | A hub's 40 partitions lie on 9 brokers today, and would lie on 32. Its requests would be three times as many and a third as full. A group's 20 partitions go from 9 fetches to 18. | Placing a topic's partitions on few shards, not on all; or a longer linger. |
-| The hottest partition | Under Zipf 0.8 it has 2.6% of all traffic, 79 MB/s, where a broker's share is 33. Its 10,000 vans are also more than the 8,192 producers that can move with it. | Nothing in a broker: the topic needs a better key. |
+| The hottest partition | Under Zipf 0.8 it has 2.7% of all traffic, 81 MB/s, where a broker's share is 33. Its 10,000 vans are also more than the 8,192 producers that can move with it. | Nothing in a broker: the topic needs a better key. |
 | Uploads share the network with replication | A range goes up as fast as it can, in up to twelve PUTs. Loopback cannot show what that does to acks on a link that is nearly full, at any size of cluster. | Pacing an upload over part of the time that its range took to fill. |
 | The catalog, which every broker holds | Its seals come ten times as fast, each with an extent for every partition, and one keeper archives, folds and deletes for all. | Folding in the shards' leaders, so that the catalog has only roots. |
 | Groups stay on the founding shards | A cluster that grew from 10 shards has 1,200 groups on each of those. | Moving groups, as partitions move. |
