@@ -54,10 +54,12 @@ impl Replica {
             && self.leadership.as_ref().is_some_and(|leadership| store.commit >= leadership.first)
     }
 
+    /// A voter needs room for the entries that will empty the log, or they may never commit.
     fn next_to_promote(&self, present: &Membership) -> Option<BrokerId> {
+        let has_room = |quota: u64| self.store().space.used() <= quota - quota / 20;
         self.wanted.voters.intersection(&present.learners).copied().find(|&learner| {
-            let may_vote = self.follower(learner).is_some_and(|follower| follower.may_vote);
-            may_vote && self.is_live(learner) && self.keeps_up(learner)
+            let is_fit = self.follower(learner).is_some_and(|it| it.may_vote && has_room(it.quota));
+            is_fit && self.is_live(learner) && self.keeps_up(learner)
         })
     }
 

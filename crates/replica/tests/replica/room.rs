@@ -2,7 +2,7 @@
 
 use weir_replica::Trouble;
 
-use crate::cluster::{A, B, C, Cluster, QUOTA};
+use crate::cluster::{A, B, C, Cluster, D, QUOTA, id, membership};
 
 #[test]
 fn a_leader_refuses_entries_rather_than_exceed_its_quota_and_can_still_be_replaced() {
@@ -61,6 +61,23 @@ fn a_voter_that_was_silent_has_room_for_all_that_the_leader_took_meanwhile() {
     cluster.kill(B);
     cluster.run(1000);
     cluster.commit(10);
+}
+
+#[test]
+fn a_learner_whose_quota_the_log_would_fill_is_promoted_only_once_that_has_shrunk() {
+    let mut cluster = Cluster::new(1, 4, &[A, B, C]);
+    cluster.replica(D).set_quota(QUOTA / 4);
+    cluster.commit(10);
+    while cluster.replica(A).fullness() < 0.238 {
+        cluster.commit(10);
+    }
+    cluster.want(membership(&[A, B, D], &[]));
+    let is_promoted =
+        |cluster: &mut Cluster| cluster.replica(A).membership().voters.contains(&id(D));
+    cluster.run(1000);
+    assert!(!is_promoted(&mut cluster));
+    cluster.truncate(A);
+    cluster.run_until(1000, is_promoted);
 }
 
 #[test]
