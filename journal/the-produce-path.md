@@ -25,6 +25,11 @@ generator as much again: 14 cores and a p99 of 9.2 ms before any record is store
 With these, full `peak` runs with every record checked, at a p99 of 30 to 60 ms on that machine. The brokers take 14
 cores and the generator 10, and the generator's own lag is 7 to 12 ms of that p99.
 
+**Compressed batches** are inflated to be validated, on the producers' thread. For a batch of two records that took
+12.2 µs under zstd, nearly all of it to make a context: 1.6 cores a broker at `peak`. With one context for each thread it
+takes 0.4 to 0.7 µs. gzip went from 6.5 to 2.4 µs with the `zlib-rs` back end. lz4 takes 2.1 and snappy 0.3
+(`records/examples/validate.rs`, on the Xeon).
+
 ## What lost
 
 **Tying threads to processors.** With 22 of 32 processors busy, threads waited for one about 15% of the time, in

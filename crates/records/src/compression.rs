@@ -3,12 +3,17 @@
 //! Invariant: no input makes a decoder produce much more than `INFLATED_LIMIT`.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::io::{Read, Write};
+
+use zstd::zstd_safe::{DCtx, ResetDirective};
 
 use crate::BadBatch;
 
 /// Consumers must inflate whatever is accepted, so this protects them as well as the broker.
 const INFLATED_LIMIT: usize = 64 << 20;
+/// A context keeps the window of the last frame, which a producer can make 128 MiB.
+const LARGEST_SPARE_CONTEXT: usize = 16 << 20;
 
 /// The Java client wraps snappy blocks in a frame of its own: this, then two version numbers.
 const JAVA_SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
@@ -33,7 +38,7 @@ impl Compression {
             Self::Gzip => read_capped(flate2::bufread::MultiGzDecoder::new(packed)),
             Self::Snappy => inflate_snappy(packed),
             Self::Lz4 => read_capped(lz4_flex::frame::FrameDecoder::new(packed)),
-            Self::Zstd => read_capped(zstd::Decoder::with_buffer(packed).map_err(unreadable)?),
+            Self::Zstd => inflate_zstd(packed),
         };
         inflated.map(Cow::Owned)
     }
@@ -58,12 +63,22 @@ impl Compression {
 }
 
 fn read_capped(decoder: impl Read) -> Result<Vec<u8>, BadBatch> {
-    let mut inflated = Vec::new();
+    let mut inflated = Vec::with_capacity(1024);
     decoder.take(INFLATED_LIMIT as u64 + 1).read_to_end(&mut inflated).map_err(unreadable)?;
     if inflated.len() > INFLATED_LIMIT {
         return Err(BadBatch::InflatesTooFar);
     }
     Ok(inflated)
+}
+
+/// Making a context costs ten times as much as inflating a small batch, so each thread keeps one.
+fn inflate_zstd(packed: &[u8]) -> Result<Vec<u8>, BadBatch> {
+    thread_local!(static SPARE: Cell<Option<DCtx<'static>>> = const { Cell::new(None) });
+    let mut context = SPARE.take().unwrap_or_default();
+    context.reset(ResetDirective::SessionOnly).map_err(unreadable)?;
+    let inflated = read_capped(zstd::Decoder::with_context(packed, &mut context));
+    SPARE.set(Some(context).filter(|context| context.sizeof() <= LARGEST_SPARE_CONTEXT));
+    inflated
 }
 
 fn inflate_snappy(packed: &[u8]) -> Result<Vec<u8>, BadBatch> {

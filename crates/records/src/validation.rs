@@ -149,6 +149,15 @@ mod tests {
     }
 
     #[test]
+    fn a_batch_that_is_cut_short_leaves_nothing_behind_for_the_next() {
+        for compression in Compression::ALL {
+            let whole = scans(compression);
+            assert!(validate_forged(whole[..whole.len() - 9].to_vec()).is_err());
+            assert!(validate_forged(whole).is_ok());
+        }
+    }
+
+    #[test]
     fn a_decompression_bomb_is_refused() {
         let zeros = vec![0; 65 << 20];
         for compression in [Compression::Gzip, Compression::Lz4, Compression::Zstd] {
