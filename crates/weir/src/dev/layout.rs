@@ -106,12 +106,14 @@ impl Layout {
     }
 
     fn defaults(&self) -> Result<Overrides> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from) as i64;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        // The brokers share this machine with each other, the bucket and the clients.
+        let client_threads = cores.div_ceil(6 * usize::from(self.brokers)).min(4);
         let mut defaults = Overrides::default();
         defaults.set("log.capacity", "4GB")?;
         defaults.set("seal.interval", "5s")?;
         defaults.set("topics.auto_create", true)?;
-        defaults.set("tuning.client_threads", (cores / 4 / i64::from(self.brokers)).clamp(1, 4))?;
+        defaults.set("tuning.client_threads", client_threads as i64)?;
         defaults.set("bucket.name", BUCKET)?;
         defaults.set("bucket.access_key", ACCESS_KEY)?;
         defaults.set("bucket.secret_key", SECRET_KEY)?;
