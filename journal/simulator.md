@@ -12,9 +12,18 @@ promise is a panic. A seed simulates about 15 s and takes 105 to 130 ms of one c
 
 ## Counts
 
-About 45,000 runs went into finding the bugs below. After the last fix, 15,000 fresh seeds (from 200,000) ran and 1 failed:
-62 simulated hours, 378,319 faults, 28,351 harmed disks, 7,448 restores and revivals,
-5,904,001 acknowledged batches and 979,591 cold reads. The goal of 100,000 seeds on one commit is still open.
+About 45,000 runs went into finding the first twelve bugs below. Then came longer runs of fresh seeds:
+
+| commit | seeds | of them `--reshaping` | failed |
+|---|---|---|---|
+| 55b436c | 15,000 | | 1: the epoch |
+| three between | 40,000 | 10,000 | 4: the tombstone, the stale alarm, the missing vote, and a wrong check |
+| 86b80a9 | 100,000 | 20,000 | 7: the full learners, `verify` twice, and a wrong check four times |
+| 87e2359, with all of these fixed | 24,000 | 8,000 | 0 |
+
+The 100,000 came to 427 simulated hours, 2,568,759 faults, 171,022 harmed disks, 50,098 restores and revivals, 157,291 moved
+partitions, 42,034,501 acknowledged batches and 6,922,401 cold reads. No acknowledged record was lost in them. Three of the five
+bugs after the epoch, the worst included, were met only with `--reshaping`, which had about a fifth of the seeds. It deserves more.
 
 ## Bugs
 
@@ -32,9 +41,31 @@ About 45,000 runs went into finding the bugs below. After the last fix, 15,000 f
 | A range that was read back stayed 250 ms whatever its size, so a backlog drained at four ranges a second. | the stay follows the size |
 | The sealer waited in one line with consumers for its read-backs, so a backlog that was being read did not drain. | the sealer goes first |
 | A shard added after a restore began at epoch 1, and could get a partition that had had a higher one. | it begins with the others |
+| Seed 212030: a partition was added on a revived shard, lost by a restore, and added again on a shard that had never been revived. Its epoch fell. | a restore starts every shard above the highest incarnation |
+| **Acknowledged records were lost with one bad disk.** A voter was rolled back to before a change of members. Of the two others that it knew, one had missed the change, and the other had been removed and said that it had no log. The three elected a leader. | a dropped log leaves a tombstone |
+| An upload failed, and an earlier leader's sealed its range. The idle shard said for ever that it could not seal. | the error goes with its range |
+| A voter that had lost its log, and was no longer wanted, started no replica. An election needed its vote. | a log without a leader awaits all its voters |
+| A shard with a backlog moved to two brokers with smaller quotas. They became its majority with no room for the brief that would free them. | promote only below 95% of the learner's quota |
+| `verify` called a bucket damaged whose keeper had stopped between a sweep's deletions and their record. | only a needed index object can be missing |
 
 A seed gives another run after any change to the broker, so `tests/regressions.rs` keeps situations and not seeds. Each was
-seen to fail with its fix taken out. The third, fifth and last bugs have no test of their own.
+seen to fail with its fix taken out. The third, the fifth and those from the twelfth on are tested in their own crates instead,
+but for the stale alarm, which has no test. The test of the missing vote shows only that the voter is asked for.
+
+**The tombstone.** We reasoned about two cheaper fixes. Dropping a log only once every voter has its removal fails when the
+laggard was itself removed earlier. Waiting also for the brokers that the catalog wants fails when the catalog has moved on again.
+So the broker keeps the committed position at which it was dismissed. A log that reaches it holds the removal, and so names the new voters.
+
+**A restore against busy survivors** had lost the race for a slot for 93 simulated seconds. Catching up between tries is no bound: a
+survivor that is nearer to the bucket still wins every time. Now a restore that loses leaves a notice, for which the keeper looks
+before every 16th slot. The test of that still hung, because listing the slots went on until a page was empty, and a busy
+keeper never let one be. A short page now ends a listing.
+
+**Two checks were wrong.** One demanded repair with one voter dead and another's disk rotten, where P9 promises to wait; the rotten
+one is now the one that dies. The other found everything sealed, and restored, while a member's last commit was on its way; it now waits for the members.
+
+**Group offsets** must now survive a disaster as far as they were sealed. A commit counts as sealed once a later record of the same
+shard does. A restore that drops the groups failed 20 of 20 seeds.
 
 **A wrong guess.** Three seeds stayed "85% full" and we blamed their tiny ranges, and loosened the check. The regression test
 then failed too, which led to the sealer's place in line. The check is as strict as before.
@@ -63,5 +94,5 @@ a pause, an archive that alone is down, and the ambush of I12. Removing the wait
 ## Known and not fixed
 
 - A cluster that was founded with one broker, has grown, and has that disk rolled back to when it was alone is not protected.
-- The one failure, seed 212030 as of the last fix above: a partition's leader epoch fell from 1048580 to 1048578. Not yet traced.
-  Our guess is a partition that a restore lost, added again on a shard with fewer incarnations than the one that had it.
+  Only the bucket could tell that from a reboot, and brokers start without the bucket. P9 lists it as a limit.
+- The model of rejoining has no tombstones.
