@@ -1,6 +1,7 @@
 # Scale: floods, a thousand consumers, and ten times Quillmark
 
-[docs/fleet.md](../docs/fleet.md) has the results. They are all from one busy machine. Runs on separate machines were planned and did not happen, because none could be had.
+[docs/fleet.md](../docs/fleet.md) has the results. The changes below were measured on one busy machine. Separate machines could be had only at the end, and only eight,
+so what they showed is recorded here and not yet fixed.
 
 ## A turn that did not end
 
@@ -48,6 +49,16 @@ What is left with four connections is mostly the wait in the intake (p50 15 ms, 
 - **Producers** level off at 100,000 a shard. But every cut encodes them on the node's thread. With a cut each second, a full table took ack p99 from 4 ms to 9, and p99.9 from 9 to 19.
 - **The balancer** needed no change. It moves at most 32 partitions, off one broker, every 7 s, so a large imbalance takes most of a minute.
 
+## What a real network showed
+
+- **Repair does not keep up.** On loopback, with tails of 2 MB, a lost broker's shards were whole in 4.8 s. Across machines, with tails of 70 to 410 MB, one new replica caught up only once the load had
+  stopped, in both runs, although that shard took in only 14 MB/s in the second. Two guesses, neither tested: the copy is overtaken by a seal and starts again from the checkpoint; or it fills the
+  receiver's link, which would also explain why that broker fell behind in a shard that it already had. Start here.
+- **Uploads come in bursts.** 256 MiB go up as fast as the link allows, in the same queue as replication. With ranges of 8 MiB, ack p99 at a broker's full share of `peak` fell from over 100 ms to 56.
+  At a tenth of `peak` it made no difference that the noise let us see. Small ranges cost PUTs and index, so the cure is to pace a large one.
+- **`fleet` missed by far**, at 161 ms against `peak`'s 35. Brokers used 1.6 of 8 cores, and a commit took 10 to 15 ms with a disk of 1 to 2, so the wait is in the network or the host. Responses to
+  fetches share the link with replication, and nothing puts replication first.
+
 ## At ten times Quillmark
 
 That is 3 GB/s, 90 brokers, 40,000 partitions, 400,000 vans, 3,000 hubs and 12,000 groups. Ninety brokers and 40,000 partitions were run, nearly idle. The rest is arithmetic, with the likeliest limit first.
@@ -56,7 +67,7 @@ That is 3 GB/s, 90 brokers, 40,000 partitions, 400,000 vans, 3,000 hubs and 12,0
 |---|---|---|
 | Requests for each record | A hub's 40 partitions lie on 9 brokers today, and would lie on 32. Its requests would be three times as many and a third as full. A group's 20 partitions go from 9 fetches to 18. | Placing a topic's partitions on few shards, not on all; or a longer linger. |
 | The hottest partition | Under Zipf 0.8 it has 2.7% of all traffic, 81 MB/s, where a broker's share is 33. Its 10,000 vans are also more than the 8,192 producers that can move with it. | Nothing in a broker: the topic needs a better key. |
-| Uploads share the network with replication | A range goes up as fast as it can, in up to twelve PUTs. Loopback cannot show what that does to acks on a link that is nearly full, at any size of cluster. | Pacing an upload over part of the time that its range took to fill. |
+| Uploads share the network with replication | A range goes up as fast as it can, in up to twelve PUTs. On a link that is nearly full that doubles the acks' tail, at any size of cluster. | Pacing an upload over part of the time that its range took to fill. |
 | The catalog, which every broker holds | Its seals come ten times as fast, each with an extent for every partition, and one keeper archives, folds and deletes for all. | Folding in the shards' leaders, so that the catalog has only roots. |
 | Groups stay on the founding shards | A cluster that grew from 10 shards has 1,200 groups on each of those. | Moving groups, as partitions move. |
 | Announcements | Each broker tells every other, five times a second: 40,000 messages a second at 90, and 0.03 cores a broker. It would be a third of a core at 900. | Sending only changes, or through a few relays. |
