@@ -43,6 +43,7 @@ def parse():
     whole.add_argument("--fault", action="append", choices=FAULTS, help="only this one; repeatable")
     whole.add_argument("--set", action="append", type=setting, default=[], metavar="KEY=VALUE")
     whole.add_argument("--secure", action="store_true", help="with SASL, and TLS everywhere")
+    whole.add_argument("--java", action="store_true", help="with Kafka's Java clients too")
     whole.add_argument("--dir", type=Path, help="a new folder for the run, which is then kept")
     whole.add_argument("--port", type=int, help="the first of 101 free ports")
 
@@ -65,9 +66,10 @@ def run_command(options):
     folder = (options.dir or Path(tempfile.mkdtemp(prefix="weir-chaos-"))).resolve()
     claim, port = (contextlib.nullcontext(), options.port) if options.port else claim_ports()
     print(f"seed {options.seed}, {options.brokers} brokers, in {folder}", flush=True)
-    cluster = {"brokers": options.brokers, "settings": dict(options.set), "secure": options.secure}
+    how = {"brokers": options.brokers, "settings": dict(options.set), "faults": options.fault}
+    how |= {"secure": options.secure, "java": options.java}
     with claim, contextlib.suppress(Stuck):
-        run(folder, port, options.minutes * 60, options.seed, faults=options.fault, **cluster)
+        run(folder, port, options.minutes * 60, options.seed, **how)
     held = report(folder / "history")
     if held and not options.dir:
         shutil.rmtree(folder)

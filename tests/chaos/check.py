@@ -6,6 +6,11 @@ A claim is a function that yields (what is wrong, the events that show it).
 import bisect
 import collections
 import itertools
+import math
+from functools import partial
+
+from chaos.facts import Floor
+from chaos.plan import RETENTION_MS
 
 # The slowest of the stock clients' timeouts gives up after this long, beyond any wait it asked for.
 ANSWER_SECONDS = 10
@@ -13,11 +18,16 @@ ANSWER_SECONDS = 10
 OFFSET_OUT_OF_RANGE, POLICY_VIOLATION = 1, 44
 # Success, no answer and REQUEST_TIMED_OUT. Every other code says "not written".
 MAYBE_WRITTEN = {0, None, 7}
+# Success, no answer and NOT_COORDINATOR.
+MAYBE_COMMITTED = {0, None, 16}
 # For each request, the refusals that every stock client retries.
 RETRIABLE = {
     "produce": {3, 5, 6, 7, 19, 20, 56},
     "chaff": {3, 5, 6, 7, 19, 20, 56},
     "fetch": {3, 6, 56},
+    "glean": {3, 6, 56, OFFSET_OUT_OF_RANGE},  # The last is judged with retention.
+    "search": {3, 5, 6, 56},
+    "retained": {3, 5, 6, 56},
     "latest": {3, 5, 6, 56},
     "earliest": {3, 5, 6, 56},
     "metadata": {3, 5},
@@ -37,105 +47,17 @@ def claim(function):
     return function
 
 
-class Floor:
-    """For each key, the highest value that some client had been told of by a given time."""
-
-    def __init__(self):
-        self.steps = collections.defaultdict(list)
-
-    def lift(self, key, value, event):
-        """Events must come in the order in which they ended."""
-        steps = self.steps[key]
-        if not steps or value > steps[-1][1]:
-            steps.append((event["end"], value, event))
-
-    def before(self, key, time):
-        steps = self.steps[key]
-        index = bisect.bisect_left(steps, time, key=lambda step: step[0])
-        return steps[index - 1][1:] if index else (-1, None)
-
-
-class History:
-    def __init__(self, events):
-        self.events = sorted(events, key=lambda event: event["end"])
-        self.by_op = collections.defaultdict(list)
-        self.attempts = collections.defaultdict(list)  # A record's key: the produces that sent it.
-        self.ends, self.commits = Floor(), Floor()
-        for event in self.events:
-            self.by_op[event["op"]].append(event)
-            if event["op"] == "produce":
-                for key, _ in event["sent"]:
-                    self.attempts[key].append(event)
-            if (end := proven_end(event)) is not None:
-                self.ends.lift(event["partition"], end, event)
-            if event["op"] in ("commit", "committed") and event["error"] == 0:
-                self.commits.lift((event["group"], event["partition"]), event["offset"], event)
-
-    def of(self, *ops):
-        return itertools.chain.from_iterable(self.by_op[op] for op in ops)
-
-    def successes(self, *ops):
-        return (event for event in self.of(*ops) if event["error"] == 0)
-
-    def placed(self):
-        """The acks that name an offset.
-
-        librdkafka gives none when it takes a later batch's ack for that of one whose answer it lost.
-        """
-        return (event for event in self.successes("produce") if event["offset"] is not None)
-
-    def reads(self):
-        return (event for event in self.of("fetch", "consume") if event.get("records"))
-
-    def sightings(self):
-        """(event, offset, key, checksum) for each record that was acknowledged or read."""
-        for event in self.placed():
-            for offset, (key, checksum) in enumerate(event["sent"], event["offset"]):
-                yield event, offset, key, checksum
-        for event in self.reads():
-            for offset, key, checksum in event["records"]:
-                yield event, offset, key, checksum
-
-    def end_before(self, event):
-        return self.ends.before(event["partition"], event["start"])
-
-    def commit_before(self, event):
-        return self.commits.before((event["group"], event["partition"]), event["start"])
-
-
-def proven_end(event):
-    """How far this event shows that its partition reaches."""
-    if event.get("error", 0) != 0:
-        return None
-    match event["op"]:
-        case "produce" if event["offset"] is not None:
-            return event["offset"] + len(event["sent"])
-        case "latest":
-            return event["offset"]
-        case "fetch" | "consume":
-            read = event["records"][-1][0] + 1 if event["records"] else 0
-            return max(read, event.get("watermark", 0))
-
-
-def first_missing(events, end):
-    """The first offset below `end` that none of these reads brought."""
-    seen = {record[0] for event in events for record in event["records"]}
-    return next((offset for offset in range(end) if offset not in seen), None)
-
-
 @claim
 def nothing_acknowledged_or_seen_is_lost(history):
     for sweep in history.of("sweep"):
         reads = [event for event in history.reads() if event.get("client") == sweep["client"]]
         for partition in sweep["partitions"]:
             end, proof = history.ends.before(partition, sweep["start"])
-            missing = first_missing((e for e in reads if e["partition"] == partition), end)
-            if missing is not None:
+            own = (event for event in reads if event["partition"] == partition)
+            if (missing := history.first_missing(partition, own, end)) is not None:
                 yield f"{sweep['client']} did not get {partition} at {missing} of {end}", [proof]
-        keys = {record[1] for event in reads for record in event["records"]}
         for event in history.successes("produce"):
-            unplaced = event["offset"] is None and event["end"] < sweep["start"]
-            if unplaced and not all(key in keys for key, _ in event["sent"]):
+            if event["offset"] is None and event["end"] < sweep["start"]:
                 yield f"{sweep['client']} did not get this record", [event]
 
 
@@ -180,10 +102,11 @@ def only_what_was_sent_and_not_refused_is_read(history):
 def reads_are_dense(history):
     for event in history.reads():
         offsets, asked = [record[0] for record in event["records"]], event["offset"]
-        if offsets != list(range(offsets[0], offsets[0] + len(offsets))):
+        past_holes = partial(history.past_holes, event["partition"])
+        if any(past_holes(one + 1) != other for one, other in itertools.pairwise(offsets)):
             yield "a read has a gap or goes back", [event]
         # A fetch may begin before the offset asked for, at the start of its batch.
-        elif event["op"] == "fetch" and asked not in offsets:
+        elif event["op"] != "consume" and past_holes(asked) not in offsets:
             yield "a fetch missed the offset asked for", [event]
         elif event["op"] == "consume" and asked not in (None, offsets[0]):
             yield "a consumer was moved", [event]
@@ -221,6 +144,82 @@ def what_was_acknowledged_is_visible(history):
         # A slow bucket may leave a fetch empty, but its watermark still tells the truth.
         if event["error"] == 0 and event.get("watermark", end) < end:
             yield f"a stale watermark: the end was already {end}", [proof, event]
+    for event in history.reads():
+        if event["records"][-1][0] >= event.get("watermark", math.inf):
+            yield "a record lies beyond its own answer's watermark", [event]
+
+
+@claim
+def searches_find_the_first_record_of_that_time(history):
+    timestamps = history.timestamps()
+    newest_so_far = {
+        partition: list(itertools.accumulate((time for _, time in records), max))
+        for partition, records in timestamps.items()
+    }
+    for event in history.successes("search"):
+        records = timestamps[event["partition"]]
+        index = bisect.bisect_left(newest_so_far.get(event["partition"], []), event["time"])
+        first = records[index] if index < len(records) else None
+        if event["offset"] == -1:
+            end, proof = history.end_before(event)
+            if first and first[0] < end:
+                yield f"found nothing, though {first} was there", [proof, event]
+        elif (event["offset"], event["found"]) != first:
+            yield f"the first is {first}", [event]
+
+
+@claim
+def retention_takes_only_what_is_due(history):
+    timestamps = history.timestamps()
+    gone = [(event, event["offset"]) for event in history.successes("retained")]
+    gone += [(e, e["offset"] + 1) for e in history.of("glean") if e["error"] == OFFSET_OUT_OF_RANGE]
+    for event, start in gone:
+        records = timestamps[event["partition"]]
+        taken = records[: bisect.bisect_left(records, (start,))]
+        if max((time for _, time in taken), default=0) > event["end"] * 1000 - RETENTION_MS:
+            yield f"a record below {start} was removed before its time", [event]
+
+
+@claim
+def leader_epochs_never_go_back(history):
+    stamps = {}
+    for event in history.reads():
+        for offset, epoch in event.get("stamps", []):
+            first = stamps.setdefault((event["partition"], offset), (epoch, event))
+            if first[0] != epoch:
+                yield f"the batch at {offset} has two epochs", [first[1], event]
+    for one, other in itertools.pairwise(sorted(stamps)):
+        if one[0] == other[0] and stamps[one][0] > stamps[other][0]:
+            yield f"the epoch falls from {one} to {other}", [stamps[one][1], stamps[other][1]]
+    # A broker's Metadata may be stale, but not a confirmed leader's, nor any after a restore.
+    confirmed, told = Floor(), Floor()
+    restores = [event["end"] for event in history.of("disaster") if event["how"] == "restore"]
+    for event in history.events:
+        for partition, epoch in event.get("epochs", {}).items():
+            floors = [confirmed.before(partition, event["start"])] * (event["op"] == "latest")
+            floors += [told.before(partition, time) for time in restores if time < event["start"]]
+            for floor, proof in floors:
+                if epoch < floor:
+                    yield f"{partition} has epoch {epoch} after {floor}", [proof, event]
+            told.lift(partition, epoch, event)
+            if event["op"] == "latest":
+                confirmed.lift(partition, epoch, event)
+
+
+@claim
+def a_disaster_reuses_no_offset(history):
+    for event, offset, _, _ in history.sightings():
+        if history.past_holes(event["partition"], offset) != offset:
+            yield f"{offset} lies in a hole", [event]
+    for event in history.successes("too_soon"):
+        yield "a restored cluster took a write before it was resumed", [event]
+
+
+@claim
+def strangers_get_no_answer(history):
+    for event in history.of("trespass"):
+        if event["error"] is not None:
+            yield "a request was answered without a login", [event]
 
 
 @claim
@@ -239,7 +238,7 @@ def committed_offsets_never_go_back(history):
 def committed_offsets_were_committed(history):
     sent, highest = {}, Floor()
     for event in sorted(history.of("commit"), key=lambda event: event["start"]):
-        if event["error"] != POLICY_VIOLATION:
+        if event["error"] in MAYBE_COMMITTED:
             key = event["group"], event["partition"]
             sent.setdefault((key, event["offset"]), event["start"])
             highest.lift(key, event["offset"], {**event, "end": event["start"]})
@@ -261,7 +260,8 @@ def groups_read_everything(history):
     for finish in history.of("groups_finished"):
         for group, partition in itertools.product(finish["groups"], finish["partitions"]):
             end, _ = history.ends.before(partition, finish["start"])
-            if (missing := first_missing(reads[group, partition], end)) is not None:
+            missing = history.first_missing(partition, reads[group, partition], end)
+            if missing is not None:
                 yield f"{group} never got {partition} at {missing} of {end}", []
 
 

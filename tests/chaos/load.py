@@ -8,10 +8,10 @@ import threading
 import time
 import traceback
 
-from chaos import probing, stock
+from chaos import java, probing, stock
 from chaos.history import Recorder
-from chaos.plan import CONSUMER_GROUPS, PARTITIONS, SCANS, TOPICS
-from chaos.probe import Router
+from chaos.plan import CONSUMER_GROUPS, FLEETING, PARTITIONS, RETENTION_MS, SCANS, TOPICS
+from chaos.probe import Router, split
 
 PATIENCE_SECONDS = 120
 TOPIC_ALREADY_EXISTS = 36
@@ -39,52 +39,56 @@ def run_clients(module_clients, name, target, folder, stop):
             recorder.record("silence", start, broker=None)
 
 
-def create_topics(router):
+def create_topic(router, topic, *how):
     deadline = time.monotonic() + PATIENCE_SECONDS
+    while router.any().create_topic(topic, *how)["error"] not in (0, TOPIC_ALREADY_EXISTS):
+        assert time.monotonic() < deadline, f"could not create the topic {topic}"
+        time.sleep(0.2)
+
+
+def create_topics(router):
     for topic, partitions in TOPICS.items():
-        while router.any().create_topic(topic, partitions)["error"] not in (
-            0,
-            TOPIC_ALREADY_EXISTS,
-        ):
-            assert time.monotonic() < deadline, f"could not create the topic {topic}"
-            time.sleep(0.2)
+        create_topic(router, topic, partitions)
+    create_topic(router, split(FLEETING)[0], 1, {"retention.ms": str(RETENTION_MS)})
+    deadline = time.monotonic() + PATIENCE_SECONDS
     for partition in PARTITIONS:
         router.at_leader(partition, lambda probe: probe.list_offset(partition), deadline)
 
 
 @contextlib.contextmanager
-def load(target, recorder):
+def load(target, recorder, with_java=False):
     """Offers load during the block. The cluster should be healed by its end: clients then finish."""
     with Router(target, recorder, "setup") as router:
         create_topics(router)
     spawn = multiprocessing.get_context("spawn")
     stop_writing, stop_reading = spawn.Event(), spawn.Event()
+    writers = {"probes": probing.clients, "producers": stock.producers}
+    readers = {"consumers": stock.consumers}
+    if with_java:
+        writers["java-producers"], readers["java-consumers"] = java.producers, java.consumers
     processes = {
         name: spawn.Process(
             target=run_clients, args=(clients, name, target, recorder.folder, stop), daemon=True
         )
-        for name, clients, stop in [
-            ("probes", probing.clients, stop_writing),
-            ("producers", stock.producers, stop_writing),
-            ("consumers", stock.consumers, stop_reading),
-        ]
+        for side, stop in [(writers, stop_writing), (readers, stop_reading)]
+        for name, clients in side.items()
     }
 
-    def finish(name):
-        processes[name].join(PATIENCE_SECONDS)
-        if processes[name].exitcode != 0:
-            recorder.record("client_failed", why=f"the {name} did not finish")
+    def finish(names):
+        for name in names:
+            processes[name].join(PATIENCE_SECONDS)
+            if processes[name].exitcode != 0:
+                recorder.record("client_failed", why=f"the {name} did not finish")
 
     try:
         for process in processes.values():
             process.start()
         yield
         stop_writing.set()
-        finish("probes")
-        finish("producers")
+        finish(writers)
         let_groups_finish(target, recorder)
         stop_reading.set()
-        finish("consumers")
+        finish(readers)
     finally:
         for process in processes.values():
             process.kill()

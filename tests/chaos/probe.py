@@ -31,6 +31,7 @@ from chaos.history import fingerprint
 
 # Longer than the checker allows an answer to take, so that a hang shows as one.
 PATIENCE_SECONDS = 15
+SEARCH_SECONDS = 20  # What a search by time may wait for the bucket.
 LATEST, EARLIEST = -1, -2
 
 
@@ -39,8 +40,8 @@ def split(partition):
     return topic, int(index)
 
 
-def new_records(count, size):
-    now_ms = int(time.time() * 1000)
+def new_records(count, size, ahead_ms=0):
+    now_ms = int(time.time() * 1000) + ahead_ms
     return [(uuid.uuid4().hex[-16:].encode(), random.randbytes(size), now_ms) for _ in range(count)]
 
 
@@ -53,14 +54,18 @@ def encode_batch(records, producer_id, sequence):
 
 
 def decode_batches(data):
-    """The records as the history keeps them, and whether every checksum held."""
-    records, intact = [], True
+    """The records, their times, each batch's leader epoch, and whether every checksum held."""
+    records, times, stamps, intact = [], [], [], True
     for batch in MemoryRecords(bytes(data or b"")):
-        if batch.validate_crc():
-            records += [[r.offset, *fingerprint(r.key, r.value, r.timestamp)] for r in batch]
-        else:
+        if not batch.validate_crc():
             intact = False
-    return records, intact
+            continue
+        stamps.append([batch.base_offset, batch.leader_epoch])
+        for record in batch:
+            key, checksum = fingerprint(record.key, record.value, record.timestamp)
+            records.append([record.offset, key, checksum])
+            times.append(record.timestamp)
+    return {"records": records, "times": times, "stamps": stamps, "intact": intact}
 
 
 class Probe:
@@ -74,12 +79,13 @@ class Probe:
             self.socket.close()
         self.socket = None
 
-    def exchange(self, request, response_type):
+    def exchange(self, request, response_type, wait):
         """The response, or None if the connection failed or stayed silent."""
         try:
             if not self.socket:
                 self.socket = self.target.connect(self.broker, PATIENCE_SECONDS)
                 self.log_in()
+            self.socket.settimeout(PATIENCE_SECONDS + wait)
             return self.round_trip(request, response_type)
         except OSError:
             self.close()
@@ -113,7 +119,7 @@ class Probe:
 
     def attempt(self, op, request, response_type, outcome, **asked):
         start = self.recorder.now()
-        response = self.exchange(request, response_type)
+        response = self.exchange(request, response_type, asked.get("wait", 0))
         got = {"error": None} if response is None else outcome(response)
         return self.recorder.record(
             op, start, client=self.client, broker=self.broker, **asked, **got
@@ -121,7 +127,7 @@ class Probe:
 
     def placement(self, topics):
         """{partition: (leader, replicas)} as this broker sees it; empty if it does not answer."""
-        placed = {}
+        placed, epochs = {}, {}
 
         def outcome(response):
             errors = [topic.error_code for topic in response.topics]
@@ -130,7 +136,9 @@ class Probe:
                     name = f"{topic.name}/{each.partition_index}"
                     placed[name] = (each.leader_id, list(each.replica_nodes))
                     errors.append(each.error_code)
-            return {"error": max(errors, key=abs, default=0)}
+                    if each.leader_id >= 0:
+                        epochs[name] = each.leader_epoch
+            return {"error": max(errors, key=abs, default=0), "epochs": epochs}
 
         named = [MetadataRequest.MetadataRequestTopic(name=topic) for topic in topics]
         request = MetadataRequest(version=7, topics=named, allow_auto_topic_creation=False)
@@ -154,20 +162,16 @@ class Probe:
             topic_data=[Topic(name=topic, partition_data=data)],
         )
         sent = [fingerprint(*record) for record in records]
-        return self.attempt(op, request, ProduceResponse, outcome, partition=partition, sent=sent)
+        asked = {"partition": partition, "sent": sent, "times": [time for *_, time in records]}
+        return self.attempt(op, request, ProduceResponse, outcome, **asked)
 
-    def fetch(self, partition, offset, max_bytes=1 << 20, wait_ms=0):
+    def fetch(self, partition, offset, max_bytes=1 << 20, wait_ms=0, op="fetch"):
         def outcome(response):
             if response.error_code:
                 return {"error": response.error_code}
             answer = response.responses[0].partitions[0]
-            records, intact = decode_batches(answer.records)
-            return {
-                "error": answer.error_code,
-                "watermark": answer.high_watermark,
-                "records": records,
-                "intact": intact,
-            }
+            read = decode_batches(answer.records)
+            return {"error": answer.error_code, "watermark": answer.high_watermark, **read}
 
         topic, index = split(partition)
         Topic = FetchRequest.FetchTopic
@@ -184,12 +188,17 @@ class Probe:
             forgotten_topics_data=[],
         )
         asked = {"partition": partition, "offset": offset, "wait": wait_ms / 1000}
-        return self.attempt("fetch", request, FetchResponse, outcome, **asked)
+        return self.attempt(op, request, FetchResponse, outcome, **asked)
 
-    def list_offset(self, partition, which=LATEST):
+    def list_offset(self, partition, which=LATEST, op=None):
+        """`which` may also be a time to search for."""
+
         def outcome(response):
             answer = response.topics[0].partitions[0]
-            return {"error": answer.error_code, "offset": answer.offset}
+            got = {"error": answer.error_code, "offset": answer.offset, "found": answer.timestamp}
+            if which == LATEST and answer.error_code == 0:
+                got["epochs"] = {partition: answer.leader_epoch}
+            return got
 
         topic, index = split(partition)
         Topic = ListOffsetsRequest.ListOffsetsTopic
@@ -197,8 +206,9 @@ class Probe:
         request = ListOffsetsRequest(
             version=5, replica_id=-1, topics=[Topic(name=topic, partitions=wanted)]
         )
-        op = "latest" if which == LATEST else "earliest"
-        return self.attempt(op, request, ListOffsetsResponse, outcome, partition=partition)
+        op = op or {LATEST: "latest", EARLIEST: "earliest"}.get(which, "search")
+        asked = {"partition": partition, "time": which, "wait": SEARCH_SECONDS * (op == "search")}
+        return self.attempt(op, request, ListOffsetsResponse, outcome, **asked)
 
     def coordinator(self, group):
         def outcome(response):

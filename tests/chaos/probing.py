@@ -10,23 +10,28 @@ import random
 import time
 from functools import partial
 
-from chaos.plan import CONSUMER_GROUPS, LEDGERS, SCANS
-from chaos.probe import EARLIEST, Probe, Router, new_records
+from chaos.plan import CONSUMER_GROUPS, FLEETING, LEDGERS, SCANS
+from chaos.probe import EARLIEST, Probe, Router, Target, new_records
 
 
 def clients(target, recorder, stop):
     ends = collections.defaultdict(int)  # The newest end that any probe has been acknowledged.
-    offsets = itertools.count(1)
+    offsets, began = itertools.count(1), time.time()
     for broker in range(len(target.addresses)):
         probe = partial(Probe, target, broker, recorder)
         yield partial(stay, probe("writer"), led_partitions, partial(write, ends), stop)
         yield partial(stay, probe("tailer"), led_partitions, partial(read_tail, ends), stop)
         yield partial(stay, probe("digger"), led_partitions, partial(read_history, ends), stop)
+        yield partial(stay, probe("searcher"), led_partitions, partial(search, began), stop)
         yield partial(stay, probe("clerk"), coordinated_groups, partial(commit, offsets), stop)
         yield partial(stay, probe("auditor"), coordinated_groups, read_commits, stop)
     for _ in range(2):
         yield partial(resend, Router(target, recorder, "resender"), stop)
     yield partial(churn_topics, Router(target, recorder, "admin"), stop)
+    yield partial(watch_retention, Router(target, recorder, "gleaner"), stop)
+    if target.plain_token():
+        no_login = {key: value for key, value in target.settings.items() if "sasl." not in key}
+        yield partial(trespass, Router(Target(target.addresses, no_login), recorder, "x"), stop)
 
 
 def stay(probe, claimed, act, stop):
@@ -78,6 +83,14 @@ def read_history(ends, probe, partition):
     return probe.fetch(partition, offset, random.choice([1, 1000, 50_000]), wait_ms=500)
 
 
+def search(began, probe, partition):
+    """For a time in the bucket, in the log, or yet to come."""
+    time.sleep(0.1)
+    now = time.time()
+    since = random.choice([began - 1, now - 3])
+    return probe.list_offset(partition, int(random.uniform(since, now + 0.2) * 1000))
+
+
 def commit(offsets, probe, group):
     if group not in LEDGERS:
         return read_commits(probe, group)
@@ -111,6 +124,25 @@ def resend(router, stop):
                 pass
             if stop.wait(0.1):
                 return
+
+
+def watch_retention(router, stop):
+    """Writes records, a few of them dated ahead, and reads around the start as retention moves it."""
+    while not stop.wait(0.2):
+        deadline = time.monotonic() + 1
+        ahead_ms = 8000 if random.random() < 0.02 else 0
+        send = lambda probe: probe.produce(FLEETING, new_records(1, 100, ahead_ms))
+        ask = lambda probe: probe.list_offset(FLEETING, EARLIEST, op="retained")
+        written = router.at_leader(FLEETING, send, deadline)
+        if written and (start := router.at_leader(FLEETING, ask, deadline)):
+            offset = random.randint(min(start["offset"], written["offset"]), written["offset"])
+            router.probes[start["broker"]].fetch(FLEETING, offset, 1000, 200, op="glean")
+
+
+def trespass(router, stop):
+    """Writes without logging in, also to brokers that are just starting or have no catalog."""
+    while not stop.wait(0.2):
+        router.any().produce(random.choice(SCANS), new_records(1, 9), op="trespass")
 
 
 def churn_topics(router, stop):

@@ -5,7 +5,8 @@ import datetime
 import json
 
 from chaos import history as files
-from chaos.check import CLAIMS, RETRIABLE, History, violations
+from chaos.check import CLAIMS, RETRIABLE, violations
+from chaos.facts import History
 
 EXAMPLES = 3
 
@@ -39,6 +40,10 @@ def summary(history):
         yield f"  {op}: {tally(codes)}"
     commands = (event["command"][0] for event in history.of("command") if event["worked"])
     yield f"commands that worked: {tally(collections.Counter(commands))}"
+    expired = {event["partition"]: event["offset"] for event in history.successes("retained")}
+    yield f"retention took {sum(expired.values())} records"
+    for event in history.of("disaster"):
+        yield f"{event['how']} touched {len(event['sealed_ends'])} partitions"
     if slow := len(list(history.of("slow_relay"))):
         yield f"the relays themselves held up {slow} connections between brokers"
     if waits := sorted(event["end"] - event["start"] for event in history.of("progress")):
@@ -57,7 +62,7 @@ def show(event):
         for edge in ("start", "end")
     )
     rest = {key: value for key, value in event.items() if key not in ("start", "end")}
-    for key in ("records", "sent"):
+    for key in ("records", "sent", "times", "stamps"):
         if len(rest.get(key, [])) > 3:
             rest[key] = [rest[key][0], "...", rest[key][-1]]
     return f"{start} to {end} {json.dumps(rest)[:3000]}"

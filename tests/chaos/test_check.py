@@ -2,7 +2,8 @@
 
 import pytest
 
-from chaos.check import CLAIMS, History, violations
+from chaos.check import CLAIMS, violations
+from chaos.facts import HOLE, History
 
 P = "scans/0"
 A, B, C = ["a", 1], ["b", 2], ["c", 3]
@@ -38,6 +39,8 @@ def sweep(start, records, name="sweep"):
 # What follows the sweep, from time 10 on, is each case's own.
 SOUND = [produce(1, A, 0), produce(2, B, 1), answer("commit", 3, 2), *sweep(4, {0: A, 1: B})]
 UNKNOWN_C = produce(10, C, -1, error=7)
+TIMED = fetch(10, 0, {0: A, 1: B}, times=[5000, 9000])
+RESTORE = event("disaster", 10, how="restore", sealed_ends={P: 2})
 
 BROKEN = {
     "nothing_acknowledged_or_seen_is_lost": {
@@ -72,6 +75,11 @@ BROKEN = {
     },
     "offsets_follow_the_order_of_sending": {
         "behind an earlier ack": [produce(10, C, 3), produce(11, ["d", 4], 2)],
+        "an ack without an offset": [
+            produce(10, C, None, client="p", number=0),
+            produce(10, ["d", 4], 2, client="p", number=1),
+            fetch(11, 3, {3: C}),
+        ],
         "within one producer": [
             produce(10, C, 3, client="p", number=0),
             produce(10, ["d", 4], 2, client="p", number=1),
@@ -81,7 +89,32 @@ BROKEN = {
         "a stale latest offset": [answer("latest", 10, 1)],
         "a stale empty fetch": [fetch(10, 1, {}, watermark=1)],
         "records with a stale watermark": [fetch(10, 0, {0: A}, watermark=1)],
+        "a record beyond the watermark": [UNKNOWN_C, fetch(11, 2, {2: C}, watermark=2)],
     },
+    "searches_find_the_first_record_of_that_time": {
+        "a later one": [TIMED, answer("search", 11, 1, time=4000, found=9000)],
+        "an earlier one": [TIMED, answer("search", 11, 0, time=6000, found=5000)],
+        "none": [TIMED, answer("search", 11, -1, time=6000, found=-1)],
+    },
+    "retention_takes_only_what_is_due": {
+        "the start moves early": [TIMED, answer("retained", 21, 2)],
+        "out of range early": [TIMED, answer("glean", 21, 1, error=1)],
+    },
+    "leader_epochs_never_go_back": {
+        "along a partition": [fetch(10, 0, {0: A, 1: B}, stamps=[[0, 2], [1, 1]])],
+        "between readers": [fetch(10, 0, {0: A}, stamps=[[0, epoch]]) for epoch in (1, 2)],
+        "between leaders": [answer("latest", at, 2, epochs={P: 20 - at}) for at in (10, 11)],
+        "after a restore": [
+            event("metadata", 9, error=0, epochs={P: 5}),
+            RESTORE,
+            event("metadata", 11, error=0, epochs={P: 1}),
+        ],
+    },
+    "a_disaster_reuses_no_offset": {
+        "no hole": [RESTORE, produce(11, C, 2)],
+        "not read-only": [RESTORE, answer("too_soon", 11, 2 + HOLE)],
+    },
+    "strangers_get_no_answer": {"not even a refusal": [answer("trespass", 10, -1, error=6)]},
     "committed_offsets_never_go_back": {
         "forgotten": [answer("committed", 10, -1)],
         "an older one": [answer("commit", 10, 5), answer("committed", 11, 2)],
@@ -93,6 +126,10 @@ BROKEN = {
             answer("commit", 10, 9, error=None),
             answer("commit", 11, 5, error=44),
             answer("committed", 12, 5),
+        ],
+        "refused for a full log, yet stored": [
+            answer("commit", 10, 9, error=15),
+            answer("committed", 11, 9),
         ],
         "a step forward is refused": [answer("commit", 10, 9, error=44)],
     },
@@ -142,6 +179,15 @@ ALLOWED = {
         fetch(12, 2, {2: C}),
     ],
     "an ack has no offset": [produce(10, C, None), *sweep(12, {0: A, 1: B, 2: C}, "later")],
+    "a search finds the first": [TIMED, answer("search", 11, 1, time=6000, found=9000)],
+    "a search finds nothing newer": [TIMED, answer("search", 11, -1, time=9001, found=-1)],
+    "what is due is removed": [TIMED, answer("retained", 21, 1)],
+    "readers step over a hole": [
+        RESTORE,
+        produce(11, C, 2 + HOLE),
+        fetch(12, 7, {2 + HOLE: C}),
+        *sweep(13, {0: A, 1: B, 2 + HOLE: C}, "later"),
+    ],
     "a resend gets its first offset": [produce(10, A, 0)],
     "an answer misses a concurrent write": [produce(10, C, 2), answer("latest", 10.2, 2)],
     "a slow bucket gives an empty fetch": [fetch(10, 0, {}, watermark=2)],
@@ -156,7 +202,7 @@ ALLOWED = {
 
 
 def broken_by(events):
-    return set(violations(History(events)))
+    return set(violations(History([dict(event) for event in events])))
 
 
 @pytest.mark.parametrize("claim, case", [(c, case) for c in BROKEN for case in BROKEN[c]])

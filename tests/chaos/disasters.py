@@ -1,0 +1,114 @@
+"""How a run ends: disks are lost for good, with acknowledged records on them that were not sealed.
+
+Invariant: those records are `doomed` in the history, and all others are sealed first. So everything
+else must come back, committed offsets too, and each hole is known to the offset.
+"""
+
+import itertools
+import time
+
+from chaos.load import PATIENCE_SECONDS, create_topic, sweep
+from chaos.plan import CONSUMER_GROUPS, LEDGERS, PARTITIONS, SCANS, TOPICS
+from chaos.probe import Router, new_records
+
+# Far more partitions than a run has shards.
+EVERYWHERE = [f"everywhere/{index}" for index in range(32)]
+
+
+def lose_every_broker(stage):
+    """Returns whether the cluster got as far as the disaster."""
+    if not (ends := seal_everything(stage)):
+        return False
+    destroy(stage, stage.brokers, PARTITIONS)
+    stage.verify()
+    stage.recorder.record("disaster", how="restore", sealed_ends=ends)
+    stage.start("restore")
+    sweep(stage.target, stage.recorder, "restored")
+    with Router(stage.target, stage.recorder, "restored") as router:
+        for probe in router.probes.values():
+            probe.produce(SCANS[0], new_records(1, 9), op="too_soon")
+    stage.administer(0, "resume", seconds=PATIENCE_SECONDS)
+    carry_on(stage, "resumed")
+    return True
+
+
+def lose_a_majority(stage):
+    """Two brokers lose their disks. Each shard that had both is revived, and no other is touched."""
+    if not (ends := seal_everything(stage)):
+        return
+    status = stage.brokers[0].status()
+    shards_of = lambda pair: [s["id"] for s in status["shards"] if pair <= set(s["replicas"])]
+    pairs = map(set, itertools.combinations(range(len(stage.brokers)), 2))
+    lost = max(
+        (pair for pair in pairs if not pair <= set(status["catalog"]["replicas"])),
+        key=lambda pair: len(shards_of(pair)),
+    )
+    with Router(stage.target, stage.recorder, "disaster") as router:
+        placed = router.any().placement(TOPICS)
+    touched = {p: ends[p] for p, (_, replicas) in placed.items() if lost <= set(replicas)}
+
+    destroy(stage, [stage.brokers[id] for id in lost], touched)
+    stage.recorder.record("disaster", how="revive", sealed_ends=touched, shards=shards_of(lost))
+    for broker in stage.brokers:
+        broker.start()
+    survivor = min(set(status["catalog"]["replicas"]) - lost)
+    for shard in shards_of(lost):
+        command = "revive", f"--shard={shard}", "--lose-unsealed-records"
+        for _ in range(30):
+            time.sleep(1)
+            if stage.administer(survivor, *command, seconds=PATIENCE_SECONDS):
+                break
+    carry_on(stage, "revived")
+    stage.settle(unsealed_bytes=0)
+    stage.verify()
+
+
+def seal_everything(stage):
+    """Returns where each partition ends, or None if sealing did not catch up.
+
+    `unsealed_bytes` does not count commits, so a record follows them into every shard.
+    """
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    with Router(stage.target, stage.recorder, "disaster") as router:
+        create_topic(router, "everywhere", len(EVERYWHERE))
+        write(router, EVERYWHERE, deadline, op="chaff")
+        time.sleep(2)  # That figure may lag a moment.
+        if not stage.settle(unsealed_bytes=0):
+            return None
+        latest = lambda at: router.at_leader(at, lambda p: p.list_offset(at), deadline)["offset"]
+        return {partition: latest(partition) for partition in PARTITIONS}
+
+
+def destroy(stage, brokers, partitions):
+    """Every broker stops before the bucket is back, so that none seals the doomed records."""
+    stage.set_bucket_faults(down=True)
+    with Router(stage.target, stage.recorder, "disaster") as router:
+        write(router, partitions, time.monotonic() + PATIENCE_SECONDS, op="doomed")
+    for broker in stage.brokers:
+        broker.stop()
+    for broker in brokers:
+        broker.wipe()
+        broker.lose_marks()
+    stage.set_bucket_faults()
+
+
+def carry_on(stage, name):
+    """Asks for everything that must have come back, and for what must not be handed out again."""
+    start, deadline = stage.recorder.now(), time.monotonic() + 60
+    commits = [*itertools.product(LEDGERS, SCANS[:1]), *itertools.product(CONSUMER_GROUPS, SCANS)]
+    with Router(stage.target, stage.recorder, "disaster") as router:
+        write(router, PARTITIONS, deadline)
+        for partition in PARTITIONS:
+            router.at_leader(partition, lambda p: p.list_offset(partition), deadline)
+            router.any().producer_id()
+        for group, partition in commits:
+            router.at_coordinator(group, lambda p: p.committed(group, partition), deadline)
+    groups = LEDGERS + CONSUMER_GROUPS
+    stage.recorder.record("progress", start, partitions=PARTITIONS, groups=groups)
+    sweep(stage.target, stage.recorder, name)
+
+
+def write(router, partitions, deadline, op="produce"):
+    for partition in partitions:
+        send = lambda probe: probe.produce(partition, new_records(1, 9), op=op)
+        router.at_leader(partition, send, deadline)
