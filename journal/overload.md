@@ -18,7 +18,7 @@ and at 490 MB/s from then on. So a log that is *in use* over more than a few GB,
 
 **Change.** A follower now says in each heartbeat's answer how long its writes take. A stalled leader hands over only to
 one whose disk is quick, the wait before resending grows by that time, and a replica whose own vote was slow to write
-gives the others twice as long. Four full entries may be in flight, not eight.
+gives the others twice as long. 4 MiB of entries may be in flight, not 8.
 
 The local bucket was starved too: it wrote two pieces at a time however long each took. It now keeps 500 MB/s. And a
 range is cut at a sixteenth of the replica's quota, not an eighth, so a small log has half as much in use.

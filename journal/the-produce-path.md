@@ -25,6 +25,12 @@ generator as much again: 14 cores and a p99 of 9.2 ms before any record is store
 With these, full `peak` runs with every record checked, at a p99 of 30 to 60 ms on that machine. The brokers take 14
 cores and the generator 10, and the generator's own lag is 7 to 12 ms of that p99.
 
+**On a quiet Xeon the disk decides**, and the stages showed a batch waiting nearly as long in the intake (p99 under 7.5 ms)
+as for its commit. With two entries in flight, one slow write made it wait for a place first. With eight
+that wait fell under 2 ms, and p99 at full rate went from 22.2 to 19.3 ms. The local bucket's bursts were next: one piece
+in flight instead of two gave 16.9 ms. (One run each, back to back. Beside other work the last two gave 50 and 41.) The
+first guess had been that more entries in flight would only make them smaller, but the log's thread merges them anyway.
+
 **Compressed batches** are inflated to be validated, on the producers' thread. For a batch of two records that took
 12.2 µs under zstd, nearly all of it to make a context: 1.6 cores a broker at `peak`. With one context for each thread it
 takes 0.4 to 0.7 µs. gzip went from 6.5 to 2.4 µs with the `zlib-rs` back end. lz4 takes 2.1 and snappy 0.3

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use tempfile::NamedTempFile;
 
 pub const PIECE_BYTES: usize = 512 << 10;
-const PIECES_IN_FLIGHT: usize = 2;
+const PIECES_IN_FLIGHT: usize = 1;
 /// Behind busy logs each piece takes longer, and at a fixed number of them sealing would fall behind
 /// for good. This keeps it a share of 500 MB/s.
 const LONGEST_WAIT: Duration = Duration::from_millis(1);

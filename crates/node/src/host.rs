@@ -29,9 +29,10 @@ const WAIT_FOR_ROOM: Duration = Duration::from_secs(3);
 const WAIT_FOR_A_LEADER: Duration = Duration::from_millis(700);
 /// How long a deposed leader watches the log for the fate of what it had proposed.
 const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
-/// Enough to keep the network and three disks busy. More would only make the entries smaller.
-const ENTRIES_IN_FLIGHT: usize = 2;
-const FULL_ENTRIES_IN_FLIGHT: usize = 4;
+/// Enough that a batch does not wait for one slow write before it can join the next.
+const ENTRIES_IN_FLIGHT: usize = 8;
+/// This keeps an overload in the intake, and out of the disks' queues, where votes wait too.
+const BYTES_IN_FLIGHT: u64 = 4 << 20;
 
 pub(crate) struct Host {
     pub id: ShardId,
@@ -269,12 +270,10 @@ impl Host {
     }
 
     fn may_propose(&self, now: Moment) -> bool {
-        let is_due = match self.intake.fills_an_entry() {
-            true => self.in_flight.len() < FULL_ENTRIES_IN_FLIGHT,
-            false => self.in_flight.len() < ENTRIES_IN_FLIGHT && now >= self.next_entry_at,
-        };
         !self.intake.is_empty()
-            && is_due
+            && (now >= self.next_entry_at || self.intake.fills_an_entry())
+            && self.in_flight.len() < ENTRIES_IN_FLIGHT
+            && self.in_flight.bytes() < BYTES_IN_FLIGHT
             && self.shard.is_writable()
             && self.replica.takes_proposals()
     }
