@@ -32,3 +32,9 @@ nobody and drop every seal after it.
 A survivor that finds the claim records `Fence`, which also makes its shards refuse records. The design allows it to go on
 acknowledging, but those records could never be sealed. It finds the claim only when it next archives or deletes, so the
 operator must still stop it.
+
+## Consumers were left in the hole
+
+The last independent check found that after `resume`, an idle partition's consumers stayed at the sealed end: `kcat -e`
+never ended, and Kafka's tools showed a lag of 2³². A fetch in a hole with nothing after it now gets one batch of no
+records, at the hole's last offset. Kafka leaves such batches after compaction, and all nine tested clients carry on past it.

@@ -145,6 +145,20 @@ pub fn batches(mut bytes: &[u8]) -> impl Iterator<Item = BatchView<'_>> {
     })
 }
 
+/// A batch of no records, such as compaction leaves in Kafka. It moves a consumer on to `offset`.
+pub fn empty_batch_before(offset: Offset) -> Bytes {
+    // Every field that is not set here says "none".
+    let mut batch = [0xff; at::RECORDS];
+    put(&mut batch, at::BASE_OFFSET, offset.0.saturating_sub(1).to_be_bytes());
+    put(&mut batch, at::LENGTH, ((at::RECORDS - at::LEADER_EPOCH) as u32).to_be_bytes());
+    put(&mut batch, at::MAGIC, [2]);
+    put(&mut batch, at::ATTRIBUTES, [0; 2]);
+    put(&mut batch, at::LAST_OFFSET_DELTA, [0; 4]);
+    put(&mut batch, at::RECORD_COUNT, [0; 4]);
+    renew_checksum(&mut batch);
+    Bytes::copy_from_slice(&batch)
+}
+
 /// Gives the batch at the front of `batch` its place in a partition.
 #[inline]
 pub fn stamp(batch: &mut [u8], base: Offset, epoch: LeaderEpoch) {

@@ -16,7 +16,7 @@ mod time;
 mod validation;
 pub mod varint;
 
-pub use batch::{Batch, BatchView, Sequence, batches, stamp};
+pub use batch::{Batch, BatchView, Sequence, batches, empty_batch_before, stamp};
 pub use builder::BatchBuilder;
 pub use compression::Compression;
 pub use ids::*;

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep_until};
 use weir_access::{Operation, Resource};
 use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal, View};
-use weir_records::Offset;
+use weir_records::{Offset, empty_batch_before};
 
 pub use session::{Session, Sessions};
 
@@ -58,6 +58,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     };
     let mut parts = resolve(&call.view(), call.client, wanted);
     fill(call, &mut parts, limits).await;
+    parts.iter_mut().for_each(Part::lead_out_of_a_hole);
 
     let session = call.client.session.borrow_mut().as_mut().map_or(0, |session| {
         session.omit_unchanged(&mut parts);
@@ -145,6 +146,16 @@ fn take_warm(parts: &mut [Part], answers: Vec<Result<Fetched, Refusal>>) {
 }
 
 impl Part {
+    /// With no record after the hole yet, its consumer would stay in it: 2³² behind by any tool's
+    /// count, and never at the end.
+    fn lead_out_of_a_hole(&mut self) {
+        let Ok(served) = &mut self.outcome else { return };
+        let hole_end = served.asked.offset;
+        if hole_end.0 != self.wanted.offset as u64 && served.end == hole_end {
+            served.records = vec![empty_batch_before(hole_end)];
+        }
+    }
+
     fn is_cold(&self) -> bool {
         self.outcome.as_ref().is_ok_and(|served| served.is_cold)
     }

@@ -197,4 +197,15 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
     }
     client.send(&request, 12).await;
     assert_eq!(serve(&fake, vec![tail(&[]); 3]).await, [(0, end), (1, end), (2, end + 5)]);
+    client.receive::<FetchResponse>().await;
+
+    // With nothing after the hole, a batch of no records takes the consumer to the end.
+    client.send(&fetch(&[(0, 5)]), 12).await;
+    let idle = Fetched { start: Offset(0), end: Offset(end), records: Records::Tail(Vec::new()) };
+    serve(&fake, vec![Ok(idle)]).await;
+    let response: FetchResponse = client.receive().await;
+    let records = response.responses[0].partitions[0].records.clone().unwrap();
+    let empty = weir_records::BatchView::first_of(&records).unwrap();
+    assert_eq!((empty.base_offset(), empty.record_count()), (Offset(end - 1), 0));
+    assert!(empty.checksum_holds());
 }
