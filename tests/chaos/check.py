@@ -15,7 +15,7 @@ from chaos.plan import RETENTION_MS
 # The slowest of the stock clients' timeouts gives up after this long, beyond any wait it asked for.
 ANSWER_SECONDS = 10
 
-OFFSET_OUT_OF_RANGE, POLICY_VIOLATION = 1, 44
+OFFSET_OUT_OF_RANGE, TOPIC_AUTHORIZATION_FAILED, POLICY_VIOLATION = 1, 29, 44
 # Success, no answer and REQUEST_TIMED_OUT. Every other code says "not written".
 MAYBE_WRITTEN = {0, None, 7}
 # Success, no answer and NOT_COORDINATOR.
@@ -216,10 +216,13 @@ def a_disaster_reuses_no_offset(history):
 
 
 @claim
-def strangers_get_no_answer(history):
+def access_is_only_as_granted(history):
     for event in history.of("trespass"):
         if event["error"] is not None:
             yield "a request was answered without a login", [event]
+    for event in history.of("forbidden"):
+        if event["error"] not in (None, TOPIC_AUTHORIZATION_FAILED):
+            yield "a read that no ACL allows was not refused as such", [event]
 
 
 @claim

@@ -7,6 +7,7 @@ else must come back, committed offsets too, and each hole is known to the offset
 import itertools
 import time
 
+from chaos import van
 from chaos.load import PATIENCE_SECONDS, create_topic, sweep
 from chaos.plan import CONSUMER_GROUPS, LEDGERS, PARTITIONS, SCANS, TOPICS
 from chaos.probe import Router, new_records
@@ -105,6 +106,14 @@ def carry_on(stage, name):
             router.at_coordinator(group, lambda p: p.committed(group, partition), deadline)
     groups = LEDGERS + CONSUMER_GROUPS
     stage.recorder.record("progress", start, partitions=PARTITIONS, groups=groups)
+    if stage.secret:
+        with Router(van.logged_in(stage.target), stage.recorder, "van") as router:
+            start = stage.recorder.now()
+            write(router, SCANS[:1], time.monotonic() + 60)
+            router.at_leader(SCANS[0], lambda p: p.list_offset(SCANS[0]), time.monotonic() + 60)
+            stage.recorder.record("progress", start, partitions=SCANS[:1], groups=[])
+            for probe in router.probes.values():
+                probe.fetch(SCANS[0], 0, op="forbidden")
     sweep(stage.target, stage.recorder, name)
 
 

@@ -1,5 +1,6 @@
 """A whole run: load under faults, then everything read back, from the brokers and without them."""
 
+from chaos import van
 from chaos.disasters import lose_a_majority, lose_every_broker
 from chaos.history import Recorder
 from chaos.load import load, sweep
@@ -14,6 +15,8 @@ def run(
     recorder = Recorder(folder / "history", "nemesis")
     with Stage(folder, port, brokers, recorder, settings or {}, secure) as stage:
         stage.start()
+        if secure and stage.settle(unsealed_bytes=0):
+            van.enrol(stage.target)
         with load(stage.target, recorder, java):
             if not Nemesis(stage, seed, faults).run(seconds):
                 raise Stuck

@@ -114,7 +114,10 @@ BROKEN = {
         "no hole": [RESTORE, produce(11, C, 2)],
         "not read-only": [RESTORE, answer("too_soon", 11, 2 + HOLE)],
     },
-    "strangers_get_no_answer": {"not even a refusal": [answer("trespass", 10, -1, error=6)]},
+    "access_is_only_as_granted": {
+        "a stranger is answered": [answer("trespass", 10, -1, error=6)],
+        "a writer reads": [answer("forbidden", 10, 0)],
+    },
     "committed_offsets_never_go_back": {
         "forgotten": [answer("committed", 10, -1)],
         "an older one": [answer("commit", 10, 5), answer("committed", 11, 2)],
