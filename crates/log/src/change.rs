@@ -22,6 +22,8 @@ pub enum Change {
     Prove,
     /// The replica has found damage: it loses its mark, and its log is not whole until `Prove`.
     Doubt,
+    /// The replica was dismissed from a log that was committed this far. Only `Remove` forgets it.
+    Dismiss(Position),
     /// This broker no longer holds the replica.
     Remove,
 }
@@ -78,6 +80,8 @@ pub struct Recovered {
     /// The entries after the checkpoint, in stretches: the last index of each, and the sum of its
     /// entries' footprints.
     pub footprints: Vec<(LogIndex, u64)>,
+    /// The highest of any `Dismiss`.
+    pub dismissed_at: Position,
 }
 
 /// How far a replica may trust what it found.

@@ -127,6 +127,10 @@ impl Log {
                 let head = self.writer.head(log);
                 (head.whole, head.proven) = (false, false);
             }
+            Change::Dismiss(position) => {
+                let head = self.writer.head(log);
+                head.dismissed_at = head.dismissed_at.max(*position);
+            }
             Change::Remove => {
                 self.abandon_checkpoint(log);
                 self.growing.remove(&log);

@@ -56,6 +56,8 @@ pub struct Head {
     pub stretches: Vec<Stretch>,
     /// Of the entry appended last. It serves only to compare the head with its mark.
     pub newest: Position,
+    /// It outlasts a `Reset`, since the log that is copied next may begin before it.
+    pub dismissed_at: Position,
 }
 
 impl Head {

@@ -193,7 +193,7 @@ fn settle(
         (true, false) => Standing::Unproven,
         (true, true) => Standing::Current,
     };
-    let Head { vote, commit, .. } = *head;
+    let Head { vote, commit, dismissed_at, .. } = *head;
     Some(Recovered {
         standing,
         vote,
@@ -203,5 +203,6 @@ fn settle(
         membership_entries,
         last,
         footprints,
+        dismissed_at,
     })
 }

@@ -147,6 +147,7 @@ impl Seeds {
             membership_entries: Vec::new(),
             last: position,
             footprints: Vec::new(),
+            dismissed_at: Position::default(),
         };
         self.on_disk.insert(log, seed);
         Step::Written { flush, claim_at: cx.now }

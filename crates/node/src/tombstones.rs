@@ -3,7 +3,7 @@
 //! A replica that comes back from an old disk may take this broker for a voter still. If it could
 //! only say that it has nothing, that replica and one that lags would start a second log.
 //!
-//! Invariant (I12): no crash leaves the disk with neither the log nor its tombstone.
+//! Invariant (I12): no crash leaves the disk with neither the log nor how far it was committed.
 
 use std::collections::BTreeMap;
 
@@ -25,18 +25,19 @@ impl Tombstones {
         if !found.checkpoint.membership.voters.is_empty() {
             return Some(found);
         }
-        self.0.insert(log, found.checkpoint.position);
+        self.0.insert(log, found.dismissed_at);
         None
     }
 
     pub fn bury(&mut self, log: LogId, position: Position, out: &mut Output) {
         let (membership, state) = (Membership::default(), Bytes::new());
+        out.write(log, Change::Dismiss(position));
         out.write(log, Change::Doubt);
         out.write(log, Change::Reset(Checkpoint { position, membership, state }));
         self.0.insert(log, position);
     }
 
-    /// For a replica that is about to start. It stays on the disk until that has a log.
+    /// For a replica that is about to start. The disk keeps the position, also beside a new log.
     pub fn take(&mut self, log: LogId) -> Option<Position> {
         self.0.remove(&log)
     }

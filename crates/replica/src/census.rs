@@ -103,8 +103,10 @@ impl Census {
         old.len() > 1 && !old.contains(&broker) && self.voters().contains(&broker)
     }
 
+    /// A log that is vouched for must go on above every dismissal, or it would stay outdated.
     pub fn highest_term(&self) -> Term {
-        self.counted().map(|(_, answer)| answer.term).max().unwrap_or_default()
+        let dismissals = self.answers.values().map(|answer| answer.dismissed_at.term);
+        self.counted().map(|(_, answer)| answer.term).chain(dismissals).max().unwrap_or_default()
     }
 
     pub fn best_log(&self) -> Option<(Position, BrokerId)> {
@@ -127,5 +129,22 @@ impl Census {
         let pending = self.answers.values().filter_map(|answer| answer.pending.as_ref());
         let undecided = pending.filter(|pending| pending.as_of > self.settled.as_of);
         undecided.chain([&self.settled]).map(|electorate| &electorate.voters)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_entry_after_a_vouch_is_not_outdated() {
+        let dismissed_at = Position { term: Term(9), index: LogIndex(50) };
+        let tombstone =
+            Testimony::of(&Store::empty(1), Term(0), Standing::Incomplete, dismissed_at);
+        let mut census = Census::default();
+        census.record(BrokerId(1), tombstone);
+        let first_of = |term| Position { term, index: LogIndex(1) };
+        assert!(census.is_outdated(first_of(Term(9))));
+        assert!(!census.is_outdated(first_of(Term(census.highest_term().0 + 1))));
     }
 }

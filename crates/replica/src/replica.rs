@@ -67,8 +67,9 @@ impl Replica {
             replica.go_mute(Standing::Incomplete);
             return replica;
         };
-        let (standing, vote) = (recovered.standing, recovered.vote);
+        let Recovered { standing, vote, dismissed_at, .. } = recovered;
         let mut replica = Self::new(config, Store::recover(config.quota, recovered), vote, now);
+        replica.dismissed_at = dismissed_at;
         replica.restore();
         match standing {
             Standing::Current => replica.goal = Some(replica.store().commit),

@@ -30,6 +30,16 @@ fn doubt_outlasts_a_reboot_until_the_replica_is_proven() {
 }
 
 #[test]
+fn a_dismissal_outlasts_a_reboot_and_a_new_log_that_begins_before_it() {
+    let (disk, mut log) = seeded();
+    let (old, dismissed_at) = (checkpoint(3, 10), checkpoint(90, 10).position);
+    log.write(&[(A, Change::Dismiss(dismissed_at))]).unwrap();
+    log.write(&[(A, Change::Dismiss(old.position)), (A, Change::Reset(old))]).unwrap();
+    disk.power_loss();
+    assert_eq!(open(&disk).1[&A].dismissed_at, dismissed_at);
+}
+
+#[test]
 fn a_rolled_back_disk_is_never_current() {
     let (disk, mut log) = seeded();
     let image = disk.image();

@@ -216,6 +216,7 @@ impl Cluster {
         let dismissed_at = self.replica(broker).dismissed_at();
         self.kill(broker);
         self.brokers[broker].disk = Disk::default();
+        self.brokers[broker].disk.change(Change::Dismiss(dismissed_at));
         let replica = Replica::after_dismissal(self.config(broker), dismissed_at, self.now());
         self.install(broker, replica);
     }

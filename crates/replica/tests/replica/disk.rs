@@ -3,7 +3,7 @@
 use weir_log::{
     Change, Checkpoint, Entry, EntryKind, ReadError, Recovered, Standing, Vote, footprint,
 };
-use weir_records::LogIndex;
+use weir_records::{LogIndex, Position};
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -12,6 +12,7 @@ pub struct Disk {
     vote: Vote,
     commit: LogIndex,
     is_whole: bool,
+    dismissed_at: Position,
     /// Lost with the power, and never part of an image.
     pub is_marked: bool,
     pub damaged: Option<LogIndex>,
@@ -51,6 +52,7 @@ impl Disk {
             }
             Change::Prove => (self.is_whole, self.is_marked) = (true, true),
             Change::Doubt => (self.is_whole, self.is_marked) = (false, false),
+            Change::Dismiss(position) => self.dismissed_at = self.dismissed_at.max(position),
             Change::Remove => *self = Self::default(),
         }
     }
@@ -103,6 +105,7 @@ impl Disk {
                 .map(|stretch| (stretch[stretch.len() - 1].position.index, used(stretch)))
                 .collect(),
             checkpoint,
+            dismissed_at: self.dismissed_at,
         })
     }
 

@@ -54,6 +54,20 @@ fn a_disk_from_before_a_change_of_members_asks_the_new_ones_and_not_the_removed(
 
 #[test]
 fn an_old_disk_a_laggard_and_a_removed_voter_that_dropped_its_log_elect_nobody() {
+    a_removed_voter_helps_elect_nobody(|_| {}, |cluster| cluster.drop_log(C));
+}
+
+#[test]
+fn a_removed_voter_that_crashes_with_an_old_checkpoint_copied_still_knows_of_its_removal() {
+    let copy_and_crash = |cluster: &mut Cluster| {
+        cluster.drop_log(C);
+        cluster.run_until(2000, |cluster| cluster.brokers[C].disk.recover().is_some());
+        cluster.kill(C);
+    };
+    a_removed_voter_helps_elect_nobody(copy_and_crash, |cluster| cluster.start(C));
+}
+
+fn a_removed_voter_helps_elect_nobody(meanwhile: fn(&mut Cluster), bring_back: fn(&mut Cluster)) {
     let mut cluster = Cluster::new(1, 4, &[A, B, C]);
     cluster.commit(10);
     cluster.run(100);
@@ -65,9 +79,10 @@ fn an_old_disk_a_laggard_and_a_removed_voter_that_dropped_its_log_elect_nobody()
     cluster.run_until(2000, |cluster| cluster.replica(C).is_dismissed());
     let x = cluster.commit(10);
 
+    meanwhile(&mut cluster);
     cluster.kill(D);
     cluster.restart_with(A, before);
-    cluster.drop_log(C);
+    bring_back(&mut cluster);
     cluster.cuts.clear();
     cluster.run(3000);
     assert_eq!(cluster.leader(), None);
