@@ -49,12 +49,17 @@ bugs after the epoch, the worst included, were met only with `--reshaping`, whic
 | `verify` called a bucket damaged whose keeper had stopped between a sweep's deletions and their record. | only a needed index object can be missing |
 
 A seed gives another run after any change to the broker, so `tests/regressions.rs` keeps situations and not seeds. Each was
-seen to fail with its fix taken out. The third, the fifth and those from the twelfth on are tested in their own crates instead,
+seen to fail with its fix taken out. The third, the fifth (which is also here) and those from the twelfth on are tested in their own crates instead,
 but for the stale alarm, which has no test. The test of the missing vote shows only that the voter is asked for.
 
 **The tombstone.** We reasoned about two cheaper fixes. Dropping a log only once every voter has its removal fails when the
 laggard was itself removed earlier. Waiting also for the brokers that the catalog wants fails when the catalog has moved on again.
 So the broker keeps the committed position at which it was dismissed. A log that reaches it holds the removal, and so names the new voters.
+
+A review found that this did not last. The position was kept as the tombstone's checkpoint, so the first checkpoint that the broker copied
+afterwards replaced it, and that may be from before the removal. One crash then brought the bug back. The position is now in the log's head,
+where only dropping the whole incarnation forgets it. By reasoning, a vouch could also leave a log in a term below a dismissal, and so outdated
+until enough elections had passed. It now goes on above every dismissal that it has heard of.
 
 **A restore against busy survivors** had lost the race for a slot for 93 simulated seconds. Catching up between tries is no bound: a
 survivor that is nearer to the bucket still wins every time. Now a restore that loses leaves a notice, for which the keeper looks
@@ -63,6 +68,8 @@ keeper never let one be. A short page now ends a listing.
 
 **Two checks were wrong.** One demanded repair with one voter dead and another's disk rotten, where P9 promises to wait; the rotten
 one is now the one that dies. The other found everything sealed, and restored, while a member's last commit was on its way; it now waits for the members.
+A review kept both, and tightened two others. Every recovery undid any drain, so a broker that retired by itself would have passed: now only
+the operator's drains are undone. And the last look for orphans could begin minutes after its deadline: now it begins at it.
 
 **Group offsets** must now survive a disaster as far as they were sealed. A commit counts as sealed once a later record of the same
 shard does. A restore that drops the groups failed 20 of 20 seeds.

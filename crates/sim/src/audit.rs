@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
+use tokio::time::timeout;
 use weir_catalog::{Command, verify};
 use weir_records::{LogId, PartitionId};
 
@@ -62,17 +62,17 @@ async fn audit(world: &Rc<World>) {
     assert_eq!(world.bucket.store.overwrites(), 0, "I6: an object was overwritten");
 }
 
-/// To verify a large bucket takes minutes, so each look is judged by when it began.
+/// To verify a large bucket takes minutes, so the last look begins at the deadline, and may end later.
 async fn check_orphans_are_deleted(world: &World) {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        let is_last = Instant::now() >= deadline;
-        let orphans = verify(&*world.bucket, |_| {}).await.orphan_keys;
-        if orphans.is_empty() {
-            return;
+    let orphans = async || verify(&*world.bucket, |_| {}).await.orphan_keys;
+    let until_none = async {
+        while !orphans().await.is_empty() {
+            world.rest(50..=550).await;
         }
-        assert!(!is_last, "stuck before the orphans are deleted: {orphans:?}");
-        world.rest(50..=550).await;
+    };
+    if timeout(PATIENCE, until_none).await.is_err() {
+        let left = orphans().await;
+        assert!(left.is_empty(), "stuck before the orphans are deleted: {left:?}");
     }
 }
 

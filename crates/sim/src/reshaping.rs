@@ -5,11 +5,11 @@ use std::rc::Rc;
 
 use weir_catalog::{Catalog, Command};
 use weir_node::Request;
-use weir_records::ShardId;
+use weir_records::{BrokerId, ShardId};
 
 use crate::harm::Victim;
+use crate::storm;
 use crate::world::World;
-use crate::{Fault, storm};
 
 const MOST_SHARDS: usize = 5;
 
@@ -48,11 +48,16 @@ pub fn drain(world: &Rc<World>) {
 
 /// Takes back one broker that is draining or retired, if there is any.
 pub fn undrain(world: &World) {
-    order(world, |catalog| {
-        let brokers = world.cluster().machines.iter().map(|machine| machine.id).collect::<Vec<_>>();
-        let is_out = |&broker: &_| catalog.is_draining(broker) || catalog.is_retired(broker);
-        brokers.into_iter().find(is_out).map(Command::Undrain)
-    });
+    order(world, |catalog| take_back(world, catalog, None));
+}
+
+/// Only what the operator did is undone, so a broker that goes out by itself fails the run.
+fn take_back(world: &World, catalog: &Catalog, except: Option<BrokerId>) -> Option<Command> {
+    let is_out = |&broker: &_| catalog.is_draining(broker) || catalog.is_retired(broker);
+    let (cluster, drained) = (world.cluster(), world.drained.borrow());
+    let brokers = cluster.machines.iter().map(|machine| machine.id);
+    let mut ordered = brokers.filter(|it| drained.contains(it) && Some(*it) != except);
+    ordered.find(is_out).map(Command::Undrain)
 }
 
 /// One broker goes, and the cluster must come to do without it.
@@ -72,10 +77,8 @@ pub async fn lose_a_broker(world: &Rc<World>, is_drained: bool) {
     let is_done = async || {
         // Each time, since a drain that was ordered or undone in a storm may take effect late.
         order(world, |catalog| {
-            let mut others = cluster.machines.iter().map(|it| it.id).filter(|&it| it != lost.id);
-            let stray = others.find(|&it| catalog.is_draining(it) || catalog.is_retired(it));
-            let stray = stray.filter(|_| world.plan.faults.contains(&Fault::Drain));
-            stray.map(Command::Undrain).or(is_drained.then_some(Command::Drain(lost.id)))
+            let stray = take_back(world, catalog, Some(lost.id));
+            stray.or(is_drained.then_some(Command::Drain(lost.id)))
         });
         let catalog = cluster.catalog().filter(|it| !is_drained || it.is_retired(lost.id))?;
         (!catalog.relies_on(lost.id) && cluster.has_what_it_wants(&catalog)).then_some(())
@@ -94,6 +97,9 @@ fn order(world: &World, command: impl FnOnce(&Catalog) -> Option<Command>) {
     let command = cluster.catalog().and_then(|catalog| command(&catalog));
     if let Some((command, broker)) = command.zip(world.dice.shuffled(cluster.serving()).pop()) {
         world.note(format_args!("ORDER {command:?}"));
+        if let Command::Drain(drained) = command {
+            world.drained.borrow_mut().insert(drained);
+        }
         drop(broker.desk.ask(Request::Catalog(command)));
     }
 }

@@ -1,6 +1,7 @@
 //! All that one run consists of.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::fmt::Arguments;
 use std::hash::{Hash, Hasher};
 use std::ops::{AddAssign, RangeInclusive};
@@ -11,7 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHasher;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
-use weir_records::Timestamp;
+use weir_records::{BrokerId, Timestamp};
 
 use crate::Plan;
 use crate::bucket::WatchedBucket;
@@ -31,6 +32,8 @@ pub struct World {
     /// The first cluster, and each that was restored after it.
     pub clusters: RefCell<Vec<Rc<Cluster>>>,
     pub counts: RefCell<Counts>,
+    /// Whom the operator has ever asked to drain. No other broker may need taking back.
+    pub drained: RefCell<BTreeSet<BrokerId>>,
     /// Clients finish what they are doing, and start nothing new.
     pub is_closing: Cell<bool>,
     /// How often all faults have been called off. A fault that ends later undoes nothing.
@@ -68,6 +71,7 @@ impl World {
             oracle: RefCell::default(),
             clusters: RefCell::default(),
             counts: RefCell::default(),
+            drained: RefCell::default(),
             is_closing: Cell::new(false),
             calms: Cell::new(0),
             hash: RefCell::default(),

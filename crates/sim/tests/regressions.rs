@@ -7,7 +7,7 @@ use std::thread::available_parallelism;
 use std::time::Duration;
 
 use weir_node::{PlanRules, SealRules};
-use weir_sim::Act::{CatchUp, LoseTheBucket, Recover, Storm, Strike, Wait};
+use weir_sim::Act::{CatchUp, LoseTheBucket, Recover, Revive, Storm, Strike, Wait};
 use weir_sim::Fault::*;
 use weir_sim::{Act, Fault, Plan, run_many};
 
@@ -54,6 +54,11 @@ fn a_power_loss_while_shards_are_seeded_needs_no_operator() {
         let acts = [Wait(ms(100 + 5 * seed)), Strike(PowerLossEverywhere), Wait(ms(50))];
         Plan { longest_fsync_ms: 20, ..quiet(seed, &[], &acts) }
     });
+}
+
+#[test]
+fn brokers_that_lost_a_young_shard_do_not_pass_off_a_fresh_seed_as_its_log() {
+    passes(40, |seed| Plan { brokers: 3, ..quiet(seed, &[], &[Revive]) });
 }
 
 #[test]
