@@ -2,10 +2,12 @@
 
 import contextlib
 import json
+import os
 import re
 import shutil
 import signal
 import socket
+import subprocess
 import time
 import tomllib
 import types
@@ -55,6 +57,18 @@ def test_a_command_that_fails_says_what_to_do(tmp_path, arguments, advice):
     with claim:
         ports = [f"--port={port}"] if arguments.startswith("dev") else []
         assert advice in weir(*arguments.split(), *ports, succeeds=False, cwd=tmp_path)
+
+
+def test_a_command_whose_reader_has_gone_ends_quietly_with_its_own_status(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL)
+    admin, folder = f"--admin={cluster.brokers[0].admin}", f"--dir={cluster.dir}"
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "w") as gone:
+        for command in ["settings"], ["status", admin], ["status", "--json", admin], ["verify", folder]:
+            ran = subprocess.run([WEIR, *command], stdout=gone, stderr=subprocess.PIPE, timeout=60)
+            assert (ran.returncode, ran.stderr) == (0, b""), command
+        assert subprocess.run([WEIR, "broker"], stdout=gone, stderr=gone, timeout=60).returncode == 1
 
 
 def test_set_overrides_a_variable_which_overrides_the_file(tmp_path):

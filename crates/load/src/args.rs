@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
+use anstream::{print, println};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anstream::{eprintln, println};
 use anyhow::Context;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;

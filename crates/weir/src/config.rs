@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::eprintln;
 use anyhow::Result;
 use weir_broker::{Overrides, Settings};
 

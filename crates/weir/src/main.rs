@@ -1,4 +1,7 @@
 //! The `weir` command. Each subcommand lives in the module of its name.
+//!
+//! All printing uses `anstream`'s macros, which ignore a closed pipe where the standard ones panic.
+//! So a command whose reader has gone still does its work, and its exit status still tells how.
 
 mod admin;
 mod begin;
@@ -10,9 +13,9 @@ mod reshape;
 mod status;
 mod verify;
 
-use std::io::Write;
 use std::process::ExitCode;
 
+use anstream::{eprintln, print};
 use anyhow::Result;
 use clap::Parser;
 use weir_broker::settings_reference;
@@ -101,7 +104,10 @@ fn run(command: Command) -> Result<()> {
             weir_broker::run(&settings)
         }
         Command::Found(args) => block_on(begin::found(args)),
-        Command::Settings => Ok(std::io::stdout().write_all(settings_reference().as_bytes())?),
+        Command::Settings => {
+            print!("{}", settings_reference());
+            Ok(())
+        }
         Command::Bucket(args) => weir_local_s3::run(args),
         Command::Status(args) => block_on(status::run(args)),
         Command::Drain(args) => block_on(reshape::drain(args)),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use weir_broker::{Revive, Status, Vouch};
 use weir_records::{BrokerId, LogId, ShardId};

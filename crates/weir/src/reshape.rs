@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Result, ensure};
 use weir_broker::{AddShards, Drain, MovePartition, Status};
 use weir_records::{BrokerId, ShardId};

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::Result;
 use bytesize::ByteSize;
 use indicatif::ProgressBar;

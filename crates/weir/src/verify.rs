@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::println;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;

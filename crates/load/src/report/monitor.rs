@@ -4,6 +4,7 @@ use std::fmt::Write;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use anstream::eprintln;
 use tokio::sync::watch;
 
 use super::outcome::{Outcome, Second};

@@ -10,6 +10,7 @@ mod layout;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail};
 use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
