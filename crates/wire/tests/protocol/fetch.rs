@@ -6,8 +6,8 @@ use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use tokio::time::Instant;
 use weir_catalog::{Command, Rejection};
-use weir_node::{Fetched, Refusal, Reply, Request};
-use weir_records::{BrokerId, Term, UNSEALED_OFFSET_LIMIT};
+use weir_node::{Fetched, Records, Refusal, Reply, Request};
+use weir_records::{BrokerId, Offset, Term, UNSEALED_OFFSET_LIMIT};
 use weir_wire::{Backend, Wire, WireConfig};
 
 use crate::client::{Client, fetch, name};
