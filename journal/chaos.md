@@ -57,3 +57,33 @@ The likely cause is both the relays and Weir. This is inferred from the logs; th
   caller has left before its turn, and has joined the queue anew.
 
 Any slow proxy would do the same, so a dialler now waits 10 s for each answer. A slow relay is now recorded.
+
+## The last check
+
+A second reader, also without sight of the source, listed the documents' claims afresh and compared them with the checker.
+
+**Where it was lax,** and no longer is:
+
+- The restore came only after everything was sealed, so it could not show an offset being reused. Now acknowledged
+  records are lost in it, and with five brokers also in a `revive`. Sealed commits, a user and an ACL must come back.
+- An ack without an offset only had to be found by key, and escaped the claims on order and visibility.
+- A commit could take effect after any refusal but 44, and a record could lie beyond its own fetch's watermark.
+
+The late changes to watermarks and definite refusals only tightened. The one to the slow network loosened, rightly: it
+had asked that a slow leader be replaced, which nothing promises. Five claims are new, so there are 22: searches by
+time, retention, leader epochs, holes and access. `--java` adds Kafka's own producer and consumer.
+
+Each row is three clusters side by side, of 5, 3 and 5 brokers, with `--secure --java`; the first had `repair.after=4s`.
+
+| Commit | Seeds | Minutes in all | Requests answered | Records acknowledged | Faults | Moves, restores, revivals | Claims held |
+|---|---|---|---|---|---|---|---|
+| `fe42420` | 6101–6103 | 20.7 | 1.09 million | 580,000 | 317 | 86, 3, 5 | 22 of 22, without the user and ACL |
+| `0d0d35c` | 6201–6203 | 25.3 | 1.36 million | 717,000 | 409 | 104, 3, 6 | 22 of 22 |
+
+One trial run (seed 901) reported a broker's exit. It was SIGHUP, to a paused broker, in the second in which the shell
+that had started the run ended. Start a background run with `setsid`.
+
+**Found by following the runbooks:** after a restore, `weir status --wait` does not return until `resume` (the runbook
+now says so), and readers of an idle partition [never left the hole](restore.md) (mended in `0d0d35c`).
+
+**Not checked:** a disaster while the load runs, retention by size, DeleteRecords, `vouch`, changes to ACLs under faults.
