@@ -86,3 +86,11 @@ So on a connection that has been given an assignment, Weir hangs up instead: eve
 do about that. A test that pauses the coordinator from inside `on_assign` passed twice, and then failed
 3 times in 8: the member can reconnect to the same broker and ask again. So for ten seconds that broker
 hangs up on all who ask for that group's offsets (16 passes in 16). Anyone else gets NOT_COORDINATOR.
+
+## franz-go, closed just after its coordinator moved
+
+Its leader-change test failed once in a full run, and once in 48 more with the client's debug log on. The last restarted broker
+took its shard back, a heartbeat rightly got NOT_COORDINATOR, and the test closed the client during the 222 ms back-off that
+followed. franz-go then counts its partitions as lost and sends no last commit, which the test waited for. No answer of the
+broker's could have changed that, so the test was wrong. It now waits for the same commits while the client still runs, and
+checks them again after the close. The commit on a calm close is held by `test_a_group_resumes_from_its_commits`.
