@@ -87,3 +87,6 @@ that had started the run ended. Start a background run with `setsid`.
 now says so), and readers of an idle partition [never left the hole](restore.md) (mended in `0d0d35c`).
 
 **Not checked:** a disaster while the load runs, retention by size, DeleteRecords, `vouch`, changes to ACLs under faults.
+
+It was repeated after the last fix to the broker, at `d467ff6`, with `--secure --java`: seed 7001 on five brokers and 7002 on three,
+for four minutes each. All 22 claims held in both.

@@ -103,3 +103,9 @@ a pause, an archive that alone is down, and the ambush of I12. Removing the wait
 - A cluster that was founded with one broker, has grown, and has that disk rolled back to when it was alone is not protected.
   Only the bucket could tell that from a reboot, and brokers start without the bucket. P9 lists it as a limit.
 - The model of rejoining has no tombstones.
+
+## The last long run
+
+At `0d0d35c`, 100,000 fresh seeds passed, 20,000 of them with `--reshaping`: 428 simulated hours, 2.6 million faults and 50,000
+disasters. A review then found by reading what they had not: a removed replica's tombstone could be overwritten by a copied
+checkpoint (`283c4f8`). After that fix, 1,200 reshaping seeds and the suite's own passed.

@@ -32,6 +32,8 @@ that wait fell under 2 ms, and p99 at full rate went from 22.2 to 19.3 ms. The l
 in flight instead of two gave 16.9 ms. (One run each, back to back. Beside other work the last two gave 50 and 41.) The
 first guess had been that more entries in flight would only make them smaller, but the log's thread merges them anyway.
 
+Repeated runs were less kind than those single ones. Three alternating rounds gave 21.1 to 22.0 ms, and `baseline` 18.9 to 22.3.
+
 **Compressed batches** are inflated to be validated, on the producers' thread. For a batch of two records that took
 12.2 µs under zstd, nearly all of it to make a context: 1.6 cores a broker at `peak`. With one context for each thread it
 takes 0.4 to 0.7 µs. gzip went from 6.5 to 2.4 µs with the `zlib-rs` back end. lz4 takes 2.1 and snappy 0.3
