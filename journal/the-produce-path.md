@@ -58,6 +58,9 @@ rate: a busy thread's own turn is already longer than they are. **CUBIC instead 
 - That the node's thread was slow because of what crossed from other cores. The profile showed the ledger's own maps.
 - That two client threads would halve the queueing of one. They cost 42 to 46 µs of broker time a produce, and one
   costs 36, because it never sleeps and so never goes cold.
+- And then that one thread would do, once consumers had their own. It is cheaper, but it runs near a full core, and its queue
+  was the tail. On the quiet Xeon, two gave a p99 of 11.4 to 13.2 ms where one had given 21.1 to 22.0, for 9% more CPU. `weir dev`
+  now gives two. A nap of 150 µs was worse than 500 (23 to 29 ms against 18 to 21); 1 ms was no different.
 
 ## What is left
 
