@@ -32,7 +32,7 @@ use std::time::Duration;
 use weir_records::BrokerId;
 
 pub use backend::{Backend, ConnectionId};
-pub use connection::{Closed, Consumer, serve, serve_unless_consumer};
+pub use connection::{Closed, Consumer, Turnstile, serve, serve_unless_consumer};
 pub use groups::hang_ups::HangUps;
 pub use security::Security;
 
@@ -47,7 +47,6 @@ pub struct WireConfig {
     /// For a topic whose creator does not say.
     pub default_partitions: u32,
     /// A connection is not read while its unanswered requests and unsent responses exceed this.
-    /// It is also how much of one client's flood the others on its shard can find ahead of them.
     pub connection_bytes: usize,
     /// The same for all of a thread's connections together, beyond a small allowance for each.
     pub thread_bytes: usize,
@@ -60,6 +59,7 @@ pub struct WireConfig {
     /// `None` lets anybody do anything.
     pub security: Option<Arc<Security>>,
     pub hang_ups: HangUps,
+    pub turnstile: Turnstile,
 }
 
 impl Default for WireConfig {
@@ -75,6 +75,7 @@ impl Default for WireConfig {
             session_bytes: 64 << 20,
             security: None,
             hang_ups: HangUps::default(),
+            turnstile: Turnstile::default(),
         }
     }
 }

@@ -10,6 +10,7 @@ mod budget;
 mod consumer;
 mod inbox;
 mod outbox;
+mod turnstile;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -26,6 +27,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub use budget::Budget;
 pub use consumer::Consumer;
 pub use inbox::ReadBuffer;
+pub use turnstile::Turnstile;
 
 use crate::api::{Api, Frame};
 use crate::call::{Call, Client};
@@ -35,6 +37,7 @@ use crate::{Backend, ConnectionId, Wire, security};
 use budget::Share;
 use inbox::Inbox;
 use outbox::Outbox;
+use turnstile::Lane;
 
 /// How long a connection may keep the thread before the others get a turn.
 const TURN: Duration = Duration::from_micros(300);
@@ -126,8 +129,9 @@ struct Connection<'a, B: Backend, S> {
     stream: S,
     share: Share<'a>,
     inbox: Inbox,
-    /// A produce whose batches take more than one turn to validate. Nothing overtakes it.
+    /// A produce that takes more than one turn to validate, or waits in `lane`. Nothing overtakes it.
     checking: Option<Box<Checking>>,
+    lane: Lane<'a>,
     /// Each with what it counts toward `queued_bytes`.
     queue: VecDeque<(Queued<'a, B>, usize)>,
     queued_bytes: usize,
@@ -152,6 +156,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             share: wire.budget.share(client.connection, wire.config.patience),
             inbox: Inbox::default(),
             checking: None,
+            lane: wire.config.turnstile.lane(client.connection),
             queue: VecDeque::new(),
             queued_bytes: 0,
             outbox: Outbox::default(),
@@ -184,6 +189,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
             let mut busy = self.accept(&turn_is_over)?;
             busy |= self.answer(cx, &turn_is_over)?;
+            busy |= self.lane.poll(cx, self.queued_bytes);
             busy |= self.outbox.send(cx, Pin::new(&mut self.stream))?;
             match self.receive(cx)? {
                 Poll::Ready(0) => return Poll::Ready(Ok(Pause::HungUp)),
@@ -207,7 +213,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     /// Moves whole requests from the inbox to the queue. True if it did any work.
     fn accept(&mut self, turn_is_over: &impl Fn() -> bool) -> Result<bool, Closed> {
         let mut busy = false;
-        if let Some(checking) = self.checking.take() {
+        if let Some(checking) = self.checking.take_if(|_| !self.lane.waits()) {
             self.check(*checking, turn_is_over);
             busy = true;
         }
@@ -242,7 +248,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
         let backend = &self.wire.backend;
-        if checking.advance(backend, self.client, turn_is_over) {
+        if checking.advance(backend, self.client, turn_is_over)
+            && self.lane.admits(self.queued_bytes, checking.bytes())
+        {
             let bytes = checking.bytes();
             self.enqueue(Queued::Produce(checking.submit(backend)), bytes);
         } else {

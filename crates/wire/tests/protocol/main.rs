@@ -13,4 +13,5 @@ mod memory;
 mod offsets;
 mod produce;
 mod security;
+mod turnstile;
 mod versions;
