@@ -34,7 +34,7 @@ enum Command {
     #[command(after_help = "Example:\n  weir broker --config /etc/weir/broker.toml")]
     Broker(config::ConfigArgs),
     /// Found a new cluster. Run it once, for one broker, before that broker first starts
-    #[command(after_help = "Example:\n  weir found --config broker.toml --brokers 9 --shards 10")]
+    #[command(after_help = "Example:\n  weir found --config broker.toml --brokers 9")]
     Found(begin::FoundArgs),
     /// List every setting of a broker, with its default
     #[command(after_help = "Example:\n  weir settings | grep seal")]
