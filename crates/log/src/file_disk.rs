@@ -6,7 +6,8 @@ use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread::JoinHandle;
 
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -28,13 +29,26 @@ pub enum WriteMode {
 }
 
 pub struct FileDisk {
-    path: PathBuf,
+    folder: Folder,
     location: String,
-    /// Holds the lock. It is on the directory itself, which has no lock file to delete by mistake.
-    directory: File,
-    mode: WriteMode,
+    foreseen: Mutex<Option<Foreseen>>,
     mark_dir: PathBuf,
     mark: OnceLock<Option<File>>,
+}
+
+#[derive(Clone)]
+struct Folder {
+    path: PathBuf,
+    /// Holds the lock. It is on the directory itself, which has no lock file to delete by mistake.
+    directory: Arc<File>,
+    mode: WriteMode,
+}
+
+/// A file that another thread is allocating.
+struct Foreseen {
+    name: String,
+    size: u64,
+    file: JoinHandle<io::Result<File>>,
 }
 
 impl FileDisk {
@@ -58,18 +72,19 @@ impl FileDisk {
             let _ = parent.sync_all();
         }
         let mark_dir = mark_dir.unwrap_or(Path::new("/dev/shm")).to_owned();
-        let (mode, mark) = (WriteMode::default(), OnceLock::new());
-        Ok(Self { path, location, directory, mode, mark_dir, mark })
+        let folder = Folder { path, directory: directory.into(), mode: WriteMode::default() };
+        Ok(Self { folder, location, foreseen: Mutex::default(), mark_dir, mark: OnceLock::new() })
     }
 
     #[must_use]
-    pub fn with_mode(self, mode: WriteMode) -> Self {
-        Self { mode, ..self }
+    pub fn with_mode(mut self, mode: WriteMode) -> Self {
+        self.folder.mode = mode;
+        self
     }
 
     /// Where this directory's mark is kept, for whoever deletes the directory for good.
     pub fn mark_path(&self, broker: BrokerId) -> PathBuf {
-        let path = self.path.as_os_str().as_encoded_bytes();
+        let path = self.folder.path.as_os_str().as_encoded_bytes();
         let reversed: Vec<u8> = path.iter().rev().copied().collect();
         let name = format!("weir-{broker}-{:08x}{:08x}.mark", crc32c(path), crc32c(&reversed));
         self.mark_dir.join(name)
@@ -86,6 +101,29 @@ impl FileDisk {
                 .ok()
         };
         self.mark.get_or_init(open).as_ref()
+    }
+
+    /// Waits for the foreseen file, if there is one.
+    fn take_foreseen(&self) -> Option<(String, u64, File)> {
+        let Foreseen { name, size, file } = self.foreseen.lock().ok()?.take()?;
+        Some((name, size, file.join().ok()?.ok()?))
+    }
+}
+
+impl Drop for FileDisk {
+    fn drop(&mut self) {
+        // Its thread shares the lock.
+        self.take_foreseen();
+    }
+}
+
+impl Folder {
+    fn allocate(&self, name: &str, size: u64) -> io::Result<File> {
+        let file = self.open_file(name, true)?;
+        reserve(&file, size)?;
+        file.sync_all()?;
+        self.directory.sync_all()?;
+        Ok(file)
     }
 
     fn open_file(&self, name: &str, create: bool) -> io::Result<File> {
@@ -145,26 +183,33 @@ impl Disk for FileDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?
+        fs::read_dir(&self.folder.path)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect()
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(self.open_file(name, false)?))
+        Ok(Arc::new(self.folder.open_file(name, false)?))
     }
 
     fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>> {
-        let file = self.open_file(name, true)?;
-        reserve(&file, size)?;
-        file.sync_all()?;
-        self.directory.sync_all()?;
-        Ok(Arc::new(file))
+        Ok(Arc::new(match self.take_foreseen() {
+            Some((foreseen, its_size, file)) if foreseen == name && its_size == size => file,
+            _ => self.folder.allocate(name, size)?,
+        }))
+    }
+
+    fn foresee(&self, name: &str, size: u64) {
+        let (folder, its_name) = (self.folder.clone(), name.to_owned());
+        let file = std::thread::Builder::new().spawn(move || folder.allocate(&its_name, size));
+        if let (Ok(file), Ok(mut foreseen)) = (file, self.foreseen.lock()) {
+            *foreseen = Some(Foreseen { name: name.into(), size, file });
+        }
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))?;
-        self.directory.sync_all()
+        fs::remove_file(self.folder.path.join(name))?;
+        self.folder.directory.sync_all()
     }
 
     fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>> {

@@ -276,7 +276,10 @@ impl Writer {
         }
         let name = SegmentId(self.segment_count() as u16).file_name();
         match self.disk.allocate(&name, self.reader.segment_size() as u64) {
-            Ok(file) => self.reader.index().add_segment(Some(file)),
+            Ok(file) => {
+                self.reader.index().add_segment(Some(file));
+                self.foresee_growth();
+            }
             Err(error) if is_out_of_space(&error) => {
                 let dir = self.disk.location();
                 tracing::warn!(dir, "the disk is full: the log makes do with the segments it has");
@@ -287,6 +290,14 @@ impl Writer {
             Err(source) => return Err(self.io_error("allocate a segment", source)),
         }
         Ok(!self.refused)
+    }
+
+    /// A shard's replicas fill their segments in step, so a pause to make one would stop them all.
+    fn foresee_growth(&self) {
+        if self.unmade_bytes() > 0 {
+            let name = SegmentId(self.segment_count() as u16).file_name();
+            self.disk.foresee(&name, self.reader.segment_size() as u64);
+        }
     }
 
     /// The last segment, if the capacity was lowered to leave it out.
