@@ -126,6 +126,11 @@ impl Host {
                     lead.tail.read_back(now, to, contents.ok());
                 }
             }
+            Finished::Slab(term, slab) => {
+                if let Some(lead) = self.lead_of(term) {
+                    lead.tail.add_slab(slab);
+                }
+            }
             Finished::Uploaded { term, to, seal } => {
                 if let Some(lead) = self.lead_of(term) {
                     lead.uploaded(now, to, seal);

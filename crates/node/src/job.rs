@@ -10,7 +10,7 @@ use weir_log::{Entry, LogReader, ReadError};
 use weir_records::encoding::Undecodable;
 use weir_records::{LogId, LogIndex, Position, Term};
 use weir_replica::ReadId;
-use weir_shard::{Contents, ReadBack, Shard};
+use weir_shard::{Contents, ReadBack, Shard, Slab};
 use weir_tier::{Attempt, Bucket, BucketError, ObjectRef, RangeName, ReadFailure, Run, Seal};
 
 const READ_BACK_STEP: usize = 4 << 20;
@@ -26,6 +26,7 @@ pub struct Done(pub(crate) LogId, pub(crate) Finished);
 pub(crate) enum Disk {
     Entries { log: LogId, id: ReadId, from: LogIndex, through: LogIndex, max_bytes: usize },
     ReadBack { log: LogId, term: Term, range: ReadBack },
+    TouchSlab { log: LogId, term: Term },
     EncodeCatalog { at: Position, catalog: Arc<Catalog> },
 }
 
@@ -37,6 +38,7 @@ pub(crate) enum Transfer {
 pub(crate) enum Finished {
     Entries(ReadId, Result<Vec<Entry>, ReadError>),
     ReadBack { term: Term, to: LogIndex, contents: Result<Contents, ReadBackError> },
+    Slab(Term, Slab),
     CatalogEncoded(Position, Bytes),
     Uploaded { term: Term, to: LogIndex, seal: Result<Seal, BucketError> },
     SeedDownloaded(Result<Bytes, ReadFailure>),
@@ -61,6 +63,7 @@ impl DiskJob {
                 let contents = range.run(|from| Ok(reader.read(log, from, to, READ_BACK_STEP)?));
                 Done(log, Finished::ReadBack { term, to, contents })
             }
+            Disk::TouchSlab { log, term } => Done(log, Finished::Slab(term, Slab::touch())),
             Disk::EncodeCatalog { at, catalog } => {
                 Done(LogId::Catalog, Finished::CatalogEncoded(at, catalog.encode()))
             }

@@ -126,9 +126,12 @@ impl Lead {
         {
             self.sealer.cut_refused();
         }
+        let (log, term) = (LogId::Shard(id, incarnation), self.term);
         if let Some(range) = self.tail.poll(cx.now, shard) {
-            let log = LogId::Shard(id, incarnation);
-            cx.out.outbox.disk_jobs.push(DiskJob(Disk::ReadBack { log, term: self.term, range }));
+            cx.out.outbox.disk_jobs.push(DiskJob(Disk::ReadBack { log, term, range }));
+        }
+        if self.tail.order_slab() {
+            cx.out.outbox.disk_jobs.push(DiskJob(Disk::TouchSlab { log, term }));
         }
     }
 

@@ -5,6 +5,8 @@
 //!
 //! Invariant: [`Stripped::write`] gives back the very bytes that were stripped, but for the stamp.
 
+use bytes::BytesMut;
+
 use crate::batch::{at, put};
 use crate::varint::{self, put_signed, take_signed};
 use crate::{Batch, LeaderEpoch, Offset, ProducerId, Sequence, Timestamp, stamp};
@@ -97,7 +99,7 @@ impl Stripped<'_> {
 
     /// Appends the whole batch, stamped with its place in a partition.
     #[inline]
-    pub fn write(&self, out: &mut Vec<u8>, base: Offset, epoch: LeaderEpoch) {
+    pub fn write(&self, out: &mut BytesMut, base: Offset, epoch: LeaderEpoch) {
         let (header, mut bytes) = (self.header, [0; at::RECORDS]);
         let base_timestamp = header.max_timestamp.0.wrapping_sub(header.span);
         stamp(&mut bytes, base, epoch);
@@ -129,7 +131,7 @@ mod tests {
         for builder in [plain.clone(), plain.compression(Compression::Lz4).sequence(idempotent)] {
             let batch =
                 builder.record(Timestamp(-1), b"a").record(Timestamp(1 << 60), b"b").build();
-            let (mut written, mut stamped) = (Vec::new(), batch.bytes().to_vec());
+            let (mut written, mut stamped) = (BytesMut::new(), batch.bytes().to_vec());
             batch.strip().write(&mut written, Offset(9), LeaderEpoch(4));
             stamp(&mut stamped, Offset(9), LeaderEpoch(4));
             assert_eq!(written, stamped);

@@ -5,11 +5,13 @@ use weir_records::{PartitionId, Stripped, Term, TopicId};
 
 use crate::Verdict;
 use crate::run::Run;
+use crate::stock::Stock;
 
 #[derive(Default)]
 pub struct Contents {
     runs: FxHashMap<PartitionId, Run>,
     bytes: u64,
+    pub(crate) stock: Stock,
 }
 
 impl Contents {
@@ -17,7 +19,8 @@ impl Contents {
     #[inline]
     pub(crate) fn keep(&mut self, id: PartitionId, batch: &Stripped, verdict: Verdict, term: Term) {
         if let Verdict::Appended(appended, shift) = verdict {
-            self.runs.entry(id).or_default().append(batch, appended.base, shift.epoch(term));
+            let run = self.runs.entry(id).or_default();
+            run.append(batch, appended.base, shift.epoch(term), &mut self.stock);
             self.bytes += batch.size() as u64;
         }
     }

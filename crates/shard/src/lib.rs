@@ -19,6 +19,7 @@ mod read_back;
 mod run;
 mod sealer;
 mod shard;
+mod stock;
 mod tail;
 
 pub use answer::{Appended, Bounds, Records, Refusal, Verdict};
@@ -29,4 +30,5 @@ pub use intake::{Intake, Packed, Room};
 pub use read_back::ReadBack;
 pub use sealer::{SealRules, SealStep, Sealer};
 pub use shard::{Applied, Range, Shard};
+pub use stock::Slab;
 pub use tail::{Loading, Tail};

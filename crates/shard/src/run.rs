@@ -5,11 +5,13 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use weir_records::{
     BatchView, LeaderEpoch, Limit, Offset, RecordTime, Stripped, Timestamp, batches,
 };
 use weir_tier::Chunk;
+
+use crate::stock::Stock;
 
 /// Chunks start small, for the many quiet partitions, and grow with the run.
 const CHUNK_SIZES: RangeInclusive<usize> = (4 << 10)..=(128 << 10);
@@ -19,7 +21,7 @@ pub(crate) struct Run {
     offsets: Range<Offset>,
     full: Vec<Chunk>,
     full_bytes: usize,
-    growing: Vec<u8>,
+    growing: BytesMut,
     /// Each batch of the growing chunk: the offset after it, and where it begins.
     rows: Vec<(Offset, usize)>,
     /// The same for the last full chunk, where a consumer at the tail often still is.
@@ -29,14 +31,20 @@ pub(crate) struct Run {
 
 impl Run {
     #[inline]
-    pub fn append(&mut self, batch: &Stripped, base: Offset, epoch: LeaderEpoch) {
+    pub fn append(
+        &mut self,
+        batch: &Stripped,
+        base: Offset,
+        epoch: LeaderEpoch,
+        stock: &mut Stock,
+    ) {
         let size = batch.size();
         if self.growing.capacity() - self.growing.len() < size {
             self.finish_chunk();
             self.offsets.start = self.full.first().map_or(base, |chunk| chunk.base);
             let wanted = (self.full_bytes / 2).clamp(*CHUNK_SIZES.start(), *CHUNK_SIZES.end());
             // A multiple of this batch's size wastes least if the next ones are like it.
-            self.growing = Vec::with_capacity((wanted / size).max(1) * size);
+            self.growing = stock.take((wanted / size).max(1) * size);
         }
         let at = self.growing.len();
         batch.write(&mut self.growing, base, epoch);
@@ -49,7 +57,7 @@ impl Run {
         let Some(first) = BatchView::first_of(&self.growing) else { return };
         let (base, end) = (first.base_offset(), self.offsets.end);
         let max_timestamp = self.newest.take().unwrap_or(Timestamp::MIN);
-        let bytes = Bytes::from(std::mem::take(&mut self.growing));
+        let bytes = std::mem::take(&mut self.growing).freeze();
         std::mem::swap(&mut self.rows, &mut self.earlier_rows);
         self.rows.clear();
         self.full_bytes += bytes.len();
@@ -155,7 +163,7 @@ mod tests {
         for base in (0..2000).step_by(2) {
             let batch = BatchBuilder::default().record(Timestamp(base), &[1; 100]);
             let batch = batch.record(Timestamp(base + 1), &[2; 100]).build();
-            run.append(&batch.strip(), Offset(base as u64), LeaderEpoch(3));
+            run.append(&batch.strip(), Offset(base as u64), LeaderEpoch(3), &mut Stock::default());
             size = batch.bytes().len();
         }
         (run, size)

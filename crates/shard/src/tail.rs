@@ -12,7 +12,7 @@ use weir_records::{
 };
 
 use crate::run::Run;
-use crate::{Contents, ReadBack, Records, Shard, Verdict};
+use crate::{Contents, ReadBack, Records, Shard, Slab, Verdict};
 
 /// A closed range is dropped once nobody has read it for this long. Until then, consumers that
 /// were a little behind at the cut need not go to the disk or the bucket.
@@ -70,8 +70,19 @@ impl Tail {
         while self.is_over_budget() {
             self.closed.pop_front();
         }
-        let contents = std::mem::take(&mut self.open).finish();
+        let mut contents = std::mem::take(&mut self.open).finish();
+        self.open.stock = std::mem::take(&mut contents.stock);
         self.closed.push_back(Closed { to, contents, arrived: now, last_read: now });
+    }
+
+    /// True if a [`Slab`] should be made now, and given to `add_slab`.
+    pub fn order_slab(&mut self) -> bool {
+        let in_use = self.open.bytes() + self.closed_bytes();
+        self.open.stock.order(in_use)
+    }
+
+    pub fn add_slab(&mut self, slab: Slab) {
+        self.open.stock.deliver(slab);
     }
 
     /// Drops what nobody reads, and names the next range to read back, if there is room for one.
@@ -225,6 +236,10 @@ impl Tail {
     }
 
     fn is_over_budget(&self) -> bool {
-        self.closed.iter().map(|range| range.contents.bytes()).sum::<u64>() > self.budget
+        self.closed_bytes() > self.budget
+    }
+
+    fn closed_bytes(&self) -> u64 {
+        self.closed.iter().map(|range| range.contents.bytes()).sum()
     }
 }

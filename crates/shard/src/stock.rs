@@ -1,0 +1,98 @@
+//! Memory for the tail, which another thread has already touched.
+//!
+//! The first touch of a page stops its thread until the system has found and cleared one. In a
+//! virtual machine that was up to 7 ms for a huge page, and a leader's open range grows by thirty a
+//! second. So a busy tail is carved from slabs that were ordered ahead of need.
+//!
+//! Nothing ever waits for a slab. Without one, a chunk is allocated in the ordinary way.
+
+use bytes::BytesMut;
+
+const SLAB_BYTES: usize = 4 << 20;
+/// Enough for a quarter of a second at Quillmark's peak.
+const MOST_SPARE: usize = 4;
+const SMALLEST_PAGE: usize = 4096;
+
+/// Empty, with every page of its capacity in place.
+pub struct Slab(BytesMut);
+
+impl Slab {
+    /// Slow: keep it off the way to an acknowledgement.
+    pub fn touch() -> Self {
+        let mut memory = BytesMut::with_capacity(SLAB_BYTES);
+        for page in memory.spare_capacity_mut().chunks_mut(SMALLEST_PAGE) {
+            page[0].write(0);
+        }
+        Self(std::hint::black_box(memory))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Stock {
+    carving: BytesMut,
+    spare: Vec<Slab>,
+    has_ordered: bool,
+}
+
+impl Stock {
+    /// An empty buffer with room for `size` bytes.
+    pub fn take(&mut self, size: usize) -> BytesMut {
+        if self.carving.capacity() < size {
+            match self.spare.pop_if(|_| size <= SLAB_BYTES / 2) {
+                Some(Slab(memory)) => self.carving = memory,
+                None => return BytesMut::with_capacity(size),
+            }
+        }
+        let rest = self.carving.split_off(size);
+        std::mem::replace(&mut self.carving, rest)
+    }
+
+    /// True if a slab should be made now. A tail keeps about as much spare as it has `in_use`, so
+    /// a quiet one keeps none.
+    pub fn order(&mut self, in_use: u64) -> bool {
+        let wanted = MOST_SPARE.min((in_use / (SLAB_BYTES as u64 / 4)) as usize);
+        if in_use == 0 {
+            (self.carving, self.spare) = Default::default();
+        }
+        let orders = !self.has_ordered && self.spare.len() < wanted;
+        self.has_ordered |= orders;
+        orders
+    }
+
+    pub fn deliver(&mut self, slab: Slab) {
+        self.spare.push(slab);
+        self.has_ordered = false;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fill(stock: &mut Stock, in_use: u64) {
+        while stock.order(in_use) {
+            assert!(!stock.order(in_use), "one order at a time");
+            stock.deliver(Slab::touch());
+        }
+    }
+
+    #[test]
+    fn a_quiet_tail_keeps_nothing_spare_and_a_busy_one_a_bounded_amount() {
+        let mut stock = Stock::default();
+        for (in_use, spare) in [(100_000, 0), (1 << 30, MOST_SPARE), (0, 0)] {
+            fill(&mut stock, in_use);
+            assert_eq!(stock.spare.len(), spare);
+        }
+    }
+
+    #[test]
+    fn a_buffer_is_carved_from_a_slab_if_there_is_one_and_never_waits() {
+        let mut stock = Stock::default();
+        assert_eq!(stock.take(1000).capacity(), 1000);
+        fill(&mut stock, 1 << 30);
+        let (first, second) = (stock.take(1000), stock.take(500));
+        assert_eq!((first.capacity(), second.capacity()), (1000, 500));
+        assert_eq!(second.as_ptr().addr(), first.as_ptr().addr() + 1000);
+        assert_eq!(stock.take(2 * SLAB_BYTES).capacity(), 2 * SLAB_BYTES);
+    }
+}
