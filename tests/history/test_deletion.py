@@ -88,6 +88,24 @@ def test_a_deleted_topic_leaves_the_bucket_and_its_namesake_starts_empty(start_c
     assert namesake.bounds(0)[0] == 0 and cluster.verify()["records"] == 1000
 
 
+def test_a_deleted_topic_leaves_the_bucket_though_its_neighbours_are_kept_for_ever(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    for_ever = {"retention.ms": "-1"}
+    kept, doomed, shortened = (
+        Topic(cluster, name, partitions=8, config=for_ever) for name in ["kept", "doomed", "short"]
+    )
+    with kept.writing(), doomed.writing(), shortened.writing():
+        wait_until(lambda: stored(cluster) > 10 * MB, "many ranges that have all three")
+    cluster.wait_sealed()
+
+    admin = doomed.admin()
+    admin.delete_topics([doomed.name])[doomed.name].result()
+    alter(shortened, "retention.ms", 1)
+    wait_until(lambda: stored(cluster) < kept.count() * 1100 + MB // 2, "the bucket to shrink")
+    kept.check()
+    assert cluster.verify()["records"] == kept.count()
+
+
 def test_history_survives_the_folding_of_its_index_and_can_still_be_deleted(start_cluster):
     cluster = start_cluster(shards=1, settings=QUICK | {"seal.size": "64KiB"})
     topic = Topic(cluster)

@@ -18,6 +18,7 @@ mod extent;
 mod history;
 mod index;
 mod key;
+mod layout;
 mod lookup;
 #[cfg(test)]
 mod ninety_days;

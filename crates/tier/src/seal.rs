@@ -9,17 +9,15 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use weir_records::{Offset, PartitionId, Timestamp};
 
+use crate::layout::lay_out;
 use crate::object::Draft;
 use crate::table::Table;
 use crate::{
     Attempt, Bucket, BucketError, Extent, Kind, ObjectKey, ObjectRef, Place, RangeName, ReadFailure,
 };
 
-/// An extent is read and checked whole, so this bounds what a reader fetches in vain.
-const EXTENT_BYTES: usize = 1 << 20;
-const OBJECT_BYTES: usize = 32 << 20;
-/// A full range in one wave: a single connection to S3 carries under 100 MB/s.
-const PARALLEL_PUTS: usize = 12;
+/// A range in one wave, since each wave lasts as long as its slowest PUT.
+const PARALLEL_PUTS: usize = 128;
 
 /// One partition's stamped batches in one range, in order and dense.
 #[derive(Clone, Debug)]
@@ -91,43 +89,6 @@ pub async fn download_checkpoint(
         if place.holds(&state) { Ok(state) } else { Err(ReadFailure::Corrupt(checkpoint.key)) }
     };
     checkpoint.read_whole(bucket, open).await
-}
-
-/// Splits runs into one for each extent, and groups those by object.
-fn lay_out(mut runs: Vec<Run>) -> Vec<Vec<Run>> {
-    runs.sort_by_key(|run| (run.retention_class, run.partition));
-    let extents = runs.into_iter().flat_map(|Run { partition, retention_class, chunks }| {
-        let chunks = chunks.into_iter().filter(|chunk| !chunk.bytes.is_empty());
-        pack(chunks, EXTENT_BYTES, |chunk| chunk.bytes.len(), |a, b| a.end == b.base)
-            .into_iter()
-            .map(move |chunks| Run { partition, retention_class, chunks })
-    });
-    let size = |run: &Run| run.chunks.iter().map(|chunk| chunk.bytes.len()).sum();
-    pack(extents, OBJECT_BYTES, size, |a, b| a.retention_class == b.retention_class)
-}
-
-/// Groups neighbours that may go together, up to `limit`. A larger item is a group by itself.
-fn pack<T>(
-    items: impl Iterator<Item = T>,
-    limit: usize,
-    size: impl Fn(&T) -> usize,
-    go_together: impl Fn(&T, &T) -> bool,
-) -> Vec<Vec<T>> {
-    let mut groups: Vec<Vec<T>> = Vec::new();
-    let mut filled = 0;
-    for item in items {
-        filled += size(&item);
-        match groups.last_mut() {
-            Some(group) if filled <= limit && go_together(&group[group.len() - 1], &item) => {
-                group.push(item);
-            }
-            _ => {
-                filled = size(&item);
-                groups.push(vec![item]);
-            }
-        }
-    }
-    groups
 }
 
 async fn upload_data(

@@ -1,5 +1,6 @@
 //! Uploading ranges, and what the history accepts.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,24 +37,49 @@ async fn a_full_range_goes_up_in_one_wave_of_bounded_objects_and_extents() {
     assert!(started.elapsed() <= 2 * latency);
 
     let seal = seal.unwrap();
-    assert_eq!(seal.objects().len(), 8);
+    assert_eq!(seal.objects().len(), 9);
     assert!(seal.objects().iter().all(|object| object.size() < 33 << 20));
     let extents: Vec<Extent> = seal.extents().collect();
     assert!(extents.iter().all(|extent| extent.bytes == 1 << 20));
-    assert_eq!(extents.windows(2).filter(|pair| pair[0].adjoins(&pair[1])).count(), 256 - 8);
+    assert_eq!(extents.windows(2).filter(|pair| pair[0].adjoins(&pair[1])).count(), 256 - 9);
     History::default().record(seal, |_, end| Some(end)).unwrap();
 }
 
-#[tokio::test]
-async fn neighbours_come_in_one_get_and_retention_classes_share_no_object() {
-    let mut world = World::new(0);
-    let seal = world.upload(SHARD, &[(4, 0), (1, 0), (2, 0)]).await;
-    let [one, two, four] = seal.extents().collect::<Vec<_>>()[..] else { panic!() };
-    assert!(two.adjoins(&four) && one.object != two.object);
+async fn extents_of(world: &World, runs: Vec<Run>) -> Vec<Extent> {
+    let seal = upload(&world.bucket, world.next_range(SHARD), Attempt(1), runs, Bytes::new()).await;
+    seal.unwrap().extents().collect()
+}
 
-    let read = read_extents(&world.bucket, &[two, four]).await.unwrap();
-    assert_eq!(read, [2, 4].map(|topic| chunk(partition(topic), Offset(0), 0).bytes));
+fn small_run(topic: u32, index: u32) -> Run {
+    let partition = PartitionId::new(TopicId(topic), index);
+    let chunks = vec![chunk(partition, Offset(0), 0)];
+    Run { partition, retention_class: (topic % 2).into(), chunks }
+}
+
+#[tokio::test]
+async fn a_topics_small_partitions_come_in_one_get_and_a_large_one_lies_apart() {
+    let world = World::new(0);
+    let runs = vec![small_run(2, 2), large_run(2, 1), small_run(4, 0), small_run(2, 1)];
+    let [large, first, second, other] = extents_of(&world, runs).await[..] else { panic!() };
+    assert!(first.adjoins(&second));
+    assert_eq!(BTreeSet::from([large.object, first.object, other.object]).len(), 3);
+
+    let read = read_extents(&world.bucket, &[first, second]).await.unwrap();
+    assert_eq!(read, [first, second].map(|it| chunk(it.partition, Offset(0), 0).bytes));
     assert_eq!(world.bucket.counts().gets, 1);
+}
+
+#[tokio::test]
+async fn beyond_the_64_largest_topics_share_objects_but_only_within_a_retention_class() {
+    let world = World::new(0);
+    let partitions = |topic| (0..if topic < 936 { 1 } else { 2 }).map(move |n| small_run(topic, n));
+    let mut topics_in: BTreeMap<ObjectKey, BTreeSet<u32>> = BTreeMap::new();
+    for extent in extents_of(&world, (0..1000).flat_map(partitions).collect()).await {
+        topics_in.entry(extent.object).or_default().insert(extent.partition.topic.0);
+    }
+    let alone = (936..1000).map(|topic| BTreeSet::from([topic]));
+    let classes = [0, 1].map(|first| (first..936).step_by(2).collect());
+    assert_eq!(Vec::from_iter(topics_in.into_values()), Vec::from_iter(alone.chain(classes)));
 }
 
 #[tokio::test]
