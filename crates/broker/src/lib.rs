@@ -21,6 +21,7 @@ mod desk;
 mod founding;
 mod keeper;
 mod log_thread;
+mod logs;
 mod mailbox;
 mod nap;
 mod node_thread;

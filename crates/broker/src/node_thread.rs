@@ -1,18 +1,18 @@
 //! The thread that turns the node: take the events, poll, do what the outbox says, sleep.
 
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
-use weir_log::LogReader;
-use weir_node::{Event, Flush, Node, Outbox, Reply, Request, Sample, View};
+use weir_node::{Event, Node, Outbox, Reply, Request, Sample, View};
 use weir_records::{Moment, Ticket};
 use weir_tier::Bucket;
 
 use crate::clock::Clock;
 use crate::desk::{self, Replies};
+use crate::logs::Logs;
 use crate::mailbox::Mailbox;
 use crate::peers::Peers;
 use crate::threads;
@@ -63,8 +63,7 @@ impl NodeHandle {
 pub(crate) struct Outlets {
     pub views: watch::Sender<Arc<View>>,
     pub desks: Vec<Arc<Replies>>,
-    pub log: mpsc::Sender<Flush>,
-    pub reader: LogReader,
+    pub logs: Logs,
     pub bucket: Arc<dyn Bucket>,
     pub background: Handle,
 }
@@ -123,9 +122,9 @@ impl NodeThread {
 
     /// The disk comes first, because it is the slowest step of an acknowledgement.
     fn empty(&mut self, outbox: &mut Outbox) {
-        let Outlets { views, desks, log, reader, bucket, background } = &self.outlets;
+        let Outlets { views, desks, logs, bucket, background } = &mut self.outlets;
         if let Some(flush) = outbox.flush.take() {
-            log.send(flush).expect("the log's thread ends only with the process");
+            logs.write(flush);
         }
         for (to, message) in outbox.messages.drain(..) {
             self.peers.send(to, message);
@@ -145,7 +144,7 @@ impl NodeThread {
             desk.post(replies.drain(..));
         }
         for job in outbox.disk_jobs.drain(..) {
-            let (node, reader) = (self.handle.clone(), reader.clone());
+            let (node, reader) = (self.handle.clone(), logs.reader(job.log()));
             background.spawn_blocking(move || node.tell(Event::Done(job.run(&reader))));
         }
         for job in outbox.bucket_jobs.drain(..) {
