@@ -139,6 +139,8 @@ pub struct Tuning {
     /// them stretch it, up to three times.
     #[serde(with = "humantime_serde")]
     pub fetch_pace: Duration,
+    /// An experiment: keep only this much of a shard in memory, and read each range back from the log to seal it.
+    pub short_tail: Option<ByteSize>,
     /// How often retention, deletion and index folds look for work.
     #[serde(with = "humantime_serde")]
     pub chore_interval: Duration,
@@ -191,6 +193,7 @@ impl Default for Tuning {
             entry_pace: Duration::from_micros(900),
             log_per_shard: false,
             fetch_pace: Duration::from_millis(6),
+            short_tail: None,
             chore_interval: Duration::from_secs(10),
         }
     }
@@ -243,6 +246,7 @@ impl Settings {
                 balance_after: self.balance.after,
                 balance_above: self.balance.above.0,
             },
+            short_tail: self.tuning.short_tail.map(|size| size.0),
             entry_pace: self.tuning.entry_pace,
             fetch_pace: self.tuning.fetch_pace,
         })
