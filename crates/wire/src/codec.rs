@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::protocol::Decodable;
 use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
+use uuid::Uuid;
 
 /// Enough to name every partition of a very large cluster at once.
 pub const MAX_ELEMENTS: usize = 1 << 16;
@@ -44,6 +45,10 @@ impl<'a> Reader<'a> {
 
     pub fn i64(&mut self) -> Result<i64, Malformed> {
         self.fixed().map(i64::from_be_bytes)
+    }
+
+    pub fn uuid(&mut self) -> Result<Uuid, Malformed> {
+        self.fixed().map(Uuid::from_bytes)
     }
 
     pub fn string(&mut self) -> Result<Option<Range<usize>>, Malformed> {

@@ -64,7 +64,7 @@ pub fn write_hint(writer: &mut Writer, hint: Hint) {
     writer.end_struct();
 }
 
-/// A broker's address, as Metadata and the hints of Produce both give it.
+/// A broker's address, as Metadata and the hints both give it.
 pub fn write_broker(writer: &mut Writer, id: BrokerId, broker: &BrokerInfo, with_rack: bool) {
     writer.i32(id.0.into());
     writer.string(&broker.kafka.host);

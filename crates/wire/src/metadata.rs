@@ -98,17 +98,21 @@ pub fn topic_uuid(view: &View, topic: TopicId) -> Uuid {
     Uuid::from_u64_pair(view.catalog.cluster().0, 1 << 63 | u64::from(topic.0))
 }
 
+pub fn topic_by_uuid(view: &View, uuid: Uuid) -> Option<&Topic> {
+    let id = TopicId(uuid.as_u64_pair().1 as u32);
+    view.catalog.topic_by_id(id).filter(|_| topic_uuid(view, id) == uuid)
+}
+
 fn is_large(view: &View, asked: Option<&[MetadataRequestTopic]>) -> bool {
     let partitions = |asked| find(view, asked).map_or(1, |topic| topic.shards.len());
     asked.is_none_or(|asked| asked.iter().map(partitions).sum::<usize>() > LARGE)
 }
 
 fn find<'a>(view: &'a View, asked: &MetadataRequestTopic) -> Option<&'a Topic> {
-    if let Some(name) = name_of(asked) {
-        return view.catalog.topic(name);
+    match name_of(asked) {
+        Some(name) => view.catalog.topic(name),
+        None => topic_by_uuid(view, asked.topic_id),
     }
-    let id = TopicId(asked.topic_id.as_u64_pair().1 as u32);
-    view.catalog.topic_by_id(id).filter(|_| topic_uuid(view, id) == asked.topic_id)
 }
 
 /// `None` if the topic is asked for by id.

@@ -9,12 +9,12 @@ mod request;
 mod response;
 mod session;
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep_until};
 use weir_access::{Operation, Resource};
+use weir_catalog::Topic;
 use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal, View};
 use weir_records::{Offset, empty_batch_before};
 
@@ -24,14 +24,14 @@ use crate::call::{Call, Client, Response};
 use crate::codes::{self, Code};
 use crate::leaders::locate_at;
 use crate::{Backend, Closed};
-use request::{FetchRequest, Wanted};
+use request::{FetchRequest, TopicKey, Wanted};
 
 /// No client waits this long by default. A fetch that does holds memory for as long.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 /// One partition of a fetch, and what will be said of it.
 struct Part {
-    topic: Rc<str>,
+    topic: TopicKey,
     wanted: Wanted,
     outcome: Result<Served, Code>,
 }
@@ -81,13 +81,12 @@ impl Limits {
     }
 }
 
-fn resolve(view: &View, client: &Client, wanted: Vec<(Rc<str>, Wanted)>) -> Vec<Part> {
+fn resolve(view: &View, client: &Client, wanted: Vec<(TopicKey, Wanted)>) -> Vec<Part> {
     let mut parts: Vec<Part> = Vec::with_capacity(wanted.len());
     let mut known = Ok(None);
     for (topic, wanted) in wanted {
-        if !parts.last().is_some_and(|last| Rc::ptr_eq(&last.topic, &topic)) {
-            let allowed = client.may(view, Operation::Read, Resource::Topic(&topic));
-            known = allowed.map(|()| view.catalog.topic(&topic));
+        if parts.last().is_none_or(|last| last.topic != topic) {
+            known = readable(view, client, &topic);
         }
         let outcome = known.and_then(|known| {
             let partition = locate_at(view, known, wanted.index, wanted.epoch)?;
@@ -99,6 +98,20 @@ fn resolve(view: &View, client: &Client, wanted: Vec<(Rc<str>, Wanted)>) -> Vec<
         parts.push(Part { topic, wanted, outcome });
     }
     parts
+}
+
+/// Whether a name is taken is itself not for everybody to know.
+fn readable<'a>(
+    view: &'a View,
+    client: &Client,
+    key: &TopicKey,
+) -> Result<Option<&'a Topic>, Code> {
+    let topic = key.find(view);
+    let name = match key {
+        TopicKey::Name(name) => &**name,
+        TopicKey::Id(_) => &topic.ok_or(Code::UnknownTopicId)?.name,
+    };
+    client.may(view, Operation::Read, Resource::Topic(name)).map(|()| topic)
 }
 
 async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Limits) {

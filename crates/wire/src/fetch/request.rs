@@ -1,11 +1,16 @@
-//! Decodes a Fetch, v4 to v12.
+//! Decodes a Fetch, v4 to v17.
 
 use std::rc::Rc;
 use std::time::Duration;
 
+use uuid::Uuid;
+use weir_catalog::Topic;
+use weir_node::View;
+
 use crate::api::Frame;
 use crate::call::millis;
 use crate::codec::{Malformed, Reader};
+use crate::metadata::topic_by_uuid;
 
 pub struct FetchRequest {
     pub max_wait: Duration,
@@ -14,9 +19,16 @@ pub struct FetchRequest {
     pub session_id: i32,
     /// -1 asks for no session and 0 for a new one. Each later request of a session counts up.
     pub session_epoch: i32,
-    /// Neighbours of one topic share its name.
-    pub wanted: Vec<(Rc<str>, Wanted)>,
-    pub forgotten: Vec<(Rc<str>, i32)>,
+    pub has_topic_ids: bool,
+    pub wanted: Vec<(TopicKey, Wanted)>,
+    pub forgotten: Vec<(TopicKey, i32)>,
+}
+
+/// A topic, in the client's words. An id is never taken for a later topic of the same name.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TopicKey {
+    Name(Rc<str>),
+    Id(Uuid),
 }
 
 /// One partition, in the client's words.
@@ -31,18 +43,48 @@ pub struct Wanted {
 impl FetchRequest {
     pub fn decode(frame: &Frame) -> Result<Self, Malformed> {
         let (body, version) = (&mut frame.body(), frame.version);
-        let _replica = body.i32()?;
+        let has_topic_ids = version >= 13;
+        if version < 15 {
+            let _replica = body.i32()?;
+        }
         let (max_wait, min_bytes, max_bytes) = (millis(body.i32()?), size(body)?, size(body)?);
         body.skip(1)?; // The isolation level: without transactions, all is committed.
         let (session_id, session_epoch) =
             if version >= 7 { (body.i32()?, body.i32()?) } else { (0, -1) };
-        let wanted = by_topic(body, |body| Wanted::decode(body, version))?;
-        let forgotten = if version >= 7 { by_topic(body, Reader::i32)? } else { Vec::new() };
+        let wanted = by_topic(body, has_topic_ids, |body| Wanted::decode(body, version))?;
+        let forgotten =
+            if version >= 7 { by_topic(body, has_topic_ids, Reader::i32)? } else { Vec::new() };
         if version >= 11 {
             let _rack = body.string()?;
         }
         body.end_struct()?;
-        Ok(Self { max_wait, min_bytes, max_bytes, session_id, session_epoch, wanted, forgotten })
+        Ok(Self {
+            max_wait,
+            min_bytes,
+            max_bytes,
+            session_id,
+            session_epoch,
+            has_topic_ids,
+            wanted,
+            forgotten,
+        })
+    }
+}
+
+impl TopicKey {
+    pub fn find<'a>(&self, view: &'a View) -> Option<&'a Topic> {
+        match self {
+            Self::Name(name) => view.catalog.topic(name),
+            Self::Id(id) => topic_by_uuid(view, *id),
+        }
+    }
+
+    /// What it takes on the wire or in memory, beyond a fixed amount.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Name(name) => name.len(),
+            Self::Id(_) => 0,
+        }
     }
 }
 
@@ -66,11 +108,15 @@ impl Wanted {
 
 fn by_topic<'a, T>(
     body: &mut Reader<'a>,
+    has_topic_ids: bool,
     partition: impl Fn(&mut Reader<'a>) -> Result<T, Malformed>,
-) -> Result<Vec<(Rc<str>, T)>, Malformed> {
+) -> Result<Vec<(TopicKey, T)>, Malformed> {
     let mut all = Vec::new();
     for _ in 0..body.count()? {
-        let topic = Rc::<str>::from(body.text()?);
+        let topic = match has_topic_ids {
+            true => TopicKey::Id(body.uuid()?),
+            false => TopicKey::Name(body.text()?.into()),
+        };
         for _ in 0..body.count()? {
             all.push((topic.clone(), partition(body)?));
         }

@@ -1,10 +1,11 @@
 //! Writes the response to a Fetch. Large runs of records go to the socket from where they lie.
 
-use std::rc::Rc;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
 use super::Part;
+use super::request::TopicKey;
 use crate::api::Frame;
 use crate::call::{Call, Response, finish};
 use crate::codec::{Writer, put_size};
@@ -19,18 +20,22 @@ const FIELD_BYTES: usize = 64;
 
 pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, parts: &[Part]) -> Response {
     let version = call.version();
-    let topics = || parts.chunk_by(|a, b| Rc::ptr_eq(&a.topic, &b.topic));
+    let topics = || parts.chunk_by(|a, b| a.topic == b.topic);
     let lengths = parts.iter().flat_map(Part::records).map(Bytes::len);
     let copied: usize = lengths.filter(|&length| length < COPY_BELOW).sum();
-    let names: usize = topics().map(|parts| parts[0].topic.len() + FIELD_BYTES).sum();
+    let names: usize = topics().map(|parts| parts[0].topic.bytes() + FIELD_BYTES).sum();
     let mut out = Vec::with_capacity(copied + names + (parts.len() + 1) * FIELD_BYTES);
     // Records that are not copied, each with the place in `out` where it belongs.
     let mut large = Vec::new();
+    let mut hinted = BTreeMap::new();
 
     let mut writer = begin(&call.frame, &mut out, 0, session);
     writer.count(topics().count());
     for parts in topics() {
-        writer.string(&*parts[0].topic);
+        match &parts[0].topic {
+            TopicKey::Name(name) => writer.string(&**name),
+            TopicKey::Id(id) => writer.raw(id.as_bytes()),
+        }
         writer.count(parts.len());
         for part in parts {
             write_fields(&mut writer, part, version);
@@ -42,8 +47,11 @@ pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, parts: &[Part]) ->
                 }
             }
             let hint = part.outcome.as_ref().err().filter(|_| version >= 12).and_then(|&code| {
-                let me = call.wire.config.me;
-                leaders::hint(&call.view(), me, code, &part.topic, part.wanted.index)
+                let (view, me) = (call.view(), call.wire.config.me);
+                let topic = &part.topic.find(&view)?.name;
+                let leader = leaders::hint(&view, me, code, topic, part.wanted.index)?;
+                hinted.insert(leader.broker, view.catalog.brokers().get(&leader.broker)?.clone());
+                Some(leader)
             });
             match hint {
                 Some(hint) => writer.end_struct_with(1, |w| leaders::write_hint(w, hint)),
@@ -52,7 +60,14 @@ pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, parts: &[Part]) ->
         }
         writer.end_struct();
     }
-    writer.end_struct();
+    if hinted.is_empty() || version < 16 {
+        writer.end_struct();
+    } else {
+        writer.end_struct_with(0, |writer| {
+            writer.count(hinted.len());
+            hinted.iter().for_each(|(&id, info)| leaders::write_broker(writer, id, info, true));
+        });
+    }
     interleave(out, &large)
 }
 

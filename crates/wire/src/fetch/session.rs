@@ -11,7 +11,7 @@ use std::rc::Rc;
 use weir_records::Offset;
 
 use super::Part;
-use super::request::{FetchRequest, Wanted};
+use super::request::{FetchRequest, TopicKey, Wanted};
 use crate::codec::MAX_ELEMENTS;
 use crate::codes::Code;
 
@@ -28,7 +28,8 @@ pub struct Sessions {
 pub struct Session {
     id: i32,
     next_epoch: i32,
-    topics: BTreeMap<Rc<str>, BTreeMap<i32, Followed>>,
+    has_topic_ids: bool,
+    topics: BTreeMap<TopicKey, BTreeMap<i32, Followed>>,
     /// Which partition, counting through `topics`, is first in line.
     first: usize,
     bytes: usize,
@@ -51,12 +52,12 @@ impl Sessions {
         &self,
         current: &mut Option<Session>,
         request: FetchRequest,
-    ) -> Result<Vec<(Rc<str>, Wanted)>, Code> {
+    ) -> Result<Vec<(TopicKey, Wanted)>, Code> {
         let previous = current.take();
         if request.session_epoch <= 0 {
             drop(previous);
             if request.session_epoch == 0 {
-                *current = self.open().updated(&request);
+                *current = self.open(request.has_topic_ids).updated(&request);
             }
             return Ok(request.wanted);
         }
@@ -64,15 +65,25 @@ impl Sessions {
         let session = session.ok_or(Code::FetchSessionIdNotFound)?;
         if session.next_epoch != request.session_epoch {
             return Err(Code::InvalidFetchSessionEpoch);
+        } else if session.has_topic_ids != request.has_topic_ids {
+            return Err(Code::FetchSessionTopicIdError);
         }
         let session = session.updated(&request).ok_or(Code::FetchSessionIdNotFound)?;
         Ok(current.insert(session).in_turn())
     }
 
-    fn open(&self) -> Session {
+    fn open(&self, has_topic_ids: bool) -> Session {
         self.last_id.set(following(self.last_id.get()));
         let (id, free_bytes) = (self.last_id.get(), self.free_bytes.clone());
-        Session { id, next_epoch: 0, topics: BTreeMap::new(), first: 0, bytes: 0, free_bytes }
+        Session {
+            id,
+            next_epoch: 0,
+            has_topic_ids,
+            topics: BTreeMap::new(),
+            first: 0,
+            bytes: 0,
+            free_bytes,
+        }
     }
 }
 
@@ -94,7 +105,7 @@ impl Session {
         }
         self.topics.retain(|_, partitions| !partitions.is_empty());
 
-        let topic_bytes: usize = self.topics.keys().map(|name| name.len() + TOPIC_BYTES).sum();
+        let topic_bytes: usize = self.topics.keys().map(|topic| topic.bytes() + TOPIC_BYTES).sum();
         let bytes = topic_bytes + self.len() * PARTITION_BYTES;
         let free = (self.free_bytes.get() + self.bytes).checked_sub(bytes)?;
         self.free_bytes.set(free);
@@ -106,7 +117,7 @@ impl Session {
         self.topics.values().map(BTreeMap::len).sum()
     }
 
-    fn in_turn(&mut self) -> Vec<(Rc<str>, Wanted)> {
+    fn in_turn(&mut self) -> Vec<(TopicKey, Wanted)> {
         let mut all = Vec::with_capacity(self.len());
         for (topic, partitions) in &self.topics {
             all.extend(partitions.values().map(|followed| (topic.clone(), followed.wanted)));

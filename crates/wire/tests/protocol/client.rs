@@ -14,6 +14,7 @@ use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, Str
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::timeout;
+use uuid::Uuid;
 use weir_wire::{Closed, ConnectionId, Wire, WireConfig, serve};
 
 use crate::fake::{Fake, settle};
@@ -120,6 +121,9 @@ pub fn produce(parts: &[(&str, i32, Bytes)]) -> ProduceRequest {
     ProduceRequest::default().with_acks(-1).with_topic_data(topics.collect())
 }
 
+/// The id of the first topic of a fake's cluster.
+const SCANS: Uuid = Uuid::from_u64_pair(0xabc, 1 << 63);
+
 /// Of partitions of `scans`, each at an offset. Waits for 500 ms.
 pub fn fetch(positions: &[(i32, i64)]) -> FetchRequest {
     let partitions = positions.iter().map(|&(index, offset)| {
@@ -128,7 +132,9 @@ pub fn fetch(positions: &[(i32, i64)]) -> FetchRequest {
             .with_fetch_offset(offset)
             .with_partition_max_bytes(1 << 20)
     });
-    let topic =
-        FetchTopic::default().with_topic(name("scans")).with_partitions(partitions.collect());
+    let topic = FetchTopic::default()
+        .with_topic(name("scans"))
+        .with_topic_id(SCANS)
+        .with_partitions(partitions.collect());
     FetchRequest::default().with_max_wait_ms(500).with_min_bytes(1).with_topics(vec![topic])
 }

@@ -10,6 +10,7 @@ use weir_node::{Fetched, Records, Refusal, Reply, Request};
 use weir_records::{BrokerId, Offset, Term, UNSEALED_OFFSET_LIMIT};
 use weir_wire::{Backend, Wire, WireConfig};
 
+use crate::admin::metadata;
 use crate::client::{Client, fetch, name};
 use crate::fake::{Fake, batch, cold, tail};
 
@@ -38,7 +39,7 @@ async fn records_small_and_large_arrive_as_they_were_stored_at_every_version() {
     let fake = Fake::by_hand();
     let mut client = Client::of(&fake);
     let records = [batch(10), batch(100_000), batch(5_000), batch(20)];
-    for version in 4..=12 {
+    for version in 4..=17 {
         client.send(&fetch(&[(3, 60), (7, 0), (1, 99), (0, -1), (2, 61)]), version).await;
         let answers = vec![tail(&records), Err(Refusal::OutOfRange), tail(&records[1..2])];
         assert_eq!(serve(&fake, answers).await, [(3, 60), (1, 99), (2, 61)]);
@@ -69,6 +70,43 @@ async fn a_leader_epoch_that_is_not_ours_is_refused_with_the_one_that_is() {
     let said =
         partitions(&response).into_iter().map(|p| (p.error_code, p.current_leader.leader_epoch));
     assert_eq!(said.collect::<Vec<_>>(), [(74, 8), (0, -1), (75, -1)]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_refusal_names_the_new_leader_and_from_v16_where_it_is() {
+    let fake = Fake::by_hand();
+    fake.move_leaders(Some(BrokerId(2)), Term(8));
+    let mut client = Client::of(&fake);
+    for version in 12..=17 {
+        client.send(&fetch(&[(0, 60), (1, 60)]), version).await;
+        serve(&fake, vec![Err(Refusal::NotLeader); 2]).await;
+        let response: FetchResponse = client.receive().await;
+        let leader = &partitions(&response)[1].current_leader;
+        assert_eq!((leader.leader_id.0, leader.leader_epoch), (2, 8));
+        let endpoints = response.node_endpoints.iter().map(|it| (it.node_id.0, &*it.host, it.port));
+        assert!(endpoints.eq((version >= 16).then_some((2, "broker-2", 9094))));
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_topics_id_never_reads_a_later_topic_of_the_same_name() {
+    let fake = Fake::new();
+    let mut client = Client::of(&fake);
+    let id = client.call(&in_session(0, 0, &[(0, 90)]), 13).await.session_id;
+    fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    fake.create("scans", &[]);
+    let stale = client.call(&in_session(id, 1, &[]), 13).await;
+    assert_eq!(said(&stale), [(0, 100, -1, Bytes::new())]);
+
+    // A client swaps the one for the other in one request.
+    let old = ForgottenTopic::default().with_topic_id(stale.responses[0].topic_id);
+    let mut swap = in_session(id, 2, &[(0, 60)])
+        .with_forgotten_topics_data(vec![old.with_partitions(vec![0])]);
+    swap.topics[0].topic_id = client.call(&metadata(&["scans"]), 12).await.topics[0].topic_id;
+    assert_eq!(said(&client.call(&swap, 13).await), [(0, 0, 90, Bytes::new())]);
+
+    let by_name = client.call(&in_session(id, 3, &[]), 12).await;
+    assert_eq!(by_name.error_code, 106);
 }
 
 fn in_session(id: i32, epoch: i32, positions: &[(i32, i64)]) -> FetchRequest {

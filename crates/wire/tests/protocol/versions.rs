@@ -54,11 +54,11 @@ impl Tour {
             r.responses[0].partition_responses[0].error_code == 0
         })
         .await;
-        self.visit(4..=12, fetch(&[(0, 90)]), |r| {
+        self.visit(4..=17, fetch(&[(0, 90)]), |r| {
             r.responses[0].partitions[0].high_watermark == 90
         })
         .await;
-        self.visit(7..=12, fetch(&[(0, 90)]).with_session_epoch(0), |r| r.session_id != 0).await;
+        self.visit(7..=17, fetch(&[(0, 90)]).with_session_epoch(0), |r| r.session_id != 0).await;
         self.visit(1..=7, list_offsets(-1), |r| r.topics[0].partitions[0].offset == 90).await;
         self.visit(0..=4, InitProducerIdRequest::default().with_transactional_id(None), |r| {
             r.producer_id == 5
