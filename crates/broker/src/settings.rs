@@ -192,7 +192,7 @@ impl Default for Tuning {
             buffered_log: false,
             entry_pace: Duration::from_micros(900),
             log_per_shard: false,
-            fetch_pace: Duration::from_millis(6),
+            fetch_pace: Duration::from_millis(8),
             short_tail: None,
             chore_interval: Duration::from_secs(10),
         }

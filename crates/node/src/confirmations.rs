@@ -22,9 +22,10 @@ impl<T> Confirmations<T> {
         Self { unasked: Vec::new(), ask_at: Moment::NEVER, asked: VecDeque::new() }
     }
 
-    /// `busy` says that the shard is likely to propose an entry soon.
-    pub fn wait(&mut self, now: Moment, busy: bool, reader: T) {
-        self.ask_at = self.ask_at.min(if busy { now + WAIT_FOR_AN_ENTRY } else { now });
+    /// A reader `may_wait` if the shard is likely to propose an entry soon, or if it is in no hurry
+    /// and can share its round with those who come next.
+    pub fn wait(&mut self, now: Moment, may_wait: bool, reader: T) {
+        self.ask_at = self.ask_at.min(if may_wait { now + WAIT_FOR_AN_ENTRY } else { now });
         self.unasked.push(reader);
     }
 

@@ -102,9 +102,9 @@ impl Host {
     }
 
     /// False if this broker does not lead, so that no confirmation will come.
-    pub fn confirm_read(&mut self, now: Moment, key: ReadKey) -> bool {
-        let busy = self.is_busy(now);
-        self.lead.as_mut().map(|lead| lead.confirm_read(now, busy, key)).is_some()
+    pub fn confirm_read(&mut self, now: Moment, is_patient: bool, key: ReadKey) -> bool {
+        let may_wait = is_patient || self.is_busy(now);
+        self.lead.as_mut().map(|lead| lead.confirm_read(now, may_wait, key)).is_some()
     }
 
     pub fn group(&mut self, cx: &mut Context, ticket: Ticket, request: GroupRequest) {

@@ -60,8 +60,8 @@ impl Lead {
         }
     }
 
-    pub fn confirm_read(&mut self, now: Moment, busy: bool, key: ReadKey) {
-        self.confirmations.wait(now, busy, Reader::Records(key));
+    pub fn confirm_read(&mut self, now: Moment, may_wait: bool, key: ReadKey) {
+        self.confirmations.wait(now, may_wait, Reader::Records(key));
     }
 
     pub fn group(

@@ -71,6 +71,11 @@ impl Query {
         }
     }
 
+    /// Whether it will be held until its beat, whatever has come since it was last answered.
+    pub fn keeps_up(&self) -> bool {
+        matches!(self, Self::Fetch(fetch) if fetch.keeps_up && fetch.min_bytes > 0 && !fetch.max_wait.is_zero())
+    }
+
     /// While `paced`, a fetch that would get only a few records waits for a few more.
     pub fn answer(
         &mut self,

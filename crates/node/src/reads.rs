@@ -12,13 +12,16 @@ use smallvec::SmallVec;
 use weir_catalog::Catalog;
 use weir_records::{Moment, PartitionId, ShardId, Ticket};
 
-use crate::fetch_pace::FetchPace;
+use crate::fetch_pace::{Beat, FetchPace, end_of_wait};
+use crate::host::Host;
 use crate::hosting::Hosts;
 use crate::outbox::Output;
 use crate::query::{Query, Source, Wait};
 
 /// How often to look again at a read whose range is on its way from the disk.
 const LOOK_WHILE_LOADING: Duration = Duration::from_millis(10);
+/// Hundreds of reads can fall due on one tick. Produces get a turn after this many.
+const LOOKS_IN_A_TURN: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ReadKey(usize);
@@ -35,7 +38,10 @@ struct Read {
     ticket: Ticket,
     query: Query,
     arrived: Moment,
+    beat: Beat,
     paced_until: Moment,
+    /// No sooner than its confirmations.
+    first_look: Moment,
     unconfirmed: usize,
     confirmed: SmallVec<[ShardId; 4]>,
     /// `NEVER` until no confirmation is outstanding.
@@ -65,12 +71,23 @@ impl Reads {
             }
         }
         let key = ReadKey(self.reads.vacant_key());
-        shards.retain(|shard| hosts.get_mut(shard).is_some_and(|host| host.confirm_read(now, key)));
+        let (beat, keeps_up) = (Beat::of(query.partitions()), query.keeps_up());
+        let confirm = |host: &mut Host| host.confirm_read(now, keeps_up, key);
+        shards.retain(|shard| hosts.get_mut(shard).is_some_and(confirm));
+        let paced_until = self.pace.next(beat, now);
+        let mut first_look = now;
+        if keeps_up {
+            // A look before its beat would only find too little.
+            first_look = paced_until.min(now + query.max_wait());
+            self.pace.held(now);
+        }
         self.reads.insert(Read {
             ticket,
             query,
             arrived: now,
-            paced_until: now + self.pace.get(),
+            beat,
+            paced_until,
+            first_look,
             unconfirmed: shards.len(),
             confirmed: SmallVec::new(),
             due: Moment::NEVER,
@@ -88,7 +105,8 @@ impl Reads {
         read.confirmed.extend(shard);
         read.unconfirmed -= 1;
         if read.unconfirmed == 0 {
-            self.look_by(key, now);
+            let due = if shard.is_some() { read.first_look.max(now) } else { now };
+            self.look_by(key, due);
         }
     }
 
@@ -98,7 +116,8 @@ impl Reads {
             return;
         }
         for key in self.watchers.remove(&partition).into_iter().flatten() {
-            self.look_by(key, self.reads[key.0].last_look + self.pace.get());
+            let read = &self.reads[key.0];
+            self.look_by(key, self.pace.next(read.beat, read.last_look));
         }
     }
 
@@ -114,12 +133,14 @@ impl Reads {
     }
 
     pub fn poll(&mut self, now: Moment, catalog: &Catalog, hosts: &mut Hosts, out: &mut Output) {
-        while self.next_wake() <= now {
-            let Some((_, key)) = self.due.pop_first() else { break };
+        for _ in 0..LOOKS_IN_A_TURN {
+            let Some(&(_, key)) = self.due.first().filter(|(due, _)| *due <= now) else { break };
+            self.due.pop_first();
             let read = &mut self.reads[key.0];
             (read.due, read.last_look) = (Moment::NEVER, now);
             let (waited, paced) = (now - read.arrived, read.paced_until);
-            let deadline = read.arrived + read.query.max_wait();
+            let (arrived, max_wait) = (read.arrived, read.query.max_wait());
+            let deadline = arrived + max_wait;
 
             let (confirmed, meters) = (&read.confirmed, &mut out.meters);
             let mut source = Source { now, catalog, hosts, confirmed, meters };
@@ -133,7 +154,7 @@ impl Reads {
                 }
                 Err(Wait::Records) => {
                     self.watch(key);
-                    self.look_by(key, deadline);
+                    self.look_by(key, end_of_wait(arrived, max_wait));
                 }
             }
         }

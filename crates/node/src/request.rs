@@ -38,6 +38,9 @@ pub struct Fetch {
     pub min_bytes: usize,
     pub max_bytes: usize,
     pub max_wait: Duration,
+    /// It goes on from the very ends that its client was last told. This decides only when it is
+    /// answered, so it need not be true.
+    pub keeps_up: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -3,6 +3,7 @@
 //! The same bytes serve tail reads and become the range's objects, with no further copy.
 //! Invariant (I5): only the two newest chunks have a row for each batch.
 
+use std::cell::Cell;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::{Bytes, BytesMut};
@@ -15,6 +16,8 @@ use crate::stock::Stock;
 
 /// Chunks start small, for the many quiet partitions, and grow with the run.
 const CHUNK_SIZES: RangeInclusive<usize> = (4 << 10)..=(128 << 10);
+/// Less is cheaper to copy again than to share between threads.
+const SHARED_FROM: usize = 1 << 10;
 
 #[derive(Default)]
 pub(crate) struct Run {
@@ -27,6 +30,8 @@ pub(crate) struct Run {
     /// The same for the last full chunk, where a consumer at the tail often still is.
     earlier_rows: Vec<(Offset, usize)>,
     newest: Option<Timestamp>,
+    /// The last copy that was made of the growing chunk's end, and where in the chunk it ends.
+    lent: Cell<(Bytes, usize)>,
 }
 
 impl Run {
@@ -60,6 +65,7 @@ impl Run {
         let bytes = std::mem::take(&mut self.growing).freeze();
         std::mem::swap(&mut self.rows, &mut self.earlier_rows);
         self.rows.clear();
+        self.lent.take();
         self.full_bytes += bytes.len();
         self.full.push(Chunk { bytes, base, end, max_timestamp });
     }
@@ -99,8 +105,24 @@ impl Run {
         }
         let growing = self.growing_from(offset);
         let size = limit.take(growing);
-        slices.extend((size > 0).then(|| Bytes::copy_from_slice(&growing[..size])));
+        slices.extend((size > 0).then(|| self.lend(growing.len(), size)));
         slices
+    }
+
+    /// The first `size` of the growing chunk's `last` bytes. That chunk cannot be shared while it is
+    /// written, but a partition's readers come on the same beat, and share one copy.
+    fn lend(&self, last: usize, size: usize) -> Bytes {
+        let (from, end) = (self.growing.len() - last, self.growing.len());
+        if size < last.max(SHARED_FROM) {
+            return Bytes::copy_from_slice(&self.growing[from..from + size]);
+        }
+        let (mut copy, copy_end) = self.lent.take();
+        if copy_end != end || copy.len() < last {
+            copy = Bytes::copy_from_slice(&self.growing[from..]);
+        }
+        let slice = copy.slice(copy.len() - last..);
+        self.lent.set((copy, end));
+        slice
     }
 
     pub fn find_time(&self, from: Offset, time: Timestamp) -> Option<RecordTime> {
@@ -191,6 +213,24 @@ mod tests {
             assert_eq!(bases(&read(true)), [offset]);
             assert!(read(false).is_empty());
         }
+    }
+
+    #[test]
+    fn readers_of_the_newest_batches_share_a_copy_and_never_get_a_stale_one() {
+        let batch = BatchBuilder::default().record(Timestamp(0), &[1; 300]).build();
+        let (mut run, all) = (Run::default(), Limit { bytes: usize::MAX, at_least_one: true });
+        let mut shared = 0;
+        for end in 1..=300 {
+            run.append(&batch.strip(), Offset(end - 1), LeaderEpoch(3), &mut Stock::default());
+            let reads = [4, 5, 5].map(|behind| {
+                let from = end.saturating_sub(behind);
+                let slices = run.read(Offset(from), all);
+                assert_eq!(bases(&slices), Vec::from_iter(from..end));
+                slices
+            });
+            shared += usize::from(reads[1][0].as_ptr() == reads[2][0].as_ptr());
+        }
+        assert!(shared > 290);
     }
 
     #[test]

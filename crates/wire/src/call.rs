@@ -28,6 +28,8 @@ pub struct Client {
     pub connection: ConnectionId,
     pub peer: SocketAddr,
     pub session: RefCell<Option<Session>>,
+    /// The sum of the partitions' ends in its last fetch.
+    pub ends_told: Cell<Option<u64>>,
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,
     /// `None` where nobody logs in.
@@ -40,6 +42,7 @@ impl Client {
             connection,
             peer,
             session: RefCell::default(),
+            ends_told: Cell::new(None),
             is_assigned: Cell::new(false),
             pass: None,
         }

@@ -175,6 +175,7 @@ impl Reader {
             min_bytes: dice.pick(&[0, 1, 1, 3000]),
             max_bytes: dice.pick(&[1, 5000, 1 << 20, 1 << 20]),
             max_wait: if world.is_closing.get() { Duration::ZERO } else { dice.millis(0..=300) },
+            keeps_up: dice.pick(&[false, true]),
         };
         world.note(format_args!("{} is asked {fetch:?}", broker.id));
         let reply = broker.desk.ask(Request::Fetch(fetch.clone()));

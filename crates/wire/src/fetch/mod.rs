@@ -77,7 +77,13 @@ struct Limits {
 impl Limits {
     fn fetch(self, partitions: Vec<FetchPartition>) -> Fetch {
         let max_wait = self.deadline.saturating_duration_since(Instant::now());
-        Fetch { partitions, min_bytes: self.min_bytes, max_bytes: self.max_bytes, max_wait }
+        Fetch {
+            partitions,
+            min_bytes: self.min_bytes,
+            max_bytes: self.max_bytes,
+            max_wait,
+            keeps_up: false,
+        }
     }
 }
 
@@ -126,10 +132,18 @@ async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Li
         }
         return;
     }
-    take_warm(parts, call.ask_fetch(limits.fetch(partitions)).await);
+    let keeps_up = call.client.ends_told.get() == sum(parts, |served| served.asked.offset);
+    take_warm(parts, call.ask_fetch(Fetch { keeps_up, ..limits.fetch(partitions) }).await);
+    call.client.ends_told.set(sum(parts, |served| served.end));
     if parts.iter().any(Part::is_cold) {
         cold::fill(call, parts, limits).await;
     }
+}
+
+/// One number that stands for an offset in each partition.
+fn sum(parts: &[Part], offset: impl Fn(&Served) -> Offset) -> Option<u64> {
+    let served = parts.iter().flat_map(|part| &part.outcome);
+    served.map(|served| offset(served).0).reduce(u64::wrapping_add)
 }
 
 /// The partitions that the node may be able to serve.

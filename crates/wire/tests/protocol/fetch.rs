@@ -109,6 +109,18 @@ async fn a_topics_id_never_reads_a_later_topic_of_the_same_name() {
     assert_eq!(by_name.error_code, 106);
 }
 
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn only_a_consumer_that_goes_on_from_the_ends_it_was_told_is_said_to_keep_up() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    for (offset, keeps_up) in [(90, false), (90, true), (89, false), (90, true)] {
+        client.send(&fetch(&[(0, 90), (1, offset)]), 12).await;
+        let asked = fake.answer(Reply::Fetched(vec![tail(&[]); 2])).await;
+        assert!(matches!(asked, Request::Fetch(asked) if asked.keeps_up == keeps_up));
+        client.receive::<FetchResponse>().await;
+    }
+}
+
 fn in_session(id: i32, epoch: i32, positions: &[(i32, i64)]) -> FetchRequest {
     fetch(positions).with_session_id(id).with_session_epoch(epoch)
 }
