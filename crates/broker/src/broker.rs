@@ -68,8 +68,11 @@ pub fn run(settings: &Settings) -> Result<()> {
     let nap = Nap(settings.tuning.client_nap);
     let pairs = ClientThreads { node: handle.clone(), cold: cold.clone(), wire, tls, nap };
     let mut desks = Vec::new();
-    let client_threads = (0..settings.tuning.client_threads).map(|_| pairs.spawn_pair(&mut desks));
-    let client_threads = client_threads.collect::<Result<Vec<_>, _>>()?;
+    let count = usize::from(settings.tuning.client_threads);
+    let client_threads = match settings.tuning.work_stealing {
+        true => vec![crate::stealing::spawn(&pairs, 2 * count)?],
+        false => (0..count).map(|_| pairs.spawn_pair(&mut desks)).collect::<Result<_, _>>()?,
+    };
     let observed = observe::routes(observe::Parts {
         me,
         node: handle.clone(),

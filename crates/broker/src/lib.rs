@@ -33,6 +33,7 @@ mod reference;
 mod security;
 mod settings;
 mod status;
+mod stealing;
 mod threads;
 mod troubles;
 

@@ -141,6 +141,8 @@ pub struct Tuning {
     pub fetch_pace: Duration,
     /// An experiment: keep only this much of a shard in memory, and read each range back from the log to seal it.
     pub short_tail: Option<ByteSize>,
+    /// An experiment: serve all clients from one work-stealing runtime. It knows no TLS.
+    pub work_stealing: bool,
     /// How often retention, deletion and index folds look for work.
     #[serde(with = "humantime_serde")]
     pub chore_interval: Duration,
@@ -194,6 +196,7 @@ impl Default for Tuning {
             log_per_shard: false,
             fetch_pace: Duration::from_millis(8),
             short_tail: None,
+            work_stealing: false,
             chore_interval: Duration::from_secs(10),
         }
     }
