@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use weir_catalog::KeeperConfig;
 use weir_cold::{ColdConfig, ColdReader};
-use weir_node::{Event, Node, View};
+use weir_node::{Event, Node, SealRules, View};
 use weir_records::{BrokerId, Life};
 use weir_tier::S3Bucket;
 use weir_wire::WireConfig;
@@ -28,7 +28,8 @@ use crate::{Settings, admin, clients, founding, keeper, observe, threads, troubl
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(1);
 /// After handing over, so that clients are told where to go instead of finding a closed socket.
 const REDIRECT_FOR: Duration = Duration::from_millis(300);
-/// Downloads give way once an unsealed record is this much older than a cut would have made it.
+/// Downloads give way once an unsealed record is this much older than a cut and a paced upload
+/// would have made it.
 const SEALING_IS_BEHIND_AFTER: Duration = Duration::from_secs(5);
 /// A search lists the whole bucket, and an orphan costs only its storage.
 const CHORES_PER_SEARCH_FOR_ORPHANS: u32 = 6;
@@ -54,6 +55,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         ColdReader::new(cold_bucket.clone(), cold_threads.handle().clone(), cold_config(settings));
 
     let (clock, config) = (Clock::start(), settings.node(life)?);
+    let seal_rules = config.seal;
     let own_address = config.info.peer.clone();
     let mut node = Node::new(clock.now(), config, recovered);
     let first_view = node.poll(clock.now()).view.clone().expect("a new node has news");
@@ -98,7 +100,7 @@ pub fn run(settings: &Settings) -> Result<()> {
 
     background.spawn(keeper::run(me, handle.clone(), bucket, keeper_config(settings)));
     background.spawn(troubles::log(me, handle.clone()));
-    background.spawn(watch_cold_reads(me, handle.clone(), cold, settings.seal.interval));
+    background.spawn(watch_cold_reads(me, handle.clone(), cold, seal_rules));
     let routes = security::guard(admin::routes(handle.clone()).merge(observed), settings.secret()?);
     background.spawn(axum::serve(admin_listener, routes).into_future());
     tracing::info!(broker = %me, "started");
@@ -131,8 +133,9 @@ async fn leave_when_told(me: BrokerId, node: &NodeHandle) -> Result<()> {
     Ok(())
 }
 
-async fn watch_cold_reads(me: BrokerId, node: NodeHandle, cold: ColdReader, cut_every: Duration) {
-    let behind_ms = (cut_every + SEALING_IS_BEHIND_AFTER).as_millis() as u64;
+async fn watch_cold_reads(me: BrokerId, node: NodeHandle, cold: ColdReader, rules: SealRules) {
+    let behind_ms =
+        (rules.interval + rules.longest_pace() + SEALING_IS_BEHIND_AFTER).as_millis() as u64;
     loop {
         let view = node.view();
         let mut led = view.logs.values().filter(|log| log.leader == Some(me));

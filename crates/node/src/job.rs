@@ -11,7 +11,7 @@ use weir_records::encoding::Undecodable;
 use weir_records::{LogId, LogIndex, Position, Term};
 use weir_replica::ReadId;
 use weir_shard::{Contents, ReadBack, Shard, Slab};
-use weir_tier::{Attempt, Bucket, BucketError, ObjectRef, RangeName, ReadFailure, Run, Seal};
+use weir_tier::{Attempt, Bucket, BucketError, ObjectRef, Pace, RangeName, ReadFailure, Run, Seal};
 
 const READ_BACK_STEP: usize = 4 << 20;
 
@@ -31,8 +31,18 @@ pub(crate) enum Disk {
 }
 
 pub(crate) enum Transfer {
-    Upload { term: Term, name: RangeName, attempt: Attempt, runs: Vec<Run>, checkpoint: Bytes },
-    DownloadSeed { log: LogId, checkpoint: ObjectRef },
+    Upload {
+        term: Term,
+        name: RangeName,
+        attempt: Attempt,
+        runs: Vec<Run>,
+        checkpoint: Bytes,
+        pace: Pace,
+    },
+    DownloadSeed {
+        log: LogId,
+        checkpoint: ObjectRef,
+    },
 }
 
 pub(crate) enum Finished {
@@ -83,7 +93,8 @@ impl DiskJob {
 impl BucketJob {
     pub async fn run(self, bucket: &dyn Bucket) -> Done {
         match self.0 {
-            Transfer::Upload { term, name, attempt, runs, checkpoint } => {
+            Transfer::Upload { term, name, attempt, runs, checkpoint, pace } => {
+                let bucket = &pace.govern(bucket);
                 let seal = weir_tier::upload(bucket, name, attempt, runs, checkpoint).await;
                 let log = LogId::Shard(name.shard, name.incarnation);
                 Done(log, Finished::Uploaded { term, to: name.to, seal })

@@ -83,7 +83,7 @@ impl Lead {
         match applied {
             Applied::Cut(to) => {
                 self.tail.cut(now, to);
-                self.sealer.cut_applied(now, to);
+                self.sealer.cut_applied(now, shard, to);
             }
             Applied::Group(outcome) => self.coordination.applied(now, shard, outcome),
             Applied::Sealed(range) => {
@@ -215,7 +215,7 @@ impl Lead {
         let class = |topic| cx.catalog.retention_class(topic);
         while let Some(step) = self.sealer.poll(cx.now, shard, &mut self.tail, recorded, class) {
             match step {
-                SealStep::Upload(range, runs) => {
+                SealStep::Upload(range, runs, pace) => {
                     // A term has one leader, so no one else can ever use this attempt's names.
                     self.uploads += 1;
                     let attempt = Attempt(self.term.0 << 32 | self.uploads);
@@ -224,7 +224,7 @@ impl Lead {
                     let name = RangeName { generation, shard: id, incarnation, from, to };
                     let checkpoint = range.after.clone();
                     let upload =
-                        Transfer::Upload { term: self.term, name, attempt, runs, checkpoint };
+                        Transfer::Upload { term: self.term, name, attempt, runs, checkpoint, pace };
                     cx.out.outbox.bucket_jobs.push(BucketJob(upload));
                 }
                 SealStep::Record(seal) => {

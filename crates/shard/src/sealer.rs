@@ -3,12 +3,15 @@
 //! The sealer keeps nothing that matters. What is still to do follows from the shard's unsealed
 //! ranges and the catalog's recorded end, so a new leader simply starts over. Its uploads then get
 //! new names, and the catalog records whichever `Seal` reaches it first.
+//!
+//! Only the newest range goes up at a [`Pace`], and only if the sealer cut it itself. So a backlog
+//! drains as fast as the bucket allows, and a partition that is moving never waits for a pace.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_records::{LogIndex, Moment, TopicId};
-use weir_tier::{Run, Seal};
+use weir_tier::{Pace, Run, Seal};
 
 use crate::{Command, Range, Shard, Tail};
 
@@ -17,11 +20,27 @@ const UPLOADS_AT_ONCE: usize = 8;
 /// A range overshoots its size by up to one entry, so tiny ones would go up one at a time.
 const LEAST_UPLOAD_MEMORY: u64 = 1 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// In bytes a second. So little harms nobody, and a slower upload would only put off the seal.
+const SLOWEST_UPLOAD: f64 = 16e6;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SealRules {
     pub size: u64,
     pub interval: Duration,
+}
+
+impl SealRules {
+    /// The most that a pace adds to the wait for a seal.
+    pub fn longest_pace(self) -> Duration {
+        self.interval / 8
+    }
+
+    /// The upload of a range that took `age` to fill ends before the next cut, unless traffic
+    /// rises by a third meanwhile.
+    fn pace(self, bytes: u64, age: Duration) -> Pace {
+        let at_slowest = Duration::from_secs_f64(bytes as f64 / SLOWEST_UPLOAD);
+        Pace::new(bytes, (age * 3 / 4).min(at_slowest).min(self.longest_pace()))
+    }
 }
 
 pub struct Sealer {
@@ -33,6 +52,8 @@ pub struct Sealer {
     unsealed_since: BTreeMap<LogIndex, Moment>,
     /// By the cut that ends the range.
     stages: BTreeMap<LogIndex, Stage>,
+    /// Of the newest range. Each earlier one has been hurried.
+    pace: Pace,
 }
 
 enum Stage {
@@ -42,15 +63,15 @@ enum Stage {
 }
 
 pub enum SealStep<'a> {
-    Upload(&'a Range, Vec<Run>),
+    Upload(&'a Range, Vec<Run>, Pace),
     Record(Seal),
 }
 
 impl Sealer {
     pub fn new(now: Moment, rules: SealRules, shard: &Shard) -> Self {
         let unsealed_since = shard.unsealed().iter().map(|range| (range.to.index, now)).collect();
-        let stages = BTreeMap::new();
-        Self { rules, dirty_since: None, cut_proposed: false, unsealed_since, stages }
+        let (stages, pace) = (BTreeMap::new(), Pace::none());
+        Self { rules, dirty_since: None, cut_proposed: false, unsealed_since, stages, pace }
     }
 
     /// A cut, if one is due. The caller must propose it.
@@ -75,9 +96,14 @@ impl Sealer {
         self.cut_proposed = false;
     }
 
-    pub fn cut_applied(&mut self, now: Moment, to: LogIndex) {
-        self.cut_proposed = false;
-        self.unsealed_since.insert(to, self.dirty_since.take().unwrap_or(now));
+    pub fn cut_applied(&mut self, now: Moment, shard: &Shard, to: LogIndex) {
+        let since = self.dirty_since.take().unwrap_or(now);
+        self.unsealed_since.insert(to, since);
+        self.pace.hurry();
+        if std::mem::take(&mut self.cut_proposed) {
+            let bytes = shard.range(to).map_or(0, |range| range.record_bytes);
+            self.pace = self.rules.pace(bytes, now - since);
+        }
     }
 
     pub fn sealed(&mut self, through: LogIndex) {
@@ -122,7 +148,8 @@ impl Sealer {
                 None => tail.contents_to_upload(now, to).ok()?.runs(&retention_class),
             };
             self.stages.insert(to, Stage::Uploading(runs.clone()));
-            return Some(SealStep::Upload(range, runs));
+            let pace = if to == shard.last_cut() { self.pace.clone() } else { Pace::none() };
+            return Some(SealStep::Upload(range, runs, pace));
         }
         None
     }

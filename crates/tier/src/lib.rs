@@ -31,7 +31,7 @@ mod table;
 pub use audit::{Audit, Problem, audit};
 pub use bucket::{
     Bucket, BucketConfig, BucketCounts, BucketError, Faults, LISTING_PAGE, Listed, MemoryBucket,
-    PROBE_KEY, S3Bucket, probe, retry,
+    PROBE_KEY, Pace, S3Bucket, probe, retry,
 };
 pub use extent::{Extent, read_extents};
 pub use history::{History, HistoryRefusal};

@@ -1,6 +1,8 @@
 //! What Weir needs from a bucket: create, read, list and delete. There is no way to overwrite (I6).
 
 mod memory;
+mod pace;
+mod paced_http;
 mod s3;
 
 use std::ops::Range;
@@ -8,9 +10,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
 use serde::Serialize;
 
 pub use memory::{Faults, MemoryBucket};
+pub use pace::Pace;
 pub use s3::{BucketConfig, S3Bucket};
 
 /// Each call is one try: callers decide what is worth another, usually with [`retry`].
@@ -19,6 +23,11 @@ pub trait Bucket: Send + Sync {
     /// Stores `parts` as one object, unless the key is taken. After an error the object may exist
     /// or appear later, so `AlreadyExists` may be about our own write.
     async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError>;
+
+    /// Like `create`, but no faster than `pace` allows.
+    async fn create_at(&self, pace: Pace, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+        self.create(key, pace.release(parts).collect().await).await
+    }
 
     /// A range that runs past the object's end gives fewer bytes and no error.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError>;

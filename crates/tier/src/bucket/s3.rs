@@ -12,14 +12,17 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ClientConfigKey, GetOptions, ObjectStore, PutMode, PutPayload, RetryConfig};
+use object_store::{
+    ClientConfigKey, GetOptions, ObjectStore, PutMode, PutOptions, PutPayload, RetryConfig,
+};
 use serde::{Deserialize, Serialize};
 
-use super::{Bucket, BucketCounts, BucketError, LISTING_PAGE, Listed};
+use super::paced_http::{PacedBody, PacingConnector};
+use super::{Bucket, BucketCounts, BucketError, LISTING_PAGE, Listed, Pace};
 
 /// Long enough for a full object at a quarter of a megabyte a second: a throttled bucket must
 /// still make progress.
-const PUT_TIMEOUT: &str = "150s";
+pub(super) const PUT_TIMEOUT: Duration = Duration::from_secs(150);
 /// A connection that has gone silent should not hold a small request for as long as a large PUT.
 const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -91,6 +94,16 @@ impl S3Bucket {
         Path::parse(format!("{}{key}", self.prefix)).map_err(misconfigured)
     }
 
+    async fn put(&self, key: &str, parts: Vec<Bytes>, how: PutOptions) -> Result<(), BucketError> {
+        self.count().puts += 1;
+        let payload = PutPayload::from_iter(parts);
+        let size = payload.content_length() as u64;
+        let outcome = self.store.put_opts(&self.path(key)?, payload, how).await;
+        outcome.map_err(|error| self.failure(&error))?;
+        self.count().put_bytes += size;
+        Ok(())
+    }
+
     async fn promptly<T>(
         &self,
         request: impl Future<Output = object_store::Result<T>>,
@@ -131,6 +144,7 @@ fn builder(config: &BucketConfig) -> Result<AmazonS3Builder, BucketError> {
     if !config.region.is_empty() {
         builder = builder.with_region(&config.region);
     }
+    let timeout = format!("{}s", PUT_TIMEOUT.as_secs());
     Ok(builder
         .with_bucket_name(&config.name)
         // The library's own retries would hide throttling for minutes.
@@ -138,7 +152,8 @@ fn builder(config: &BucketConfig) -> Result<AmazonS3Builder, BucketError> {
         // Signing a payload means SHA-256 over all of it, which more than doubles a PUT's cost.
         .with_unsigned_payload(true)
         .with_checksum_algorithm(Checksum::CRC64NVME)
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), PUT_TIMEOUT))
+        .with_http_connector(PacingConnector)
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout))
 }
 
 fn misconfigured(reason: impl ToString) -> BucketError {
@@ -187,13 +202,13 @@ fn brief(text: &str) -> String {
 #[async_trait]
 impl Bucket for S3Bucket {
     async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
-        self.count().puts += 1;
-        let payload = PutPayload::from_iter(parts);
-        let size = payload.content_length() as u64;
-        let outcome = self.store.put_opts(&self.path(key)?, payload, PutMode::Create.into()).await;
-        outcome.map_err(|error| self.failure(&error))?;
-        self.count().put_bytes += size;
-        Ok(())
+        self.put(key, parts, PutMode::Create.into()).await
+    }
+
+    async fn create_at(&self, pace: Pace, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+        let mut options = PutOptions::from(PutMode::Create);
+        options.extensions.insert(PacedBody(pace, parts.clone()));
+        self.put(key, parts, options).await
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {

@@ -50,6 +50,22 @@ async fn both_buckets_create_once_read_ranges_list_and_delete_alike() {
 }
 
 #[tokio::test]
+async fn a_paced_put_takes_its_time_and_is_otherwise_like_any_other() {
+    let (_server, config, _dir) = start();
+    let s3 = S3Bucket::new(&config).unwrap();
+    let parts = vec![Bytes::from(vec![1; 700_000]), "two".into(), Bytes::from(vec![3; 300_000])];
+    for bucket in [&s3 as &dyn Bucket, &MemoryBucket::new(0)] {
+        let pace = || Pace::new(1_000_000, Duration::from_millis(400));
+        let started = tokio::time::Instant::now();
+        pace().govern(bucket).create("a", parts.clone()).await.unwrap();
+        assert!(started.elapsed() > Duration::from_millis(300));
+        assert_eq!(bucket.get("a", None).await.unwrap(), parts.concat());
+        let again = pace().govern(bucket).create("a", vec!["x".into()]).await;
+        assert_eq!(again, Err(BucketError::AlreadyExists));
+    }
+}
+
+#[tokio::test]
 async fn an_error_says_what_to_fix() {
     let (_server, config, _dir) = start();
     let wrong = BucketConfig { secret_key: Some("guess".into()), ..config.clone() };

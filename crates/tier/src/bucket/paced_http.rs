@@ -1,0 +1,65 @@
+//! Lets a PUT's body leave at a [`Pace`].
+//!
+//! The S3 library signs a request and hands it over with its whole body, and its own HTTP client
+//! takes no other kind. So a request that carries a [`PacedBody`] is sent by a client of ours.
+
+use std::convert::Infallible;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
+};
+use object_store::{ClientConfigKey, ClientOptions};
+
+use super::Pace;
+use super::s3::PUT_TIMEOUT;
+
+/// Travels with a request, and holds the same bytes as its body.
+#[derive(Clone)]
+pub(super) struct PacedBody(pub Pace, pub Vec<Bytes>);
+
+#[derive(Debug)]
+pub(super) struct PacingConnector;
+
+impl HttpConnector for PacingConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let usual = ReqwestConnector::default().connect(options)?;
+        let option = |key| options.get_config_value(&key);
+        // Our client follows `HTTPS_PROXY`, but none of the library's own ways to reach a bucket.
+        let is_special = option(ClientConfigKey::ProxyUrl).is_some()
+            || option(ClientConfigKey::AllowInvalidCertificates).is_some_and(|is| is != "false");
+        let ours = reqwest::Client::builder().http1_only().timeout(PUT_TIMEOUT);
+        Ok(match ours.build() {
+            Ok(ours) if !is_special => HttpClient::new(Pacing { usual, ours }),
+            _ => usual,
+        })
+    }
+}
+
+#[derive(Debug)]
+struct Pacing {
+    usual: HttpClient,
+    ours: reqwest::Client,
+}
+
+#[async_trait]
+impl HttpService for Pacing {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let Some(PacedBody(pace, parts)) = request.extensions_mut().remove() else {
+            return self.usual.execute(request).await;
+        };
+        let failed = |error| HttpError::new(HttpErrorKind::Request, error);
+        let (head, _) = request.into_parts();
+        let body = reqwest::Body::wrap_stream(pace.release(parts).map(Ok::<_, Infallible>));
+        let request = self.ours.request(head.method, head.uri.to_string()).headers(head.headers);
+        let answer = request.body(body).send().await.map_err(failed)?;
+
+        let (status, headers) = (answer.status(), answer.headers().clone());
+        let mut response = HttpResponse::new(answer.bytes().await.map_err(failed)?.into());
+        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        Ok(response)
+    }
+}
