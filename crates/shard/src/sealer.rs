@@ -164,3 +164,32 @@ impl Sealer {
         };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RULES: SealRules = SealRules { size: 256 << 20, interval: Duration::from_secs(60) };
+
+    fn seconds_to_upload(megabytes: u64, seconds_to_fill: u64) -> f64 {
+        let pace = RULES.pace(megabytes * 1_000_000, Duration::from_secs(seconds_to_fill));
+        pace.time_left().as_secs_f64()
+    }
+
+    #[test]
+    fn an_upload_ends_before_the_next_cut_and_puts_off_no_seal_for_long() {
+        assert_eq!(seconds_to_upload(256, 8), 6.0);
+        assert_eq!(seconds_to_upload(256, 60), 7.5);
+        assert_eq!(seconds_to_upload(4, 60), 0.25);
+    }
+
+    #[test]
+    fn any_later_cut_hurries_an_upload() {
+        let shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
+        let mut sealer = Sealer::new(Moment::START, RULES, &shard);
+        let under_way = RULES.pace(256 << 20, Duration::from_secs(8));
+        sealer.pace = under_way.clone();
+        sealer.cut_applied(Moment::START, &shard, LogIndex(1));
+        assert_eq!(under_way.time_left(), Duration::ZERO);
+    }
+}
