@@ -112,13 +112,11 @@ pub async fn create_topics(bench: &Bench) -> Result<()> {
 }
 
 /// Waits until every leader answers for its partitions, which in Kafka is long after Metadata
-/// names it, and sees that they are empty.
-pub async fn await_empty_partitions(bench: &Bench) -> Result<()> {
+/// names it, and says whether they are all empty.
+pub async fn await_partitions(bench: &Bench) -> Result<bool> {
     let all: Vec<_> = bench.layout.topics.all_partitions().collect();
     let ends = list_offsets(bench, &all, LATEST, PATIENCE).await?;
-    let is_empty = ends.values().all(|&end| end == Offset(0));
-    ensure!(is_empty, "this run's topics already hold records; give a new --run-id");
-    Ok(())
+    Ok(ends.values().all(|&end| end == Offset(0)))
 }
 
 pub async fn delete_topics(bench: &Bench) -> Result<()> {

@@ -127,7 +127,10 @@ impl Run<'_> {
         eprintln!("run {}: creating {} partitions", outcome.run_id, bench.layout.shares.len());
         admin::create_topics(bench).await?;
         if !bench.layout.groups.is_empty() {
-            admin::await_empty_partitions(bench).await?;
+            let are_empty = admin::await_partitions(bench).await?;
+            // Another part may have begun already.
+            let is_fresh = are_empty || self.part != Part::WHOLE;
+            ensure!(is_fresh, "this run's topics already hold records; give a new --run-id");
         }
         let ids = self.producer_ids().await?;
 
