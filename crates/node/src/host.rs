@@ -29,8 +29,9 @@ const WAIT_FOR_ROOM: Duration = Duration::from_secs(3);
 const WAIT_FOR_A_LEADER: Duration = Duration::from_millis(700);
 /// How long a deposed leader watches the log for the fate of what it had proposed.
 const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
-/// Enough that a batch does not wait for one slow write before it can join the next.
-const ENTRIES_IN_FLIGHT: usize = 8;
+/// At the usual pace this is 30 ms, so that a batch does not wait out one slow write or round trip
+/// before its own can begin.
+const ENTRIES_IN_FLIGHT: usize = 32;
 /// This keeps an overload in the intake, and out of the disks' queues, where votes wait too.
 const BYTES_IN_FLIGHT: u64 = 4 << 20;
 
