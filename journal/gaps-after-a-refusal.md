@@ -41,5 +41,18 @@ next five batches. It answers NOT_LEADER_OR_FOLLOWER, which any client expects j
 excuses the batches behind it. A real gap there costs one retry before it is called out of order.
 The same six minutes (seed 12, 5 brokers, 96 faults) then started no new epoch at all.
 
-**Still as in Kafka.** A batch behind one that was refused for good (too large, invalid) is out of
-order. **Not covered:** a producer whose very first batch to a partition went to the old leader.
+**Still too narrow.** That excuse lay in the record of a *known* producer, so it missed a producer whose very first batch to
+a partition, or first of a new epoch, went to the old leader. Two attempts to provoke that with librdkafka 2.16 failed, in 82
+failovers. The race needs the client to know the new leader while its batch still waits at the old one. So: pause the leader,
+let 16 fresh producers send first batches to it and refresh their metadata, and wake it while they send more. That gave 19
+gaps called out of order in 29 failovers, and none with the rule as it now is (`node/takeover.rs`):
+**whoever takes over a partition excuses each producer's first gap in it.** It needs no count of batches, and nothing in the ledger.
+
+- *Excuse every first gap, whoever leads,* is simpler still. It was rejected because Kafka calls a plain gap out of order at once.
+- *UNKNOWN_PRODUCER_ID is excused for only 3 s.* Once a partition has forgotten anybody, a new producer with a lower id looks
+  forgotten too. But against librdkafka's mock broker, 59 alone was survived, and 6 or 19 followed by 59 was fatal. So an
+  excuse without a limit would stop every producer that really was forgotten, after any change of leader.
+
+**Still as in Kafka.** A batch behind one that was refused for good (too large, invalid) is out of order.
+**What remains:** a new producer that looks forgotten, and overtakes its own first batch more than 3 s after the takeover, starts a
+new epoch. One that really was forgotten, and writes within those 3 s, stops with an error.

@@ -1,6 +1,8 @@
 """Brokers are killed and paused under a real client. That may cost time, never a right answer."""
 
+import logging
 import signal
+import time
 
 import pytest
 from confluent_kafka import KafkaException
@@ -57,6 +59,57 @@ def test_ending_a_leader_under_an_idempotent_producer_loses_and_duplicates_nothi
             leader.restart()
             cluster.wait_in_sync()
     topic.check()
+
+
+def test_a_new_leader_asks_a_batch_that_overtook_its_producers_first_to_retry(start_cluster):
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    topic = Topic(cluster, partitions=1)
+
+    def send(producer, sequence):
+        batch = raw_kafka.batch(raw_kafka.record(b"a scan"), sequence=(producer, 0, sequence))
+        return raw_kafka.produce(cluster.leader(), topic.name, 0, batch)
+
+    wait_until(lambda: send(1, 0) == 0, "a first write")
+    old = cluster.leader()
+    old.kill()
+    wait_until(lambda: cluster.leader() is not old and send(1, 1) == 0, "a new leader")
+    assert [send(2, sequence) for sequence in (1, 0, 1)] == [raw_kafka.NOT_LEADER, 0, 0]
+    assert [send(3, 1), send(3, 1)] == [raw_kafka.NOT_LEADER, raw_kafka.OUT_OF_ORDER]
+
+
+def test_librdkafka_keeps_its_epoch_when_its_first_batches_went_to_a_paused_leader(
+    start_cluster, caplog
+):
+    """A new epoch is the step that duplicates, and is far easier to provoke than a duplicate."""
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    topic = Topic(cluster, partitions=5)
+    caplog.set_level(logging.DEBUG, "producers")
+    watched = {"debug": "eos", "log_level": 7, "logger": logging.getLogger("producers")}
+    hasty = {"linger.ms": 0, "retry.backoff.ms": 10, "topic.metadata.refresh.interval.ms": 100}
+
+    def send(producers, partitions):
+        for producer in producers:
+            for partition in partitions:
+                producer.produce(topic.name, b"a scan", partition=partition)
+
+    for _ in range(10):
+        settings = watched | hasty | {"metadata.max.age.ms": 60_000}
+        producers = [topic.producer(**settings) for _ in range(16)]
+        send(producers, [0])
+        assert not any([producer.flush(120) for producer in producers])
+        leader = cluster.leader()
+        leader.pause()
+        send(producers, range(1, 5))
+        time.sleep(1.2)  # They hear of the new leader while their first batches wait at the old.
+        for turn in range(100):
+            send(producers, range(1, 5))
+            time.sleep(0.001)
+            if turn == 30:
+                leader.resume()
+        assert not any([producer.flush(120) for producer in producers])
+        cluster.wait_in_sync()
+    assert "Epoch:0" in caplog.text
+    assert not [line for line in caplog.messages if "Epoch:1" in line][:3]
 
 
 @pytest.mark.parametrize("fate", ["paused", "killed"])

@@ -224,6 +224,9 @@ impl Host {
                     (Verdict::Refused(Refusal::NotLeader), Some(lead)) => {
                         return lead.mover.hold(cx.now, partition, asker);
                     }
+                    (Verdict::Refused(refusal), Some(lead)) if let Some(by) = batch.sequence() => {
+                        Err(lead.takeover.excuse(cx.now, partition, by.producer, refusal))
+                    }
                     (Verdict::Refused(refusal), _) => Err(refusal),
                 };
                 cx.produces.settle(asker, result, cx.out);
@@ -242,7 +245,7 @@ impl Host {
         } else if opens_a_term && self.replica.leading() == Some(position.term) {
             tracing::info!(%log, term = %position.term, "leading");
             cx.out.meters.elections += 1;
-            self.lead = Some(Lead::new(cx.now, cx.config, position.term, &self.shard));
+            self.lead = Some(Lead::new(cx, self.id, position.term, &self.shard));
             self.has_news = true;
         }
     }

@@ -20,8 +20,9 @@ use crate::job::{Disk, Transfer};
 use crate::mover::Mover;
 use crate::proposals::Purpose;
 use crate::reads::ReadKey;
+use crate::takeover::Takeover;
 use crate::traffic::TrafficGauge;
-use crate::{BucketJob, DiskJob, NodeConfig, Refusal, Reply};
+use crate::{BucketJob, DiskJob, Refusal, Reply};
 
 pub(crate) struct Lead {
     pub term: Term,
@@ -30,6 +31,7 @@ pub(crate) struct Lead {
     pub confirmations: Confirmations<Reader>,
     pub mover: Mover,
     pub gauge: TrafficGauge,
+    pub takeover: Takeover,
     sealer: Sealer,
     uploads: u64,
     /// With the cut of the range that failed.
@@ -44,7 +46,11 @@ pub(crate) enum Reader {
 }
 
 impl Lead {
-    pub fn new(now: Moment, config: &NodeConfig, term: Term, shard: &Shard) -> Self {
+    pub fn new(cx: &Context, id: ShardId, term: Term, shard: &Shard) -> Self {
+        let (now, config) = (cx.now, cx.config);
+        // The old leader was also sent batches for partitions that it never got to open.
+        let placed = cx.catalog.brief(id).partitions.into_iter().map(|partition| partition.id);
+        let opened = shard.bytes_taken().map(|(partition, _)| partition);
         Self {
             term,
             since: now,
@@ -52,6 +58,7 @@ impl Lead {
             confirmations: Confirmations::new(),
             mover: Mover::new(now, shard),
             gauge: TrafficGauge::new(now, shard),
+            takeover: Takeover::new(now, placed.chain(opened)),
             sealer: Sealer::new(now, config.seal, shard),
             uploads: 0,
             upload_error: None,
@@ -201,6 +208,7 @@ impl Lead {
             return;
         }
         let brief = cx.catalog.brief(id);
+        self.takeover.follow(cx.now, &brief);
         let frees_room = shard.unsealed().front().is_some_and(|r| r.to.index <= brief.sealed);
         let (version, is_welcome) = (brief.version, Room::Topics.left(replica.fullness()) > 0.0);
         if (frees_room || is_welcome) && replica.propose(Command::Adopt(brief).encode()).is_ok() {

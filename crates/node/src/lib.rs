@@ -33,6 +33,7 @@ mod reads;
 mod request;
 mod sample;
 mod seeds;
+mod takeover;
 mod tombstones;
 mod traffic;
 mod view;

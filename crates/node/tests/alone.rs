@@ -98,7 +98,16 @@ impl Broker {
     }
 
     async fn produce(&mut self) -> Result<Offset, Refusal> {
-        let batch = BatchBuilder::default().record(Timestamp(1), b"scan").build();
+        self.send(BatchBuilder::default().record(Timestamp(1), b"scan").build()).await
+    }
+
+    async fn produce_as(&mut self, id: u64, epoch: i16, first: i32) -> Result<Offset, Refusal> {
+        let sequence = Sequence { producer: ProducerId(id), epoch, first };
+        self.send(BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build())
+            .await
+    }
+
+    async fn send(&mut self, batch: Batch) -> Result<Offset, Refusal> {
         match self.ask(Request::Produce(vec![(SCANS, batch)])).await {
             Reply::Produced(results) => results[0].map(|appended| appended.base),
             other => panic!("{other:?}"),
@@ -161,20 +170,27 @@ async fn a_batch_that_could_never_fit_in_the_log_is_refused_for_good_and_holds_u
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_overtakes_one_sent_to_the_old_leader_is_asked_to_retry() {
-    let send = async |broker: &mut Broker, first| {
-        let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
-        let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
-        match broker.ask(Request::Produce(vec![(SCANS, batch)])).await {
-            Reply::Produced(results) => results[0].map(|appended| appended.base),
-            other => panic!("{other:?}"),
-        }
-    };
     let mut broker = Broker::found().await;
-    assert_eq!(send(&mut broker, 0).await, Ok(Offset(0)));
-    assert_eq!(send(&mut broker, 2).await, Err(Refusal::OutOfOrder));
+    assert_eq!(broker.produce_as(7, 0, 0).await, Ok(Offset(0)));
+    assert_eq!(broker.produce_as(7, 0, 2).await, Err(Refusal::OutOfOrder));
 
     let mut broker = Broker::start(broker.disk, Life(3)).await;
-    assert_eq!(send(&mut broker, 2).await, Err(Refusal::Overtaking));
-    assert_eq!(send(&mut broker, 1).await, Ok(Offset(1)));
-    assert_eq!(send(&mut broker, 2).await, Ok(Offset(2)));
+    assert_eq!(broker.produce_as(7, 0, 2).await, Err(Refusal::Overtaking));
+    assert_eq!(broker.produce_as(7, 0, 1).await, Ok(Offset(1)));
+    assert_eq!(broker.produce_as(7, 0, 2).await, Ok(Offset(2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_one_that_overtakes_the_first_of_its_producer_or_epoch_but_only_once() {
+    let mut broker = Broker::found().await;
+    assert_eq!(broker.produce_as(7, 0, 0).await, Ok(Offset(0)));
+    assert_eq!(broker.produce_as(8, 0, 1).await, Err(Refusal::OutOfOrder));
+
+    let mut broker = Broker::start(broker.disk, Life(3)).await;
+    for (producer, epoch) in [(8, 0), (7, 1)] {
+        assert_eq!(broker.produce_as(producer, epoch, 1).await, Err(Refusal::Overtaking));
+        assert_eq!(broker.produce_as(producer, epoch, 1).await, Err(Refusal::OutOfOrder));
+        assert!(broker.produce_as(producer, epoch, 0).await.is_ok());
+        assert!(broker.produce_as(producer, epoch, 1).await.is_ok());
+    }
 }

@@ -58,7 +58,7 @@ pub enum Refusal {
     OutOfRange,
     /// The batch skips ahead of the producer's next.
     OutOfOrder,
-    /// It skips ahead just after the leader changed, so the batch before it may have gone to the
+    /// It skips ahead and the leader has changed, so the batch before it may have gone to the
     /// old one. A producer is told so once, and after that `OutOfOrder`.
     Overtaking,
     /// The batch starts before the producer's next, but is not one of its last five.

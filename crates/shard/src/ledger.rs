@@ -108,7 +108,6 @@ impl Ledger {
                 Admission::New => self.producer_count += partition.producers.len() - known,
                 Admission::Duplicate(base) => return Verdict::Duplicate(Appended { base, start }),
                 Admission::OutOfOrder => return Verdict::Refused(Refusal::OutOfOrder),
-                Admission::Overtaking => return Verdict::Refused(Refusal::Overtaking),
                 Admission::StaleSequence => return Verdict::Refused(Refusal::StaleSequence),
                 Admission::Forgotten => {
                     return Verdict::Refused(Refusal::UnknownProducer { start });
@@ -121,10 +120,6 @@ impl Ledger {
         self.records += u64::from(count);
         partition.bytes_taken += batch.size() as u64;
         Verdict::Appended(Appended { base, start }, partition.tenure.shift)
-    }
-
-    pub fn change_leader(&mut self) {
-        self.partitions.values_mut().for_each(|partition| partition.producers.change_leader());
     }
 
     pub fn bytes_taken(&self) -> impl Iterator<Item = (PartitionId, u64)> {

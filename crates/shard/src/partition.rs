@@ -33,7 +33,6 @@ impl Partition {
             unknown
         });
         producers.seen_at(now);
-        producers.change_leader();
         // A hole since it arrived is left to `adopt`, which then forgets the producers.
         let open = Span::empty(if told.tenure.moves > 0 { told.tenure.from } else { told.floor });
         Self { start: told.start, open, producers, tenure: told.tenure, bytes_taken: 0 }

@@ -27,7 +27,6 @@ pub(crate) enum Admission {
     New,
     Duplicate(Offset),
     OutOfOrder,
-    Overtaking,
     StaleSequence,
     Forgotten,
     StaleEpoch,
@@ -39,10 +38,6 @@ struct Producer {
     last_seen: Uptime,
     /// Newest first. Unused places have a count of zero, which no batch has.
     recent: [Written; REMEMBERED],
-    /// For how many more batches a gap may be due to the last change of leader. It decides only
-    /// what a refusal is called, so no checkpoint needs it.
-    #[serde(skip)]
-    grace: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -63,7 +58,7 @@ impl Producers {
             _ if batch.first == 0 => {
                 let mut recent = [Written::default(); REMEMBERED];
                 recent[0] = written;
-                let producer = Producer { epoch: batch.epoch, last_seen: now, recent, grace: 0 };
+                let producer = Producer { epoch: batch.epoch, last_seen: now, recent };
                 self.known.insert(batch.producer, producer);
                 Admission::New
             }
@@ -106,11 +101,6 @@ impl Producers {
         self.known.values_mut().for_each(|producer| producer.last_seen = now);
     }
 
-    /// Each producer may have batches in flight to the old leader, which will send them back.
-    pub fn change_leader(&mut self) {
-        self.known.values_mut().for_each(|producer| producer.grace = REMEMBERED as u8);
-    }
-
     /// After unsealed records were lost, any producer may have written batches that we never saw.
     pub fn forget_all(&mut self) {
         *self = Self { known: FxHashMap::default(), forgotten_through: Some(ProducerId(u64::MAX)) };
@@ -127,7 +117,7 @@ impl Producer {
         if skipped == 0 {
             self.recent.copy_within(..REMEMBERED - 1, 1);
             self.recent[0] = batch;
-            (self.last_seen, self.grace) = (now, self.grace.saturating_sub(1));
+            self.last_seen = now;
             return Admission::New;
         }
         let same =
@@ -135,7 +125,6 @@ impl Producer {
         match self.recent.iter().find(same) {
             Some(earlier) => Admission::Duplicate(earlier.base),
             None if skipped > i32::MAX / 2 => Admission::StaleSequence,
-            None if std::mem::take(&mut self.grace) > 0 => Admission::Overtaking,
             None => Admission::OutOfOrder,
         }
     }
@@ -171,19 +160,6 @@ mod tests {
         assert_eq!(send(&mut producers, 1, 1, 1), OutOfOrder);
         assert_eq!(send(&mut producers, 1, 0, 1), New);
         assert_eq!(send(&mut producers, 0, 1, 1), StaleEpoch);
-    }
-
-    #[test]
-    fn a_new_leader_excuses_one_gap_among_the_batches_that_may_have_been_in_flight() {
-        for written in 1..=6 {
-            let mut producers = Producers::default();
-            send(&mut producers, 0, 0, 1);
-            producers.change_leader();
-            (1..written).for_each(|first| assert_eq!(send(&mut producers, 0, first, 1), New));
-            let at_first = if written <= 5 { Overtaking } else { OutOfOrder };
-            assert_eq!(send(&mut producers, 0, written + 1, 1), at_first);
-            assert_eq!(send(&mut producers, 0, written + 1, 1), OutOfOrder);
-        }
     }
 
     #[test]

@@ -100,7 +100,6 @@ impl Shard {
                 Applied::Nothing
             }
             Decoded::NewLeader => {
-                self.ledger.change_leader();
                 // A new leader has no records in memory. Cutting here means that a range is either
                 // wholly in its memory or wholly on its disk.
                 match self.open.dirty {
