@@ -10,8 +10,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_records::{CatalogVersion, LogIndex, ShardId};
 
-/// Beyond this, only commands that dig the cluster out are accepted.
-const ORDINARY_BYTES: usize = 8 << 20;
 const MAX_BYTES: usize = 16 << 20;
 /// What a command is charged besides its encoding.
 const OVERHEAD_BYTES: usize = 128;
@@ -54,9 +52,23 @@ pub(crate) enum Reveals {
     Moves,
 }
 
+/// How full a backlog a command may still join.
+pub(crate) enum Need {
+    Ordinary,
+    /// Without it no new producer could start (I3). The extra room is for 130 million of them.
+    StartsProducers,
+    /// A cluster whose bucket has been down for long needs it in order to recover.
+    DigsOut,
+}
+
 impl Backlog {
-    pub fn has_room(&self, command: &Bytes, digs_out: bool) -> bool {
-        self.bytes + charge(command) <= if digs_out { MAX_BYTES } else { ORDINARY_BYTES }
+    pub fn has_room(&self, command: &Bytes, need: Need) -> bool {
+        let limit = match need {
+            Need::Ordinary => MAX_BYTES / 2,
+            Need::StartsProducers => MAX_BYTES / 4 * 3,
+            Need::DigsOut => MAX_BYTES,
+        };
+        self.bytes + charge(command) <= limit
     }
 
     pub fn push(&mut self, applied: Applied, reveals: Reveals) {

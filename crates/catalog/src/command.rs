@@ -10,6 +10,7 @@ use weir_records::{
 };
 use weir_tier::{Fold, HistoryRefusal, Release, Seal};
 
+use crate::backlog::Need;
 use crate::topics::{MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
 use crate::{BadSetting, BrokerInfo, HandOver, MAX_MOVES, MAX_SHARDS, MoveId, SlotNumber};
 
@@ -119,20 +120,20 @@ pub enum Command {
 }
 
 impl Command {
-    /// Whether a cluster whose bucket has been down for long needs this in order to recover.
-    pub(crate) fn digs_out(&self) -> bool {
-        matches!(
-            self,
+    pub(crate) fn need(&self) -> Need {
+        match self {
+            Self::ReserveProducerIds => Need::StartsProducers,
             Self::Register { .. }
-                | Self::ClaimSeed { .. }
-                | Self::Place { .. }
-                | Self::Seal(_)
-                | Self::Resume
-                | Self::Revive { .. }
-                | Self::ChooseVoters(_)
-                | Self::CancelMove { .. }
-                | Self::HandOver(_)
-        )
+            | Self::ClaimSeed { .. }
+            | Self::Place { .. }
+            | Self::Seal(_)
+            | Self::Resume
+            | Self::Revive { .. }
+            | Self::ChooseVoters(_)
+            | Self::CancelMove { .. }
+            | Self::HandOver(_) => Need::DigsOut,
+            _ => Need::Ordinary,
+        }
     }
 }
 
