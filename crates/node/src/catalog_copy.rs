@@ -14,7 +14,7 @@ use crate::job::Disk;
 use crate::message::Body;
 use crate::outbox::{Committed, Output};
 use crate::proposals::{Forwarded, Proposal, Proposals, Purpose, Taken};
-use crate::{DiskJob, Leader, NodeConfig, Refusal};
+use crate::{DiskJob, LogReport, NodeConfig, Refusal};
 
 /// The catalog's log is dropped behind a checkpoint as often as this much has been added.
 const CHECKPOINT_EVERY: u64 = 16 << 20;
@@ -92,13 +92,15 @@ impl CatalogCopy {
     }
 
     /// Sends the proposals that are due. Returns whether this broker's own replica took any.
-    pub fn forward(&mut self, now: Moment, leader: Leader, out: &mut Output) -> bool {
-        let due: Vec<_> = self.proposals.due(now, leader.term).collect();
-        let taken_here = leader.broker == self.me && !due.is_empty();
+    pub fn forward(&mut self, now: Moment, report: &LogReport, out: &mut Output) -> bool {
+        let Some(leader) = report.leader else { return false };
+        let reported = Position { term: report.term, index: report.applied };
+        let due: Vec<_> = self.proposals.due(now, reported).collect();
+        let taken_here = leader == self.me && !due.is_empty();
         for forwarded in due {
-            match leader.broker == self.me {
+            match leader == self.me {
                 true => self.take(forwarded),
-                false => out.send(leader.broker, Body::Propose(forwarded)),
+                false => out.send(leader, Body::Propose(forwarded)),
             }
         }
         taken_here
@@ -106,12 +108,13 @@ impl CatalogCopy {
 
     /// Proposes a command if we lead its term. If not, its origin will send it again.
     pub fn take(&mut self, forwarded: Forwarded) {
-        let Forwarded { term, id, entry } = forwarded;
+        let is_new = !self.taken.may_contain(&forwarded);
+        let Forwarded { term, id, entry, .. } = forwarded;
         let leads = self.leading == Some(term) && self.replica.leading() == Some(term);
         // An entry that could not be decoded would stop every broker, again at each restart.
         let is_sound = || encoding::decode::<Proposal>(&entry).is_ok();
-        if leads && self.replica.fullness() < 0.9 && !self.taken.contains(id) && is_sound() {
-            self.replica.propose(entry).into_iter().for_each(|_| self.taken.insert(id));
+        if leads && self.replica.fullness() < 0.9 && is_new && is_sound() {
+            self.replica.propose(entry).into_iter().for_each(|at| self.taken.insert(at.index, id));
         }
     }
 
@@ -133,11 +136,11 @@ impl CatalogCopy {
         self.catalog = Arc::new(catalog);
         (self.applied, self.since_checkpoint, self.has_news) = (checkpoint.position, 0, true);
         self.proposals.lose_track();
-        self.proposals.reached(checkpoint.position.term);
+        self.proposals.reached(checkpoint.position);
     }
 
     fn apply(&mut self, entry: Entry) -> Option<Settled> {
-        self.proposals.reached(entry.position.term);
+        self.proposals.reached(entry.position);
         self.applied = entry.position;
         self.since_checkpoint += footprint(entry.data.len());
         if entry.kind == EntryKind::Membership || entry.data.is_empty() {

@@ -4,16 +4,21 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
-use weir_records::{ProducerId, Ticket};
+use weir_records::{Moment, ProducerId, Ticket};
 
 use crate::outbox::Output;
 use crate::{Refusal, Reply};
 
+/// A rejection is an entry in the catalog's log too, so asking again at once would flood it.
+const RESERVE_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
 #[derive(Default)]
 pub(crate) struct ProducerIds {
     blocks: VecDeque<Range<u64>>,
-    reserving: bool,
+    /// `NEVER` while a block is being reserved.
+    reserve_at: Moment,
     waiting: VecDeque<Ticket>,
 }
 
@@ -24,15 +29,17 @@ impl ProducerIds {
     }
 
     /// True if the caller must now propose to reserve a block.
-    pub fn start_reserving(&mut self) -> bool {
-        let starts = !self.reserving && self.blocks.len() < 2;
-        self.reserving |= starts;
+    pub fn start_reserving(&mut self, now: Moment) -> bool {
+        let starts = now >= self.reserve_at && self.blocks.len() < 2;
+        if starts {
+            self.reserve_at = Moment::NEVER;
+        }
         starts
     }
 
     /// `None` if the catalog did not answer, or had no room. Either way the client should retry.
-    pub fn reserved(&mut self, block: Option<Range<u64>>, out: &mut Output) {
-        self.reserving = false;
+    pub fn reserved(&mut self, now: Moment, block: Option<Range<u64>>, out: &mut Output) {
+        self.reserve_at = if block.is_some() { now } else { now + RESERVE_AGAIN_AFTER };
         match block {
             Some(block) => self.blocks.push_back(block),
             None => self.refuse(out),
@@ -40,7 +47,7 @@ impl ProducerIds {
         self.hand_out(out);
     }
 
-    fn refuse(&mut self, out: &mut Output) {
+    pub fn refuse(&mut self, out: &mut Output) {
         for ticket in self.waiting.drain(..) {
             out.reply(ticket, Reply::ProducerId(Err(Refusal::NoMajority)));
         }

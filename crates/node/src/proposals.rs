@@ -4,13 +4,13 @@
 //! It is offered to one term at a time, whose leader drops repeats. Only when the log has moved on
 //! to a later term without it is it offered to another.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Command;
-use weir_records::{Life, LogId, Moment, Term, Ticket, encoding};
+use weir_records::{Life, LogId, LogIndex, Moment, Position, Term, Ticket, encoding};
 
 use crate::Refusal;
 
@@ -18,7 +18,7 @@ const RESEND_AFTER: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(3);
 const MOST_PENDING: usize = 1024;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ProposalId {
     origin: Life,
     number: u64,
@@ -36,6 +36,8 @@ pub(crate) struct Proposal {
 pub(crate) struct Forwarded {
     pub term: Term,
     pub id: ProposalId,
+    /// No copy of it is in the log up to here, so the leader need not remember that far back.
+    pub absent_through: LogIndex,
     /// The encoded [`Proposal`].
     pub entry: Bytes,
 }
@@ -55,15 +57,16 @@ pub(crate) enum Purpose {
 pub(crate) struct Proposals {
     life: Life,
     last_number: u64,
-    /// The term of the last entry applied.
-    reached: Term,
+    /// The last entry applied.
+    reached: Position,
     pending: BTreeMap<u64, Pending>,
 }
 
 struct Pending {
     entry: Bytes,
     purpose: Purpose,
-    offered_to: Option<Term>,
+    /// The term, and how far its log had got beforehand.
+    offered_to: Option<Position>,
     send_at: Moment,
     deadline: Moment,
     /// It may have been applied unseen. So it keeps its term, and expires with its fate unknown.
@@ -72,7 +75,7 @@ struct Pending {
 
 impl Proposals {
     pub fn new(life: Life) -> Self {
-        Self { life, last_number: 0, reached: Term(0), pending: BTreeMap::new() }
+        Self { life, last_number: 0, reached: Position::default(), pending: BTreeMap::new() }
     }
 
     pub fn is_full(&self) -> bool {
@@ -101,28 +104,33 @@ impl Proposals {
         self.pending.insert(id.number, pending);
     }
 
-    /// What to send now to the leader of `term`.
-    pub fn due(&mut self, now: Moment, term: Term) -> impl Iterator<Item = Forwarded> {
+    /// What to send now to a leader, given the last entry that it is known to have applied.
+    pub fn due(&mut self, now: Moment, leader: Position) -> impl Iterator<Item = Forwarded> {
+        let (origin, reached) = (self.life, self.reached);
         // News of a leader can be older than the log, and an idle log would never say so again.
-        let (origin, is_over) = (self.life, term < self.reached);
+        let is_over = leader.term < reached.term;
         self.pending.iter_mut().filter_map(move |(&number, pending)| {
-            if is_over || now < pending.send_at || *pending.offered_to.get_or_insert(term) != term {
+            if is_over || now < pending.send_at || pending.is_lost_track_of {
                 return None;
             }
-            pending.send_at = now + RESEND_AFTER;
-            Some(Forwarded {
-                term,
-                id: ProposalId { origin, number },
-                entry: pending.entry.clone(),
+            let offered = *pending.offered_to.get_or_insert(leader);
+            (offered.term == leader.term).then(|| {
+                pending.send_at = now + RESEND_AFTER;
+                Forwarded {
+                    term: leader.term,
+                    id: ProposalId { origin, number },
+                    absent_through: offered.index.max(reached.index),
+                    entry: pending.entry.clone(),
+                }
             })
         })
     }
 
-    /// An entry of `term` was applied, so nothing more of any earlier term will be.
-    pub fn reached(&mut self, term: Term) {
-        self.reached = term;
+    /// This entry was applied, so nothing more of any earlier term will be.
+    pub fn reached(&mut self, entry: Position) {
+        self.reached = entry;
         for pending in self.pending.values_mut().filter(|p| !p.is_lost_track_of) {
-            if pending.offered_to.take_if(|offered| *offered < term).is_some() {
+            if pending.offered_to.take_if(|offered| offered.term < entry.term).is_some() {
                 pending.send_at = Moment::START;
             }
         }
@@ -149,26 +157,31 @@ impl Proposals {
     }
 }
 
-/// The proposals that the leader of one term has taken.
+/// The latest proposals that the leader of one term has taken, whoever sent them.
 #[derive(Default)]
-pub(crate) struct Taken(BTreeMap<Life, BTreeSet<u64>>);
+pub(crate) struct Taken {
+    ids: BTreeSet<ProposalId>,
+    in_order: VecDeque<(LogIndex, ProposalId)>,
+    forgotten_through: LogIndex,
+}
 
 impl Taken {
-    const REMEMBERED: usize = 4 * MOST_PENDING;
+    /// About a megabyte (I5).
+    const REMEMBERED: usize = 16 * MOST_PENDING;
 
-    /// Also true of a proposal too old to be remembered.
-    pub fn contains(&self, id: ProposalId) -> bool {
-        self.0.get(&id.origin).is_some_and(|numbers| {
-            let forgotten = numbers.len() == Self::REMEMBERED && Some(&id.number) < numbers.first();
-            forgotten || numbers.contains(&id.number)
-        })
+    /// Also true of a copy so old that it could be one of those that were forgotten.
+    pub fn may_contain(&self, forwarded: &Forwarded) -> bool {
+        forwarded.absent_through < self.forgotten_through || self.ids.contains(&forwarded.id)
     }
 
-    pub fn insert(&mut self, id: ProposalId) {
-        let numbers = self.0.entry(id.origin).or_default();
-        numbers.insert(id.number);
-        if numbers.len() > Self::REMEMBERED {
-            numbers.pop_first();
+    pub fn insert(&mut self, at: LogIndex, id: ProposalId) {
+        self.ids.insert(id);
+        self.in_order.push_back((at, id));
+        if self.in_order.len() > Self::REMEMBERED
+            && let Some((at, oldest)) = self.in_order.pop_front()
+        {
+            self.ids.remove(&oldest);
+            self.forgotten_through = at;
         }
     }
 }
@@ -177,22 +190,54 @@ impl Taken {
 mod tests {
     use super::*;
 
+    const NOW: Moment = Moment::START;
+
+    fn at(term: u64, index: u64) -> Position {
+        Position { term: Term(term), index: LogIndex(index) }
+    }
+
+    fn proposing(life: u64) -> Proposals {
+        let mut proposals = Proposals::new(Life(life));
+        proposals.propose(NOW, Command::Resume, Purpose::Unwatched);
+        proposals
+    }
+
     #[test]
     fn a_command_that_a_checkpoint_may_hold_is_never_called_unwritten() {
-        let (mut proposals, now) = (Proposals::new(Life(1)), Moment::START);
-        proposals.propose(now, Command::Resume, Purpose::Unwatched);
-        assert_eq!(proposals.due(now, Term(1)).count(), 1);
+        let mut proposals = proposing(1);
+        assert_eq!(proposals.due(NOW, at(1, 1)).count(), 1);
         proposals.lose_track();
-        proposals.reached(Term(2));
-        assert!(proposals.expire(now).eq([(Purpose::Unwatched, Refusal::FateUnknown)]));
+        proposals.reached(at(2, 9));
+        assert!(proposals.expire(NOW).eq([(Purpose::Unwatched, Refusal::FateUnknown)]));
     }
 
     #[test]
     fn old_news_of_a_leader_does_not_strand_a_command() {
-        let (now, mut proposals) = (Moment::START, Proposals::new(Life(1)));
-        proposals.reached(Term(3));
-        proposals.propose(now, Command::Resume, Purpose::Unwatched);
-        assert_eq!(proposals.due(now, Term(2)).count(), 0);
-        assert_eq!(proposals.due(now, Term(3)).count(), 1);
+        let mut proposals = proposing(1);
+        proposals.reached(at(3, 9));
+        assert_eq!(proposals.due(NOW, at(2, 5)).count(), 0);
+        assert_eq!(proposals.due(NOW, at(3, 9)).count(), 1);
+    }
+
+    #[test]
+    fn a_leader_forgets_old_lives_and_still_takes_no_command_twice() {
+        let (mut taken, end) = (Taken::default(), 3 * Taken::REMEMBERED as u64);
+        let mut unheard = proposing(end);
+        assert_eq!(unheard.due(NOW, at(1, 0)).count(), 1);
+        for life in 0..end {
+            let forwarded = proposing(life).due(NOW, at(1, life)).next().unwrap();
+            assert!(!taken.may_contain(&forwarded));
+            taken.insert(LogIndex(life + 1), forwarded.id);
+        }
+        assert_eq!(taken.ids.len(), Taken::REMEMBERED);
+
+        let resend = |it: &mut Proposals| it.due(NOW + RESEND_AFTER, at(1, end)).next().unwrap();
+        for life in 0..end {
+            let mut origin = proposing(life);
+            let late_copy = origin.due(NOW, at(1, life)).next().unwrap();
+            assert!(taken.may_contain(&late_copy) && taken.may_contain(&resend(&mut origin)));
+        }
+        unheard.reached(at(1, end));
+        assert!(!taken.may_contain(&resend(&mut unheard)));
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Catalog;
 use weir_log::Membership;
-use weir_records::{BrokerId, LeaderEpoch, LogId, Moment, PartitionId, ShardId, Term};
+use weir_records::{BrokerId, LeaderEpoch, LogId, LogIndex, Moment, PartitionId, ShardId, Term};
 use weir_replica::Replica;
 
 use crate::Traffic;
@@ -41,6 +41,7 @@ pub struct LogReport {
     /// `None` once the leader of `term` has stepped down or fallen silent.
     pub leader: Option<BrokerId>,
     pub term: Term,
+    pub applied: LogIndex,
     /// Voters and learners.
     pub members: Vec<BrokerId>,
     pub in_sync: Vec<BrokerId>,
@@ -67,6 +68,7 @@ impl LogReport {
         Self {
             leader: Some(me),
             term,
+            applied: replica.applied(),
             members: voters.union(learners).copied().collect(),
             in_sync: replica.in_sync(now),
             fullness: replica.fullness() as f32,

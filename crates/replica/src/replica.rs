@@ -248,6 +248,10 @@ impl Replica {
         self.goal.is_some_and(|goal| self.applied >= goal)
     }
 
+    pub fn applied(&self) -> LogIndex {
+        self.applied
+    }
+
     /// The membership as of the last entry applied.
     pub fn membership(&self) -> &Membership {
         &self.applied_membership
@@ -255,8 +259,11 @@ impl Replica {
 
     /// A confirmed leader has said that this replica is not a member: not any more, or not yet.
     /// A removed replica is never sent the entry that removes it, so this is how it finds out.
+    ///
+    /// If the log has grown beyond what that leader had committed, the word is old: the replica may
+    /// have been taken back since, and a tombstone would not cover what it holds.
     pub fn is_dismissed(&self) -> bool {
-        self.is_dismissed
+        self.is_dismissed && self.store().last <= self.dismissed_at
     }
 
     /// How far the log was committed at its last dismissal. Whoever drops the log must keep this.

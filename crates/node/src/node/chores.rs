@@ -24,7 +24,9 @@ impl Node {
             let register = Command::Register { broker: me, info: info.clone() };
             self.copy.proposals.propose(now, register, Purpose::Unwatched);
         }
-        if !self.is_retired() && self.producer_ids.start_reserving() {
+        if self.is_retired() {
+            self.producer_ids.refuse(&mut self.out);
+        } else if self.producer_ids.start_reserving(now) {
             self.copy.proposals.propose(now, Command::ReserveProducerIds, Purpose::ProducerIds);
         }
         let wanted = self.copy.wanted_members();

@@ -114,8 +114,8 @@ impl Node {
         hosting.hosts.values_mut().for_each(|host| host.poll(&mut cx));
         cx.reads.poll(now, cx.catalog, &mut hosting.hosts, cx.out);
 
-        if let Some(leader) = self.directory.leader(LogId::Catalog)
-            && self.copy.forward(now, leader, &mut self.out)
+        if let Some(report) = self.directory.logs.get(&LogId::Catalog)
+            && self.copy.forward(now, report, &mut self.out)
         {
             self.poll_catalog(now);
         }
@@ -220,7 +220,7 @@ impl Node {
                     Ok(Ok(Outcome::ProducerIds(block))) => Some(block),
                     _ => None,
                 };
-                self.producer_ids.reserved(block, &mut self.out);
+                self.producer_ids.reserved(now, block, &mut self.out);
             }
             Purpose::Seed(log) => {
                 let (hosting, mut cx) = self.split(now);
