@@ -58,6 +58,19 @@ The likely cause is both the relays and Weir. This is inferred from the logs; th
 
 Any slow proxy would do the same, so a dialler now waits 10 s for each answer. A slow relay is now recorded.
 
+## A search for long waits
+
+One run on three machines had a gap of 23 s in its acknowledgements, around a power cut. Its logs were not kept, so every timer
+between a peer's return and the next acknowledgement was read instead. None backs off: a redial takes 250 ms, a connect 1 s, a
+mute replica asks every 50 ms, and a copy starts again after 1.8 s. Two waits were longer than meant, and are mended:
+
+- An idle socket to a silent peer lasted 78 s, not 3 (reasoned, not measured): the second keepalive probe came at the system's default of 75 s.
+  A dialler that lost its peer in the middle of a greeting therefore sat out its whole 10 s.
+- Looking up a name and trying all its addresses shared one second. With a slower resolver, or a silent first address, a peer was never reached.
+
+Neither adds up to 23 s, so **that gap is still unexplained**. Two guesses, neither tested: a rebooted broker waits for every other
+voter (P9), so overlapping faults add up; and a client whose requests were in a machine that lost power hears nothing until its own timeout.
+
 ## The last check
 
 A second reader, also without sight of the source, listed the documents' claims afresh and compared them with the checker.

@@ -1,6 +1,7 @@
 """Brokers die, join and leave under load, and the cluster makes itself whole and even again."""
 
 import json
+import select
 import socket
 import struct
 from collections import Counter
@@ -89,6 +90,8 @@ def test_a_drain_outlives_the_planner_retires_the_broker_and_can_be_undone(start
         drained.kill()
         is_forgotten = lambda s: is_whole(s) and len(s["brokers"]) == 3 and not s["troubles"]
         cluster.wait_for_all(is_forgotten, "the cluster to do without it")
+        with socket.create_server(("127.0.0.1", cluster.port + 25 + drained.id)) as its_port:
+            assert not select.select([its_port], [], [], 2)[0], "a retired broker is still dialled"
 
         drained.restart()
         wait_until(lambda: "was drained and retired" in operate(cluster, "status"), "a complaint")

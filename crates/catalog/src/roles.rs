@@ -41,6 +41,10 @@ impl Catalog {
         self.roles.retired.contains_key(&broker)
     }
 
+    pub fn retired(&self) -> &BTreeMap<BrokerId, BrokerInfo> {
+        &self.roles.retired
+    }
+
     /// It should have a replica of some shard, or a vote in the catalog.
     pub fn relies_on(&self, broker: BrokerId) -> bool {
         self.roles.voters.contains(&broker)

@@ -1,12 +1,13 @@
 //! What two brokers say first: who they are, and whom else they know.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use weir_records::{BrokerId, encoding};
 
@@ -34,7 +35,17 @@ pub(super) struct Greeting {
 }
 
 pub(super) async fn connect(address: &str) -> io::Result<TcpStream> {
-    timeout(PATIENCE, TcpStream::connect(address)).await?
+    connect_to_any(timeout(PATIENCE_FOR_AN_ANSWER, lookup_host(address)).await??).await
+}
+
+/// Each has its own time. If they shared it, a silent first one would hide the others for good.
+async fn connect_to_any(addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
+    for address in addresses {
+        if let Ok(Ok(stream)) = timeout(PATIENCE, TcpStream::connect(address)).await {
+            return Ok(stream);
+        }
+    }
+    Err(io::ErrorKind::HostUnreachable.into())
 }
 
 pub(super) async fn in_time<T>(
@@ -51,7 +62,8 @@ pub(super) async fn in_time<T>(
 pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(stream);
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(UNACKNOWLEDGED_FOR))?;
+    // An idle socket is given up only when a probe falls due, and by default the second does after 75 s.
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(PATIENCE).with_interval(PATIENCE))?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
     Ok(())
@@ -84,9 +96,25 @@ async fn read(stream: &mut Socket) -> io::Result<Greeting> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpSocket};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_name_whose_first_address_is_silent_is_reached_at_its_second() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        // A listener whose queue is full answers no more.
+        let (silent, mut queued) = (socket.listen(1).unwrap(), Vec::new());
+        let first = silent.local_addr().unwrap();
+        while let Ok(stream) = connect_to_any([first].into_iter()).await {
+            queued.push(stream);
+        }
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let second = listener.local_addr().unwrap();
+        let stream = connect_to_any([first, second].into_iter()).await.unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), second);
+    }
 
     #[tokio::test]
     async fn a_peer_that_is_slow_to_answer_is_still_met() {

@@ -60,7 +60,8 @@ impl Link {
                 self.has_queued.notified().await;
             }
             let address = peers.0.known.borrow()[&to].address.clone();
-            if let Ok((answered, stream)) = peers.dial(&address).await
+            if !peers.is_switched_off(to)
+                && let Ok((answered, stream)) = peers.dial(&address).await
                 && answered == to
             {
                 peers.0.node.tell(Event::PeerUp(to));

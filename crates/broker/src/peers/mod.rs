@@ -59,6 +59,8 @@ struct Peer {
     /// The peer has given its address itself, which counts for more than hearsay.
     is_first_hand: bool,
     links: [Rc<Link>; 3],
+    /// Each connection that the peer has dialled holds a clone.
+    callers: Rc<()>,
 }
 
 impl Peers {
@@ -105,7 +107,7 @@ impl Peers {
         let peer = known.entry(broker).or_insert_with(|| {
             let lanes = [Lane::Control, Lane::Data, Lane::Bulk];
             let links = lanes.map(|lane| Link::spawn(self.clone(), broker, lane));
-            Peer { address: address.into(), is_first_hand, links }
+            Peer { address: address.into(), is_first_hand, links, callers: Rc::default() }
         });
         if (is_first_hand || !peer.is_first_hand) && peer.address != address {
             peer.address = address.into();
@@ -113,8 +115,17 @@ impl Peers {
         peer.is_first_hand |= is_first_hand;
     }
 
+    /// A retired broker is dialled only while it dials us. It may be back, and our catalog too old
+    /// to say so, or it may hold a tombstone that a replica needs to hear of.
+    fn is_switched_off(&self, broker: BrokerId) -> bool {
+        self.0.node.view().catalog.is_retired(broker)
+            && Rc::strong_count(&self.0.known.borrow()[&broker].callers) == 1
+    }
+
     async fn ask_around(self, address: String) {
-        while self.dial(&address).await.is_err() {
+        let is_retired =
+            || self.0.node.view().catalog.retired().values().any(|it| it.peer == address);
+        while !is_retired() && self.dial(&address).await.is_err() {
             sleep(ASK_AROUND_EVERY).await;
         }
     }
@@ -178,6 +189,7 @@ impl Peers {
     async fn receive(self, stream: TcpStream) -> io::Result<()> {
         let mut stream = self.0.trust.establish(stream, Side::Answering).await?;
         let from = self.greet(&mut stream, Side::Answering).await?;
+        let _calling = self.0.known.borrow()[&from].callers.clone();
         // It is evidently back, so there is no need to wait before dialling it.
         self.0.known.borrow()[&from].links.iter().for_each(|link| link.hurry());
         let mut frames = FrameReader::default();
