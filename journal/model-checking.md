@@ -53,7 +53,7 @@ The sealing model found nothing wrong.
 
 In the last rejoining run the two changes fill the log, so no later term commits after both.
 Three terms with three entries, and four commands with a restore, did not finish. `cargo test` runs smaller bounds in 38 s on
-two cores. It shows a counterexample without each of sealing's nine rules, and without nine of rejoining's thirteen.
+two cores. It shows a counterexample without each of sealing's nine rules, and without ten of rejoining's fourteen.
 
 **The other four.**
 - *The fence* and *an answer that waits for the disk* cover for each other: only without both is a commit lost. The expectation
@@ -61,6 +61,20 @@ two cores. It shows a counterexample without each of sealing's nine rules, and w
 - *Probation* is needed, but that takes four replicas and two changes: 13 steps, found after 7,815,857 states, which is too
   many for `cargo test`.
 - *Withholding until an entry of the leader's own term* rests on an argument: the counterexample worked out by hand takes five terms.
+
+## Tombstones
+
+These came after the model, and were added to it later. A confirmed leader may dismiss any replica that is no voter, which may
+drop its log at any time after. That is no fault, so a disk can be lost as well.
+
+Without the tombstone a commit is lost in 18 steps, and three replicas are enough: C replaces B beside A, B drops its log, A is
+rolled back, and A and B elect a leader. With it nothing is lost in 3,171,978 states (3 replicas, 2 first voters, 2 terms,
+3 entries, 2 changes, a lost disk and a dismissal).
+
+Writing the step down showed a gap in the code: a dismissal that was delayed until its replica had been promoted again
+was believed. With an announcement of a removal that never commits, a voter would have dropped a log that its tombstone did
+not cover. A replica now counts as dismissed only while its log ends within the tombstone. The model has no delayed
+dismissals, and is safe at these bounds either way, so that rule rests on a story in the replica's tests.
 
 **Not modelled:** checkpoints, vouching, damage, requests that outlive their sender, folds, and moves of partitions.
 

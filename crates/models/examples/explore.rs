@@ -1,7 +1,7 @@
 //! Runs a model with bounds of your choice, and perhaps without some of its rules.
 //!
 //! ```text
-//! explore THREADS rejoining REPLICAS VOTERS TERMS ENTRIES CHANGES LOSSES RESTARTS [RULE...]
+//! explore THREADS rejoining REPLICAS VOTERS TERMS ENTRIES CHANGES LOSSES RESTARTS DISMISSALS [RULE...]
 //! explore THREADS sealing RANGES COMMANDS DEEDS RESTORES [RULE...]
 //! ```
 
@@ -25,7 +25,8 @@ fn main() {
                 changes: count(7),
                 losses: number(8),
                 restarts: number(9),
-                without: words[10..]
+                dismissals: number(10),
+                without: words[11..]
                     .iter()
                     .map(|name| named(&rejoining::Rule::ALL, name))
                     .collect(),

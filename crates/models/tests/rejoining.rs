@@ -4,8 +4,9 @@ use weir_models::explore;
 use weir_models::rejoining::{Rejoining, Rule};
 
 fn three_voters(losses: u8, restarts: u8) -> Rejoining {
-    let (terms, entries, without) = (2, 2, Vec::new());
-    Rejoining { replicas: 3, voters: 3, terms, entries, changes: 0, losses, restarts, without }
+    let (replicas, voters, terms, entries) = (3, 3, 2, 2);
+    let (changes, dismissals, without) = (0, 0, Vec::new());
+    Rejoining { replicas, voters, terms, entries, changes, losses, restarts, dismissals, without }
 }
 
 fn two_voters_and_a_learner(entries: u8, restarts: u8) -> Rejoining {
@@ -38,6 +39,13 @@ fn no_commit_is_lost_while_a_learner_is_promoted() {
 #[test]
 fn no_commit_is_lost_while_a_voter_is_removed() {
     assert_safe(Rejoining { entries: 3, changes: 1, ..three_voters(1, 0) });
+}
+
+#[test]
+fn a_replaced_voter_may_drop_its_log_only_if_it_keeps_a_tombstone() {
+    let replacing = Rejoining { changes: 2, dismissals: 1, ..two_voters_and_a_learner(3, 0) };
+    assert_safe(replacing.clone());
+    assert_needs(Rejoining { entries: 2, ..replacing }, &[Rule::Tombstone]);
 }
 
 #[test]

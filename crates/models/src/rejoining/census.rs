@@ -12,8 +12,11 @@ pub struct Electorate {
 pub struct Testimony {
     pub term: u8,
     pub last: Option<Position>,
+    /// It knows of nothing that it has lost.
+    pub is_whole: bool,
     pub settled: Electorate,
     pub pending: Option<Electorate>,
+    pub dismissed_at: Position,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -43,19 +46,32 @@ impl Census {
     }
 
     pub fn voters(&self) -> Set {
-        let pending = self.answers.iter().flatten().filter_map(|answer| answer.pending);
-        let undecided = pending.filter(|pending| pending.as_of > self.settled.as_of);
-        undecided.fold(self.settled.voters, |all, pending| Set(all.0 | pending.voters.0))
+        self.electorates().fold(Set(0), |all, voters| Set(all.0 | voters.0))
     }
 
     /// The highest term, the best log and who has it. `None` until every voter has answered.
     pub fn verdict(&self) -> Option<(u8, Position, usize)> {
-        let (mut term, mut best) = (0, None);
+        let (mut term, mut best) = (self.last_dismissal().term, None);
         for voter in self.voters().iter() {
             let answer = self.answers[voter]?;
             term = term.max(answer.term);
             best = best.max(answer.last.map(|last| (last, voter)));
         }
         best.map(|(last, source)| (term, last, source))
+    }
+
+    pub fn has_every_commit(&self, best: Position) -> bool {
+        let is_lost = |voter: usize| self.answers[voter].is_some_and(|answer| !answer.is_whole);
+        self.last_dismissal() <= best && !self.electorates().any(|voters| voters.mostly(is_lost))
+    }
+
+    fn last_dismissal(&self) -> Position {
+        self.answers.iter().flatten().map(|answer| answer.dismissed_at).max().unwrap_or_default()
+    }
+
+    fn electorates(&self) -> impl Iterator<Item = Set> {
+        let pending = self.answers.iter().flatten().filter_map(|answer| answer.pending);
+        let undecided = pending.filter(|pending| pending.as_of > self.settled.as_of);
+        undecided.chain([self.settled]).map(|electorate| electorate.voters)
     }
 }

@@ -1,7 +1,8 @@
 //! The replicas, and what each step does to them. A step that cannot be taken gives `None`.
 
-use super::census::{Census, Electorate, Testimony};
+use super::census::{Census, Testimony};
 use super::log::{Entry, Log, MOST_REPLICAS, Position, Set};
+use super::replica::{Leadership, Replica, Role, Voice};
 use super::{Rejoining, Rule, Step};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -9,6 +10,7 @@ pub struct Cluster {
     pub(super) replicas: [Replica; MOST_REPLICAS],
     pub(super) losses: u8,
     pub(super) restarts: u8,
+    pub(super) dismissals: u8,
     /// The most that anyone has committed.
     pub(super) committed: Log,
     /// A bit for each term that has had a leader.
@@ -18,112 +20,6 @@ pub struct Cluster {
     old_answers: [Option<Testimony>; MOST_REPLICAS],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Replica {
-    pub term: u8,
-    has_voted: bool,
-    pub log: Log,
-    has_log: bool,
-    commit: u8,
-    pub role: Role,
-    pub voice: Voice,
-    /// Its disk has forgotten something, and it has not yet rejoined. It cannot see this.
-    pub is_lost: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Role {
-    Follower,
-    Candidate(Set),
-    Leader(Leadership),
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Leadership {
-    first: u8,
-    /// Its own is how far it has synced: it sends entries before that.
-    matched: [u8; MOST_REPLICAS],
-    may_vote: Set,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Voice {
-    Asking(Census),
-    Copying {
-        term: u8,
-        target: Position,
-        source: usize,
-    },
-    /// It follows, and votes once this much is committed.
-    Probation(u8),
-    Full,
-}
-
-impl Replica {
-    fn is_mute(&self) -> bool {
-        matches!(self.voice, Voice::Asking(_) | Voice::Copying { .. })
-    }
-
-    fn leadership(&mut self) -> Option<&mut Leadership> {
-        if let Role::Leader(leadership) = &mut self.role { Some(leadership) } else { None }
-    }
-
-    fn pending(&self) -> Option<u8> {
-        self.log.changes().next().filter(|&index| index > self.commit)
-    }
-
-    /// If the peer is being promoted: where, and who voted before.
-    fn promotion_of(&self, peer: usize) -> Option<(u8, Set)> {
-        let (pending, old) = self.pending().map(|at| (at, self.log.at(at - 1).voters))?;
-        (self.log.voters().has(peer) && !old.has(peer)).then_some((pending, old))
-    }
-
-    fn is_settled(&self) -> bool {
-        self.pending().is_none() && matches!(self.role, Role::Leader(l) if l.first <= self.commit)
-    }
-
-    fn testimony(&self) -> Testimony {
-        let at = |as_of| Electorate { as_of, voters: self.log.at(as_of).voters };
-        let settled = at(self.commit.max(self.log.changes().nth(1).unwrap_or(0)));
-        Testimony {
-            term: self.term.max(self.log.last().term),
-            last: self.has_log.then(|| self.log.last()),
-            settled: if self.has_log { settled } else { Electorate::default() },
-            pending: self.pending().map(at),
-        }
-    }
-
-    fn hear_of(&mut self, term: u8) {
-        if term > self.term {
-            (self.term, self.has_voted, self.role) = (term, false, Role::Follower);
-        }
-    }
-
-    fn ask(&mut self, me: usize, mut census: Census) {
-        census.next_round();
-        census.record(me, self.testimony());
-        self.voice = Voice::Asking(census);
-    }
-
-    fn admit(&mut self, model: &Rejoining, term: u8, voice: Voice) {
-        self.hear_of(term.max(self.log.last().term));
-        self.has_voted |= model.keeps(Rule::SpentVote);
-        (self.has_log, self.voice) = (true, voice);
-    }
-
-    fn drop_unsynced(&mut self, me: usize) {
-        if let Role::Leader(leadership) = self.role {
-            self.log.cut_after(leadership.matched[me]);
-            self.commit = self.commit.min(self.log.end);
-        }
-    }
-
-    fn restart(&mut self, me: usize) {
-        self.drop_unsynced(me);
-        (self.role, self.commit) = (Role::Follower, 0);
-    }
-}
-
 impl Cluster {
     pub(super) fn new(voters: Set) -> Self {
         let mut replicas = [Replica {
@@ -131,16 +27,20 @@ impl Cluster {
             has_voted: true,
             log: Log::new(voters),
             has_log: true,
+            is_whole: true,
             commit: 0,
             role: Role::Follower,
             voice: Voice::Full,
             is_lost: false,
+            is_dismissed: false,
+            dismissed_at: Position::default(),
         }; MOST_REPLICAS];
         replicas[0].role = Role::Leader(Leadership::default());
         Self {
             replicas,
             losses: 0,
             restarts: 0,
+            dismissals: 0,
             committed: Log::new(voters),
             led_terms: 1 << 1,
             had_two_leaders: false,
@@ -202,6 +102,8 @@ impl Cluster {
             }
             Step::AnswerOfOld { by, to } => self.weigh(model, to, by, self.old_answers[by]?)?,
             Step::Release { leader, learner } => self.release(model, leader, learner)?,
+            Step::Dismiss { leader, peer } => self.dismiss(model, leader, peer)?,
+            Step::DropLog(at) => self.drop_log(model, at)?,
             Step::Copy(at) => {
                 let Voice::Copying { target, source, .. } = self.replicas[at].voice else {
                     return None;
@@ -220,8 +122,8 @@ impl Cluster {
                     replica.ask(at, Census::default());
                 }
             }
-            Step::Wipe(at) => self.lose(model, at, 0, false),
-            Step::RollBack { replica, to } => self.lose(model, replica, to, true),
+            Step::Wipe(at) => self.lose(model, at, None),
+            Step::RollBack { replica, to } => self.lose(model, replica, Some(to)),
         }
         (0..model.replicas).for_each(|at| self.follow_up(model, at));
         Some(())
@@ -250,6 +152,7 @@ impl Cluster {
             _ => {}
         }
         replica.is_lost &= replica.voice != Voice::Full;
+        replica.is_whole |= replica.voice == Voice::Full;
     }
 
     fn vote(&mut self, model: &Rejoining, by: usize, candidate: usize) -> Option<()> {
@@ -303,7 +206,7 @@ impl Cluster {
         let follower = &mut self.replicas[to];
         require(!follower.is_mute() && follower.term <= leader.term)?;
         follower.hear_of(leader.term);
-        follower.role = Role::Follower;
+        (follower.role, follower.is_dismissed) = (Role::Follower, false);
         let shared = follower.log.agrees_through(&leader.log);
         let through =
             if is_withheld(model, &leader, to) { 0 } else { leader.log.end.min(shared + 1) };
@@ -343,32 +246,62 @@ impl Cluster {
         let is_being_promoted = voters.has(at) && !census.settled.voters.has(at);
         if !is_fenced && model.keeps(Rule::SecondRound) {
             replica.ask(at, census);
-        } else if !(is_being_promoted && model.keeps(Rule::AwaitOwnPromotion)) {
+        } else if census.has_every_commit(target)
+            && !(is_being_promoted && model.keeps(Rule::AwaitOwnPromotion))
+        {
             replica.voice = Voice::Copying { term, target, source };
         }
         Some(())
     }
 
-    fn release(&mut self, model: &Rejoining, from: usize, learner: usize) -> Option<()> {
+    /// Only a settled leader that a quorum has confirmed may tell a peer that it is no voter.
+    fn may_release(&self, from: usize, peer: usize) -> bool {
         let (leader, voters) = (self.replicas[from], self.replicas[from].log.voters());
-        require(matches!(self.replicas[learner].voice, Voice::Asking(_)))?;
-        require(leader.is_settled() && !voters.has(learner))?;
         let confirms = |voter: &Replica| !voter.is_mute() && voter.term == leader.term;
-        require(voters.mostly(|voter| confirms(&self.replicas[voter])))?;
+        leader.is_settled()
+            && !voters.has(peer)
+            && voters.mostly(|voter| confirms(&self.replicas[voter]))
+    }
+
+    fn release(&mut self, model: &Rejoining, from: usize, learner: usize) -> Option<()> {
+        let leader = self.replicas[from];
+        require(matches!(self.replicas[learner].voice, Voice::Asking(_)))?;
+        require(self.may_release(from, learner))?;
         self.meet(model, from, learner);
         let owed = if model.keeps(Rule::Probation) { leader.commit } else { 0 };
         self.replicas[learner].admit(model, leader.term, Voice::Probation(owed));
         Some(())
     }
 
-    fn lose(&mut self, model: &Rejoining, at: usize, kept: u8, keeps_log: bool) {
+    fn dismiss(&mut self, model: &Rejoining, from: usize, peer: usize) -> Option<()> {
+        let leader = self.replicas[from];
+        require(self.may_release(from, peer) && self.replicas[peer].term <= leader.term)?;
+        self.dismissals += 1;
+        // It is no member, so the leader keeps nothing about it.
+        self.meet(model, from, peer);
+        let replica = &mut self.replicas[peer];
+        replica.is_dismissed = true;
+        if model.keeps(Rule::Tombstone) {
+            let committed = Position { term: leader.term, index: leader.commit };
+            replica.dismissed_at = replica.dismissed_at.max(committed);
+        }
+        Some(())
+    }
+
+    /// That is no fault, so it does not count as a lost disk.
+    fn drop_log(&mut self, model: &Rejoining, at: usize) -> Option<()> {
+        let replica = &mut self.replicas[at];
+        require(replica.log.last() <= replica.dismissed_at || !model.keeps(Rule::Tombstone))?;
+        replica.forget(at, None);
+        replica.ask(at, Census::default());
+        Some(())
+    }
+
+    fn lose(&mut self, model: &Rejoining, at: usize, kept: Option<u8>) {
         self.losses += 1;
         let replica = &mut self.replicas[at];
-        replica.restart(at);
-        replica.log.cut_after(kept.min(replica.log.end));
-        (replica.term, replica.has_voted) = (replica.log.last().term, false);
-        replica.has_log &= keeps_log;
-        replica.is_lost = true;
+        replica.forget(at, kept);
+        (replica.is_lost, replica.dismissed_at) = (true, Position::default());
         if model.keeps(Rule::Mute) {
             replica.ask(at, Census::default());
         }

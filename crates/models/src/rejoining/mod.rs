@@ -10,11 +10,13 @@
 mod census;
 mod cluster;
 mod log;
+mod replica;
 
 use stateright::{Model, Property};
 
-use cluster::{Cluster, Role, Voice};
+use cluster::Cluster;
 use log::Set;
+use replica::{Role, Voice};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -44,10 +46,12 @@ pub enum Rule {
     ElectWithOldVoters,
     /// A learner that was let in early does not vote until it has caught up.
     Probation,
+    /// A replica that drops its log keeps how far that was committed, and nobody rejoins with less.
+    Tombstone,
 }
 
 impl Rule {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Mute,
         Self::SecondRound,
         Self::Fence,
@@ -61,6 +65,7 @@ impl Rule {
         Self::DiscountNewcomer,
         Self::ElectWithOldVoters,
         Self::Probation,
+        Self::Tombstone,
     ];
 }
 
@@ -77,6 +82,8 @@ pub struct Rejoining {
     pub losses: u8,
     /// Crashes and power cuts.
     pub restarts: u8,
+    /// Of replicas that are no voters. Each may drop its log at any time after.
+    pub dismissals: u8,
     pub without: Vec<Rule>,
 }
 
@@ -93,6 +100,8 @@ pub enum Step {
     Answer { by: usize, to: usize },
     AnswerOfOld { by: usize, to: usize },
     Release { leader: usize, learner: usize },
+    Dismiss { leader: usize, peer: usize },
+    DropLog(usize),
     Copy(usize),
     Crash(usize),
     CutPower(usize),
@@ -138,6 +147,9 @@ impl Model for Rejoining {
                     for other in others {
                         steps.push(Step::Replicate { leader: at, to: other });
                         steps.push(Step::Release { leader: at, learner: other });
+                        if cluster.dismissals < self.dismissals {
+                            steps.push(Step::Dismiss { leader: at, peer: other });
+                        }
                         if has_room && replica.log.changes().count() < self.changes {
                             steps.push(Step::Promote { leader: at, learner: other });
                             steps.push(Step::Remove { leader: at, voter: other });
@@ -157,6 +169,7 @@ impl Model for Rejoining {
                 (_, Voice::Copying { .. }) => steps.push(Step::Copy(at)),
                 (_, Voice::Probation(_)) => {}
             }
+            steps.extend(replica.is_dismissed.then_some(Step::DropLog(at)));
             self.faults(cluster, at, steps);
         }
     }
@@ -174,7 +187,8 @@ impl Model for Rejoining {
             Property::sometimes("every fault is survived", |model: &Self, c: &Cluster| {
                 let is_whole = c.replicas.iter().all(|replica| !replica.is_lost);
                 let has_changed = c.committed.changes().count() == model.changes;
-                is_whole && has_changed && c.losses == model.losses && c.committed.last().term > 1
+                let has_had_all = c.losses == model.losses && c.dismissals == model.dismissals;
+                is_whole && has_changed && has_had_all && c.committed.last().term > 1
             }),
         ]
     }

@@ -38,6 +38,26 @@ fn a_leader_that_is_leaving_hands_over_and_learns_that_it_is_dismissed() {
 }
 
 #[test]
+fn a_dismissal_that_comes_after_a_promotion_lets_no_log_be_dropped() {
+    let mut cluster = Cluster::new(1, 4, &[A, B, C]);
+    cluster.tapped = Some(Vec::new());
+    cluster.want(membership(&[A, B, D], &[]));
+    cluster.run_until(2000, |cluster| cluster.replica(C).is_dismissed());
+    let tapped = cluster.tapped.take().unwrap();
+    let wanted = membership(&[A, B, C], &[]);
+    cluster.want(wanted.clone());
+    cluster.run_until(2000, |cluster| *cluster.replica(C).membership() == wanted);
+
+    cluster.isolate(C);
+    cluster.run(10);
+    for (from, to, frame) in tapped.into_iter().filter(|&(_, to, _)| to == C) {
+        cluster.deliver(from, to, frame);
+    }
+    cluster.run(10);
+    assert!(!cluster.replica(C).is_dismissed());
+}
+
+#[test]
 fn a_disk_from_before_a_change_of_members_asks_the_new_ones_and_not_the_removed() {
     let mut cluster = Cluster::new(1, 4, &[A, B, C]);
     let before = cluster.brokers[B].disk.image();
