@@ -120,6 +120,11 @@ impl Plan {
         if dice.chance(0.3) {
             let loss = Act::LoseABroker { is_drained: dice.chance(0.5) };
             plan.acts.extend([loss, Act::Storm(dice.millis(0..=3000))]);
+            // It is taken back, and given replicas again on a disk that holds its tombstones.
+            if dice.chance(0.7) {
+                let storm = || Act::Storm(dice.millis(2000..=8000));
+                plan.acts.extend([Act::Recover, storm(), loss, Act::Recover, storm()]);
+            }
         }
         plan
     }

@@ -1,10 +1,11 @@
 //! The operator's changes to a cluster's shape. None is a fault, but each strikes among them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use tokio::task::spawn_local;
 use weir_catalog::{Catalog, Command};
-use weir_node::Request;
+use weir_node::{Refusal, Reply, Request};
 use weir_records::{BrokerId, ShardId};
 
 use crate::harm::Victim;
@@ -12,6 +13,48 @@ use crate::storm;
 use crate::world::World;
 
 const MOST_SHARDS: usize = 5;
+
+/// The operator's orders to drain that may be in force, or may yet come into it. No other broker
+/// may need taking back.
+#[derive(Default)]
+pub struct Drains {
+    ordered: u64,
+    /// By the order's number: whom it drains, and whether it is known to have been applied.
+    standing: BTreeMap<u64, (BrokerId, bool)>,
+}
+
+impl Drains {
+    fn cover(&self, broker: BrokerId) -> bool {
+        self.standing.values().any(|&(drained, _)| drained == broker)
+    }
+
+    /// The orders on which the command's outcome will bear.
+    fn order(&mut self, command: &Command) -> Vec<u64> {
+        match *command {
+            Command::Drain(broker) => {
+                self.ordered += 1;
+                self.standing.insert(self.ordered, (broker, false));
+                vec![self.ordered]
+            }
+            Command::Undrain(broker) => {
+                let applied = self.standing.iter().filter(|(_, it)| **it == (broker, true));
+                applied.map(|(&number, _)| number).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn settle(&mut self, number: u64, is_drain: bool, reply: &Reply) {
+        match (is_drain, reply) {
+            (true, Reply::Catalog(Ok(Ok(_)))) => {
+                self.standing.entry(number).and_modify(|(_, is_applied)| *is_applied = true);
+            }
+            (true, Reply::Catalog(Err(Refusal::FateUnknown))) => {}
+            (true, _) | (false, Reply::Catalog(Ok(Ok(_)))) => drop(self.standing.remove(&number)),
+            (false, _) => {}
+        }
+    }
+}
 
 pub fn move_replicas(world: &World) {
     order(world, |catalog| {
@@ -54,9 +97,9 @@ pub fn undrain(world: &World) {
 /// Only what the operator did is undone, so a broker that goes out by itself fails the run.
 fn take_back(world: &World, catalog: &Catalog, except: Option<BrokerId>) -> Option<Command> {
     let is_out = |&broker: &_| catalog.is_draining(broker) || catalog.is_retired(broker);
-    let (cluster, drained) = (world.cluster(), world.drained.borrow());
+    let (cluster, drains) = (world.cluster(), world.drains.borrow());
     let brokers = cluster.machines.iter().map(|machine| machine.id);
-    let mut ordered = brokers.filter(|it| drained.contains(it) && Some(*it) != except);
+    let mut ordered = brokers.filter(|&it| drains.cover(it) && Some(it) != except);
     ordered.find(is_out).map(Command::Undrain)
 }
 
@@ -97,9 +140,12 @@ fn order(world: &World, command: impl FnOnce(&Catalog) -> Option<Command>) {
     let command = cluster.catalog().and_then(|catalog| command(&catalog));
     if let Some((command, broker)) = command.zip(world.dice.shuffled(cluster.serving()).pop()) {
         world.note(format_args!("ORDER {command:?}"));
-        if let Command::Drain(drained) = command {
-            world.drained.borrow_mut().insert(drained);
-        }
-        drop(broker.desk.ask(Request::Catalog(command)));
+        let (drains, is_drain) = (world.drains.clone(), matches!(command, Command::Drain(_)));
+        let orders = drains.borrow_mut().order(&command);
+        let reply = broker.desk.ask(Request::Catalog(command));
+        spawn_local(async move {
+            let Some(reply) = reply.await else { return };
+            orders.into_iter().for_each(|it| drains.borrow_mut().settle(it, is_drain, &reply));
+        });
     }
 }

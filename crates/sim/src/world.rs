@@ -1,7 +1,6 @@
 //! All that one run consists of.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::fmt::Arguments;
 use std::hash::{Hash, Hasher};
 use std::ops::{AddAssign, RangeInclusive};
@@ -12,13 +11,14 @@ use std::time::Duration;
 use rustc_hash::FxHasher;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
-use weir_records::{BrokerId, Timestamp};
+use weir_records::Timestamp;
 
 use crate::Plan;
 use crate::bucket::WatchedBucket;
 use crate::cluster::Cluster;
 use crate::dice::Dice;
 use crate::oracle::Oracle;
+use crate::reshaping::Drains;
 
 /// How long a cluster that is left in peace may take over any one step of its recovery.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -32,8 +32,7 @@ pub struct World {
     /// The first cluster, and each that was restored after it.
     pub clusters: RefCell<Vec<Rc<Cluster>>>,
     pub counts: RefCell<Counts>,
-    /// Whom the operator has ever asked to drain. No other broker may need taking back.
-    pub drained: RefCell<BTreeSet<BrokerId>>,
+    pub drains: Rc<RefCell<Drains>>,
     /// Clients finish what they are doing, and start nothing new.
     pub is_closing: Cell<bool>,
     /// How often all faults have been called off. A fault that ends later undoes nothing.
@@ -71,7 +70,7 @@ impl World {
             oracle: RefCell::default(),
             clusters: RefCell::default(),
             counts: RefCell::default(),
-            drained: RefCell::default(),
+            drains: Rc::default(),
             is_closing: Cell::new(false),
             calms: Cell::new(0),
             hash: RefCell::default(),
