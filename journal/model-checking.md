@@ -69,7 +69,9 @@ drop its log at any time after. That is no fault, so a disk can be lost as well.
 
 Without the tombstone a commit is lost in 18 steps, and three replicas are enough: C replaces B beside A, B drops its log, A is
 rolled back, and A and B elect a leader. With it nothing is lost in 3,171,978 states (3 replicas, 2 first voters, 2 terms,
-3 entries, 2 changes, a lost disk and a dismissal).
+3 entries, 2 changes, a lost disk and a dismissal). Nor with 3 first voters (5,123,014), with a second lost disk (14,860,802), or with
+a restart and 2 entries (8,855,952; too few for a later term to commit). A log is only ever rolled back to a prefix of itself, so the
+loss of the tombstone's own disk, which [the promises](../docs/promises.md) exclude, may need larger bounds to show.
 
 Writing the step down showed a gap in the code: a dismissal that was delayed until its replica had been promoted again
 was believed. With an announcement of a removal that never commits, a voter would have dropped a log that its tombstone did

@@ -13,8 +13,8 @@ pub enum LogError {
     WrongDataDir { dir: String, found: BrokerId, id: BrokerId },
     #[error("{dir} is in use by another process; stop it, or give this broker its own data_dir")]
     Locked { dir: String },
-    #[error("{dir} was written in format {format} by a newer Weir; upgrade this one")]
-    NewerFormat { dir: String, format: u8 },
+    #[error("{dir} was written in format {format} by another version of Weir; run that version")]
+    OtherFormat { dir: String, format: u8 },
     #[error("log.capacity is {capacity} bytes; raise it to at least {least}")]
     TooSmall { capacity: u64, least: u64 },
     #[error("the log in {dir} has outgrown log.capacity; raise it and start the broker again")]

@@ -63,8 +63,8 @@ impl Identity {
                 Ok(sane.then_some(identity))
             }
             Err(Undecodable::Malformed) => Ok(None),
-            Err(Undecodable::NewerFormat(format)) => {
-                Err(LogError::NewerFormat { dir: disk.location().to_owned(), format })
+            Err(Undecodable::OtherFormat(format)) => {
+                Err(LogError::OtherFormat { dir: disk.location().to_owned(), format })
             }
         }
     }
@@ -78,8 +78,8 @@ impl Identity {
     }
 }
 
-/// A small value behind its length and checksum. These never change with the format, so that a
-/// newer format can be told from a flipped bit.
+/// A small value behind its length and checksum. These never change with the format, so that
+/// another format can be told from a flipped bit.
 pub fn wrap<T: Serialize>(value: &T) -> Vec<u8> {
     let body = encode(value);
     [&(body.len() as u32).to_le_bytes()[..], &crc32c(&body).to_le_bytes(), &body].concat()

@@ -1,7 +1,7 @@
 //! How Weir's own structures become bytes: a format version, then `postcard`.
 //!
-//! The version comes first so that an older broker refuses a newer format by name, instead of
-//! misreading it. Whoever stores or sends the bytes adds the checksum.
+//! The version comes first so that a broker refuses any other format by name, instead of misreading
+//! it or clearing it away as damage. Whoever stores or sends the bytes adds the checksum.
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -11,8 +11,8 @@ const FORMAT: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Undecodable {
-    #[error("written in format {0}, but this Weir reads format {FORMAT}; upgrade it")]
-    NewerFormat(u8),
+    #[error("written in format {0}, but this Weir reads format {FORMAT}; upgrade it or go back")]
+    OtherFormat(u8),
     #[error("malformed")]
     Malformed,
 }
@@ -34,7 +34,7 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Undecodable> {
             Ok((value, [])) => Ok(value),
             _ => Err(Undecodable::Malformed),
         },
-        Some((&format, _)) if format > FORMAT => Err(Undecodable::NewerFormat(format)),
+        Some((&format, _)) if format != 0 => Err(Undecodable::OtherFormat(format)),
         _ => Err(Undecodable::Malformed),
     }
 }

@@ -48,6 +48,6 @@ pub(crate) fn decode(data: &[u8]) -> Result<Decoded<'_>, Undecodable> {
         Some((&BATCHES, body)) => Ok(Decoded::Batches(body)),
         Some((&COMMAND, body)) => encoding::decode(body).map(Decoded::Command),
         Some((0, _)) => Err(Undecodable::Malformed),
-        Some((&tag, _)) => Err(Undecodable::NewerFormat(tag)),
+        Some((&tag, _)) => Err(Undecodable::OtherFormat(tag)),
     }
 }

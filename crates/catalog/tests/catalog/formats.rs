@@ -9,7 +9,7 @@ async fn a_checkpoint_or_an_archive_in_a_newer_format_is_refused_by_name_and_nev
     let (cluster, _) = sealed(2).await;
     let mut checkpoint = cluster.now().encode().to_vec();
     checkpoint[0] = 200;
-    assert_eq!(Catalog::decode(&checkpoint).err(), Some(Undecodable::NewerFormat(200)));
+    assert_eq!(Catalog::decode(&checkpoint).err(), Some(Undecodable::OtherFormat(200)));
 
     let newest = cluster.keys("archive/").pop().unwrap();
     let stored = cluster.bucket.peek(&newest).unwrap();

@@ -40,7 +40,7 @@ fn entries_and_the_mark_outlive_the_process_in_either_mode() {
 }
 
 #[test]
-fn a_data_dir_that_is_in_use_or_anothers_or_newer_is_refused() {
+fn a_data_dir_that_is_in_use_or_anothers_or_of_another_format_is_refused() {
     let root = TempDir::new().unwrap();
     let (log, _) = open(disk(&root).unwrap());
     assert!(matches!(disk(&root), Err(LogError::Locked { .. })));
@@ -50,9 +50,13 @@ fn a_data_dir_that_is_in_use_or_anothers_or_newer_is_refused() {
     let another = LogConfig { broker: BrokerId(2), ..config(CAPACITY) };
     assert!(matches!(refusal(another), Some(LogError::WrongDataDir { found: BrokerId(1), .. })));
 
-    let newer = [&1u32.to_le_bytes()[..], &weir_records::crc32c(&[200]).to_le_bytes(), &[200]];
-    std::fs::write(root.path().join("data/identity"), newer.concat()).unwrap();
-    assert!(matches!(refusal(config(CAPACITY)), Some(LogError::NewerFormat { format: 200, .. })));
+    for format in [1, 200] {
+        let checksum = weir_records::crc32c(&[format]).to_le_bytes();
+        let identity = [&1u32.to_le_bytes()[..], &checksum, &[format]].concat();
+        std::fs::write(root.path().join("data/identity"), identity).unwrap();
+        let refusal = refusal(config(CAPACITY));
+        assert!(matches!(refusal, Some(LogError::OtherFormat { format: it, .. }) if it == format));
+    }
 }
 
 #[test]
