@@ -5,9 +5,8 @@ import json
 from cluster import weir
 from traffic import MB
 
-COLD_MEMORY = 32 * MB
-# The connections of 200 groups, the answers on their way to them, and what the allocator keeps.
-OUTSIDE_THE_READER = 50 * MB
+# The least that has room for what the allocator keeps, so that the whole process stays within it.
+COLD_MEMORY = 96 * MB
 WARMUP_S = 20
 WANTED_MB_PER_S = 80
 
@@ -43,9 +42,8 @@ def test_200_groups_replay_within_cold_memory_and_none_is_starved(start_cluster,
     before_the_replay = max(second["broker_rss_bytes"] for second in seconds[:WARMUP_S])
     grown = cluster.brokers[0].peak_memory() - before_the_replay
 
-    allowed = COLD_MEMORY + OUTSIDE_THE_READER
-    assert report["bucket"]["get_bytes"] > 2 * allowed, "too little came from the bucket to tell"
-    assert grown < allowed
+    assert report["bucket"]["get_bytes"] > 2 * COLD_MEMORY, "too little came from the bucket to tell"
+    assert grown < COLD_MEMORY
     # The groups are alike, so a starved one falls far below the mean, however slow the machine.
     mean_pace = report["replay"]["mb_per_s"] / WANTED_MB_PER_S
     assert report["replay"]["slowest_pace"] > mean_pace / 4

@@ -161,7 +161,7 @@ fn keeper_config(settings: &Settings) -> KeeperConfig {
 
 fn cold_config(settings: &Settings) -> ColdConfig {
     let bytes_per_s = settings.cold.bandwidth.map(|size| size.0);
-    ColdConfig { bytes_per_s, ..ColdConfig::with_connections_within(settings.cold.memory.0) }
+    ColdConfig { bytes_per_s, ..ColdConfig::for_process_within(settings.cold.memory.0) }
 }
 
 fn wire_config(settings: &Settings) -> WireConfig {

@@ -35,7 +35,7 @@ const PARTITIONS: u32 = 10;
 struct Args {
     #[arg(required = true)]
     scenarios: Vec<Scenario>,
-    /// The cold reader's memory; several are tried in turn
+    /// As `cold.memory`; several are tried in turn
     #[arg(long, default_value = "1024", value_delimiter = ',')]
     memory_mib: Vec<u64>,
     /// Of 256 MiB each, in the temporary directory
@@ -139,7 +139,7 @@ fn measure(
         .on_thread_stop(note_cpu)
         .build()?;
     let bucket = Arc::new(S3Bucket::new(config)?);
-    let limits = ColdConfig { memory, ..ColdConfig::default() };
+    let limits = ColdConfig::for_process_within(memory);
     let cold = ColdReader::new(bucket.clone(), cold_threads.handle().clone(), limits);
 
     let (started, mut most_memory) = (Instant::now(), 0);

@@ -21,11 +21,13 @@ impl Default for ColdConfig {
 const CONNECTION_BYTES: u64 = 512 << 10;
 
 impl ColdConfig {
-    /// For a bucket that is read over HTTP: each download's connection is paid for out of `memory`.
-    pub fn with_connections_within(memory: u64) -> Self {
+    /// For a broker, whose whole process should grow by no more than `memory`. The HTTP connections
+    /// are paid for out of it, and so is the allocator, which rounds blocks up, keeps part-used pages
+    /// for each size, and keeps freed ones for a while. It was seen to add half to what is held.
+    pub fn for_process_within(memory: u64) -> Self {
         let usual = Self::default();
         let downloads = (memory / 4 / CONNECTION_BYTES).clamp(1, usual.downloads as u64);
-        let memory = memory.saturating_sub(downloads * CONNECTION_BYTES);
+        let memory = memory.saturating_sub(downloads * CONNECTION_BYTES) / 5 * 3;
         Self { memory, downloads: downloads as usize, ..usual }
     }
 
@@ -58,11 +60,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn connections_are_paid_for_out_of_the_memory_that_was_given() {
-        for (memory, downloads) in [(16 << 20, 8), (32 << 20, 16), (1 << 30, 128)] {
-            let config = ColdConfig::with_connections_within(memory);
-            assert_eq!(config.downloads as u64, downloads);
-            assert_eq!(config.memory + downloads * CONNECTION_BYTES, memory);
+    fn connections_and_the_allocator_are_paid_for_out_of_the_memory_that_was_given() {
+        for (given_mib, downloads, left_mib) in [(24, 12, 10), (96, 48, 43), (1024, 128, 576)] {
+            let config = ColdConfig::for_process_within(given_mib << 20);
+            assert_eq!((config.downloads, config.memory >> 20), (downloads, left_mib));
         }
     }
 }
