@@ -119,9 +119,11 @@ class Broker(Process):
 
     def disk_bytes(self):
         total = 0
-        for file in self.data_dir.iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                total += file.stat().st_size
+        # Unlike a listing, a walk does not mind that the disk has just been wiped.
+        for folder, _, names in os.walk(self.data_dir):
+            for name in names:
+                with contextlib.suppress(FileNotFoundError):
+                    total += Path(folder, name).stat().st_size
         return total
 
     def peak_memory(self):
