@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 use weir_records::ShardId;
 use weir_tier::{ObjectKey, retry, sweep};
 
@@ -14,7 +14,8 @@ use super::{Keeper, Trouble};
 use crate::{Catalog, Command};
 
 const INDEX_READS_PER_STEP: usize = 16;
-const KEYS_PER_DELETE: usize = 100;
+/// The most that S3 takes. A request holds fewer if that is more than a second's worth.
+const KEYS_PER_DELETE: usize = 1000;
 
 pub(super) async fn run(keeper: &Keeper<'_>) {
     let mut swept = None;
@@ -77,13 +78,15 @@ impl Keeper<'_> {
             return Ok(());
         }
         self.check_standing().await?;
-        for keys in batches.iter().flat_map(|batch| batch.chunks(KEYS_PER_DELETE)) {
+        let per_second = self.config.deletes_per_second.max(1);
+        let per_request = KEYS_PER_DELETE.min(per_second as usize);
+        for keys in batches.iter().flat_map(|batch| batch.chunks(per_request)) {
             let keys = keys.iter().filter(|key| !archived.is_seed(key));
             let keys: Vec<_> = keys.map(ToString::to_string).collect();
             if !keys.is_empty() {
+                let next_at = Instant::now() + Duration::from_secs(keys.len() as u64) / per_second;
                 retry(|| self.bucket.delete(&keys)).await?;
-                let pace = Duration::from_secs(1) / self.config.deletes_per_second.max(1);
-                sleep(pace * keys.len() as u32).await;
+                sleep_until(next_at).await;
             }
         }
         Ok(())

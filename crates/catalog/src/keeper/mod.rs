@@ -52,7 +52,7 @@ impl Default for KeeperConfig {
             chore_interval: Duration::from_secs(10),
             orphan_interval: Duration::from_secs(60),
             orphan_page_pause: Duration::from_secs(1),
-            deletes_per_second: 500,
+            deletes_per_second: 1000,
             slots_per_snapshot: 512,
             fanout: FANOUT,
             seed: 0,

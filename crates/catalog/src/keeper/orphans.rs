@@ -21,7 +21,7 @@ pub(super) async fn run(keeper: &Keeper<'_>) {
 async fn search(keeper: &Keeper<'_>) -> Result<(), Trouble> {
     let (mut after, mut result) = (None, Ok(()));
     loop {
-        // A pass over petabytes takes a day, so an outage must not send it back to the start.
+        // A pass over petabytes takes days, so an outage must not send it back to the start.
         let mut page = match retry(|| keeper.bucket.list(OBJECTS, after.as_deref())).await {
             Ok(page) => page,
             Err(error) => {
