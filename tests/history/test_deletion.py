@@ -1,5 +1,7 @@
 """What may go from the bucket really goes, and nothing else does."""
 
+import time
+
 from confluent_kafka import TopicPartition
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
@@ -55,6 +57,27 @@ def test_retention_by_size_keeps_the_newest_records_and_no_more(start_cluster):
     assert 2450 <= 8000 - start <= 3500
     topic.forget(lambda _, offset: offset < start)
     topic.check()
+
+
+def test_retention_moves_the_start_of_an_idle_partition_exactly_within_an_extent(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK | {"seal.interval": "2s"})
+    topic = Topic(cluster, partitions=1, config={"retention.ms": "-1"})
+    producer, hour = topic.producer(**{"batch.num.messages": 10, "linger.ms": 1000}), 3_600_000
+    now = int(time.time() * 1000)
+    # The nth record is 100 - n hours old. All are in one extent, in batches of ten.
+    for n in range(100):
+        producer.produce(topic.name, bytes(1000), partition=0, timestamp=now - (100 - n) * hour)
+    topic.settle(producer)
+
+    # Most likely they are not even sealed yet.
+    alter(topic, "retention.ms", 76 * hour + hour // 2)
+    assert wait_until(lambda: topic.bounds(0)[0], "the log start to move") == 24
+    assert len(cluster.bucket.files()) == 1
+
+    # Three batches are too little, so four are kept.
+    alter(topic, "retention.bytes", 35_000)
+    wait_until(lambda: topic.bounds(0)[0] > 24, "the log start to move again")
+    assert topic.bounds(0) == (60, 100)
 
 
 def test_deleting_records_moves_the_log_start_exactly_and_for_good(start_cluster):

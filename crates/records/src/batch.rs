@@ -106,6 +106,14 @@ impl<'a> BatchView<'a> {
         LeaderEpoch(u32::from_be_bytes(self.field(at::LEADER_EPOCH)).into())
     }
 
+    /// The first record's, as every stock client writes a batch. Nothing checks that it is.
+    pub fn first_timestamp(self) -> Timestamp {
+        if self.attributes() & attribute::LOG_APPEND_TIME != 0 {
+            return self.max_timestamp();
+        }
+        Timestamp(i64::from_be_bytes(self.field(at::BASE_TIMESTAMP)))
+    }
+
     #[inline]
     pub fn max_timestamp(self) -> Timestamp {
         Timestamp(i64::from_be_bytes(self.field(at::MAX_TIMESTAMP)))

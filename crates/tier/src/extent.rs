@@ -20,6 +20,8 @@ pub struct Extent {
     pub base: Offset,
     /// One past the last offset.
     pub end: Offset,
+    /// Of its first record. Until that expires, retention need not look inside.
+    pub first_timestamp: Timestamp,
     pub max_timestamp: Timestamp,
     /// The size of its batches, however many pages lie in between.
     pub bytes: u64,

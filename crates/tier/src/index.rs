@@ -4,7 +4,7 @@
 //! roots that were folded. The new root holds one pointer to each page. So a fold reads nothing
 //! from the bucket, and the index objects of lower levels stay where they are.
 //!
-//! Invariant: a pointer's offsets, highest timestamp and size sum up its page.
+//! Invariant: a pointer's offsets, timestamps and size sum up its page.
 
 use std::sync::Arc;
 
@@ -152,6 +152,7 @@ fn point_at(page: &[Extent], object: ObjectKey, place: Place) -> Extent {
         partition: page[0].partition,
         base: page[0].base,
         end: page[page.len() - 1].end,
+        first_timestamp: page[0].first_timestamp,
         max_timestamp: page
             .iter()
             .map(|extent| extent.max_timestamp)

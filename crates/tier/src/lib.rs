@@ -15,6 +15,7 @@
 mod audit;
 mod bucket;
 mod extent;
+mod front;
 mod history;
 mod index;
 mod key;
@@ -34,6 +35,7 @@ pub use bucket::{
     PROBE_KEY, Pace, S3Bucket, probe, retry,
 };
 pub use extent::{Extent, read_extents};
+pub use front::{Front, Keep};
 pub use history::{History, HistoryRefusal};
 pub use index::{FANOUT, Fold, IndexSource, Page, Uncached, fold, read_page};
 pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName};

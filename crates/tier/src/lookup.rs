@@ -70,43 +70,32 @@ impl History {
         }
     }
 
-    /// Where the log should start so that the leading extents wholly older than `cutoff` are gone.
-    pub async fn start_for_time(
-        &self,
-        index: &dyn IndexSource,
-        partition: PartitionId,
-        start: Offset,
-        cutoff: Timestamp,
-    ) -> Result<Offset, ReadFailure> {
-        let kept = self.find_time(index, partition, start, cutoff).await?;
-        Ok(kept.map_or(self.sealed_end(partition), |extent| extent.base).max(start))
-    }
-
-    /// The latest start of an extent that leaves at least `keep_bytes` of sealed records.
+    /// The latest start of an extent that leaves at least `keep_bytes` of sealed records, and how
+    /// many of that extent's first bytes are not needed for it.
     pub async fn start_for_size(
         &self,
         index: &dyn IndexSource,
         partition: PartitionId,
         start: Offset,
         keep_bytes: u64,
-    ) -> Result<Offset, ReadFailure> {
+    ) -> Result<(Offset, u64), ReadFailure> {
         let start = start.max(self.swept(partition));
         let mut frontier: Vec<Extent> = self.top_extents(partition).collect();
         frontier.sort_by_key(|extent| extent.end);
-        let (mut kept_from, mut wanted) = (self.sealed_end(partition), keep_bytes);
-        while wanted > 0 {
+        let (mut kept_from, mut kept) = (self.sealed_end(partition), 0);
+        while kept < keep_bytes {
             let Some(last) = frontier.pop().filter(|last| last.end > start) else {
-                return Ok(start);
+                return Ok((start, 0));
             };
             let is_interleaved = frontier.last().is_some_and(|before| before.end > last.base);
-            if last.is_pointer() && (last.bytes > wanted || is_interleaved) {
+            if last.is_pointer() && (last.bytes > keep_bytes - kept || is_interleaved) {
                 frontier.extend(index.page(&last).await?.iter());
                 frontier.sort_by_key(|extent| extent.end);
             } else {
-                (kept_from, wanted) = (last.base, wanted.saturating_sub(last.bytes));
+                (kept_from, kept) = (last.base, kept.saturating_add(last.bytes));
             }
         }
-        Ok(kept_from.max(start))
+        Ok((kept_from.max(start), kept - keep_bytes))
     }
 
     /// The first extents that match, up to the next pointer that does. A pointer must match

@@ -46,13 +46,14 @@ fn next_seal(history: &History, shard: ShardId, partitions: u32, ranges: u64) ->
             partition,
             base,
             end: base + records,
+            first_timestamp: time_at(from.0 / ENTRIES_PER_RANGE),
             max_timestamp: time_at(to.0 / ENTRIES_PER_RANGE - 1),
             bytes: ranges * BYTES_PER_RANGE / 2,
-            object: key(Kind::Data(row / 90)),
+            object: key(Kind::Data(row / 18)),
             place,
         }
     });
-    let objects = (0..9).map(|number| object(Kind::Data(number))).collect();
+    let objects = (0..45).map(|number| object(Kind::Data(number))).collect();
     let table = Arc::new(Table::new(objects, extents.collect()).unwrap());
     Seal { range, checkpoint: object(Kind::Checkpoint), table }
 }
@@ -86,7 +87,8 @@ async fn any_offset_or_time_is_three_index_reads_away() {
         assert_eq!(found.unwrap().unwrap().base, base);
         count_reads();
         let keep = (RANGES - range) * BYTES_PER_RANGE;
-        assert_eq!(history.start_for_size(&index, partition, Offset(0), keep).await, Ok(base));
+        let found = history.start_for_size(&index, partition, Offset(0), keep).await;
+        assert_eq!(found, Ok((base, 0)));
         count_reads();
     }
     let (roots, index_bytes) = (history.roots(shard).len(), bucket.stored_bytes());

@@ -12,7 +12,7 @@ use crate::index::{Child, IndexContents, live_children, read_index};
 use crate::{Bucket, History, ObjectKey, ObjectRef, ReadFailure};
 
 /// Listings go through a shard's ranges in order, so a few paths down the index are enough. Each
-/// is about a hundred kilobytes.
+/// is about half a megabyte.
 const REMEMBERED_INDEX_OBJECTS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

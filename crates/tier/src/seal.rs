@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
-use weir_records::{Offset, PartitionId, Timestamp};
+use weir_records::{BatchView, Offset, PartitionId, Timestamp};
 
 use crate::layout::lay_out;
 use crate::object::Draft;
@@ -102,9 +102,20 @@ async fn upload_data(
         let (base, end) = (chunks[0].base, chunks[chunks.len() - 1].end);
         let max_timestamp =
             chunks.iter().map(|chunk| chunk.max_timestamp).fold(Timestamp::MIN, Ord::max);
+        let first_timestamp =
+            BatchView::first_of(&chunks[0].bytes).map_or(max_timestamp, BatchView::first_timestamp);
         let place = draft.push(chunks.into_iter().map(|chunk| chunk.bytes));
         let bytes = place.length.into();
-        extents.push(Extent { partition, base, end, max_timestamp, bytes, object, place });
+        extents.push(Extent {
+            partition,
+            base,
+            end,
+            first_timestamp,
+            max_timestamp,
+            bytes,
+            object,
+            place,
+        });
     }
     // Checksums take milliseconds an object, and the thread is shared.
     tokio::task::yield_now().await;

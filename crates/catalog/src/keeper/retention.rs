@@ -2,6 +2,7 @@
 //!
 //! Finding a partition's oldest extent takes index reads, too many to repeat for every partition
 //! on every turn. So each look is remembered, and made again only when its answer can have changed.
+//! Finding the oldest record in that extent means reading it, and for that partitions take turns.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,133 +10,174 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 use weir_records::{Offset, PartitionId, Timestamp};
-use weir_tier::{ReadFailure, Uncached};
+use weir_tier::{Front, Keep, ReadFailure, Uncached};
 
 use super::{Keeper, Trouble};
-use crate::{Catalog, Command, TopicSettings};
+use crate::{Catalog, Command};
 
-const PARALLEL_LOOKS: usize = 8;
+const PARALLEL_READS: usize = 16;
 const STARTS_PER_COMMAND: usize = 256;
 /// A partition whose records expire all the time is trimmed this many times in each period of
 /// retention: every two hours if that is 90 days, and on every turn if it is an hour.
 const TRIMS_PER_RETENTION: u32 = 1000;
-
-/// What a partition looked like once it had been trimmed.
-#[derive(Clone, Copy)]
-struct Look {
-    at: Instant,
-    start: Offset,
-    sealed_end: Offset,
-    retention_bytes: Option<u64>,
-    /// The newest record of the first extent that is kept: nothing expires before it does.
-    first_to_expire: Option<Timestamp>,
-}
+/// With short retention every start is inside an extent on every turn, and reading them all would
+/// download as much as is uploaded.
+const EXTENT_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+/// What a smaller extent counts as, so that there are at most 32 GETs a second.
+const LEAST_EXTENT_BYTES: u64 = 256 << 10;
 
 pub(super) async fn run(keeper: &Keeper<'_>) {
-    let mut looks = BTreeMap::new();
+    let mut trimmer = Trimmer { keeper, looks: BTreeMap::new(), last_read: None };
     loop {
-        let result = trim(keeper, &mut looks).await;
+        let result = trimmer.trim().await;
         keeper.rest("retention", result, keeper.config.chore_interval).await;
     }
 }
 
-async fn trim(keeper: &Keeper<'_>, looks: &mut BTreeMap<PartitionId, Look>) -> Result<(), Trouble> {
-    let (catalog, wall) = (keeper.seat.catalog(), keeper.seat.wall());
-    // Until a restored cluster is resumed, its operator can still save what is about to expire.
-    if !catalog.is_writable() {
-        return Ok(());
-    }
-    looks.retain(|&partition, _| catalog.start(partition).is_some());
-    let mut due = Vec::new();
-    for topic in catalog.topics() {
-        let is_due = |partition: &PartitionId| {
-            is_due(&catalog, *partition, &topic.settings, looks.get(partition), wall)
-        };
-        due.extend(topic.partitions().filter(is_due));
+struct Trimmer<'a> {
+    keeper: &'a Keeper<'a>,
+    looks: BTreeMap<PartitionId, Look>,
+    /// The next turn's reading of extents begins after this partition.
+    last_read: Option<PartitionId>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Retention {
+    age: Option<Duration>,
+    bytes: Option<u64>,
+}
+
+/// Where a partition should start, and what that was worked out from.
+struct Look {
+    at: Instant,
+    retention: Retention,
+    sealed_end: Offset,
+    front: Front,
+}
+
+impl Trimmer<'_> {
+    async fn trim(&mut self) -> Result<(), Trouble> {
+        let catalog = self.keeper.seat.catalog();
+        // Until a restored cluster is resumed, its operator can still save what is about to expire.
+        if !catalog.is_writable() {
+            return Ok(());
+        }
+        // The starts differ after DeleteRecords, or if the command to raise one was lost.
+        self.looks.retain(|&partition, look| {
+            catalog.start(partition) == Some(look.front.start)
+                && Retention::of(&catalog, partition) == Some(look.retention)
+        });
+        let looked = self.look_at_what_is_due(&catalog).await;
+        let read = self.read_some_extents().await;
+        self.raise_starts().await;
+        Ok(looked.and(read)?)
     }
 
-    let mut result = Ok(());
-    for partitions in due.chunks(STARTS_PER_COMMAND) {
-        let catalog = keeper.seat.catalog();
-        let found = stream::iter(partitions.to_vec())
-            .map(|partition| look(keeper, &catalog, partition, wall))
-            .buffered(PARALLEL_LOOKS)
-            .collect::<Vec<_>>()
-            .await;
-        let (mut starts, current) = (Vec::new(), keeper.seat.catalog());
-        for (&partition, found) in partitions.iter().zip(found) {
-            match found {
-                // The reads took time, in which the operator may have made retention longer.
-                Ok(Some(look))
-                    if settings(&catalog, partition) == settings(&current, partition) =>
-                {
-                    looks.insert(partition, look);
-                    if current.start(partition) < Some(look.start) {
-                        starts.push((partition, look.start));
-                    }
-                }
-                Ok(_) => {}
-                Err(failure) => result = Err(failure.into()),
+    async fn look_at_what_is_due(&mut self, catalog: &Catalog) -> Result<(), ReadFailure> {
+        let (index, wall) = (Uncached(self.keeper.bucket), self.keeper.seat.wall());
+        let mut due = Vec::new();
+        for partition in catalog.topics().flat_map(|topic| topic.partitions()) {
+            let found = Retention::of(catalog, partition).zip(catalog.start(partition));
+            let Some((retention, start)) = found else { continue };
+            let sealed_end = catalog.history().sealed_end(partition);
+            let is_limited = retention.age.is_some() || retention.bytes.is_some();
+            let last = self.looks.get(&partition);
+            if start < sealed_end && last.map_or(is_limited, |it| it.is_stale(sealed_end, wall)) {
+                due.push((partition, retention, start, sealed_end));
             }
         }
-        // If this is lost, the starts differ from the looks, and those are made again.
-        if !starts.is_empty() {
-            keeper.seat.propose(Command::RaiseStart(starts)).await;
+
+        let index = &index;
+        let look = |(partition, retention, start, sealed_end): (_, Retention, _, _)| async move {
+            let keep = Keep { since: retention.age.map(|age| wall - age), bytes: retention.bytes };
+            let front = catalog.history().front(index, partition, start, keep).await?;
+            Ok((partition, Look { at: Instant::now(), retention, sealed_end, front }))
+        };
+        let mut found = stream::iter(due).map(look).buffer_unordered(PARALLEL_READS);
+        let mut result = Ok(());
+        while let Some(found) = found.next().await {
+            result = result.and(found.map(|look| self.looks.extend([look])));
+        }
+        result
+    }
+
+    async fn read_some_extents(&mut self) -> Result<(), ReadFailure> {
+        let bucket = self.keeper.bucket;
+        let read = |(partition, front): (PartitionId, Front)| async move {
+            (partition, front.exact(bucket).await)
+        };
+        let mut found = stream::iter(self.next_to_read()).map(read).buffered(PARALLEL_READS);
+        let mut result = Ok(());
+        while let Some((partition, front)) = found.next().await {
+            self.last_read = Some(partition);
+            match (front, self.looks.get_mut(&partition)) {
+                (Ok(front), Some(look)) => look.front = front,
+                (front, _) => result = result.and(front.map(drop)),
+            }
+        }
+        result
+    }
+
+    /// As many of the starts that are not yet exact as one turn can afford, and at least one.
+    fn next_to_read(&self) -> Vec<(PartitionId, Front)> {
+        let mut waiting = Vec::from_iter(self.looks.iter().map(|(&id, look)| (id, look.front)));
+        waiting.retain(|(_, front)| front.unread_bytes().is_some());
+        let served = waiting.partition_point(|&(partition, _)| Some(partition) <= self.last_read);
+        waiting.rotate_left(served);
+
+        let mut allowance =
+            EXTENT_BYTES_PER_SECOND * self.keeper.config.chore_interval.as_secs_f64();
+        let affordable = waiting.iter().take_while(|(_, front)| {
+            allowance -= front.unread_bytes().unwrap_or(0).max(LEAST_EXTENT_BYTES) as f64;
+            allowance >= 0.0
+        });
+        let affordable = affordable.count().max(1);
+        waiting.truncate(affordable);
+        waiting
+    }
+
+    async fn raise_starts(&self) {
+        let mut looks = self.looks.iter();
+        loop {
+            // Reading and proposing take time, in which the operator may have made retention longer.
+            let (catalog, mut starts) = (self.keeper.seat.catalog(), Vec::new());
+            while starts.len() < STARTS_PER_COMMAND
+                && let Some((&partition, look)) = looks.next()
+            {
+                if Retention::of(&catalog, partition) == Some(look.retention)
+                    && catalog.start(partition) < Some(look.front.start)
+                {
+                    starts.push((partition, look.front.start));
+                }
+            }
+            if starts.is_empty() {
+                return;
+            }
+            self.keeper.seat.propose(Command::RaiseStart(starts)).await;
         }
     }
-    result
 }
 
-fn is_due(
-    catalog: &Catalog,
-    partition: PartitionId,
-    settings: &TopicSettings,
-    last: Option<&Look>,
-    wall: Timestamp,
-) -> bool {
-    let sealed_end = catalog.history().sealed_end(partition);
-    let Some(start) = catalog.start(partition).filter(|&start| start < sealed_end) else {
-        return false;
-    };
-    let Some(last) = last.filter(|last| last.start == start) else {
-        return settings.retention.is_some() || settings.retention_bytes.is_some();
-    };
-    let by_size = settings.retention_bytes.is_some()
-        && (last.sealed_end, last.retention_bytes) != (sealed_end, settings.retention_bytes);
-    let by_time = |retention: Duration| match last.first_to_expire {
-        Some(time) => {
-            time < wall - retention && last.at.elapsed() >= retention / TRIMS_PER_RETENTION
-        }
-        None => true,
-    };
-    by_size || settings.retention.is_some_and(by_time)
-}
-
-/// `None` if the topic is gone.
-async fn look(
-    keeper: &Keeper<'_>,
-    catalog: &Catalog,
-    partition: PartitionId,
-    wall: Timestamp,
-) -> Result<Option<Look>, ReadFailure> {
-    let Some((settings, mut start)) = settings(catalog, partition).zip(catalog.start(partition))
-    else {
-        return Ok(None);
-    };
-    let (history, index) = (catalog.history(), Uncached(keeper.bucket));
-    if let Some(bytes) = settings.retention_bytes {
-        start = history.start_for_size(&index, partition, start, bytes).await?;
+impl Retention {
+    /// `None` if the topic is gone.
+    fn of(catalog: &Catalog, partition: PartitionId) -> Option<Self> {
+        let settings = &catalog.topic_by_id(partition.topic)?.settings;
+        Some(Self { age: settings.retention, bytes: settings.retention_bytes })
     }
-    let mut first_to_expire = None;
-    if let Some(retention) = settings.retention {
-        start = history.start_for_time(&index, partition, start, wall - retention).await?;
-        let kept = history.locate(&index, partition, start).await?;
-        first_to_expire = kept.first().map(|extent| extent.max_timestamp);
-    }
-    let (sealed_end, retention_bytes) = (history.sealed_end(partition), settings.retention_bytes);
-    Ok(Some(Look { at: Instant::now(), start, sealed_end, retention_bytes, first_to_expire }))
 }
 
-fn settings(catalog: &Catalog, partition: PartitionId) -> Option<&TopicSettings> {
-    catalog.topic_by_id(partition.topic).map(|topic| &topic.settings)
+impl Look {
+    fn is_stale(&self, sealed_end: Offset, wall: Timestamp) -> bool {
+        let has_grown = self.sealed_end != sealed_end;
+        let by_time = |age: Duration| match self.front.oldest {
+            Some(oldest) => oldest < wall - age && self.has_rested(age),
+            None if self.front.unread_bytes().is_some() => self.has_rested(age),
+            None => true,
+        };
+        (self.retention.bytes.is_some() && has_grown) || self.retention.age.is_some_and(by_time)
+    }
+
+    fn has_rested(&self, age: Duration) -> bool {
+        self.at.elapsed() >= age / TRIMS_PER_RETENTION
+    }
 }

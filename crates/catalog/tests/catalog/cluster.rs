@@ -35,6 +35,8 @@ pub struct Cluster {
     alarms: Arc<Mutex<BTreeMap<&'static str, String>>>,
     random: Arc<Mutex<StdRng>>,
     began: Instant,
+    /// Each of one record.
+    pub batches_per_run: u64,
     /// The share of proposals whose fate is unknown. Half of those are applied.
     pub doubt: f64,
     /// What a deposed leader still sees. Its proposals reach the true catalog all the same.
@@ -87,6 +89,7 @@ impl Cluster {
             alarms: Arc::default(),
             random: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))),
             began: Instant::now(),
+            batches_per_run: 1,
             doubt: 0.0,
             stale_view: None,
         };
@@ -141,25 +144,24 @@ impl Cluster {
         self.bucket.keys().into_iter().filter(|key| key.contains(part)).collect()
     }
 
-    /// Uploads the shard's next range: one record for each of its partitions, made now.
+    /// Uploads the shard's next range: a run for each of its partitions, made now.
     pub async fn upload(&self, shard: ShardId) -> Seal {
         let (catalog, time) = (self.now(), self.wall());
         let brief = catalog.brief(shard);
         let mut runs = Vec::new();
         for partition in &brief.partitions {
             let base = catalog.history().sealed_end(partition.id).max(partition.floor);
-            let value = self.draw().to_be_bytes().repeat(RECORD_BYTES / 8);
-            let mut bytes = BatchBuilder::default().record(time, &value).build().bytes().to_vec();
-            stamp(&mut bytes, base, LeaderEpoch(1));
+            let chunk = |base: Offset| {
+                let value = self.draw().to_be_bytes().repeat(RECORD_BYTES / 8);
+                let mut bytes =
+                    BatchBuilder::default().record(time, &value).build().bytes().to_vec();
+                stamp(&mut bytes, base, LeaderEpoch(1));
+                Chunk { bytes: bytes.into(), base, end: base + 1, max_timestamp: time }
+            };
             runs.push(Run {
                 partition: partition.id,
                 retention_class: catalog.retention_class(partition.id.topic),
-                chunks: vec![Chunk {
-                    bytes: bytes.into(),
-                    base,
-                    end: base + 1,
-                    max_timestamp: time,
-                }],
+                chunks: (0..self.batches_per_run).map(|n| chunk(base + n)).collect(),
             });
         }
         let (from, incarnation) = (catalog.recorded_end(shard), brief.incarnation);

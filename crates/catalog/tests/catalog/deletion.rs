@@ -1,9 +1,10 @@
 use std::time::Duration;
 
-use tokio::time::sleep;
+use futures::future::join_all;
+use tokio::time::{interval, sleep};
 use weir_catalog::{Catalog, Command, verify};
-use weir_records::{Offset, PartitionId};
-use weir_tier::Bucket;
+use weir_records::{Offset, PartitionId, ShardId};
+use weir_tier::{Bucket, Faults};
 
 use crate::cluster::{Cluster, RECORD_BYTES, SHARD, settle};
 
@@ -203,4 +204,55 @@ async fn deletion_keeps_to_its_rate() {
     assert!((200..400).contains(&cluster.keys(".data").len()));
     sleep(Duration::from_secs(400)).await;
     assert!(cluster.keys(".data").is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn starts_inside_extents_become_exact_in_turn_at_32_reads_a_second() {
+    let mut cluster = Cluster::found(1);
+    (cluster.config.orphan_interval, cluster.batches_per_run) = (Duration::from_secs(3600), 5);
+    let limit = (RECORD_BYTES * 2).to_string();
+    let scans = cluster.topic("scans", 4000, &[("retention.bytes", &limit)]);
+    cluster.seal(SHARD, 1).await;
+    let exact = || {
+        let catalog = cluster.now();
+        (0..4000).filter(|&n| catalog.start(PartitionId::new(scans, n)) == Some(Offset(3))).count()
+    };
+    let _keeper = cluster.keeper();
+    sleep(Duration::from_secs(55)).await;
+    assert_eq!(exact(), 6 * 320);
+    sleep(Duration::from_secs(70)).await;
+    assert_eq!(exact(), 4000);
+
+    settle().await;
+    let before = cluster.bucket.counts();
+    settle().await;
+    assert!(before.gets < 4200 && cluster.bucket.counts() == before);
+}
+
+/// Peak is ten shards, each with a range of 40 topics every 9 s. Here they come twice as often.
+#[tokio::test(start_paused = true)]
+async fn deletion_keeps_up_with_twice_the_objects_of_peak_in_a_bucket_that_takes_seconds() {
+    const RANGE_EVERY: Duration = Duration::from_millis(4500);
+    const OBJECTS_PER_SECOND: usize = 90;
+    let mut cluster = Cluster::found(10);
+    cluster.config.fanout = 8;
+    let (latency_p50, latency_p99) = (Duration::from_millis(500), Duration::from_secs(2));
+    cluster.bucket.set_faults(Faults { latency_p50, latency_p99, ..Faults::default() });
+    let _keeper = cluster.keeper();
+    for topic in 0..40 {
+        cluster.topic(&format!("scans-{topic}"), 10, &[("retention.ms", "60000")]);
+    }
+
+    let (mut ticks, mut seconds_held) = (interval(RANGE_EVERY), Vec::new());
+    for _ in 0..240 {
+        ticks.tick().await;
+        for seal in join_all((0..10).map(|shard| cluster.upload(ShardId(shard)))).await {
+            cluster.apply(Command::Seal(seal)).unwrap();
+        }
+        seconds_held.push(cluster.keys(".data").len() / OBJECTS_PER_SECOND);
+    }
+    // Of 1,080 seconds that were written. The rounds of retention and deletion add to the 60.
+    let most = Vec::from_iter(seconds_held.chunks(40).map(|part| *part.iter().max().unwrap()));
+    println!("the bucket held at most {most:?} seconds of objects");
+    assert!(most.iter().all(|&seconds| seconds < 240), "{most:?}");
 }

@@ -100,8 +100,10 @@ async fn read_all(bucket: &MemoryBucket, history: &History, key: ObjectKey) -> b
         let index = Uncached(bucket);
         let _ = history.locate(&index, SCANS, Offset(3)).await;
         let _ = history.newest(&index, SCANS, Offset(1)..Offset(9)).await;
-        let _ = history.start_for_size(&index, SCANS, Offset(0), 200).await;
-        let _ = history.start_for_time(&index, SCANS, Offset(0), Timestamp(15)).await;
+        let keep = weir_tier::Keep { since: Some(Timestamp(15)), bytes: Some(200) };
+        if let Ok(front) = history.front(&index, SCANS, Offset(0), keep).await {
+            let _ = front.exact(bucket).await;
+        }
         let _ = sweep(bucket, history, SHARD, &|_| Some(Offset(3)), 4).await;
         let below = ObjectKey { kind: Kind::Data(0), ..key };
         let _ = Judge::new(bucket, history, Generation(0)).verdict(&below, Incarnation(0)).await;

@@ -15,8 +15,9 @@ async fn short_retention_frees_objects_deep_under_a_root_that_long_retention_kee
     let mut world = World::new(0);
     world.fill(16, &[1, 2]).await;
     let index = Uncached(&world.bucket);
-    let start = world.history.start_for_time(&index, partition(1), Offset(0), Timestamp(5)).await;
-    assert_eq!(start, Ok(Offset(10)));
+    let keep = Keep { since: Some(Timestamp(5)), bytes: None };
+    let front = world.history.front(&index, partition(1), Offset(0), keep).await;
+    assert_eq!(front.unwrap().start, Offset(10));
     world.starts.insert(partition(1), Offset(11));
     world.sweep_all().await;
     assert_eq!(world.data_keys().len(), 32 - 5);
@@ -198,6 +199,6 @@ async fn check_lookups(world: &World, partition: PartitionId, rng: &mut StdRng) 
         let keeps_enough = |at: &usize| rest[*at..].iter().map(|e| e.bytes).sum::<u64>() >= keep;
         let expected = (0..rest.len()).rfind(keeps_enough).map_or(from, |at| rest[at].base);
         let found = history.start_for_size(&index, partition, from, keep).await;
-        assert_eq!(found, Ok(expected.max(from)));
+        assert_eq!(found.unwrap().0, expected.max(from));
     }
 }

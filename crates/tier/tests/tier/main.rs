@@ -3,5 +3,6 @@
 mod clients;
 mod damage;
 mod deletion;
+mod retention;
 mod sealing;
 mod world;

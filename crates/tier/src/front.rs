@@ -1,0 +1,89 @@
+//! Works out where retention puts a partition's log start.
+//!
+//! The index says which extent the start falls in. To find the very record, that extent must be
+//! read, which costs far more. So these are two steps, and the second may come late or never.
+//!
+//! Invariant: after either step, every record that is to be kept lies at or after the start.
+
+use bytes::Bytes;
+use weir_records::{Offset, PartitionId, Timestamp, batches};
+
+use crate::object::read_patiently;
+use crate::{Bucket, Extent, History, IndexSource, ReadFailure};
+
+/// Records go from the front of a partition for as long as either rule lets them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Keep {
+    /// Everything from the first record of this time or later.
+    pub since: Option<Timestamp>,
+    /// The fewest batches that make up this many of the newest sealed bytes.
+    pub bytes: Option<u64>,
+}
+
+/// The oldest of a partition's records that are kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Front {
+    pub start: Offset,
+    /// The timestamp at the start, if it is known: nothing more expires before that does.
+    pub oldest: Option<Timestamp>,
+    edge: Option<Edge>,
+}
+
+/// An extent of which only a part is to be kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Edge {
+    extent: Extent,
+    since: Timestamp,
+    /// Batches that lie within this many of its first bytes may go.
+    surplus: u64,
+}
+
+impl History {
+    /// The first step, which moves `start` past whole extents.
+    pub async fn front(
+        &self,
+        index: &dyn IndexSource,
+        partition: PartitionId,
+        start: Offset,
+        keep: Keep,
+    ) -> Result<Front, ReadFailure> {
+        let (start, surplus) = match keep.bytes {
+            Some(bytes) => self.start_for_size(index, partition, start, bytes).await?,
+            None => (start, 0),
+        };
+        let since = keep.since.unwrap_or(Timestamp::MIN);
+        let Some(extent) = self.find_time(index, partition, start, since).await? else {
+            let start = start.max(self.sealed_end(partition));
+            return Ok(Front { start, oldest: None, edge: None });
+        };
+        // Time may have passed by the extent in which the surplus lay.
+        let surplus = if extent.base <= start { surplus } else { 0 };
+        let oldest = (extent.base >= start).then_some(extent.first_timestamp);
+        let may_have_expired = oldest.unwrap_or(Timestamp::MIN) < since;
+        let edge = (may_have_expired || surplus > 0).then_some(Edge { extent, since, surplus });
+        Ok(Front { start: start.max(extent.base), oldest, edge })
+    }
+}
+
+impl Front {
+    /// What the second step would have to read. `None` if the start is exact already.
+    pub fn unread_bytes(&self) -> Option<u64> {
+        self.edge.map(|edge| edge.extent.bytes)
+    }
+
+    /// The second step, which moves the start within its extent.
+    pub async fn exact(self, bucket: &dyn Bucket) -> Result<Self, ReadFailure> {
+        let Some(Edge { extent, since, mut surplus }) = self.edge else { return Ok(self) };
+        let check = |bytes: Bytes| extent.check(&bytes).map(|()| bytes);
+        let bytes = read_patiently(bucket, extent.object, Some(extent.range()), check).await?;
+        let mut wanted = batches(&bytes).skip_while(|batch| {
+            surplus.checked_sub(batch.bytes().len() as u64).map(|left| surplus = left).is_some()
+        });
+        let first = wanted.find_map(|batch| batch.find_time(self.start, since));
+        Ok(Self {
+            start: first.map_or(extent.end, |record| record.offset),
+            oldest: first.map(|record| record.timestamp),
+            edge: None,
+        })
+    }
+}
