@@ -45,7 +45,8 @@ struct Shared {
     bytes: Semaphore,
     /// The first light connection since a heavy one looked. That one reads the clock for it.
     light_passed: AtomicU64,
-    protects_until: Mutex<Instant>,
+    /// The latest of those, and until when it is protected.
+    protected: Mutex<Option<(ConnectionId, Instant)>>,
 }
 
 impl Default for Turnstile {
@@ -53,7 +54,7 @@ impl Default for Turnstile {
         Self(Arc::new(Shared {
             bytes: Semaphore::new(SHARED_BYTES),
             light_passed: AtomicU64::new(NOBODY),
-            protects_until: Mutex::new(Instant::now()),
+            protected: Mutex::default(),
         }))
     }
 }
@@ -66,12 +67,14 @@ impl Turnstile {
 
 impl Shared {
     fn protects_from(&self, heavy: ConnectionId, now: Instant) -> bool {
-        let mut until = self.protects_until.lock().expect("nothing panics while it is locked");
-        // Every flood is light at first, and needs no protection from itself.
-        if ![NOBODY, heavy.0].contains(&self.light_passed.swap(NOBODY, Relaxed)) {
-            *until = now + MEMORY;
+        let mut protected = self.protected.lock().expect("nothing panics while it is locked");
+        let light = self.light_passed.swap(NOBODY, Relaxed);
+        if light != NOBODY {
+            *protected = Some((ConnectionId(light), now + MEMORY));
         }
-        now < *until
+        // Producers that fall behind together were all light a moment ago, and must catch up freely.
+        protected.take_if(|(light, until)| *light == heavy || *until <= now);
+        protected.is_some()
     }
 }
 

@@ -94,3 +94,11 @@ async fn with_no_light_producer_to_protect_nobody_is_held() {
     }
     assert_eq!(at_node(&fake), [0, 1, 2, 0, 1, 2]);
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_light_producer_that_turns_heavy_is_protected_no_longer() {
+    let (fake, mut was_light, mut heavy) = crowd(1).await;
+    send(&mut was_light, 3, LARGE).await;
+    send(&mut heavy[0], 0, LARGE).await;
+    assert_eq!(at_node(&fake), [0, 3, 0]);
+}
