@@ -44,6 +44,47 @@ So it offers twice the peak, and on a quiet machine adds 0.4 ms to the linger. O
 is most of the tail: read the lag line before believing a p99. The null broker serves no fetches, so
 reading at the full rate is not measured here.
 
+## Making it punctual
+
+At full `peak` on 32 EPYC processors it took 8.7 cores. Its threads each ran 0.7 of the time and
+waited for a processor for the rest, so it sent 12 ms late at p99, which counts against the cluster.
+
+The figures here are from a Xeon with a load average of 110 to 125 on 20 processors, with generator
+and null broker at nice -15: a third of peak's producers on nine null brokers, two runs of 5 s each.
+They rank the options. They are not what a quiet machine would show.
+
+| | produces/s | cores | lag p99 | ack p99 | ack p99 in the first second |
+|---|---|---|---|---|---|
+| before, 4 threads | 106k, 112k | 1.2, 1.3 | 11.2, 9.1 ms | 26, 21 ms | 89, 84 ms |
+| compact state, connected early, 6 threads | 115k, 114k | 1.3, 1.2 | 8.7, 8.1 ms | 17, 17 ms | 16, 17 ms |
+| and short turns | 121k, 122k | 1.5, 1.5 | 5.9, 6.3 ms | 14, 14 ms | 14, 15 ms |
+
+A punctual sender sends *more* requests, because a late one finds fuller batches; so the cores did not
+fall. At a tenth of that load, where both keep up, the shape is the same: 12,004 and 11,910
+produces/s of 2.24 records a batch before, 12,079 and 12,002 of 2.23 after.
+
+- **Compact state.** A stream fills two cache lines, and the times at which streams are ready lie in
+  an array of their own, so a request touches only those with something to send. A partition's latest
+  sum is held inline. User time went from 24% of a sender's samples to 20%, and summing from 3.4% to
+  0.8%. The rest is one `sendto` and one `recvfrom` for each request, and on loopback the broker's
+  side of TCP. That is why no work on our own code could have halved the cost.
+- **More threads,** one for 30,000 requests/s and not 45,000. A thread that needs more than half a
+  core falls behind whenever it shares one.
+- **Short turns** (`sched_setattr`), so that a sender that wakes does not wait out another's turn.
+  Readers keep their priority: lowering it would only move the delay into the end-to-end figure.
+- **Connecting before the clock starts.** The first second's tail was thousands of connections being
+  opened while records fell due.
+- **Sums are handed in every second,** so each block is held once, not by every thread. In 155 s at a
+  tenth of peak with 10 s of retention all 31,009,430 records matched, and memory went from 52 to
+  63 MB. That growth is the sums, which end at about 200,000 blocks a reader however long the run.
+  A member that takes over a partition goes back to the start of a block; if retention has removed
+  that, the run reports unread records.
+
+**Tried and removed:** reading the state of a pass's streams in a tight loop first, so that the cache
+misses overlap. It saved 1.2% of the samples, for a file of code that does nothing. (The last two
+rows above still had it.)
+**Not tried:** io_uring, the only way left to make fewer system calls for the same requests.
+
 ## Against Kafka's producer-perf
 
 One producer, 10,000 records/s of about 150 B with random keys, 12 partitions, linger 5 ms, on three
@@ -69,4 +110,4 @@ application saw no error, and the longest gap was 11.3 s.
   before they serve: 150,000 fetches and 7,800 batches were refused, and the backlog outlasted the
   run. Now every partition must answer ListOffsets first.
 - Sums were first kept for each producer and partition, so a hot partition's were held 300 times.
-  Noticed on paper; they are now kept for each thread.
+  Noticed on paper; they were then kept for each thread.

@@ -59,19 +59,29 @@ impl Writer {
             out.extend_from_slice(&idempotence.sequence.to_be_bytes());
             out.extend_from_slice(&count.to_be_bytes());
 
-            self.plain.clear();
-            for (index, due) in dues.enumerate() {
-                self.write_record(&Stamp { due, ..like }, index as u64, first);
+            if compression == Compression::None {
+                write_records(out, self.payloads, like, dues, first);
+            } else {
+                self.plain.clear();
+                write_records(&mut self.plain, self.payloads, like, dues, first);
+                compression.pack(&self.plain, out)?;
             }
-            compression.pack(&self.plain, out)?;
             let crc = crc_fast::crc32_iscsi(&out[summed..]);
             out[summed - 4..summed].copy_from_slice(&crc.to_be_bytes());
             Ok(())
         })
     }
+}
 
-    fn write_record(&mut self, stamp: &Stamp, index: u64, first_millis: i64) {
-        let out = &mut self.plain;
+fn write_records(
+    out: &mut Vec<u8>,
+    payloads: Payloads,
+    like: Stamp,
+    dues: impl Iterator<Item = Time>,
+    first_millis: i64,
+) {
+    for (index, due) in (0..).zip(dues) {
+        let stamp = &Stamp { due, ..like };
         let delay = (stamp.due.millis() - first_millis) as u64;
         let value_bytes = u64::from(stamp.bytes) - KEY_BYTES as u64;
         let varints = [delay, index, KEY_BYTES as u64, value_bytes].map(zigzag_bytes);
@@ -82,7 +92,7 @@ impl Writer {
         put_zigzag(out, KEY_BYTES as u64);
         out.extend_from_slice(&stamp.key());
         put_zigzag(out, value_bytes);
-        self.payloads.write_value(stamp, out);
+        payloads.write_value(stamp, out);
         out.push(0); // No headers.
     }
 }

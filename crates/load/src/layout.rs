@@ -4,6 +4,7 @@
 //! that is spread over processes computes the same one.
 
 use std::collections::BinaryHeap;
+use std::sync::Arc;
 
 use kafka_protocol::messages::TopicName;
 use rand::SeedableRng;
@@ -41,7 +42,8 @@ pub struct Layout {
 
 pub struct Producer {
     pub no: ProducerNo,
-    pub class: Producers,
+    /// Shared, so that a thread keeps one copy in its cache.
+    pub class: Arc<Producers>,
     /// The partitions it writes to, each with its records per second.
     pub streams: Vec<(Partition, f64)>,
 }
@@ -69,7 +71,8 @@ impl Layout {
 
         let mut producers = Vec::new();
         for class in workload.producers.values() {
-            for streams in deal(class, &by_rank, &shares) {
+            let class = Arc::new(class.clone());
+            for streams in deal(&class, &by_rank, &shares) {
                 let no = ProducerNo(producers.len() as u32);
                 producers.push(Producer { no, class: class.clone(), streams });
             }
@@ -171,7 +174,10 @@ impl TopicNames {
 
     pub fn find(&self, name: &[u8], index: i32) -> Option<Partition> {
         let number = name.strip_prefix(self.prefix.as_bytes())?;
-        let topic: u32 = str::from_utf8(number).ok()?.parse().ok()?;
+        let digit = |byte: &u8| char::from(*byte).to_digit(10);
+        let (first, rest) = number.split_first()?;
+        let append = |sum: u32, byte| sum.checked_mul(10)?.checked_add(digit(byte)?);
+        let topic = rest.iter().try_fold(digit(first)?, append)?;
         let index = u32::try_from(index).ok()?;
         ((topic as usize) < self.names.len() && index < self.partitions_each)
             .then(|| Partition(topic * self.partitions_each + index))

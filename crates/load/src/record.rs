@@ -48,14 +48,14 @@ impl Payloads {
         Payloads { salt, random_share }
     }
 
+    #[inline]
     pub fn write_value(&self, stamp: &Stamp, out: &mut Vec<u8>) {
         out.extend_from_slice(&stamp.due.0.to_be_bytes());
-        let start = out.len();
-        out.resize(start + stamp.bytes as usize - STAMP_BYTES, 0);
+        let (start, bytes) = (out.len(), stamp.bytes as usize - STAMP_BYTES);
+        out.resize(start + bytes.next_multiple_of(8), 0);
         let mut next = self.filler(stamp);
-        let (words, rest) = out[start..].as_chunks_mut::<8>();
-        words.iter_mut().for_each(|word| *word = next().to_le_bytes());
-        rest.copy_from_slice(&next().to_le_bytes()[..rest.len()]);
+        out[start..].as_chunks_mut().0.iter_mut().for_each(|word| *word = next().to_le_bytes());
+        out.truncate(start + bytes);
     }
 
     /// The record's stamp, if every byte is as this run would have written it.
@@ -71,7 +71,8 @@ impl Payloads {
         let mut next = self.filler(&stamp);
         let (words, rest) = filler.as_chunks::<8>();
         let wrong = words.iter().fold(0, |wrong, word| wrong | u64::from_le_bytes(*word) ^ next());
-        (wrong == 0 && *rest == next().to_le_bytes()[..rest.len()]).then_some(stamp)
+        let mut last = rest.iter().zip(next().to_le_bytes());
+        (wrong == 0 && last.all(|(&is, ought)| is == ought)).then_some(stamp)
     }
 
     /// One multiplication for eight bytes: replay checks 3 GB of these a second.

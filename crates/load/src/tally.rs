@@ -7,6 +7,9 @@ use hdrhistogram::Histogram;
 use kafka_protocol::ResponseError;
 use serde::{Deserialize, Serialize};
 
+use crate::check::Acked;
+use crate::layout::Partition;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tally {
     pub flow: Flow,
@@ -20,6 +23,9 @@ pub struct Tally {
     pub errors: BTreeMap<String, u64>,
     /// What a stock client would have dealt with by itself, by cause.
     pub retries: BTreeMap<String, u64>,
+    /// On its way to the run's evidence, so that each block is kept once and not by every thread.
+    #[serde(skip)]
+    pub acked: Vec<(Partition, Acked)>,
 }
 
 /// The counts that become rates. Bytes are of keys and values.
@@ -89,10 +95,17 @@ pub fn cause(request: &str, error: ResponseError) -> String {
     format!("{request}: {error:?}")
 }
 
-/// Microseconds, to three digits, up to an hour.
+const COUNTED_AT_ONCE: usize = 256;
+
+/// Microseconds, to three digits, up to 71 minutes.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
-pub struct Latencies(Histogram<u64>);
+pub struct Latencies {
+    histogram: Histogram<u64>,
+    /// Not yet in the histogram. Its counts are seldom in the cache, and the misses overlap only
+    /// when many are counted at once.
+    recent: Vec<u32>,
+}
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Percentiles {
@@ -103,18 +116,31 @@ pub struct Percentiles {
 }
 
 impl Latencies {
+    #[inline]
     pub fn record(&mut self, latency: Duration) {
-        self.0.saturating_record(latency.as_micros() as u64);
+        self.recent.push(latency.as_micros().try_into().unwrap_or(u32::MAX));
+        if self.recent.len() == COUNTED_AT_ONCE {
+            count(&mut self.histogram, &self.recent);
+            self.recent.clear();
+        }
     }
 
     fn merge(&mut self, other: &Latencies) {
-        self.0.add(&other.0).expect("all have the same bounds");
+        self.histogram.add(&other.histogram).expect("the histogram grows");
+        count(&mut self.histogram, &other.recent);
+    }
+
+    fn whole(&self) -> Histogram<u64> {
+        let mut histogram = self.histogram.clone();
+        count(&mut histogram, &self.recent);
+        histogram
     }
 
     /// `None` if nothing was measured, which is not the same as no latency.
     pub fn millis(&self) -> Option<Percentiles> {
-        let at = |quantile| self.0.value_at_quantile(quantile) as f64 / 1e3;
-        (!self.0.is_empty()).then(|| Percentiles {
+        let histogram = self.whole();
+        let at = |quantile| histogram.value_at_quantile(quantile) as f64 / 1e3;
+        (!histogram.is_empty()).then(|| Percentiles {
             p50: at(0.5),
             p99: at(0.99),
             p999: at(0.999),
@@ -123,22 +149,50 @@ impl Latencies {
     }
 }
 
+fn count(histogram: &mut Histogram<u64>, micros: &[u32]) {
+    for &value in micros {
+        histogram.record(value.into()).expect("the histogram grows");
+    }
+}
+
 impl Default for Latencies {
     fn default() -> Self {
-        Latencies(Histogram::new_with_max(3_600_000_000, 3).expect("the bounds are valid"))
+        let histogram = Histogram::new(3).expect("three digits are allowed");
+        Latencies { histogram, recent: Vec::new() }
     }
 }
 
 impl From<Vec<(u64, u64)>> for Latencies {
     fn from(counts: Vec<(u64, u64)>) -> Self {
         let mut latencies = Latencies::default();
-        counts.into_iter().for_each(|(value, count)| latencies.0.saturating_record_n(value, count));
+        for (value, count) in counts {
+            let value = value.min(u32::MAX.into());
+            latencies.histogram.record_n(value, count).expect("the histogram grows");
+        }
         latencies
     }
 }
 
 impl From<Latencies> for Vec<(u64, u64)> {
     fn from(latencies: Latencies) -> Self {
-        latencies.0.iter_recorded().map(|v| (v.value_iterated_to(), v.count_at_value())).collect()
+        let histogram = latencies.whole();
+        histogram.iter_recorded().map(|v| (v.value_iterated_to(), v.count_at_value())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_latency_is_dropped_by_merging_or_saving() {
+        let (mut thread, mut run) = (Latencies::default(), Latencies::default());
+        (1..1000).for_each(|micros| thread.record(Duration::from_micros(micros)));
+        thread.record(Duration::from_secs(100));
+        run.merge(&thread);
+        run.merge(&Vec::from(thread).into());
+        assert_eq!(run.whole().len(), 2000);
+        let Percentiles { p50, max, .. } = run.millis().unwrap();
+        assert_eq!((p50, (max / 1e3).round()), (0.5, 100.0));
     }
 }

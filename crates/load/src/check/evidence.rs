@@ -3,6 +3,7 @@
 //!
 //! Invariant: sums commute, so evidence from any threads and processes merges in any order.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -41,38 +42,66 @@ struct Sum {
     hash: u64,
 }
 
-/// In order of their blocks.
+impl Sum {
+    fn absorb(&mut self, more: Sum) {
+        self.records += more.records;
+        self.hash = self.hash.wrapping_add(more.hash);
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Sums(Vec<Sum>);
+pub struct Sums {
+    /// In order of their blocks.
+    earlier: Vec<Sum>,
+    /// Nearly every record falls in this block, and reaches it without following a pointer.
+    latest: Sum,
+}
 
 impl Sums {
+    #[inline]
     pub fn add(&mut self, block: BlockSize, offset: Offset, stamp: &Stamp) {
         let hash = mix(stamp.fingerprint() ^ mix(offset.0));
-        self.absorb(Sum { start: block.start_of(offset), records: 1, hash });
+        let sum = Sum { start: block.start_of(offset), records: 1, hash };
+        if sum.start == self.latest.start { self.latest.absorb(sum) } else { self.absorb(sum) }
     }
 
     fn absorb(&mut self, more: Sum) {
-        let place = match self.0.last() {
-            Some(last) if last.start == more.start => Ok(self.0.len() - 1),
-            _ => self.0.binary_search_by_key(&more.start, |sum| sum.start),
-        };
-        match place {
-            Ok(at) => {
-                self.0[at].records += more.records;
-                self.0[at].hash = self.0[at].hash.wrapping_add(more.hash);
+        match more.start.cmp(&self.latest.start) {
+            Ordering::Equal => self.latest.absorb(more),
+            Ordering::Greater => {
+                let ended = std::mem::replace(&mut self.latest, more);
+                self.earlier.extend((ended.records > 0).then_some(ended));
             }
-            Err(at) => self.0.insert(at, more),
+            Ordering::Less => match self.place_of(more.start) {
+                Ok(at) => self.earlier[at].absorb(more),
+                Err(at) => self.earlier.insert(at, more),
+            },
+        }
+    }
+
+    fn place_of(&self, start: Offset) -> Result<usize, usize> {
+        match self.earlier.last() {
+            // Answers to different producers cross, so a record is often just one block behind.
+            Some(last) if last.start == start => Ok(self.earlier.len() - 1),
+            _ => self.earlier.binary_search_by_key(&start, |sum| sum.start),
         }
     }
 
     fn at(&self, start: Offset) -> Sum {
-        let place = self.0.binary_search_by_key(&start, |sum| sum.start);
-        place.map_or(Sum::default(), |at| self.0[at])
+        if start == self.latest.start {
+            return self.latest;
+        }
+        self.place_of(start).map_or(Sum::default(), |at| self.earlier[at])
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Sum> {
+        self.earlier.iter().chain((self.latest.records > 0).then_some(&self.latest))
     }
 }
 
-/// What producers were told about one partition.
+/// What producers were told about one partition. It fills one cache line.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[repr(align(64))]
 pub struct Acked {
     sums: Sums,
     /// Just past the highest acknowledged offset.
@@ -82,9 +111,15 @@ pub struct Acked {
 }
 
 impl Acked {
+    #[inline]
     pub fn add(&mut self, block: BlockSize, offset: Offset, stamp: &Stamp) {
         self.sums.add(block, offset, stamp);
         self.end = self.end.max(Offset(offset.0 + 1));
+    }
+
+    /// Leaves it empty. `None` if it was already.
+    pub fn take(&mut self) -> Option<Acked> {
+        (self.end.0 > 0 || self.in_doubt > 0).then(|| std::mem::take(self))
     }
 }
 
@@ -126,13 +161,17 @@ impl Evidence {
         }
     }
 
-    pub fn merge(&mut self, other: Evidence) {
-        for (partition, more) in other.acked {
+    pub fn add_acked(&mut self, news: impl IntoIterator<Item = (Partition, Acked)>) {
+        for (partition, more) in news {
             let acked = self.acked.entry(partition).or_default();
-            more.sums.0.into_iter().for_each(|sum| acked.sums.absorb(sum));
+            more.sums.iter().for_each(|&sum| acked.sums.absorb(sum));
             acked.end = acked.end.max(more.end);
             acked.in_doubt += more.in_doubt;
         }
+    }
+
+    pub fn merge(&mut self, other: Evidence) {
+        self.add_acked(other.acked);
         for (partition, end) in other.ends {
             let latest = self.ends.entry(partition).or_default();
             *latest = end.max(*latest);
@@ -163,7 +202,7 @@ impl Evidence {
         }
 
         for duty in duties {
-            let sums = &self.acked.get(&duty.1).unwrap_or(&nothing).sums.0;
+            let sums = &self.acked.get(&duty.1).unwrap_or(&nothing).sums;
             let is_read = |sum: &Sum| compared.get(&duty).is_some_and(|c| c.contains(&sum.start));
             verdict.unread += sums.iter().filter(|s| !is_read(s)).map(|s| s.records).sum::<u64>();
         }
@@ -181,7 +220,7 @@ fn compare(
     verdict: &mut Verdict,
 ) {
     let mut surplus = 0;
-    for read in &stretch.sums.0 {
+    for read in stretch.sums.iter() {
         if read.start < stretch.start || stretch.end < block.end_of(read.start).min(acked.end) {
             continue;
         }

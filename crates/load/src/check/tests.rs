@@ -75,6 +75,20 @@ fn an_honest_broker_passes() {
 }
 
 #[test]
+fn acknowledgements_may_be_heard_in_any_order_and_handed_in_by_the_piece() {
+    let (stamps, mut acked, mut evidence) = (sent(), Acked::default(), Evidence::default());
+    for turn in 0..RECORDS {
+        let offset = (turn * 23 + 5) % RECORDS;
+        acked.add(block(), Offset(offset), &stamps[offset as usize]);
+        if turn % 10 == 9 {
+            evidence.add_acked(acked.take().map(|piece| (PARTITION, piece)));
+        }
+    }
+    let verdict = judge(evidence, &stamps);
+    assert_eq!((wrongs(&verdict), verdict.matched, verdict.unread), (vec![], RECORDS, 0));
+}
+
+#[test]
 fn a_fetch_may_start_inside_a_batch_and_end_in_part_of_one_in_any_codec() {
     for compression in Compression::ALL {
         let first = batch(payloads(), 0, &sent()[..10], compression);

@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
 use rand_distr::weighted::WeightedAliasIndex;
 
+use super::routes::RouteNo;
 use crate::clock::Time;
 
 pub struct Arrivals {
@@ -18,22 +19,22 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    /// `rates` holds each stream's records per second.
-    pub fn new(rates: Vec<f64>, start: Time) -> Result<Arrivals> {
+    /// `rates` holds each stream's records per second. Nothing falls due until `next` is set.
+    pub fn new(rates: Vec<f64>) -> Result<Arrivals> {
         let mean_gap_nanos = 1e9 / rates.iter().sum::<f64>();
         let streams = WeightedAliasIndex::new(rates)?;
-        Ok(Arrivals { next: start, mean_gap_nanos, streams, random: SmallRng::from_os_rng() })
+        Ok(Arrivals { next: Time::NEVER, mean_gap_nanos, streams, random: SmallRng::from_os_rng() })
     }
 
     /// The next record's time and stream, if it is due by `until`.
-    pub fn take(&mut self, until: Time) -> Option<(Time, usize)> {
+    pub fn take(&mut self, until: Time) -> Option<(Time, RouteNo)> {
         let due = self.next;
         if due > until {
             return None;
         }
         let gap = self.mean_gap_nanos * self.random.sample::<f64, _>(Exp1);
-        self.next = due + Duration::from_nanos(gap.round() as u64);
-        Some((due, self.random.sample(&self.streams)))
+        self.next = due + Duration::from_nanos((gap + 0.5) as u64);
+        Some((due, RouteNo(self.random.sample(&self.streams) as u32)))
     }
 
     /// The random length of a spell that lasts `mean` on average.

@@ -1,16 +1,21 @@
-//! One producer's connection to one broker, opened when there is first something to send.
+//! One producer's connection to one broker, opened before the load starts, and again when there is
+//! something to send.
 //!
 //! Invariant: its buffers are only as large as its own traffic has needed, so
 //! that 40,000 links cost little more than their sockets.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 
+use arrayvec::ArrayVec;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use rustix::net::{RecvFlags, SendFlags};
 use rustls::ClientConnection;
+use smallvec::SmallVec;
 
+use super::MAX_IN_FLIGHT;
+use super::routes::RouteNo;
 use super::stream::Attempt;
 use crate::client::BrokerId;
 use crate::client::security::{Security, is_welcome};
@@ -21,51 +26,59 @@ use crate::wire::Input;
 /// Far above any honest answer to five requests.
 const MAX_RECEIVED_BYTES: usize = 16 << 20;
 
+/// The fields lie in this order so that a record touches only the first cache line.
+#[repr(C, align(64))]
 pub struct Link {
-    pub producer: usize,
-    pub broker: BrokerId,
-    /// The routes whose partitions this broker leads, in order of partition.
-    pub routes: Vec<usize>,
-    /// When each unanswered request left, and how many entries of `batches` are its.
-    pub requests: VecDeque<(Time, usize)>,
-    pub batches: VecDeque<SentBatch>,
-    /// Of the oldest unanswered request.
-    pub correlation: i32,
     /// When its timer is set for.
     pub wake_at: Time,
     /// The end of a back-off, a throttle or an outage.
     pub not_before: Time,
+    /// The unanswered ones, oldest first.
+    pub requests: ArrayVec<SentRequest, MAX_IN_FLIGHT>,
+    pub batches: Vec<SentBatch>,
+    /// The routes whose partitions this broker leads, in order of partition.
+    pub routes: SmallVec<[RouteNo; 6]>,
+    /// Of the oldest unanswered request.
+    pub correlation: i32,
     socket: Option<TcpStream>,
     tls: Option<Box<ClientConnection>>,
+    unsent: Vec<u8>,
+    /// The start of a response whose end has not arrived.
+    pub unfinished: Vec<u8>,
     /// How many responses to the login are still to come, ahead of any other.
     login_responses: usize,
-    unsent: Vec<u8>,
-    pub received: Vec<u8>,
+    pub broker: BrokerId,
+}
+
+#[derive(Clone, Copy)]
+pub struct SentRequest {
+    pub at: Time,
+    /// How many of the link's `batches` are its.
+    pub batches: usize,
 }
 
 #[derive(Clone, Copy)]
 pub struct SentBatch {
     pub partition: Partition,
-    pub route: usize,
+    pub route: RouteNo,
     pub attempt: Attempt,
 }
 
 impl Link {
-    pub fn new(producer: usize, broker: BrokerId) -> Link {
+    pub fn new(broker: BrokerId) -> Link {
         Link {
-            producer,
-            broker,
-            routes: Vec::new(),
-            requests: VecDeque::new(),
-            batches: VecDeque::new(),
-            correlation: 0,
             wake_at: Time::NEVER,
             not_before: Time(0),
+            requests: ArrayVec::new(),
+            batches: Vec::with_capacity(4),
+            routes: SmallVec::new(),
+            correlation: 0,
             socket: None,
             tls: None,
-            login_responses: 0,
             unsent: Vec::new(),
-            received: Vec::new(),
+            unfinished: Vec::new(),
+            login_responses: 0,
+            broker,
         }
     }
 
@@ -93,7 +106,7 @@ impl Link {
         (self.socket, self.tls) = (None, None);
         self.requests.clear();
         self.batches.clear();
-        (self.unsent, self.received) = (Vec::new(), Vec::new());
+        (self.unsent, self.unfinished) = (Vec::new(), Vec::new());
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -113,10 +126,10 @@ impl Link {
     }
 
     fn write_some(&self, bytes: &[u8]) -> io::Result<usize> {
-        let Some(mut socket) = self.socket.as_ref() else { return Ok(0) };
+        let Some(socket) = &self.socket else { return Ok(0) };
         let mut written = 0;
         while written < bytes.len() {
-            match socket.write(&bytes[written..]) {
+            match send(socket, &bytes[written..]) {
                 Ok(count) => written += count,
                 Err(error) if must_wait(&error) => break,
                 Err(error) => return Err(error),
@@ -125,49 +138,63 @@ impl Link {
         Ok(written)
     }
 
-    /// Adds what has arrived to `received`. A short read means that there is no more, which saves
-    /// a system call for each response.
-    pub fn read(&mut self, scratch: &mut [u8]) -> io::Result<()> {
-        let Some(socket) = &mut self.socket else { return Ok(()) };
-        if let Some(tls) = &mut self.tls {
-            while let Some(count) = unless_waiting(tls.read_tls(socket))? {
-                if count == 0 || self.received.len() > MAX_RECEIVED_BYTES {
-                    return Err(ErrorKind::UnexpectedEof.into());
-                }
-                tls.process_new_packets().map_err(io::Error::other)?;
-                unless_waiting(tls.reader().read_to_end(&mut self.received))?;
+    /// Replaces `received` with what has arrived. A short read means that there is no more, which
+    /// saves a system call for each response.
+    pub fn read(&mut self, scratch: &mut [u8], received: &mut Vec<u8>) -> io::Result<()> {
+        received.clear();
+        received.append(&mut self.unfinished);
+        let Some(socket) = &self.socket else { return Ok(()) };
+        while let Some(count) = unless_waiting(receive(socket, scratch))? {
+            if count == 0 || received.len() > MAX_RECEIVED_BYTES {
+                return Err(ErrorKind::UnexpectedEof.into());
             }
-            // The handshake may have something to say, or have let requests go.
-            return self.write(&[]).and(self.take_login_responses());
-        }
-        while self.received.len() < MAX_RECEIVED_BYTES {
-            match socket.read(scratch) {
-                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-                Ok(count) => {
-                    self.received.extend_from_slice(&scratch[..count]);
-                    if count < scratch.len() {
-                        return Ok(());
-                    }
-                }
-                Err(error) if must_wait(&error) => return Ok(()),
-                Err(error) => return Err(error),
+            match &mut self.tls {
+                Some(tls) => decrypt(tls, &scratch[..count], received)?,
+                None => received.extend_from_slice(&scratch[..count]),
+            }
+            if count < scratch.len() {
+                break;
             }
         }
-        Err(ErrorKind::InvalidData.into())
+        if self.tls.is_none() {
+            return Ok(());
+        }
+        // The handshake may have something to say, or have let requests go.
+        self.write(&[]).and(self.take_login_responses(received))
     }
 
-    fn take_login_responses(&mut self) -> io::Result<()> {
+    fn take_login_responses(&mut self, received: &mut Vec<u8>) -> io::Result<()> {
         while self.login_responses > 0
-            && let Some(response) = Input(&self.received).frame()
+            && let Some(response) = Input(received).frame()
         {
             if !is_welcome(response) {
                 return Err(ErrorKind::PermissionDenied.into());
             }
-            self.received.drain(..4 + response.len());
+            received.drain(..4 + response.len());
             self.login_responses -= 1;
         }
         Ok(())
     }
+}
+
+// These two go past the C library, whose wrappers spend two atomic operations on cancellation.
+fn send(socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    Ok(rustix::net::send(socket, bytes, SendFlags::empty())?)
+}
+
+fn receive(socket: &TcpStream, buffer: &mut [u8]) -> io::Result<usize> {
+    Ok(rustix::net::recv(socket, buffer, RecvFlags::empty())?.0)
+}
+
+fn decrypt(tls: &mut ClientConnection, mut sealed: &[u8], plain: &mut Vec<u8>) -> io::Result<()> {
+    while !sealed.is_empty() {
+        if tls.read_tls(&mut sealed)? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        tls.process_new_packets().map_err(io::Error::other)?;
+        unless_waiting(tls.reader().read_to_end(plain))?;
+    }
+    Ok(())
 }
 
 fn unless_waiting(outcome: io::Result<usize>) -> io::Result<Option<usize>> {

@@ -46,7 +46,10 @@ impl Monitor {
             let (was_done, now) = (*is_done.borrow(), Time::now());
             let (sample, ()) = tokio::join!(self.observer.sample(), (now + GRACE).reached());
             let mut tally = Tally::default();
-            self.tallies.try_iter().for_each(|more| tally.merge(&more));
+            for more in self.tallies.try_iter() {
+                tally.merge(&more);
+                self.bench.evidence().add_acked(more.acked);
+            }
 
             outcome.tally.merge_troubles(&tally);
             let phase = if end <= schedule.measure_from {

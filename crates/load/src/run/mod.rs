@@ -1,9 +1,11 @@
 //! One run from start to finish: set up, form the groups, offer the load, drain, gather.
 //!
-//! Invariant: load starts only when every tail reader is in place, and readers stop only when they
-//! have reached the ends that the cluster named after the last acknowledgement, or time is up.
+//! Invariant: load starts only when every tail reader is in place and every producer has connected.
+//! Readers stop only when they have reached the ends that the cluster named after the last
+//! acknowledgement, or time is up.
 
 mod sizing;
+mod threads;
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -12,7 +14,7 @@ use std::time::Duration;
 
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, timeout};
 
@@ -28,6 +30,7 @@ use crate::record::Payloads;
 use crate::report::{Monitor, Outcome, Report};
 use crate::tally::Tally;
 use crate::workload::Workload;
+use threads::Kind;
 
 const GROUPS_TIMEOUT: Duration = Duration::from_secs(180);
 /// How many connections ask for producer ids at once.
@@ -91,7 +94,7 @@ pub fn run(args: &Args, workload: Workload) -> Result<Outcome> {
         let run = Run { args, bench, part: args.part.unwrap_or(Part::WHOLE) };
         run.conduct(monitor, &mut outcome).await
     });
-    // After a failure, senders may still be working through their schedule.
+    // After a failure, a name may still be being looked up.
     runtime.shutdown_background();
     result.map(|()| outcome)
 }
@@ -110,6 +113,9 @@ struct Run<'a> {
     bench: Arc<Bench>,
     part: Part,
 }
+
+/// A sender that has connected hands this over, and waits to be told when to start.
+type Starter = oneshot::Sender<Schedule>;
 
 struct Readers {
     orders: watch::Sender<Orders>,
@@ -143,12 +149,21 @@ impl Run<'_> {
         let formed = timeout(GROUPS_TIMEOUT, readers.all_reach(Progress::Reading)).await;
         formed.context("the consumer groups did not form; is every --part running?")?;
 
+        let (senders, connected) = self.start_senders(produce_version, ids);
+        let mut starters = Vec::new();
+        for sender in connected {
+            // If it has failed instead, `finish` says why.
+            starters.extend(sender.await);
+        }
+
         let start = Time::now() + Duration::from_millis(200);
         let measure_from = start + bench.workload.warmup;
         let stop = measure_from + bench.workload.duration;
         let schedule = Schedule { start, measure_from, stop, give_up: stop + self.args.drain };
         readers.orders.send_modify(|orders| orders.schedule = Some(schedule));
-        let senders = self.start_senders(schedule, produce_version, ids);
+        for starter in starters {
+            let _ = starter.send(schedule);
+        }
 
         let (done, is_done) = watch::channel(false);
         let work = async {
@@ -179,22 +194,27 @@ impl Run<'_> {
 
     fn start_senders(
         &self,
-        schedule: Schedule,
         version: i16,
         ids: Vec<i64>,
-    ) -> JoinSet<Result<Evidence>> {
+    ) -> (JoinSet<Result<()>>, Vec<oneshot::Receiver<Starter>>) {
         let wanted = self.args.threads.map(usize::from);
         let of = wanted.unwrap_or_else(|| sizing::senders(&self.bench, self.part)).min(ids.len());
-        let mut threads = JoinSet::new();
+        let (mut senders, mut connected) = (JoinSet::new(), Vec::new());
         for index in 0..of {
             let (bench, part, ids) = (self.bench.clone(), self.part, ids.clone());
-            threads.spawn_blocking(move || {
+            let (has_connected, news) = oneshot::channel();
+            connected.push(news);
+            threads::spawn(&mut senders, Kind::Sender, move || {
                 let ours = part.share(&bench.layout.producers).zip(ids);
                 let hand: Vec<_> = Part { index, of }.share(ours).collect();
-                Sender::new(&bench, schedule, version, &hand)?.run()
+                let mut sender = Sender::new(&bench, version, &hand)?;
+                sender.connect()?;
+                let (starter, schedule) = oneshot::channel();
+                let _ = has_connected.send(starter);
+                sender.run(schedule.blocking_recv()?)
             });
         }
-        threads
+        (senders, connected)
     }
 
     /// Replay has threads of its own, or checking its large fetches would delay the tail's.
@@ -216,21 +236,16 @@ impl Run<'_> {
                 });
                 let seats = seats.collect();
                 let (bench, orders) = (self.bench.clone(), readers.orders.subscribe());
-                readers.threads.spawn_blocking(move || consume::run(bench, orders, seats));
+                let kind = if replays { Kind::Replay } else { Kind::Tail };
+                threads::spawn(&mut readers.threads, kind, || consume::run(bench, orders, seats));
             }
         }
         readers
     }
 
     /// Waits out the load and the drain, and gathers the evidence. Returns the replay's paces.
-    async fn finish(
-        &self,
-        senders: JoinSet<Result<Evidence>>,
-        readers: Readers,
-    ) -> Result<Vec<f64>> {
-        for evidence in senders.join_all().await {
-            self.bench.evidence().merge(evidence?);
-        }
+    async fn finish(&self, senders: JoinSet<Result<()>>, readers: Readers) -> Result<Vec<f64>> {
+        senders.join_all().await.into_iter().collect::<Result<()>>()?;
         if !self.bench.layout.groups.is_empty() {
             // If time runs out, the verdict says how much was left unread.
             let drained = timeout(self.args.drain, async {

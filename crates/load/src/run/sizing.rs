@@ -9,7 +9,8 @@ use super::Bench;
 use crate::args::Part;
 use crate::layout::Group;
 
-const REQUESTS_A_SENDER: f64 = 45_000.0;
+/// About 0.4 of a core. A thread that needs more than half is late whenever it shares one.
+const REQUESTS_A_SENDER: f64 = 30_000.0;
 const BYTES_A_SENDER: f64 = 200e6;
 const RECORDS_A_TAIL_READER: f64 = 500_000.0;
 const BYTES_A_READER: f64 = 500e6;

@@ -11,6 +11,7 @@ use crate::check::{Offset, Violation, Wrong};
 use crate::client::BACK_OFF;
 use crate::clock::Time;
 use crate::produce::request::Answer;
+use crate::produce::routes::RouteNo;
 use crate::record::Stamp;
 use crate::tally::cause;
 use crate::wire::Input;
@@ -22,12 +23,13 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_secs(120);
 /// Buffers that every response of a thread reuses.
 pub struct Scratch {
     socket: Box<[u8]>,
+    received: Vec<u8>,
     answers: Vec<Answer>,
 }
 
 impl Default for Scratch {
     fn default() -> Scratch {
-        Scratch { socket: vec![0; 64 << 10].into(), answers: Vec::new() }
+        Scratch { socket: vec![0; 64 << 10].into(), received: Vec::new(), answers: Vec::new() }
     }
 }
 
@@ -36,25 +38,32 @@ impl Sender<'_> {
         let index = event.token().0;
         let link = &mut self.links[index];
         let written = if event.is_writable() { link.resume_writing() } else { Ok(()) };
-        let read = if event.is_readable() { link.read(&mut self.answers.socket) } else { Ok(()) };
-        let now = Time::now();
-
-        let mut received = std::mem::take(&mut link.received);
-        let mut input = Input(&received);
-        while let Some(frame) = input.frame() {
-            if self.on_response(index, frame, now).is_none() {
+        let mut is_lost = written.is_err() || event.is_read_closed() || event.is_error();
+        if event.is_readable() {
+            let mut received = std::mem::take(&mut self.answers.received);
+            is_lost |= link.read(&mut self.answers.socket, &mut received).is_err();
+            if self.on_received(index, &received, Time::now()).is_none() {
                 self.tally.error("produce: malformed response", 1);
-                return self.fail(index, "produce: connection lost", now);
+                is_lost = true;
             }
+            self.answers.received = received;
         }
-        received.drain(..received.len() - input.0.len());
-        self.links[index].received = received;
-
-        if written.is_err() || read.is_err() || event.is_read_closed() || event.is_error() {
-            self.fail(index, "produce: connection lost", now);
+        if is_lost {
+            self.fail(index, "produce: connection lost", Time::now());
         } else {
             self.wake(index, self.ready_at(index));
         }
+    }
+
+    fn on_received(&mut self, index: usize, received: &[u8], now: Time) -> Option<()> {
+        let mut input = Input(received);
+        while let Some(frame) = input.frame() {
+            self.on_response(index, frame, now)?;
+        }
+        if !input.0.is_empty() {
+            self.links[index].unfinished.extend_from_slice(input.0);
+        }
+        Some(())
     }
 
     /// `None` unless the response answers exactly the batches of the oldest request.
@@ -63,8 +72,8 @@ impl Sender<'_> {
         let response = self.codec.read(frame, &self.bench.layout.topics, &mut answers)?;
         answers.sort_unstable_by_key(|answer| answer.partition);
         let link = &mut self.links[index];
-        let (_, batches) = link.requests.pop_front()?;
-        let asked = link.batches.iter().take(batches).map(|sent| sent.partition);
+        let batches = link.requests.pop_at(0)?.batches;
+        let asked = link.batches[..batches].iter().map(|sent| sent.partition);
         if response.correlation != link.correlation
             || !asked.eq(answers.iter().map(|a| a.partition))
         {
@@ -75,8 +84,8 @@ impl Sender<'_> {
             link.not_before = now + Duration::from_millis(response.throttle_millis as u64);
         }
 
-        for answer in &answers {
-            let sent = self.links[index].batches.pop_front()?;
+        for (at, answer) in answers.iter().enumerate() {
+            let sent = self.links[index].batches[at];
             if sent.attempt == self.routes[sent.route].stream.attempt {
                 match answer.error_code.err() {
                     None => self.on_ack(sent.route, answer.base_offset, now),
@@ -84,43 +93,45 @@ impl Sender<'_> {
                 }
             }
         }
+        self.links[index].batches.drain(..batches);
         self.answers.answers = answers;
         Some(())
     }
 
-    fn on_ack(&mut self, index: usize, base_offset: i64, now: Time) {
-        let route = &mut self.routes[index];
-        let base = Offset::from_wire(base_offset).filter(|&base| base >= route.end);
-        if base.is_none() {
-            let (partition, offset) = (route.stamp.partition, route.end);
-            self.bench.accuse(Violation { partition, offset, wrong: Wrong::AckedBackward });
-        }
-        route.end = base.unwrap_or(route.end);
-
-        let gap = now - route.stream.dues[0].max(route.last_ack);
-        self.tally.longest_gap = self.tally.longest_gap.max(gap);
-        route.last_ack = now;
-
-        let dues = route.stream.settle();
-        let bytes = dues.len() as u64 * u64::from(route.stamp.bytes);
-        self.producers[route.producer].buffered_bytes -= bytes;
-        self.tally.flow.acked_records += dues.len() as u64;
-        self.tally.flow.acked_bytes += bytes;
-        let acked = &mut self.acked[route.stamp.partition.slot()];
-        for due in dues {
-            self.tally.ack.record(now - due);
-            if now - due > DELIVERY_TIMEOUT {
-                self.tally.error("produce: delivery timed out", 1);
+    fn on_ack(&mut self, no: RouteNo, base_offset: i64, now: Time) {
+        self.routes.change(no, |route| {
+            let base = Offset::from_wire(base_offset).filter(|&base| base >= route.end);
+            if base.is_none() {
+                let (partition, offset) = (route.partition, route.end);
+                self.bench.accuse(Violation { partition, offset, wrong: Wrong::AckedBackward });
             }
-            acked.add(self.bench.block, route.end, &Stamp { due, ..route.stamp });
-            route.end.0 += 1;
-        }
+            route.end = base.unwrap_or(route.end);
+
+            let gap = now - route.stream.dues[0].max(route.last_ack);
+            self.tally.longest_gap = self.tally.longest_gap.max(gap);
+            route.last_ack = now;
+
+            let producer = &mut self.producers[route.producer as usize];
+            let (stamp, dues) = (producer.stamp(route.partition), route.stream.settle());
+            let bytes = dues.len() as u64 * u64::from(stamp.bytes);
+            producer.buffered_bytes -= bytes;
+            self.tally.flow.acked_records += dues.len() as u64;
+            self.tally.flow.acked_bytes += bytes;
+            let acked = &mut self.acked[route.partition.slot()];
+            for due in dues {
+                self.tally.ack.record(now - due);
+                if now - due > DELIVERY_TIMEOUT {
+                    self.tally.error("produce: delivery timed out", 1);
+                }
+                acked.add(self.bench.block, route.end, &Stamp { due, ..stamp });
+                route.end.0 += 1;
+            }
+        });
     }
 
-    fn on_refusal(&mut self, index: usize, code: ResponseError, answer: &Answer, now: Time) {
-        let route = &mut self.routes[index];
+    fn on_refusal(&mut self, no: RouteNo, code: ResponseError, answer: &Answer, now: Time) {
         let cause = cause("produce", code);
-        match code {
+        self.routes.change(no, |route| match code {
             ResponseError::UnknownProducerId => {
                 self.tally.retry(&cause);
                 route.stream.restart(now + BACK_OFF);
@@ -141,10 +152,10 @@ impl Sender<'_> {
                 let records = route.stream.settle().len() as u64;
                 route.stream.restart(now + BACK_OFF);
                 self.acked[answer.partition.slot()].in_doubt += records;
-                self.producers[route.producer].buffered_bytes -=
-                    records * u64::from(route.stamp.bytes);
+                let producer = &mut self.producers[route.producer as usize];
+                producer.buffered_bytes -= records * u64::from(producer.class.record_bytes);
                 self.tally.error(&cause, records);
             }
-        }
+        });
     }
 }

@@ -17,13 +17,14 @@ use mio::{Events, Poll};
 use super::arrivals::Arrivals;
 use super::link::Link;
 use super::request::Codec;
-use super::stream::Stream;
+use super::routes::{Route, RouteNo, Routes};
+use super::stream::Batching;
 use crate::batch::{HEADER_BYTES, RECORD_OVERHEAD_BYTES};
-use crate::check::{Acked, Evidence, Offset};
+use crate::check::Acked;
 use crate::client::{OVERDUE, REQUEST_TIMEOUT};
 use crate::clock::{Schedule, Time};
 use crate::compression::Compression;
-use crate::layout;
+use crate::layout::{self, Partition, ProducerNo};
 use crate::record::Stamp;
 use crate::run::Bench;
 use crate::tally::Tally;
@@ -33,15 +34,18 @@ use crate::workload::Producers;
 /// answer that arrives during one is timed at its end, which errs against the cluster.
 const NAP: Duration = Duration::from_micros(100);
 const PATROL_EVERY: Duration = Duration::from_millis(25);
+/// Before the load, connections are opened this many a millisecond, so that no backlog overflows...
+const OPENED_AT_ONCE: usize = 8;
+/// ...and their handshakes are taken to be over after this long without a word.
+const QUIET: Duration = Duration::from_millis(100);
 
 pub struct Sender<'a> {
     bench: &'a Bench,
-    schedule: Schedule,
     codec: Codec,
     poll: Poll,
     arrivals: Arrivals,
     producers: Vec<Producer<'a>>,
-    routes: Vec<Route>,
+    routes: Routes,
     links: Vec<Link>,
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     tally: Tally,
@@ -52,6 +56,7 @@ pub struct Sender<'a> {
 }
 
 struct Producer<'a> {
+    no: ProducerNo,
     class: &'a Producers,
     links: Vec<usize>,
     buffered_bytes: u64,
@@ -61,61 +66,45 @@ struct Producer<'a> {
     next_outage: Time,
 }
 
-/// A stream, with where it leads and what has been heard back.
-struct Route {
-    stream: Stream,
-    /// Of its records, but for when they are due.
-    stamp: Stamp,
-    producer: usize,
-    link: Option<usize>,
-    last_ack: Time,
-    /// Just past its last acknowledged record.
-    end: Offset,
+impl Producer<'_> {
+    /// Of its records for a partition, but for when they are due.
+    fn stamp(&self, partition: Partition) -> Stamp {
+        Stamp { producer: self.no, partition, due: Time(0), bytes: self.class.record_bytes }
+    }
 }
 
 impl<'a> Sender<'a> {
     /// Each producer comes with the id that the cluster gave it.
     pub fn new(
         bench: &'a Bench,
-        schedule: Schedule,
         produce_version: i16,
         hand: &[(&'a layout::Producer, i64)],
     ) -> Result<Sender<'a>> {
-        let rates = hand.iter().flat_map(|(plan, _)| &plan.streams).map(|(_, rate)| *rate);
-        let mut arrivals = Arrivals::new(rates.collect(), schedule.start)?;
-        let (mut producers, mut routes) = (Vec::new(), Vec::new());
+        let (mut producers, mut routes, mut rates) = (Vec::new(), Routes::default(), Vec::new());
         for &(plan, id) in hand {
             let class = &plan.class;
-            let batch_records = batch_records(class, bench.workload.random_share);
-            routes.extend(plan.streams.iter().map(|&(partition, _)| Route {
-                stream: Stream::new(id, class.linger, batch_records),
-                stamp: Stamp {
-                    producer: plan.no,
-                    partition,
-                    due: Time(0),
-                    bytes: class.record_bytes,
-                },
-                producer: producers.len(),
-                link: None,
-                last_ack: Time(0),
-                end: Offset(0),
-            }));
-            let first_spell = class.outages.map(|outages| arrivals.spell(outages.online));
+            let records = batch_records(class, bench.workload.random_share);
+            // Until leaders move, a link's routes lie side by side.
+            let mut streams = plan.streams.clone();
+            streams.sort_by_cached_key(|&(to, _)| (bench.leaders.of(to).map(|l| l.broker), to));
+            let partitions = streams.iter().map(|&(partition, _)| partition);
+            routes.add(id, Batching { linger: class.linger, records }, partitions);
+            rates.extend(streams.iter().map(|&(_, rate)| rate));
             producers.push(Producer {
+                no: plan.no,
                 class,
                 links: Vec::new(),
                 buffered_bytes: 0,
                 last_due: Time(0),
                 offline_until: Time(0),
-                next_outage: first_spell.map_or(Time::NEVER, |spell| schedule.start + spell),
+                next_outage: Time::NEVER,
             });
         }
         Ok(Sender {
             bench,
-            schedule,
             codec: Codec { version: produce_version },
             poll: Poll::new()?,
-            arrivals,
+            arrivals: Arrivals::new(rates)?,
             producers,
             routes,
             links: Vec::new(),
@@ -127,20 +116,46 @@ impl<'a> Sender<'a> {
         })
     }
 
+    /// Opens every link, so that no record waits for that. One that fails is tried again later.
+    pub fn connect(&mut self) -> Result<()> {
+        let mut events = Events::with_capacity(1024);
+        self.follow_leaders();
+        for index in 0..self.links.len() {
+            let _ = self.open(index);
+            if (index + 1) % OPENED_AT_ONCE == 0 {
+                std::thread::sleep(Duration::from_millis(1));
+                self.listen(&mut events, Duration::ZERO)?;
+            }
+        }
+        let give_up = Time::now() + REQUEST_TIMEOUT;
+        loop {
+            self.listen(&mut events, QUIET)?;
+            if events.is_empty() || Time::now() >= give_up {
+                return Ok(());
+            }
+        }
+    }
+
     /// Offers the load, then waits for the last acknowledgements.
-    pub fn run(mut self) -> Result<Evidence> {
+    pub fn run(mut self, schedule: Schedule) -> Result<()> {
+        self.arrivals.next = schedule.start;
+        for producer in &mut self.producers {
+            if let Some(outages) = producer.class.outages {
+                producer.next_outage = schedule.start + self.arrivals.spell(outages.online);
+            }
+        }
         let mut events = Events::with_capacity(1024);
         let mut leaders = self.bench.leaders.changes();
         leaders.mark_changed();
         let mut next_patrol = Time(0);
-        let mut next_tally = self.schedule.start + Duration::from_secs(1);
+        let mut next_tally = schedule.start + Duration::from_secs(1);
         loop {
             let now = Time::now();
             if leaders.has_changed()? {
                 leaders.mark_unchanged();
                 self.follow_leaders();
             }
-            while let Some((due, route)) = self.arrivals.take(now.min(self.schedule.stop)) {
+            while let Some((due, route)) = self.arrivals.take(now.min(schedule.stop)) {
                 self.tally.lag.record(now - due);
                 self.admit(route, due);
             }
@@ -153,45 +168,49 @@ impl<'a> Sender<'a> {
             }
             if now >= next_tally {
                 next_tally = next_tally + Duration::from_secs(1);
-                self.bench.submit(std::mem::take(&mut self.tally));
+                self.submit();
             }
             if now >= next_patrol {
                 next_patrol = now + PATROL_EVERY;
-                self.patrol(now);
+                self.patrol(now, schedule.stop);
                 let is_settled = || self.producers.iter().all(|p| p.buffered_bytes == 0);
-                if now >= self.schedule.give_up || now >= self.schedule.stop && is_settled() {
-                    return Ok(self.finish(now));
+                if now >= schedule.give_up || now >= schedule.stop && is_settled() {
+                    self.finish(now);
+                    return Ok(());
                 }
             }
-
-            self.wait(&mut events, now)?;
-            for event in &events {
-                self.on_event(event);
-            }
+            let timeout = self.nap(now, schedule.stop);
+            self.listen(&mut events, timeout)?;
         }
     }
 
-    fn wait(&mut self, events: &mut Events, pass_began: Time) -> Result<()> {
+    /// Naps if something is due too soon for `poll`, and returns how long that may then wait.
+    fn nap(&self, pass_began: Time, stop: Time) -> Duration {
         let timer = self.timers.peek().map_or(Time::NEVER, |timer| timer.0.0);
-        let arrival = Some(self.arrivals.next).filter(|&next| next <= self.schedule.stop);
-        let now = Time::now();
-        let mut timeout = Duration::from_millis(1);
-        if timer.min(arrival.unwrap_or(Time::NEVER)) < now + timeout {
-            timeout = Duration::ZERO;
-            if now < pass_began + NAP {
-                std::thread::sleep(pass_began + NAP - now);
-            }
+        let arrival = Some(self.arrivals.next).filter(|&next| next <= stop);
+        let (now, shortest_poll) = (Time::now(), Duration::from_millis(1));
+        if timer.min(arrival.unwrap_or(Time::NEVER)) >= now + shortest_poll {
+            return shortest_poll;
         }
-        match self.poll.poll(events, Some(timeout)) {
-            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error.into()),
-            _ => Ok(()),
+        if now < pass_began + NAP {
+            std::thread::sleep(pass_began + NAP - now);
         }
+        Duration::ZERO
     }
 
-    fn admit(&mut self, index: usize, due: Time) {
-        let route = &mut self.routes[index];
-        let producer = &mut self.producers[route.producer];
-        let bytes = u64::from(route.stamp.bytes);
+    fn listen(&mut self, events: &mut Events, timeout: Duration) -> Result<()> {
+        match self.poll.poll(events, Some(timeout)) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
+            _ => {}
+        }
+        events.iter().for_each(|event| self.on_event(event));
+        Ok(())
+    }
+
+    fn admit(&mut self, no: RouteNo, due: Time) {
+        let Route { producer, link, .. } = self.routes[no];
+        let producer = &mut self.producers[producer as usize];
+        let bytes = u64::from(producer.class.record_bytes);
         self.tally.flow.offered_records += 1;
         self.tally.flow.offered_bytes += bytes;
         if producer.buffered_bytes + bytes > producer.class.buffer_bytes {
@@ -201,10 +220,9 @@ impl<'a> Sender<'a> {
         producer.buffered_bytes += bytes;
         // What a van stores in a tunnel is due when it comes out: that wait is not the cluster's.
         producer.last_due = due.max(producer.offline_until).max(Time(producer.last_due.0 + 1));
-        route.stream.dues.push_back(producer.last_due);
-        if let Some(link) = route.link {
-            let at = route.stream.ready_at();
-            self.wake(link, at);
+        self.routes.change(no, |route| route.stream.dues.push_back(producer.last_due));
+        if let Some(link) = link {
+            self.wake(link as usize, self.routes.ready_at(no));
         }
     }
 
@@ -212,7 +230,7 @@ impl<'a> Sender<'a> {
     fn wake(&mut self, index: usize, at: Time) {
         let link = &mut self.links[index];
         let at = at.max(link.not_before);
-        if at < link.wake_at && link.requests.len() < super::MAX_IN_FLIGHT {
+        if at < link.wake_at && !link.requests.is_full() {
             link.wake_at = at;
             self.timers.push(Reverse((at, index)));
         }
@@ -220,40 +238,39 @@ impl<'a> Sender<'a> {
 
     /// Moves each stream to its partition's leader, without waiting for the old one to answer.
     fn follow_leaders(&mut self) {
-        for index in 0..self.routes.len() {
-            let route = &mut self.routes[index];
-            let partition = route.stamp.partition;
+        for no in self.routes.all() {
+            let Route { partition, producer, link, .. } = self.routes[no];
             let Some(leader) = self.bench.leaders.of(partition) else { continue };
-            if let Some(old) = route.link {
-                if self.links[old].broker == leader.broker {
+            if let Some(old) = link.map(|old| &mut self.links[old as usize]) {
+                if old.broker == leader.broker {
                     continue;
                 }
-                self.links[old].routes.retain(|&other| other != index);
+                old.routes.retain(|other| *other != no);
             }
-            let links = &mut self.producers[route.producer].links;
+            let links = &mut self.producers[producer as usize].links;
             let known =
                 links.iter().copied().find(|&link| self.links[link].broker == leader.broker);
             let link = known.unwrap_or_else(|| {
                 links.push(self.links.len());
-                self.links.push(Link::new(route.producer, leader.broker));
+                self.links.push(Link::new(leader.broker));
                 self.links.len() - 1
             });
-            route.link = Some(link);
-            route.stream.rewind(Time(0));
-            let at = route.stream.ready_at();
+            self.routes.change(no, |route| {
+                route.link = Some(link as u32);
+                route.stream.rewind(Time(0));
+            });
             let routes = &mut self.links[link].routes;
-            let place = routes.partition_point(|&r| self.routes[r].stamp.partition < partition);
-            routes.insert(place, index);
-            self.wake(link, at);
+            routes.insert(routes.partition_point(|&r| self.routes[r].partition < partition), no);
+            self.wake(link, self.routes.ready_at(no));
         }
     }
 
     /// Looks for requests that are overdue, and for producers whose turn it is to drop off.
-    fn patrol(&mut self, now: Time) {
+    fn patrol(&mut self, now: Time, stop: Time) {
         let mut is_overdue = false;
         for index in 0..self.links.len() {
             let link = &self.links[index];
-            let waited = link.requests.front().map_or(Duration::ZERO, |(sent, _)| now - *sent);
+            let waited = link.requests.first().map_or(Duration::ZERO, |sent| now - sent.at);
             is_overdue |= waited > OVERDUE && !link.routes.is_empty();
             if waited > REQUEST_TIMEOUT {
                 self.fail(index, "produce: timed out", now);
@@ -269,7 +286,7 @@ impl<'a> Sender<'a> {
                 && producer.buffered_bytes == 0
                 && let Some(outages) = producer.class.outages
             {
-                let back = (now + self.arrivals.spell(outages.offline)).min(self.schedule.stop);
+                let back = (now + self.arrivals.spell(outages.offline)).min(stop);
                 producer.offline_until = back;
                 producer.next_outage = back + self.arrivals.spell(outages.online);
                 producer.links.iter().for_each(|&link| self.links[link].close());
@@ -277,18 +294,22 @@ impl<'a> Sender<'a> {
         }
     }
 
-    fn finish(mut self, now: Time) -> Evidence {
-        for route in self.routes {
+    fn finish(mut self, now: Time) {
+        for route in self.routes.all().map(|no| &self.routes[no]) {
             if let Some(&oldest) = route.stream.dues.front() {
                 let gap = now - oldest.max(route.last_ack);
                 self.tally.longest_gap = self.tally.longest_gap.max(gap);
                 self.tally.error("produce: never acknowledged", route.stream.dues.len() as u64);
             }
-            self.acked[route.stamp.partition.slot()].in_doubt += route.stream.in_doubt();
+            self.acked[route.partition.slot()].in_doubt += route.stream.in_doubt();
         }
-        self.bench.submit(self.tally);
-        let acked = self.bench.layout.topics.all_partitions().zip(self.acked).collect();
-        Evidence { acked, ..Evidence::default() }
+        self.submit();
+    }
+
+    fn submit(&mut self) {
+        let all = self.bench.layout.topics.all_partitions().zip(&mut self.acked);
+        let acked = all.filter_map(|(partition, acked)| Some((partition, acked.take()?))).collect();
+        self.bench.submit(Tally { acked, ..std::mem::take(&mut self.tally) });
     }
 }
 

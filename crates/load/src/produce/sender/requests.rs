@@ -12,8 +12,8 @@ use crate::batch::Writer;
 use crate::client::BACK_OFF;
 use crate::clock::Time;
 use crate::layout::Partition;
-use crate::produce::MAX_IN_FLIGHT;
-use crate::produce::link::SentBatch;
+use crate::produce::link::{SentBatch, SentRequest};
+use crate::produce::routes::Route;
 use crate::record::Payloads;
 
 /// Buffers that every request of a thread reuses.
@@ -34,7 +34,7 @@ impl Scratch {
 impl Sender<'_> {
     /// Sends as many requests as are due and allowed, and sets the timer for the next.
     pub(super) fn flush(&mut self, index: usize, now: Time) -> Result<()> {
-        while self.links[index].requests.len() < MAX_IN_FLIGHT {
+        while !self.links[index].requests.is_full() {
             let at = self.ready_at(index);
             if at > now {
                 self.wake(index, at);
@@ -50,13 +50,12 @@ impl Sender<'_> {
 
     pub(super) fn ready_at(&self, index: usize) -> Time {
         let link = &self.links[index];
-        let streams = link.routes.iter().map(|&route| self.routes[route].stream.ready_at());
+        let streams = link.routes.iter().map(|&route| self.routes.ready_at(route));
         streams.min().unwrap_or(Time::NEVER).max(link.not_before)
     }
 
     fn build_request(&mut self, index: usize, now: Time) -> io::Result<()> {
         let (link, scratch) = (&mut self.links[index], &mut self.requests);
-        let class = self.producers[link.producer].class;
         scratch.batches.clear();
         scratch.batch_bytes.clear();
 
@@ -64,28 +63,25 @@ impl Sender<'_> {
         let correlation = link.correlation.wrapping_add(link.requests.len() as i32);
         let (head, tail) = link.routes.split_at(correlation as u32 as usize % link.routes.len());
         let (sent_before, mut bytes) = (link.batches.len(), 0);
-        for &at in tail.iter().chain(head) {
-            let route = &mut self.routes[at];
-            let Some(records) = route.stream.offer(now) else { continue };
+        for &no in tail.iter().chain(head) {
+            let Some(records) = self.routes.offer(no, now) else { continue };
+            let Route { partition, producer, .. } = self.routes[no];
+            let producer = &self.producers[producer as usize];
+            let (stamp, class) = (producer.stamp(partition), producer.class);
             bytes += records * class.record_bytes as usize;
             if bytes > class.request_bytes as usize && !scratch.batches.is_empty() {
                 break;
             }
-            let (range, idempotence) = route.stream.send(records);
-            let dues = route.stream.dues.range(range).copied();
-            let (out, partition) = (&mut scratch.batch_bytes, route.stamp.partition);
-            let start = out.len();
-            scratch.writer.write(out, route.stamp, dues, idempotence, class.compression)?;
+            let (range, idempotence) = self.routes.change(no, |route| route.stream.send(records));
+            let (stream, out) = (&self.routes[no].stream, &mut scratch.batch_bytes);
+            let (dues, start) = (stream.dues.range(range).copied(), out.len());
+            scratch.writer.write(out, stamp, dues, idempotence, class.compression)?;
             scratch.batches.push((partition, start..out.len()));
-            link.batches.push_back(SentBatch {
-                partition,
-                route: at,
-                attempt: route.stream.attempt,
-            });
+            link.batches.push(SentBatch { partition, route: no, attempt: stream.attempt });
         }
         scratch.batches.sort_unstable_by_key(|(partition, _)| *partition);
-        link.batches.make_contiguous()[sent_before..].sort_unstable_by_key(|sent| sent.partition);
-        link.requests.push_back((now, scratch.batches.len()));
+        link.batches[sent_before..].sort_unstable_by_key(|sent| sent.partition);
+        link.requests.push(SentRequest { at: now, batches: scratch.batches.len() });
         self.tally.flow.produce_requests += 1;
         self.tally.flow.batches += scratch.batches.len() as u64;
 
@@ -96,12 +92,16 @@ impl Sender<'_> {
     }
 
     fn transmit(&mut self, index: usize) -> io::Result<()> {
-        let link = &mut self.links[index];
-        if !link.is_open() {
-            let address = self.bench.leaders.address(link.broker).ok_or(ErrorKind::NotFound)?;
-            link.open(address, self.poll.registry(), Token(index))?;
+        if !self.links[index].is_open() {
+            self.open(index)?;
         }
-        link.write(&self.requests.request)
+        self.links[index].write(&self.requests.request)
+    }
+
+    pub(super) fn open(&mut self, index: usize) -> io::Result<()> {
+        let link = &mut self.links[index];
+        let address = self.bench.leaders.address(link.broker).ok_or(ErrorKind::NotFound)?;
+        link.open(address, self.poll.registry(), Token(index))
     }
 
     /// Drops the connection. Whatever was in flight goes again, after a back-off.
@@ -109,7 +109,9 @@ impl Sender<'_> {
         let link = &mut self.links[index];
         link.close();
         link.not_before = now + BACK_OFF;
-        link.routes.iter().for_each(|&route| self.routes[route].stream.rewind(now));
+        for &no in &link.routes {
+            self.routes.change(no, |route| route.stream.rewind(now));
+        }
         self.tally.retry(cause);
         self.bench.leaders.doubt();
         self.wake(index, self.ready_at(index));
