@@ -52,4 +52,4 @@ pub use sample::{LedShard, Sample};
 pub use traffic::Traffic;
 pub use view::{BrokerReport, Leader, LogReport, View};
 pub use weir_replica::{Lane, Timing};
-pub use weir_shard::{Appended, Records, Refusal, SealRules};
+pub use weir_shard::{Appended, Records, Refusal, SealRules, Slices};

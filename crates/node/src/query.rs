@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use weir_catalog::Catalog;
 use weir_records::{LeaderEpoch, Limit, Moment, Offset, PartitionId, ShardId};
-use weir_shard::{Bounds, Loading, Shard, Tail};
+use weir_shard::{Bounds, Loading, Shard, Slices, Tail};
 
 use crate::hosting::Hosts;
 use crate::{Fetch, FetchPartition, Fetched, Found, Lookup, Meters, Records, Refusal, Reply};
@@ -145,7 +145,7 @@ impl Source<'_> {
             let records = (wanted.offset < end)
                 .then(|| tail.read(now, shard, wanted.partition, wanted.offset, limit).ok())
                 .flatten()
-                .unwrap_or(Records::Tail(Vec::new()));
+                .unwrap_or(Records::Tail(Slices::new()));
             if let Records::Tail(slices) = &records {
                 taken += slices.iter().map(|slice| slice.len()).sum::<usize>();
             }

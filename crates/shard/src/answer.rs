@@ -1,6 +1,7 @@
 //! What a shard says to a produce or a fetch.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use weir_catalog::EpochShift;
 use weir_records::Offset;
 
@@ -32,10 +33,13 @@ pub struct Appended {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Records {
     /// Whole batches, perhaps none, from the one that holds the offset asked for.
-    Tail(Vec<Bytes>),
+    Tail(Slices),
     /// The offset is sealed, and must be read from the bucket.
     Cold,
 }
+
+/// A reader that keeps up nearly always gets one.
+pub type Slices = SmallVec<[Bytes; 1]>;
 
 /// Invariant (I2): a write that is refused with anything but `FateUnknown` can never commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]

@@ -22,7 +22,7 @@ mod shard;
 mod stock;
 mod tail;
 
-pub use answer::{Appended, Bounds, Records, Refusal, Verdict};
+pub use answer::{Appended, Bounds, Records, Refusal, Slices, Verdict};
 pub use command::Command;
 pub use contents::Contents;
 pub use departures::{Departure, Departures};

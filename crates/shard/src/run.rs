@@ -12,12 +12,11 @@ use weir_records::{
 };
 use weir_tier::Chunk;
 
+use crate::Slices;
 use crate::stock::Stock;
 
 /// Chunks start small, for the many quiet partitions, and grow with the run.
 const CHUNK_SIZES: RangeInclusive<usize> = (4 << 10)..=(128 << 10);
-/// Less is cheaper to copy again than to share between threads.
-const SHARED_FROM: usize = 1 << 10;
 
 #[derive(Default)]
 pub(crate) struct Run {
@@ -93,8 +92,8 @@ impl Run {
     }
 
     /// Whole batches, from the one that holds `offset`.
-    pub fn read(&self, offset: Offset, mut limit: Limit) -> Vec<Bytes> {
-        let mut slices = Vec::new();
+    pub fn read(&self, offset: Offset, mut limit: Limit, scraps: &mut Scraps) -> Slices {
+        let mut slices = Slices::new();
         for chunk in self.full_from(offset) {
             let from = self.place_in(chunk, offset);
             let to = from + limit.take(&chunk.bytes[from..]);
@@ -104,24 +103,24 @@ impl Run {
             }
         }
         let growing = self.growing_from(offset);
-        let size = limit.take(growing);
-        slices.extend((size > 0).then(|| self.lend(growing.len(), size)));
+        match limit.take(growing) {
+            0 => {}
+            size @ ..Scraps::LARGEST => slices.push(scraps.copy(&growing[..size])),
+            size if size < growing.len() => slices.push(Bytes::copy_from_slice(&growing[..size])),
+            _ => slices.push(self.lend(growing)),
+        }
         slices
     }
 
-    /// The first `size` of the growing chunk's `last` bytes. That chunk cannot be shared while it is
-    /// written, but a partition's readers come on the same beat, and share one copy.
-    fn lend(&self, last: usize, size: usize) -> Bytes {
-        let (from, end) = (self.growing.len() - last, self.growing.len());
-        if size < last.max(SHARED_FROM) {
-            return Bytes::copy_from_slice(&self.growing[from..from + size]);
-        }
+    /// A copy of the growing chunk's `last` bytes, which cannot be shared while the chunk is written.
+    /// A partition's readers come on the same beat, so one copy serves them all.
+    fn lend(&self, last: &[u8]) -> Bytes {
         let (mut copy, copy_end) = self.lent.take();
-        if copy_end != end || copy.len() < last {
-            copy = Bytes::copy_from_slice(&self.growing[from..]);
+        if copy_end != self.growing.len() || copy.len() < last.len() {
+            copy = Bytes::copy_from_slice(last);
         }
-        let slice = copy.slice(copy.len() - last..);
-        self.lent.set((copy, end));
+        let slice = copy.slice(copy.len() - last.len()..);
+        self.lent.set((copy, self.growing.len()));
         slice
     }
 
@@ -167,6 +166,25 @@ impl Run {
     }
 }
 
+/// Where small reads are copied to, many to a block. An allocation for each, freed by another
+/// thread, would cost more than the copy.
+#[derive(Default)]
+pub(crate) struct Scraps(BytesMut);
+
+impl Scraps {
+    /// A response copies anything this small, so no slow client keeps a block alive.
+    const LARGEST: usize = 2 << 10;
+    const BLOCK: usize = 32 << 10;
+
+    fn copy(&mut self, bytes: &[u8]) -> Bytes {
+        if self.0.capacity() < bytes.len() {
+            self.0 = BytesMut::with_capacity(Self::BLOCK);
+        }
+        self.0.extend_from_slice(bytes);
+        self.0.split().freeze()
+    }
+}
+
 /// Searches from the end, because that is where nearly all readers are.
 fn place(rows: &[(Offset, usize)], offset: Offset) -> Option<usize> {
     rows.iter().rev().take_while(|&&(end, _)| end > offset).last().map(|&(_, at)| at)
@@ -201,7 +219,7 @@ mod tests {
         for offset in 0..=2000 {
             let limit = Limit { bytes: 40 * size + 5, at_least_one: false };
             let expected: Vec<_> = (offset / 2 * 2..2000).step_by(2).take(40).collect();
-            assert_eq!(bases(&run.read(Offset(offset), limit)), expected);
+            assert_eq!(bases(&run.read(Offset(offset), limit, &mut Scraps::default())), expected);
         }
     }
 
@@ -209,7 +227,9 @@ mod tests {
     fn a_batch_beyond_the_limit_is_given_only_to_a_reader_who_has_nothing_else() {
         let (run, _) = long_run();
         for offset in [0, 1998] {
-            let read = |at_least_one| run.read(Offset(offset), Limit { bytes: 1, at_least_one });
+            let read = |at_least_one| {
+                run.read(Offset(offset), Limit { bytes: 1, at_least_one }, &mut Scraps::default())
+            };
             assert_eq!(bases(&read(true)), [offset]);
             assert!(read(false).is_empty());
         }
@@ -217,20 +237,20 @@ mod tests {
 
     #[test]
     fn readers_of_the_newest_batches_share_a_copy_and_never_get_a_stale_one() {
-        let batch = BatchBuilder::default().record(Timestamp(0), &[1; 300]).build();
+        let batch = BatchBuilder::default().record(Timestamp(0), &[1; 600]).build();
         let (mut run, all) = (Run::default(), Limit { bytes: usize::MAX, at_least_one: true });
-        let mut shared = 0;
+        let (mut scraps, mut shared) = (Scraps::default(), 0);
         for end in 1..=300 {
             run.append(&batch.strip(), Offset(end - 1), LeaderEpoch(3), &mut Stock::default());
-            let reads = [4, 5, 5].map(|behind| {
+            let reads = [4, 5, 5, 2, 1].map(|behind| {
                 let from = end.saturating_sub(behind);
-                let slices = run.read(Offset(from), all);
+                let slices = run.read(Offset(from), all, &mut scraps);
                 assert_eq!(bases(&slices), Vec::from_iter(from..end));
                 slices
             });
             shared += usize::from(reads[1][0].as_ptr() == reads[2][0].as_ptr());
         }
-        assert!(shared > 290);
+        assert!(shared > 280);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use weir_records::{
 };
 
 use crate::partition::Span;
-use crate::run::Run;
+use crate::run::{Run, Scraps};
 use crate::{Contents, ReadBack, Records, Shard, Slab, Verdict};
 
 /// A closed range is dropped once nobody has read it for this long. Until then, consumers that
@@ -38,6 +38,7 @@ pub struct Tail {
     to_upload: Option<LogIndex>,
     /// `NEVER` while a range is being read back.
     read_back_at: Moment,
+    scraps: Scraps,
 }
 
 /// An experiment: only the newest records stay in memory, and every range is read back to be
@@ -91,7 +92,16 @@ pub struct Loading;
 impl Tail {
     pub fn new(budget: u64) -> Self {
         let (open, closed, wanted, to_upload) = Default::default();
-        Self { open, short: None, closed, budget, wanted, to_upload, read_back_at: Moment::START }
+        Self {
+            open,
+            short: None,
+            closed,
+            budget,
+            wanted,
+            to_upload,
+            read_back_at: Moment::START,
+            scraps: Scraps::default(),
+        }
     }
 
     #[must_use]
@@ -211,8 +221,11 @@ impl Tail {
         offset: Offset,
         limit: Limit,
     ) -> Result<Records, Loading> {
+        let mut scraps = std::mem::take(&mut self.scraps);
         let run = self.run_holding(now, shard, partition, offset)?;
-        Ok(run.map_or(Records::Cold, |run| Records::Tail(run.read(offset, limit))))
+        let slices = run.map(|run| run.read(offset, limit, &mut scraps));
+        self.scraps = scraps;
+        Ok(slices.map_or(Records::Cold, Records::Tail))
     }
 
     /// The first unsealed record at or after `from` that is no older than `time`.

@@ -217,7 +217,7 @@ async fn take(
     let pieces = match records {
         Records::Tail(pieces) => {
             world.counts.borrow_mut().tail_reads += u64::from(!pieces.is_empty());
-            pieces
+            pieces.into_vec()
         }
         Records::Cold => {
             let history = broker.desk.view().catalog.history().clone();

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep_until};
 use weir_access::{Operation, Resource};
 use weir_catalog::Topic;
-use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal, View};
+use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal, Slices, View};
 use weir_records::{Offset, empty_batch_before};
 
 pub use session::{Session, Sessions};
@@ -40,7 +40,7 @@ struct Served {
     asked: FetchPartition,
     start: Offset,
     end: Offset,
-    records: Vec<Bytes>,
+    records: Slices,
     /// The records are in the bucket, and have not been read from there.
     is_cold: bool,
 }
@@ -99,7 +99,7 @@ fn resolve(view: &View, client: &Client, wanted: Vec<(TopicKey, Wanted)>) -> Vec
             let offset = u64::try_from(wanted.offset).map_err(|_| Code::OffsetOutOfRange)?;
             let offset = view.catalog.past_holes(partition, Offset(offset));
             let asked = FetchPartition { partition, offset, max_bytes: wanted.max_bytes };
-            Ok(Served { asked, start: offset, end: offset, records: Vec::new(), is_cold: false })
+            Ok(Served { asked, start: offset, end: offset, records: Slices::new(), is_cold: false })
         });
         parts.push(Part { topic, wanted, outcome });
     }
@@ -136,7 +136,8 @@ async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Li
     take_warm(parts, call.ask_fetch(Fetch { keeps_up, ..limits.fetch(partitions) }).await);
     call.client.ends_told.set(sum(parts, |served| served.end));
     if parts.iter().any(Part::is_cold) {
-        cold::fill(call, parts, limits).await;
+        // Boxed, or every fetch would carry room for its state.
+        Box::pin(cold::fill(call, parts, limits)).await;
     }
 }
 
@@ -179,7 +180,7 @@ impl Part {
         let Ok(served) = &mut self.outcome else { return };
         let hole_end = served.asked.offset;
         if hole_end.0 != self.wanted.offset as u64 && served.end == hole_end {
-            served.records = vec![empty_batch_before(hole_end)];
+            served.records = [empty_batch_before(hole_end)].into();
         }
     }
 

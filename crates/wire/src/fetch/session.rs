@@ -5,7 +5,7 @@
 //! reconnects is told that its session is gone, and opens another.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use weir_records::Offset;
@@ -15,8 +15,7 @@ use super::request::{FetchRequest, TopicKey, Wanted};
 use crate::codec::MAX_ELEMENTS;
 use crate::codes::Code;
 
-/// What a session takes for a topic, besides its name, and for a partition.
-const TOPIC_BYTES: usize = 768;
+/// What a session takes for a partition, besides its topic's name.
 const PARTITION_BYTES: usize = 128;
 
 /// Grants one thread's sessions.
@@ -29,14 +28,16 @@ pub struct Session {
     id: i32,
     next_epoch: i32,
     has_topic_ids: bool,
-    topics: BTreeMap<TopicKey, BTreeMap<i32, Followed>>,
-    /// Which partition, counting through `topics`, is first in line.
+    /// Sorted by key.
+    followed: Vec<Followed>,
+    /// Which of them is first in line.
     first: usize,
     bytes: usize,
     free_bytes: Rc<Cell<usize>>,
 }
 
 struct Followed {
+    topic: TopicKey,
     wanted: Wanted,
     /// The start and end that the client last heard.
     told: Option<(Offset, Offset)>,
@@ -79,7 +80,7 @@ impl Sessions {
             id,
             next_epoch: 0,
             has_topic_ids,
-            topics: BTreeMap::new(),
+            followed: Vec::new(),
             first: 0,
             bytes: 0,
             free_bytes,
@@ -95,40 +96,44 @@ impl Session {
     /// `None` if the session would no longer fit.
     fn updated(mut self, request: &FetchRequest) -> Option<Self> {
         self.next_epoch = following(self.next_epoch);
+        let mut added = Vec::new();
         for (topic, wanted) in &request.wanted {
-            let partitions = self.topics.entry(topic.clone()).or_default();
-            let fresh = Followed { wanted: *wanted, told: None };
-            partitions.entry(wanted.index).or_insert(fresh).wanted = *wanted;
+            match self.find(topic, wanted.index) {
+                Some(place) => self.followed[place].wanted = *wanted,
+                None => added.push(Followed { topic: topic.clone(), wanted: *wanted, told: None }),
+            }
         }
-        for (topic, index) in &request.forgotten {
-            self.topics.get_mut(topic).and_then(|partitions| partitions.remove(index));
+        if added.is_empty() && request.forgotten.is_empty() {
+            return Some(self);
         }
-        self.topics.retain(|_, partitions| !partitions.is_empty());
 
-        let topic_bytes: usize = self.topics.keys().map(|topic| topic.bytes() + TOPIC_BYTES).sum();
-        let bytes = topic_bytes + self.len() * PARTITION_BYTES;
+        let forgotten: BTreeSet<_> = request.forgotten.iter().map(|(t, i)| (t, *i)).collect();
+        self.followed.append(&mut added);
+        self.followed.retain(|followed| !forgotten.contains(&followed.key()));
+        self.followed.sort_by(|a, b| a.key().cmp(&b.key()));
+        self.followed.dedup_by(|a, b| a.key() == b.key());
+        self.followed.shrink_to_fit();
+
+        let bytes = self.followed.iter().map(|it| it.topic.bytes() + PARTITION_BYTES).sum();
         let free = (self.free_bytes.get() + self.bytes).checked_sub(bytes)?;
         self.free_bytes.set(free);
         self.bytes = bytes;
-        (self.len() <= MAX_ELEMENTS).then_some(self)
+        (self.followed.len() <= MAX_ELEMENTS).then_some(self)
     }
 
-    fn len(&self) -> usize {
-        self.topics.values().map(BTreeMap::len).sum()
+    fn find(&self, topic: &TopicKey, index: i32) -> Option<usize> {
+        self.followed.binary_search_by(|followed| followed.key().cmp(&(topic, index))).ok()
     }
 
     fn in_turn(&mut self) -> Vec<(TopicKey, Wanted)> {
-        let mut all = Vec::with_capacity(self.len());
-        for (topic, partitions) in &self.topics {
-            all.extend(partitions.values().map(|followed| (topic.clone(), followed.wanted)));
-        }
-        self.first %= all.len().max(1);
-        all.rotate_left(self.first);
-        all
+        self.first %= self.followed.len().max(1);
+        let (last, first) = self.followed.split_at(self.first);
+        first.iter().chain(last).map(|followed| (followed.topic.clone(), followed.wanted)).collect()
     }
 
     /// Leaves the parts that tell the client something, and decides who goes first next time.
     pub(super) fn omit_unchanged(&mut self, parts: &mut Vec<Part>) {
+        let mut in_turn = (self.first..self.followed.len()).chain(0..self.first);
         // The client cannot rotate a list that it does not send. So the first partition that was
         // crowded out leads the next round, where it is sure to get at least one batch.
         let first_served = parts.iter().position(|part| !part.records().is_empty());
@@ -142,14 +147,20 @@ impl Session {
         }
 
         parts.retain(|part| {
-            let partitions = self.topics.get_mut(&part.topic);
-            let Some(followed) = partitions.and_then(|all| all.get_mut(&part.wanted.index)) else {
-                return true;
-            };
+            // Only the fetch that opens a session keeps the client's order, and needs a search.
+            let key = (&part.topic, part.wanted.index);
+            let place = in_turn.next().filter(|&place| self.followed[place].key() == key);
+            let Some(place) = place.or_else(|| self.find(key.0, key.1)) else { return true };
             let bounds = part.outcome.as_ref().ok().map(|served| (served.start, served.end));
-            let told = std::mem::replace(&mut followed.told, bounds);
+            let told = std::mem::replace(&mut self.followed[place].told, bounds);
             bounds.is_none() || told != bounds || !part.records().is_empty()
         });
+    }
+}
+
+impl Followed {
+    fn key(&self) -> (&TopicKey, i32) {
+        (&self.topic, self.wanted.index)
     }
 }
 

@@ -263,7 +263,7 @@ pub fn batch(size: usize) -> Bytes {
 }
 
 pub fn tail(records: &[Bytes]) -> Result<Fetched, Refusal> {
-    Ok(Fetched { start: FOUND.start, end: FOUND.end, records: Records::Tail(records.to_vec()) })
+    Ok(Fetched { start: FOUND.start, end: FOUND.end, records: Records::Tail(records.into()) })
 }
 
 pub fn cold() -> Result<Fetched, Refusal> {

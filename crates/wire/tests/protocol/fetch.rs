@@ -168,7 +168,7 @@ async fn in_a_session_every_partition_gets_its_turn_when_only_one_fits() {
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_session_is_declined_while_there_is_no_memory_for_it() {
-    let wire = Wire::new(Fake::new(), WireConfig { session_bytes: 1500, ..WireConfig::default() });
+    let wire = Wire::new(Fake::new(), WireConfig { session_bytes: 200, ..WireConfig::default() });
     let (mut first, mut second, request) =
         (Client::on(&wire), Client::on(&wire), in_session(0, 0, &[(0, 60)]));
     assert_ne!(first.call(&request, 12).await.session_id, 0);
@@ -251,7 +251,8 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
 
     // With nothing after the hole, a batch of no records takes the consumer to the end.
     client.send(&fetch(&[(0, 5)]), 12).await;
-    let idle = Fetched { start: Offset(0), end: Offset(end), records: Records::Tail(Vec::new()) };
+    let idle =
+        Fetched { start: Offset(0), end: Offset(end), records: Records::Tail(Default::default()) };
     serve(&fake, vec![Ok(idle)]).await;
     let response: FetchResponse = client.receive().await;
     let records = response.responses[0].partitions[0].records.clone().unwrap();
