@@ -4,7 +4,8 @@
 //! thread that has lost its core, and the caller's thread has produces to acknowledge (I10).
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
@@ -56,6 +57,9 @@ pub(crate) struct Shared {
     schedule: Mutex<Schedule>,
     throttle: Mutex<Throttle>,
     is_uploading: AtomicBool,
+    /// A caller has given up on the schedule's lock, and a cold thread is waiting for it instead.
+    is_jammed: AtomicBool,
+    unjammed: Notify,
 }
 
 impl ColdReader {
@@ -69,6 +73,8 @@ impl ColdReader {
             throttle: Mutex::new(Throttle::new(config.bytes_per_s, now(&runtime))),
             meters: Meters::default(),
             is_uploading: AtomicBool::new(false),
+            is_jammed: AtomicBool::new(false),
+            unjammed: Notify::new(),
             config,
             bucket,
             work,
@@ -156,9 +162,7 @@ impl ColdReader {
     pub(crate) async fn wait_for(&self, read: &Read) -> Result<Vec<Bytes>, ColdError> {
         loop {
             let Some(served) = self.try_read(read) else {
-                let shared = self.shared.clone();
-                let unlocked = self.runtime.spawn(async move { drop(shared.schedule()) });
-                unlocked.await.map_err(|_| ColdError::Stopped)?;
+                self.wait_out_a_jam().await;
                 continue;
             };
             self.shared.work.notify_one();
@@ -169,9 +173,25 @@ impl ColdReader {
         }
     }
 
+    /// One task waits for the lock on behalf of all callers.
+    async fn wait_out_a_jam(&self) {
+        let unjammed = self.shared.unjammed.notified();
+        if !self.shared.is_jammed.swap(true, SeqCst) {
+            let shared = self.shared.clone();
+            self.runtime.spawn(async move {
+                drop(shared.schedule());
+                shared.is_jammed.store(false, SeqCst);
+                shared.unjammed.notify_waiters();
+            });
+        }
+        unjammed.await;
+    }
+
     /// `None` if the schedule is in other hands.
     fn try_read(&self, read: &Read) -> Option<Result<Served, ColdError>> {
-        let mut schedule = (0..LOCK_TRIES).find_map(|_| {
+        // A fetch asks for dozens of partitions, and should not spin again for each.
+        let tries = if self.shared.is_jammed.load(Relaxed) { 1 } else { LOCK_TRIES };
+        let mut schedule = (0..tries).find_map(|_| {
             std::hint::spin_loop();
             self.shared.schedule.try_lock().ok()
         })?;
