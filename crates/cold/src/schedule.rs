@@ -20,7 +20,7 @@ use crate::budget::Reservation;
 use crate::cache::{BlockId, Cache, weight};
 use crate::pages::CachedOnly;
 use crate::share::{Cursor, Rank, Share};
-use crate::stream::{LONGEST_PLAN, Lookup, Need, Pace, SHORTEST_PLAN, Stream};
+use crate::stream::{LONGEST_PLAN, Lookup, Need, Pace, SHORTEST_PLAN, Stream, USUAL_PLAN};
 use crate::{ColdConfig, ColdError, ReaderId};
 
 /// A stream that nobody has asked for in this long is closed, and its claims with it.
@@ -212,12 +212,16 @@ impl Schedule {
     fn plan(&mut self, read: &Read, stream: &mut Stream, pages: &CachedOnly) {
         let (partition, from) = (read.partition, stream.planned_end);
         let longest = self.longest_plan();
-        if !stream.plan_runs_short(longest) || from >= read.history.sealed_end(partition) {
+        if !stream.plan_runs_short(USUAL_PLAN, longest)
+            || from >= read.history.sealed_end(partition)
+        {
             return;
         }
         match read.history.locate(pages, partition, from).now_or_never() {
             Some(Ok(extents)) => stream.extend_plan(&extents, longest),
             Some(Err(failure)) => stream.lookup = Lookup::Failed(failure),
+            // A page of the index is not worth a GET until the stream itself is about to need it.
+            None if !stream.plan_runs_short(SHORTEST_PLAN, longest) => {}
             None => {
                 stream.lookup = Lookup::Running;
                 let (history, reader) = (read.history.clone(), read.reader);

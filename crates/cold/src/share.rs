@@ -3,17 +3,18 @@
 //! Invariant: a stream is changed only between `take` and `put`, which keep the sums and the queue.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Unbounded};
 
 use weir_records::{Offset, PartitionId};
 use weir_tier::Extent;
 
 use crate::cache::{Cache, weight};
-use crate::stream::{Need, Stream};
+use crate::stream::{Need, Stream, USUAL_PLAN};
 
 /// How many streams to either side are asked whether they want a GET's neighbours. Partitions of
 /// other shards lie in between.
 const NEIGHBOURS: usize = 32;
+/// About what could be downloaded for the processor time of one more GET.
+const LARGEST_RIDER: u64 = 256 << 10;
 
 /// A stream is known by the offset that it will serve next, so two reads of one partition at
 /// different places do not disturb each other.
@@ -34,6 +35,14 @@ pub(crate) struct Share {
 pub(crate) struct Haul {
     pub extents: Vec<Extent>,
     pub streams: Vec<Cursor>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Joins {
+    Claimed,
+    /// Its stream wants it only later, and may lose it to eviction meanwhile. Each stream reads
+    /// ahead by its own pace, so small neighbours would otherwise cost a GET each.
+    AsRider,
 }
 
 impl Share {
@@ -99,35 +108,40 @@ impl Share {
         ahead_limit: u64,
     ) -> Haul {
         let mut haul = Haul { extents: vec![first], streams: vec![cursor] };
-        let fits = |haul: &Haul, stream: &Stream, own: u64, extent: &Extent| {
+        // `own` is what the stream has in the haul, if it could claim this extent next.
+        let joins = |haul: &Haul, stream: &Stream, own: Option<u64>, extent: &Extent| {
             let size = weight(&haul.extents) + weight(&[*extent]);
-            let is_awaited = own == 0 && stream.need() == Some(Need::Now);
-            let is_wanted = is_awaited || (size <= ahead_limit && stream.would_join(own));
-            is_wanted && size <= limit && !cache.has(extent)
+            if size > limit || cache.has(extent) {
+                None
+            } else if own == Some(0) && stream.need() == Some(Need::Now) {
+                Some(Joins::Claimed)
+            } else if size > ahead_limit {
+                None
+            } else if own.is_some_and(|own| stream.would_join(own)) {
+                Some(Joins::Claimed)
+            } else {
+                (extent.bytes <= LARGEST_RIDER).then_some(Joins::AsRider)
+            }
         };
 
         // An object is sorted by partition, as the streams are.
         for (&at, stream) in self.streams.range(cursor..).take(NEIGHBOURS) {
-            let mut own = if at == cursor { first.bytes } else { 0 };
-            for extent in stream.unclaimed().skip(usize::from(at == cursor)) {
-                let last = haul.extents[haul.extents.len() - 1];
-                if !last.adjoins(extent) || !fits(&haul, stream, own, extent) {
-                    break;
-                }
-                own += extent.bytes;
-                haul.extents.push(*extent);
-                haul.streams.push(at);
+            let mut own = Some(if at == cursor { first.bytes } else { 0 });
+            for extent in stream.unclaimed().skip(usize::from(at == cursor)).take(USUAL_PLAN) {
+                let adjoins = haul.extents[haul.extents.len() - 1].adjoins(extent);
+                let joined = adjoins.then(|| joins(&haul, stream, own, extent)).flatten();
+                haul.extents.extend(joined.map(|_| *extent));
+                own = own.filter(|_| joined == Some(Joins::Claimed)).map(|own| own + extent.bytes);
+                haul.streams.extend(own.map(|_| at));
             }
         }
-        for (&at, stream) in
-            self.streams.range((Unbounded, Excluded(cursor))).rev().take(NEIGHBOURS)
-        {
-            if let Some(extent) = stream.unclaimed().next()
-                && extent.adjoins(&haul.extents[0])
-                && fits(&haul, stream, 0, extent)
+        for (&at, stream) in self.streams.range(..cursor).rev().take(NEIGHBOURS) {
+            let mut unclaimed = stream.unclaimed().take(USUAL_PLAN).enumerate();
+            if let Some((place, extent)) = unclaimed.find(|(_, it)| it.adjoins(&haul.extents[0]))
+                && let Some(joined) = joins(&haul, stream, (place == 0).then_some(0), extent)
             {
                 haul.extents.insert(0, *extent);
-                haul.streams.push(at);
+                haul.streams.extend((joined == Joins::Claimed).then_some(at));
             }
         }
         haul

@@ -21,6 +21,8 @@ const LEAD: Duration = Duration::from_millis(500);
 const LEAST_WINDOW: u64 = 32 << 10;
 const LARGEST_WINDOW: u64 = 64 << 20;
 pub(crate) const SHORTEST_PLAN: usize = 4;
+/// Far enough that a slow stream knows the extents beside those that its neighbours are fetching.
+pub(crate) const USUAL_PLAN: usize = 16;
 pub(crate) const LONGEST_PLAN: usize = 256;
 
 pub(crate) struct Stream {
@@ -177,17 +179,17 @@ impl Stream {
         !self.plan.is_empty()
     }
 
-    pub fn plan_runs_short(&self, longest: usize) -> bool {
+    pub fn plan_runs_short(&self, shortest: usize, longest: usize) -> bool {
         self.lookup == Lookup::Idle
             && self.plan.len() < longest / 2
-            && (self.plan.len() < SHORTEST_PLAN / 2 || self.planned_bytes() < 2 * self.pace.window)
+            && (self.plan.len() < shortest / 2 || self.planned_bytes() < 2 * self.pace.window)
     }
 
     /// `extents` are those from `planned_end` on.
     pub fn extend_plan(&mut self, extents: &[Extent], longest: usize) {
         let mut bytes = self.planned_bytes();
         for extent in extents.iter().take(longest.saturating_sub(self.plan.len())) {
-            if self.plan.len() >= SHORTEST_PLAN && bytes >= 3 * self.pace.window {
+            if self.plan.len() >= USUAL_PLAN && bytes >= 3 * self.pace.window {
                 break;
             }
             bytes += extent.bytes;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use weir_cold::{ColdConfig, ReaderId};
 use weir_records::{Offset, PartitionId};
 use weir_tier::{FANOUT, Faults};
@@ -30,6 +30,28 @@ async fn the_partitions_of_one_fetch_share_a_get_in_whatever_order_they_come() {
     join_all(reads).await;
     let stats = stage.cold.stats();
     assert_eq!((stats.gets, stats.get_bytes), (1, stats.served_bytes));
+}
+
+/// Small extents are read many ranges ahead and large ones hardly at all, so neighbours are seldom
+/// wanted at the same moment.
+#[tokio::test(start_paused = true)]
+async fn partitions_of_unlike_sizes_share_gets_though_each_is_read_at_its_own_pace() {
+    let size = |index: u32| (200_000.0 / f64::from(1 + index * 7 % 33).powf(0.8)) as u64;
+    let sizes: Vec<_> = (0..33).map(|index| (partition(1, index), size(index))).collect();
+    let stage = Stage::folded_by(FANOUT, 40, &sizes, ColdConfig::default()).await;
+    let started = Instant::now();
+    let replay = async |&(partition, _): &(PartitionId, u64)| {
+        let (mut offset, end) = (0, stage.history.sealed_end(partition).0);
+        while offset < end {
+            sleep_until(started + Duration::from_millis(40_000 * offset / end)).await;
+            offset =
+                check(partition, offset, &stage.read(0, partition, offset, MIB).await.unwrap());
+        }
+    };
+    join_all(sizes.iter().map(replay)).await;
+    let stats = stage.cold.stats();
+    assert!(stats.gets <= 2 * 40, "{stats:?}");
+    assert!(stats.get_bytes as f64 <= stats.served_bytes as f64 * 1.1, "{stats:?}");
 }
 
 #[tokio::test(start_paused = true)]
