@@ -73,7 +73,8 @@ produces/s of 2.24 records a batch before, 12,079 and 12,002 of 2.23 after.
 - **Short turns** (`sched_setattr`), so that a sender that wakes does not wait out another's turn.
   Readers keep their priority: lowering it would only move the delay into the end-to-end figure.
 - **Connecting before the clock starts.** The first second's tail was thousands of connections being
-  opened while records fell due.
+  opened while records fell due. On three real brokers at 3% of peak, that second's ack p99 went from
+  140 and 84 ms to 24 and 48, and its lag p99 from 41 ms to 3 and 8. What is left is not lag.
 - **Sums are handed in every second,** so each block is held once, not by every thread. In 155 s at a
   tenth of peak with 10 s of retention all 31,009,430 records matched, and memory went from 52 to
   63 MB. That growth is the sums, which end at about 200,000 blocks a reader however long the run.
