@@ -46,8 +46,6 @@ impl Timing {
 
 const MIB: u64 = 1 << 20;
 
-/// What may be on its way to one follower, unacknowledged.
-pub(crate) const WINDOW_BYTES: u64 = 16 * MIB;
 /// What may wait for a follower's disk before it drops appends.
 pub(crate) const FOLLOWER_BACKLOG_BYTES: u64 = 64 * MIB;
 /// What may wait for a leader's disk. It has normally handed over long before.

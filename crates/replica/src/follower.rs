@@ -37,7 +37,7 @@ impl Replica {
     }
 
     pub(crate) fn on_append(&mut self, from: BrokerId, append: Append) {
-        let Append { term, base, commit, stretch: Stretch { after, mut entries } } = append;
+        let Append { term, base, commit, stretch: Stretch { after, mut entries }, .. } = append;
         let (store, committed) = (self.store(), self.store().committed());
         // No leader sends these, and the library would panic on them.
         if (after.index >= committed.index && after.term < committed.term && term >= self.term())

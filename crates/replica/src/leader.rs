@@ -158,7 +158,7 @@ impl Replica {
         leadership.pace = commit;
         for peer in self.followers() {
             self.send_heartbeat(peer);
-            self.resend_if_stuck(peer);
+            self.query_if_stuck(peer);
         }
         self.hand_over_if_stalled();
         self.hand_over_if_full();

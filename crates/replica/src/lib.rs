@@ -36,6 +36,7 @@ mod replication;
 mod space;
 mod store;
 mod trouble;
+mod window;
 mod writes;
 
 pub use config::{ReplicaConfig, Timing};

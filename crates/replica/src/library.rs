@@ -13,10 +13,10 @@ use weir_log::{Change, Entry, EntryKind, Vote};
 use weir_records::{BrokerId, LogIndex, Position, Term};
 
 use crate::Replica;
-use crate::message::{Append, Ballot, Body, Stretch};
+use crate::message::{Ballot, Body, Stretch};
 use crate::store::Store;
 
-/// The window that matters is in bytes, and is kept in `replication`.
+/// The window that matters is in bytes, and is kept in `window`.
 const MAX_APPENDS_IN_FLIGHT: usize = 1024;
 
 /// The library reserves id 0.
@@ -234,9 +234,8 @@ impl Replica {
         for message in std::mem::take(&mut self.raft.msgs) {
             if let Some(to) = broker_of(message.to)
                 && let Some(body) = self.translate(&message, &mut offered)
-                && self.clear_for_sending(to, &body)
             {
-                self.send(to, body);
+                self.book_and_send(to, body);
             }
         }
     }
@@ -261,13 +260,7 @@ impl Replica {
                     }
                     Some(_) => std::mem::take(offered),
                 };
-                let stretch = Stretch { after: position, entries };
-                Body::Append(Append {
-                    term,
-                    base: self.store().base(),
-                    commit: LogIndex(message.commit),
-                    stretch,
-                })
+                self.append_of(term, Stretch { after: position, entries })
             }
             MessageType::MsgAppendResponse if message.reject => {
                 let hint = Position { index: LogIndex(message.reject_hint), ..position };

@@ -42,7 +42,7 @@ impl Replica {
         }
         if next != *present && self.takes_proposals() {
             // The library would commit at once whatever the leader shares with the new voter.
-            ready.into_iter().for_each(|ready| self.reset_progress(ready));
+            ready.into_iter().for_each(|ready| self.start_over_with(ready));
             // If this is refused, a later poll tries again.
             let _ = self.propose_as(EntryKind::Membership, encoding::encode(&next));
         }

@@ -31,7 +31,8 @@ pub struct Message {
     pub(crate) body: Body,
 }
 
-/// Each lane has its own socket, so that votes never queue behind data.
+/// Each lane has its own socket, so that votes never queue behind entries, nor the entries that a
+/// producer waits for behind those that bring a replica up to date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     Control,
@@ -108,6 +109,9 @@ pub(crate) struct Append {
     pub base: LogIndex,
     pub commit: LogIndex,
     pub stretch: Stretch,
+    /// It goes to a follower that is far behind. Only the sender needs to know.
+    #[serde(skip)]
+    pub is_late: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -179,10 +183,11 @@ type Label = (Term, EntryKind, usize);
 impl Message {
     pub fn lane(&self) -> Lane {
         match self.body {
-            Body::Append(_) => Lane::Data,
-            Body::Install { .. } | Body::CopiedCheckpoint(..) | Body::CopiedEntries { .. } => {
-                Lane::Bulk
-            }
+            Body::Append(Append { is_late: false, .. }) => Lane::Data,
+            Body::Append(_)
+            | Body::Install { .. }
+            | Body::CopiedCheckpoint(..)
+            | Body::CopiedEntries { .. } => Lane::Bulk,
             _ => Lane::Control,
         }
     }

@@ -1,9 +1,7 @@
 //! The leader's side of keeping each follower's log up with its own.
 //!
-//! Invariant: what a follower acknowledged counts only while that life of it lasts (I12), and at
-//! most a window of bytes is on its way to it (I5).
+//! Invariant: what a follower acknowledged counts only while that life of it lasts (I12).
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use raft::ProgressState;
@@ -12,11 +10,11 @@ use weir_log::Entry;
 use weir_records::{BrokerId, LogIndex, Moment, Position, Term};
 
 use crate::cache::cost;
-use crate::config::WINDOW_BYTES;
 use crate::library::message;
-use crate::message::{Append, Body};
+use crate::message::{Append, Body, Stretch};
 use crate::reads::Reader;
-use crate::{Replica, Round};
+use crate::window::Window;
+use crate::{Lane, Replica, Round};
 
 /// What a leader knows of one life of one follower, beside the library's `Progress`.
 pub(crate) struct Follower {
@@ -33,11 +31,7 @@ pub(crate) struct Follower {
     pub told: LogIndex,
     /// The earliest that it may be sent the checkpoint again.
     pub install_at: Moment,
-    /// The last index and the size of each unacknowledged append.
-    in_flight: VecDeque<(LogIndex, u64)>,
-    in_flight_bytes: u64,
-    /// Since when it has had something to acknowledge, and has not.
-    owing_since: Moment,
+    window: Window,
 }
 
 impl Follower {
@@ -53,22 +47,8 @@ impl Follower {
             is_leaving: false,
             told: LogIndex(0),
             install_at: now,
-            in_flight: VecDeque::new(),
-            in_flight_bytes: 0,
-            owing_since: now,
+            window: Window::new(now),
         }
-    }
-
-    fn land(&mut self, through: LogIndex, now: Moment) {
-        while let Some((_, bytes)) = self.in_flight.pop_front_if(|(last, _)| *last <= through) {
-            self.in_flight_bytes -= bytes;
-            self.owing_since = now;
-        }
-    }
-
-    fn write_off(&mut self) {
-        self.in_flight.clear();
-        self.in_flight_bytes = 0;
     }
 }
 
@@ -129,6 +109,12 @@ impl Replica {
         self.send_heartbeat(peer);
     }
 
+    /// Takes it that the peer holds nothing, until it says otherwise.
+    pub(crate) fn start_over_with(&mut self, peer: BrokerId) {
+        self.reset_progress(peer);
+        self.follower_mut(peer).into_iter().for_each(|follower| follower.window.write_off());
+    }
+
     /// Sends every live follower as much as its window allows.
     pub(crate) fn replicate(&mut self) {
         let last = self.store().last.index;
@@ -153,40 +139,53 @@ impl Replica {
     }
 
     fn next_to_send(&self, peer: BrokerId) -> Option<LogIndex> {
-        let (follower, progress) = (self.follower(peer)?, self.progress(peer)?);
+        let (window, progress) = (&self.follower(peer)?.window, self.progress(peer)?);
         let next = LogIndex(progress.next_idx);
-        let is_open = follower.in_flight_bytes < WINDOW_BYTES && !progress.is_paused();
+        let has_room = match progress.state {
+            ProgressState::Replicate => window.has_room_on(self.lane_for(next)),
+            // The library would repeat its probe, entries and all, at every answer to a heartbeat.
+            ProgressState::Probe | ProgressState::Snapshot => window.is_empty(),
+        };
+        let is_open = has_room && !progress.is_paused();
         (is_open && self.is_live(peer) && !self.is_withheld(peer)).then_some(next)
     }
 
-    /// Books a message that the library wants sent, or holds it back as if it had been lost.
-    pub(crate) fn clear_for_sending(&mut self, peer: BrokerId, body: &Body) -> bool {
+    /// No producer waits for an entry that was committed a beat ago.
+    fn lane_for(&self, index: LogIndex) -> Lane {
+        let is_late = self.leadership.as_ref().is_some_and(|leadership| index <= leadership.pace);
+        if is_late { Lane::Bulk } else { Lane::Data }
+    }
+
+    pub(crate) fn append_of(&self, term: Term, stretch: Stretch) -> Body {
+        let (base, commit) = (self.store().base(), self.store().commit);
+        Body::Append(Append { term, base, commit, stretch, is_late: false })
+    }
+
+    /// A message for a withheld follower is dropped, as if it had been lost.
+    pub(crate) fn book_and_send(&mut self, peer: BrokerId, mut body: Body) {
         let (now, timing) = (self.now, self.config.timing);
-        match body {
-            Body::Append(Append { commit, stretch, .. }) => {
-                let last = stretch.last().index;
-                let is_pipelined = self.state_of(peer) == Some(ProgressState::Replicate);
-                let is_withheld = self.is_withheld(peer);
-                let Some(follower) = self.follower_mut(peer) else { return false };
+        match &mut body {
+            Body::Append(Append { commit, stretch, is_late, .. }) => {
+                let (last, lane) =
+                    (stretch.last().index, self.lane_for(stretch.after.index.next()));
+                let Some(follower) = self.follower_mut(peer) else { return };
                 follower.told = follower.told.max(last.min(*commit));
-                if is_pipelined && !stretch.entries.is_empty() {
-                    if follower.in_flight.is_empty() {
-                        follower.owing_since = now;
-                    }
-                    let bytes = stretch.entries.iter().map(cost).sum();
-                    follower.in_flight.push_back((last, bytes));
-                    follower.in_flight_bytes += bytes;
+                if !stretch.entries.is_empty() {
+                    follower.window.book(now, lane, last, stretch.entries.iter().map(cost).sum());
                 }
-                !is_withheld
+                *is_late = follower.window.lane() == Lane::Bulk;
+                if self.is_withheld(peer) {
+                    return;
+                }
             }
             Body::Install { .. } => {
-                let Some(follower) = self.follower_mut(peer) else { return false };
-                follower.write_off();
+                let Some(follower) = self.follower_mut(peer) else { return };
+                follower.window.write_off();
                 follower.install_at = now + timing.election_max * 2;
-                true
             }
-            _ => true,
+            _ => {}
         }
+        self.send(peer, body);
     }
 
     pub(crate) fn on_appended(&mut self, from: BrokerId, term: Term, through: LogIndex) {
@@ -214,7 +213,15 @@ impl Replica {
         let mut mismatch = message(MessageType::MsgAppendResponse, from, term);
         (mismatch.reject, mismatch.index) = (true, after.0);
         (mismatch.log_term, mismatch.reject_hint) = (hint.term.0, hint.index.0);
+        let before = self.progress(from).map(|progress| (progress.state, progress.next_idx));
         self.step(mismatch, Vec::new());
+        let has_gone_back = before != self.progress(from).map(|it| (it.state, it.next_idx));
+        if self.leading() == Some(term)
+            && let Some(Follower { window, .. }) = self.follower_mut(from)
+            && (has_gone_back || window.is_lost_without(after))
+        {
+            window.write_off();
+        }
         self.take_stock(from, term);
     }
 
@@ -226,37 +233,35 @@ impl Replica {
         let Some(progress) = self.progress_mut(peer) else { return };
         // A delayed mismatch can send the library back over what has been acknowledged since.
         progress.next_idx = progress.next_idx.max(progress.matched + 1);
-        let is_pipelined = progress.state == ProgressState::Replicate;
         let Some(follower) = self.follower_mut(peer) else { return };
         follower.heard_at = Some(now);
         follower.kept_up_at = keeps_up.then_some(now).or(follower.kept_up_at);
-        follower.land(matched, now);
-        if !is_pipelined {
-            follower.write_off();
-        }
+        follower.window.land(now, matched);
     }
 
-    /// A lost append usually shows as a mismatch at the next. This is for when no next can go.
-    pub(crate) fn resend_if_stuck(&mut self, peer: BrokerId) {
-        let Some(follower) = self.follower(peer) else { return };
-        let is_stuck = match self.state_of(peer) {
-            Some(ProgressState::Snapshot) => self.now >= follower.install_at,
-            _ => {
-                // One that is only waiting for its disk has lost nothing.
-                let disk_lag = follower.disk_lag.min(self.config.timing.election_max * 2);
-                let patience = self.config.timing.heartbeat * 3 + disk_lag;
-                !follower.in_flight.is_empty() && self.now - follower.owing_since > patience
-            }
-        };
-        if is_stuck {
-            self.resend(peer);
+    /// A lost append usually shows as a mismatch at the next. When no next can go, an empty one
+    /// follows the others down their lane, and asks whether the last of them has arrived.
+    pub(crate) fn query_if_stuck(&mut self, peer: BrokerId) {
+        let (now, patience) = (self.now, self.config.timing.heartbeat);
+        let is_installing = self.state_of(peer) == Some(ProgressState::Snapshot);
+        let is_live = self.is_live(peer);
+        let Some(follower) = self.follower_mut(peer).filter(|_| is_live) else { return };
+        if is_installing && now >= follower.install_at {
+            return self.resend(peer);
         }
+        let Some(index) = follower.window.query(now, patience) else { return };
+        let Some(term) = self.store().term_at(index) else {
+            // They have been sealed meanwhile, so the checkpoint takes their place.
+            return self.resend(peer);
+        };
+        let stretch = Stretch { after: Position { term, index }, entries: Vec::new() };
+        self.book_and_send(peer, self.append_of(self.term(), stretch));
     }
 
     /// Takes whatever is on its way to the peer for lost.
     pub(crate) fn resend(&mut self, peer: BrokerId) {
         let Some(follower) = self.follower_mut(peer) else { return };
-        follower.write_off();
+        follower.window.write_off();
         if let Some(progress) = self.progress_mut(peer)
             && progress.state != ProgressState::Probe
         {

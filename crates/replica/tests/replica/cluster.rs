@@ -14,6 +14,7 @@ use weir_replica::{Effect, Lane, Message, ReadId, Replica, ReplicaConfig, Round,
 
 use crate::disk::Disk;
 use crate::ledger::{Ledger, Machine};
+use crate::uplink::Uplink;
 
 pub const QUOTA: u64 = 64 << 10;
 pub const A: usize = 0;
@@ -38,6 +39,8 @@ pub struct Broker {
     pub machine: Machine,
     pub paused_until: u64,
     pub stalled_until: u64,
+    /// Without one, its link is as fast as it likes.
+    pub uplink: Option<Uplink>,
     writes: VecDeque<(u64, WriteId, Change)>,
     reads: VecDeque<(ReadId, LogIndex, LogIndex, usize)>,
     inbox: VecDeque<(usize, Bytes)>,
@@ -71,8 +74,8 @@ pub struct Cluster {
     /// One-way links that lose everything.
     pub cuts: BTreeSet<(usize, usize)>,
     pub lost_lane: Option<Lane>,
-    /// A broker that gets nothing on one lane.
-    pub starved: Option<(usize, Lane)>,
+    /// A broker that gets no entries, on any lane.
+    pub starved: Option<usize>,
     /// Set this to collect every frame that is sent.
     pub tapped: Option<Vec<(usize, usize, Bytes)>>,
     pub ledger: Ledger,
@@ -84,8 +87,12 @@ pub struct Cluster {
 impl Cluster {
     /// Seeds a log on `voters`, and starts the other brokers with empty disks.
     pub fn new(seed: u64, brokers: usize, voters: &[usize]) -> Self {
+        Self::with_quota(seed, brokers, voters, QUOTA)
+    }
+
+    pub fn with_quota(seed: u64, brokers: usize, voters: &[usize], quota: u64) -> Self {
         let mut cluster = Self {
-            brokers: (0..brokers).map(|_| Broker { quota: QUOTA, ..Broker::default() }).collect(),
+            brokers: (0..brokers).map(|_| Broker { quota, ..Broker::default() }).collect(),
             rng: StdRng::seed_from_u64(seed),
             millis: 0,
             weather: Weather::default(),
@@ -258,6 +265,12 @@ impl Cluster {
                     self.deliver(from, to, frame);
                 }
             }
+            for from in 0..self.brokers.len() {
+                let carried = self.brokers[from].uplink.as_mut().map(Uplink::carry);
+                for (to, frame) in carried.unwrap_or_default() {
+                    self.network.entry(self.millis + 1).or_default().push((from, to, frame));
+                }
+            }
             (0..self.brokers.len()).for_each(|broker| self.turn(broker));
         }
     }
@@ -324,9 +337,12 @@ impl Cluster {
         self.tapped.iter_mut().for_each(|tapped| tapped.push((from, to, frame.clone())));
         let is_lost = self.cuts.contains(&(from, to))
             || self.lost_lane == Some(message.lane())
-            || self.starved == Some((to, message.lane()));
+            || (self.starved == Some(to) && message.lane() != Lane::Control);
         if is_lost || self.rng.random_bool(self.weather.drop) {
             return;
+        }
+        if let Some(uplink) = &mut self.brokers[from].uplink {
+            return uplink.send(to, message.lane(), frame);
         }
         for _ in 0..=u8::from(self.rng.random_bool(self.weather.duplicate)) {
             let most = if self.rng.random_bool(self.weather.delay) {

@@ -1,5 +1,6 @@
 //! Several replicas of one log over a faulty network and faulty disks, all from a seed.
 
+mod catching_up;
 mod chaos;
 mod cluster;
 mod coming_back;
@@ -10,3 +11,4 @@ mod ledger;
 mod members;
 mod promotion;
 mod room;
+mod uplink;

@@ -1,8 +1,6 @@
 //! A replica that has lost its disk asks only the voters that its peers know of. So nothing may be
 //! decided with a new voter's help before the old ones know of it. The model found these ways in.
 
-use weir_replica::Lane;
-
 use crate::cluster::{A, B, C, Cluster, membership};
 use crate::disk::Disk;
 
@@ -11,7 +9,7 @@ fn with_a_starved_voter() -> Cluster {
     let mut cluster = Cluster::new(1, 3, &[A, B]);
     cluster.want(membership(&[A, B], &[C]));
     cluster.run(500);
-    cluster.starved = Some((B, Lane::Data));
+    cluster.starved = Some(B);
     cluster
 }
 
