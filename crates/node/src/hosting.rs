@@ -201,7 +201,7 @@ fn ready_preferred_leader(cx: &Context, host: &Host) -> Option<BrokerId> {
     let preferred = *cx.catalog.shards().get(&host.id)?.replicas.first()?;
     let is_ready = preferred != cx.config.me
         && cx.directory.is_ready(preferred)
-        && host.replica.in_sync(cx.now).contains(&preferred);
+        && host.replica.is_fit_to_lead(preferred, cx.now);
     is_ready.then_some(preferred)
 }
 

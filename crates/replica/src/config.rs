@@ -42,6 +42,11 @@ impl Timing {
     pub(crate) fn round_trip(&self) -> Duration {
         self.heartbeat / 5
     }
+
+    /// Ample for a write to a healthy disk.
+    pub(crate) fn quick_write(&self) -> Duration {
+        self.stall / 8
+    }
 }
 
 const MIB: u64 = 1 << 20;

@@ -96,6 +96,16 @@ impl Replica {
         voters.filter(|voter| leadership.followers.get(voter).is_none_or(keeps_up)).collect()
     }
 
+    /// Whether a hand-over to this voter would be brief, and last: it is no more than a moment behind,
+    /// and its disk is not much slower than ours.
+    pub fn is_fit_to_lead(&self, voter: BrokerId, now: Moment) -> bool {
+        let timing = self.config.timing;
+        let Some(follower) = self.follower(voter) else { return false };
+        self.heirs().any(|heir| heir == voter)
+            && follower.kept_up_at.is_some_and(|at| now - at <= timing.heartbeat * 2)
+            && follower.disk_lag < timing.quick_write() + self.writes.lag(now) * 2
+    }
+
     pub(crate) fn start_leading(&mut self, first: LogIndex) {
         self.leadership = Some(Leadership {
             since: self.now,
@@ -167,10 +177,11 @@ impl Replica {
     fn hand_over_if_stalled(&mut self) {
         // Only to a follower whose disk is quick. When all are slow, as under overload, moving gains
         // nothing, and the new leader must read a range back through the same slow disk.
-        let stall = self.config.timing.stall;
-        if self.writes.delay(self.now) >= stall {
-            let is_quick =
-                |&voter: &_| self.follower(voter).is_some_and(|f| f.disk_lag < stall / 8);
+        let timing = self.config.timing;
+        if self.writes.delay(self.now) >= timing.stall {
+            let is_quick = |&voter: &_| {
+                self.follower(voter).is_some_and(|f| f.disk_lag < timing.quick_write())
+            };
             let best = self.heirs().filter(is_quick).max_by_key(|&voter| self.matched(voter));
             if best.is_some_and(|voter| self.matched(voter) > self.writes.persisted) {
                 self.hand_over(best);

@@ -16,6 +16,8 @@ use crate::{Effect, Replica, WriteId};
 
 /// Behind a stalled disk, further messages are dropped. Peers ask again.
 const MAX_HELD: usize = 8192;
+/// Or one slow write would be held against the replica of an idle log for ever.
+const LAG_IS_REMEMBERED_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Writes {
@@ -27,6 +29,7 @@ pub(crate) struct Writes {
     /// The disk holds the log's entries this far.
     pub persisted: LogIndex,
     last_took: Duration,
+    last_ended: Moment,
     pub vote: Vote,
     /// The latest write without which this replica may say nothing.
     gate: WriteId,
@@ -55,7 +58,8 @@ impl Writes {
 
     /// How long a write takes these days.
     pub fn lag(&self, now: Moment) -> Duration {
-        self.delay(now).max(self.last_took)
+        let is_recent = now - self.last_ended < LAG_IS_REMEMBERED_FOR;
+        self.delay(now).max(self.last_took * u32::from(is_recent))
     }
 
     pub fn is_vote_durable(&self) -> bool {
@@ -83,7 +87,7 @@ impl Replica {
             writes.durable = write.id;
             writes.backlog -= write.bytes;
             writes.persisted = write.reaches;
-            writes.last_took = now - write.since;
+            (writes.last_took, writes.last_ended) = (now - write.since, now);
             if write.id == writes.gate {
                 self.election.allow_for_slow_disks(&self.config.timing, now, writes.last_took);
             }

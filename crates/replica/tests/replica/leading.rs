@@ -105,6 +105,24 @@ fn a_leader_with_a_stalled_disk_goes_on_committing_and_then_hands_over() {
 }
 
 #[test]
+fn a_voter_that_keeps_up_on_a_slow_disk_is_not_fit_to_lead_until_that_is_past() {
+    let mut cluster = Cluster::of_three();
+    let is_fit = |cluster: &mut Cluster, voter| {
+        let now = cluster.now();
+        cluster.replica(A).is_fit_to_lead(id(voter), now)
+    };
+    cluster.commit(10);
+    cluster.run(500);
+    cluster.brokers[B].stalled_until = cluster.millis + 300;
+    cluster.commit(10);
+    cluster.run(370);
+    let now = cluster.now();
+    assert!(cluster.replica(A).in_sync(now).contains(&id(B)));
+    assert!(!is_fit(&mut cluster, B) && is_fit(&mut cluster, C));
+    cluster.run_until(3000, |cluster| is_fit(cluster, B));
+}
+
+#[test]
 fn a_dead_silent_or_stalled_follower_delays_no_commit() {
     let harms: [fn(&mut Cluster); 3] = [
         |cluster| cluster.kill(B),
