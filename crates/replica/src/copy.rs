@@ -120,8 +120,8 @@ impl Replica {
             self.send(from, Body::CopiedCheckpoint(asked.nonce, checkpoint));
         } else if self.can_serve(&asked) {
             self.copiers.insert(from, asked);
-            let next = asked.after.index.next();
-            if let Some(entries) = self.load(Reader::Copier(from), next, asked.target.index) {
+            let wanted = asked.after.index.next()..=asked.target.index;
+            if let Some(entries) = self.load(Reader::Copier(from), wanted, u64::MAX) {
                 self.serve_entries(from, entries);
             }
         } else {

@@ -62,11 +62,12 @@ impl Replica {
         kind: EntryKind,
         data: Bytes,
     ) -> Result<Position, NotLeader> {
-        if !self.takes_proposals()
-            || footprint(data.len()) > self.store().space.room_for_proposals()
-        {
+        let bytes = footprint(data.len());
+        if !self.takes_proposals() || bytes > self.store().space.room_for_proposals() {
             return Err(NotLeader);
         }
+        let followers = self.leadership.iter_mut().flat_map(|it| it.followers.values_mut());
+        followers.for_each(|follower| follower.window.log_grew(bytes));
         let position = self.originate(kind, data);
         self.confirmation.ride_on(position.index);
         self.is_stirred = true;
@@ -170,6 +171,7 @@ impl Replica {
             self.send_heartbeat(peer);
             self.query_if_stuck(peer);
         }
+        self.hurry_needed_laggards();
         self.hand_over_if_stalled();
         self.hand_over_if_full();
     }

@@ -2,6 +2,7 @@
 //! longer in memory. Each reader has at most one bounded read under way.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use weir_log::{Entry, ReadError};
 use weir_records::{BrokerId, LogIndex, Moment};
@@ -57,10 +58,11 @@ impl Replica {
     pub(crate) fn load(
         &mut self,
         reader: Reader,
-        from: LogIndex,
-        through: LogIndex,
+        wanted: RangeInclusive<LogIndex>,
+        max_bytes: u64,
     ) -> Option<Vec<Entry>> {
-        let max_bytes = self.config.piece_bytes();
+        let (from, through) = wanted.into_inner();
+        let max_bytes = max_bytes.min(self.config.piece_bytes());
         if let Some(entries) = self.store().cache.piece(from, through, max_bytes) {
             return Some(entries);
         }
@@ -83,7 +85,7 @@ impl Replica {
         while self.applied < self.store().commit {
             let next = self.applied.next();
             let Some(entry) = self.store().cache.get(next).cloned() else {
-                self.load(Reader::StateMachine, next, self.store().commit);
+                self.load(Reader::StateMachine, next..=self.store().commit, u64::MAX);
                 return;
             };
             self.apply(entry);

@@ -31,7 +31,7 @@ pub(crate) struct Follower {
     pub told: LogIndex,
     /// The earliest that it may be sent the checkpoint again.
     pub install_at: Moment,
-    window: Window,
+    pub window: Window,
 }
 
 impl Follower {
@@ -124,7 +124,11 @@ impl Replica {
                     self.offer(peer, Vec::new());
                     break;
                 }
-                let Some(entries) = self.load(Reader::Follower(peer), next, last) else { break };
+                let lane = self.lane_for(next);
+                let most = self.follower(peer).map_or(0, |it| it.window.piece_bytes_on(lane));
+                let Some(entries) = self.load(Reader::Follower(peer), next..=last, most) else {
+                    break;
+                };
                 self.offer(peer, entries);
             }
         }
@@ -148,6 +152,22 @@ impl Replica {
         };
         let is_open = has_room && !progress.is_paused();
         (is_open && self.is_live(peer) && !self.is_withheld(peer)).then_some(next)
+    }
+
+    /// When no majority can do without a laggard, pacing it would only keep the producers waiting.
+    pub(crate) fn hurry_needed_laggards(&mut self) {
+        let timing = self.config.timing;
+        let is_prompt = |it: &Follower| {
+            let is_heard = it.heard_at.is_some_and(|at| self.now - at < timing.heartbeat * 2);
+            is_heard && it.window.lane() == Lane::Data && it.disk_lag < timing.stall
+        };
+        let (prompt, others): (Vec<_>, Vec<_>) =
+            self.live_voters().partition(|&voter| self.follower(voter).is_some_and(is_prompt));
+        if prompt.len() < self.store().membership().voters.len() / 2 {
+            for voter in others {
+                self.follower_mut(voter).into_iter().for_each(|it| it.window.hurry());
+            }
+        }
     }
 
     /// No producer waits for an entry that was committed a beat ago.

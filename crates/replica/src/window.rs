@@ -3,6 +3,9 @@
 //! Invariant: they are bounded in bytes (I5), and all on one lane, so none overtakes another. They
 //! are written off only on evidence of loss, never because they are slow: a slow link that is sent
 //! everything twice only gets slower.
+//!
+//! A follower that is far behind is paced, or it would take from the producers whatever share of the
+//! links and disks it could get. It has a small piece on its way, and more only as the log grows.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,15 +15,19 @@ use weir_records::{LogIndex, Moment};
 use crate::Lane;
 
 /// Rides out a slow write at the follower.
-const LIVE_BYTES: u64 = 16 << 20;
-/// A laggard's window is always full, and the writes of its broker's other logs wait behind it.
-const LATE_BYTES: u64 = 4 << 20;
+const WINDOW_BYTES: u64 = 16 << 20;
+/// Little enough for a switch's queue to hold beside the live traffic.
+const SMALL_PIECE_BYTES: u64 = 256 << 10;
+/// A laggard may be sent entries this many times as fast as the log grows, so it always gains.
+const CATCH_UP_FACTOR: u64 = 2;
 
 pub(crate) struct Window {
     /// The last index and the size of each unacknowledged append.
     appends: VecDeque<(LogIndex, u64)>,
     bytes: u64,
     lane: Lane,
+    /// What a laggard may be sent without waiting for it to acknowledge the rest.
+    allowance: u64,
     /// Since when the follower has had something to acknowledge, and has not.
     owing_since: Moment,
     /// The follower has been asked whether these appends reached it.
@@ -29,8 +36,8 @@ pub(crate) struct Window {
 
 impl Window {
     pub fn new(now: Moment) -> Self {
-        let appends = VecDeque::new();
-        Self { appends, bytes: 0, lane: Lane::Data, owing_since: now, is_queried: false }
+        let (appends, bytes, allowance) = Default::default();
+        Self { appends, bytes, allowance, lane: Lane::Data, owing_since: now, is_queried: false }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -42,8 +49,26 @@ impl Window {
     }
 
     pub fn has_room_on(&self, lane: Lane) -> bool {
-        let most = if lane == Lane::Bulk { LATE_BYTES } else { LIVE_BYTES };
-        self.is_empty() || (lane == self.lane && self.bytes < most)
+        let is_allowed = lane == Lane::Data || self.allowance >= SMALL_PIECE_BYTES;
+        self.is_empty() || (lane == self.lane && self.bytes < WINDOW_BYTES && is_allowed)
+    }
+
+    /// The most that the next append may hold.
+    pub fn piece_bytes_on(&self, lane: Lane) -> u64 {
+        if lane == Lane::Data { WINDOW_BYTES } else { self.allowance.max(SMALL_PIECE_BYTES) }
+    }
+
+    pub fn log_grew(&mut self, bytes: u64) {
+        self.allow(bytes * CATCH_UP_FACTOR);
+    }
+
+    pub fn hurry(&mut self) {
+        self.allow(WINDOW_BYTES);
+    }
+
+    fn allow(&mut self, bytes: u64) {
+        let most = if self.lane == Lane::Bulk { WINDOW_BYTES / 2 } else { 0 };
+        self.allowance = most.min(self.allowance + bytes);
     }
 
     pub fn book(&mut self, now: Moment, lane: Lane, last: LogIndex, bytes: u64) {
@@ -52,6 +77,7 @@ impl Window {
         }
         self.appends.push_back((last, bytes));
         self.bytes += bytes;
+        self.allowance = self.allowance.saturating_sub(bytes);
     }
 
     pub fn land(&mut self, now: Moment, through: LogIndex) {

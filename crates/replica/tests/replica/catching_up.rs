@@ -35,15 +35,17 @@ fn sent_to(cluster: &Cluster, peer: usize) -> usize {
     uplink(cluster).accepted(peer, Lane::Data) + uplink(cluster).accepted(peer, Lane::Bulk)
 }
 
-/// The spare 6 MB/s carry the backlog in 5 s.
+/// It gains at least 4 MB/s, which is the backlog in 7.5 s.
 #[track_caller]
 fn expect_to_catch_up_under_load(mut cluster: Cluster, laggard: usize) {
     let mut entries = BACKLOG_ENTRIES;
-    for _ in 0..6000 / ENTRY_EVERY_MS {
+    for _ in 0..8000 / ENTRY_EVERY_MS {
         load(&mut cluster, ENTRY_EVERY_MS);
         entries += 1;
         let queued = uplink(&cluster).queued(laggard, Lane::Data);
         assert!(queued < 1 << 20, "other logs' entries would wait behind {queued} bytes");
+        let queued = uplink(&cluster).queued(laggard, Lane::Bulk);
+        assert!(queued < 1 << 20, "it floods the link with {queued} bytes");
     }
     let (sent, needed) = (sent_to(&cluster, laggard), entries * ENTRY_BYTES);
     assert!(sent < needed + needed / 100, "{sent} bytes were sent, for a log of {needed}");
@@ -67,6 +69,17 @@ fn a_voter_that_is_back_catches_up_under_load_and_is_sent_each_entry_once() {
     let mut cluster = with_a_backlog();
     cluster.start(C);
     expect_to_catch_up_under_load(cluster, C);
+}
+
+#[test]
+fn a_laggard_that_the_commits_wait_for_gets_the_whole_link() {
+    let mut cluster = with_a_backlog();
+    cluster.brokers[A].uplink = Some(Uplink::new(200_000));
+    cluster.start(C);
+    cluster.run(20);
+    cluster.kill(B);
+    let x = cluster.propose(A, 10).unwrap();
+    cluster.run_until(400, |cluster| cluster.has_applied(A, x));
 }
 
 #[test]
