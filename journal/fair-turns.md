@@ -26,7 +26,10 @@ time from intake to commit, so what is committed while one batch waits.
 | four | off | 9.4, 9.6, 10.2, 10.1 | 30, 20, 30, 75 | 50, 30, 50, 50 | 145, 213, 145, 91 |
 | | on | 0.7, 0.6, 0.7, 0.9 | 0.1 | 5, 4, 7.5, 30 | 83, 88, 65, 26 |
 
-**The price** is that heavy producers get 1 MiB for each commit's round trip, and 256 KiB each, which halved this flood. So they are held only while the broker has
+Five more rounds had a few quieter moments. In the runs whose lag was under 4 ms, the others' ack p99 was 9.2 ms with no flood, 12.9 beside one connection (260 MB/s),
+20 beside four (165 MB/s), and 96 beside four with no turnstile (604 MB/s).
+
+**The price** is that heavy producers get 1 MiB for each commit's round trip, and 256 KiB each, which left this flood a quarter to a half of its rate. So they are held only while the broker has
 had a light producer in the last second. Bytes that go unanswered for 100 ms stop counting, or one stuck shard would stop the heavy producers of all the others.
 
 **What went wrong.** Every heavy producer begins as a light one. At first a lone flood protected itself from itself, which a test of the memory budget caught.
