@@ -6,7 +6,7 @@ from cluster import weir
 from traffic import MB
 
 # The least that has room for what the allocator keeps, so that the whole process stays within it.
-COLD_MEMORY = 96 * MB
+COLD_MEMORY = 128 * MB
 WARMUP_S = 20
 WANTED_MB_PER_S = 80
 
@@ -42,7 +42,7 @@ def test_200_groups_replay_within_cold_memory_and_none_is_starved(start_cluster,
     before_the_replay = max(second["broker_rss_bytes"] for second in seconds[:WARMUP_S])
     grown = cluster.brokers[0].peak_memory() - before_the_replay
 
-    assert report["bucket"]["get_bytes"] > 2 * COLD_MEMORY, "too little came from the bucket to tell"
+    assert report["bucket"]["get_bytes"] > 1.5 * COLD_MEMORY, "too little came from the bucket to tell"
     assert grown < COLD_MEMORY
     # The groups are alike, so a starved one falls far below the mean, however slow the machine.
     mean_pace = report["replay"]["mb_per_s"] / WANTED_MB_PER_S

@@ -78,7 +78,7 @@ pub struct Seal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Cold {
-    /// All the memory of cold reads, cache included. Below 96MB they may take up to 70 MB all the same.
+    /// All the memory of cold reads, cache included. Below 128MB the process may grow by up to 35 MB more.
     pub memory: ByteSize,
     /// The most that cold reads may download in a second.
     pub bandwidth: Option<ByteSize>,
