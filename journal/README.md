@@ -27,10 +27,12 @@ options were measured and which only reasoned about. Entries tell what was true 
 
 - [Big ranges](big-ranges.md): write once, and never compact.
 - [The object format](object-format.md): checksums live in the index.
+- [Who shares an object](sharing-objects.md): a deleted topic that never left, and what it costs to let it.
 - [The tiered index](tiered-index.md): billions of extents, three reads away.
 - [Cold reads](cold-reads.md): 200 readers in 1 GiB.
 - [The archive](archive.md): the catalog's log in the bucket, and how to prune it.
 - [Deletion by proof](deletion-by-proof.md): only what an archived catalog shows to be dead.
+- [Exact retention](exact-retention.md): one extent read for each start, within a ration.
 - [Restore](restore.md): skipping what the archive never heard of.
 
 ## Clients

@@ -29,3 +29,4 @@ is about 18 times a shard's ingest; a backlog needs 3. Real S3 was not tried.
 - A quiet partition still gets a small piece in every range. It is cheap to read only along with its neighbours.
 - An object goes when its last extent does. Retention classes keep short and long retention apart, but the records
   of a deleted topic stay in the bucket, unreachable, until their neighbours of the same class expire.
+  ([Later mended](sharing-objects.md), for about five times the PUTs.)

@@ -53,5 +53,12 @@ keeps a read buffer of up to 408 KiB, and has no setting for it. Connections are
 MiB, or 29 with the eager allocator; the replay slowed from 78 MB/s to 71. From 256 MiB up all 128 run.
 The allocator's delay was left alone, since the whole broker shares it.
 
+**The allocator, again.** We first took its share for a fixed 40 MB and a sixteenth, and took that off. That held at
+96 MB, but the process grew by 422 MB at 400 and by 1,141 at 1,074: the share is in proportion. The reader now gets three fifths
+of what the connections leave. The broker then grew by 47, 87, 105, 144, 294 and 771 MB at 32, 96, 128, 192, 400 and 1,074.
+The price is cache: 200 paced readers took 800 GETs per GB instead of 750, at the same pace. Two ways to keep that memory were
+reasoned about and not built. A mapping for each block would fault in every page, and interrupt the other threads at each
+unmapping. One slab, carved by the reader, could be so broken up by pinned blocks that the first in line waits for seconds.
+
 **Left as it is.** A joined block is freed only when all its extents have been served. Eviction is
 O(log n), not constant. Pages of the index are outside the bandwidth cap.

@@ -1,0 +1,23 @@
+# Exact retention
+
+**Problem.** The index knows only extents, so retention stopped at an extent's edge: up to 1 MiB early. For a quiet partition
+that can be a minute of records, or all that was ever written to it.
+
+**Options** (reasoned about; the last was built):
+1. A row in the index for each batch. Peak has 1.5 million batches a second.
+2. Read the extent that the start falls in, whenever a start moves. With short retention all 4,000 move on every turn:
+   400 GETs and 270 MB a second, about what is uploaded.
+3. The same, but rationed, and after the start has been worked out to the extent. Deletion needs only that, so it never waits.
+
+The ration is 8 MiB a second, with each read counted as 256 KiB or more. At 90 days it needs half a GET a second.
+
+**What the first sketch missed.** An extent carried only its highest timestamp, which cannot say that *none* of it has expired.
+Every new keeper would have read an extent of every partition, 2.7 GB at peak, to learn nothing. Extents now carry their first
+timestamp too. That took a new format number, and with the added objects it took the largest catalog from 33 MB to 40 encoded,
+and from 58 to 68 in memory. The timestamp comes from a batch's header, which nothing checks. It only decides whether to look,
+so a producer that lies makes its own records stay a little longer.
+
+Since the extent is in hand, time is exact to the record, as DeleteRecords is. Size is exact to the batch, because a record in a
+compressed batch has no size of its own.
+
+**Checked** against a search of every record, for 8,000 random pairs of limits and starts, half of them with timestamps out of order.
