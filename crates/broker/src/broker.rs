@@ -18,12 +18,11 @@ use weir_wire::WireConfig;
 
 use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
-use crate::logs::{self, Logs};
 use crate::nap::Nap;
 use crate::node_thread::{NodeHandle, NodeThread, Outlets};
 use crate::peers::{Peers, Trust};
 use crate::security::{self, ClientTls};
-use crate::{Settings, admin, clients, founding, keeper, observe, threads, troubles};
+use crate::{Settings, admin, clients, founding, keeper, log_thread, observe, threads, troubles};
 
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(1);
 /// After handing over, so that clients are told where to go instead of finding a closed socket.
@@ -42,8 +41,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let entered = background.enter();
 
     let (me, life) = (BrokerId(settings.id), Life(rand::random()));
-    let (log, mut recovered) = founding::open_log(settings, life)?;
-    let shard_logs = logs::recover(settings, life, &mut recovered)?;
+    let (log, recovered) = founding::open_log(settings, life)?;
     let kafka = bind(settings.kafka_address(), "kafka")?;
     let peer_listener = bind(settings.peer_address(), "peer")?.listen(1024)?.into_std()?;
     let admin_listener = bind(settings.admin_address(), "admin")?.listen(128)?;
@@ -87,7 +85,8 @@ pub fn run(settings: &Settings) -> Result<()> {
     let outlets = Outlets {
         views,
         desks,
-        logs: Logs::start(settings, life, handle.clone(), log, shard_logs)?,
+        reader: log.reader(),
+        log: log_thread::spawn(log, handle.clone())?,
         bucket: bucket.clone(),
         background: background.handle().clone(),
     };

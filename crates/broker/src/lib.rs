@@ -21,7 +21,6 @@ mod desk;
 mod founding;
 mod keeper;
 mod log_thread;
-mod logs;
 mod mailbox;
 mod nap;
 mod node_thread;

@@ -8,17 +8,15 @@ use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 
 use weir_log::{Log, LogError};
 use weir_node::{Event, Flush};
-use weir_records::LogId;
 
 use crate::node_thread::NodeHandle;
 use crate::threads;
 
-/// `only` names the one replica that writes to `log`, unless they all do.
-pub(crate) fn spawn(log: Log, only: Option<LogId>, node: NodeHandle) -> io::Result<Sender<Flush>> {
+pub(crate) fn spawn(log: Log, node: NodeHandle) -> io::Result<Sender<Flush>> {
     let (sender, flushes) = mpsc::channel();
     std::thread::Builder::new().name("log".into()).spawn(move || {
         threads::ask_for_short_turns();
-        if let Err(error) = run(log, only, &flushes, &node) {
+        if let Err(error) = run(log, &flushes, &node) {
             // After a failed fsync nobody knows what the disk holds, so nothing more may be said.
             tracing::error!("{error}");
             std::process::exit(1);
@@ -27,12 +25,7 @@ pub(crate) fn spawn(log: Log, only: Option<LogId>, node: NodeHandle) -> io::Resu
     Ok(sender)
 }
 
-fn run(
-    mut log: Log,
-    only: Option<LogId>,
-    flushes: &Receiver<Flush>,
-    node: &NodeHandle,
-) -> Result<(), LogError> {
+fn run(mut log: Log, flushes: &Receiver<Flush>, node: &NodeHandle) -> Result<(), LogError> {
     loop {
         let first =
             if log.tidy()? { flushes.try_recv() } else { flushes.recv().map_err(From::from) };
@@ -46,6 +39,6 @@ fn run(
             all.changes.extend(flush.changes);
         }
         log.write(&all.changes)?;
-        node.tell(only.map_or(Event::Flushed(all.id), |log| Event::LogFlushed(log, all.id)));
+        node.tell(Event::Flushed(all.id));
     }
 }

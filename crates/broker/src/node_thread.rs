@@ -1,18 +1,18 @@
 //! The thread that turns the node: take the events, poll, do what the outbox says, sleep.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
-use weir_node::{Event, Node, Outbox, Reply, Request, Sample, View};
+use weir_log::LogReader;
+use weir_node::{Event, Flush, Node, Outbox, Reply, Request, Sample, View};
 use weir_records::{Moment, Ticket};
 use weir_tier::Bucket;
 
 use crate::clock::Clock;
 use crate::desk::{self, Replies};
-use crate::logs::Logs;
 use crate::mailbox::Mailbox;
 use crate::peers::Peers;
 use crate::threads;
@@ -63,7 +63,8 @@ impl NodeHandle {
 pub(crate) struct Outlets {
     pub views: watch::Sender<Arc<View>>,
     pub desks: Vec<Arc<Replies>>,
-    pub logs: Logs,
+    pub log: mpsc::Sender<Flush>,
+    pub reader: LogReader,
     pub bucket: Arc<dyn Bucket>,
     pub background: Handle,
 }
@@ -122,9 +123,9 @@ impl NodeThread {
 
     /// The disk comes first, because it is the slowest step of an acknowledgement.
     fn empty(&mut self, outbox: &mut Outbox) {
-        let Outlets { views, desks, logs, bucket, background } = &mut self.outlets;
+        let Outlets { views, desks, log, reader, bucket, background } = &self.outlets;
         if let Some(flush) = outbox.flush.take() {
-            logs.write(flush);
+            log.send(flush).expect("the log's thread ends only with the process");
         }
         for (to, message) in outbox.messages.drain(..) {
             self.peers.send(to, message);
@@ -144,7 +145,7 @@ impl NodeThread {
             desk.post(replies.drain(..));
         }
         for job in outbox.disk_jobs.drain(..) {
-            let (node, reader) = (self.handle.clone(), logs.reader(job.log()));
+            let (node, reader) = (self.handle.clone(), reader.clone());
             background.spawn_blocking(move || node.tell(Event::Done(job.run(&reader))));
         }
         for job in outbox.bucket_jobs.drain(..) {

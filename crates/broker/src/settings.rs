@@ -133,8 +133,6 @@ pub struct Tuning {
     /// A busy shard proposes an entry at most this often.
     #[serde(with = "humantime_serde")]
     pub entry_pace: Duration,
-    /// An experiment: give each shard its own files, thread and fsync. Only for a new `data_dir`.
-    pub log_per_shard: bool,
     /// A consumer that keeps up with a busy partition is answered at most this often. Hundreds of
     /// them stretch it, up to three times.
     #[serde(with = "humantime_serde")]
@@ -193,7 +191,6 @@ impl Default for Tuning {
             client_nap: Duration::from_micros(500),
             buffered_log: false,
             entry_pace: Duration::from_micros(900),
-            log_per_shard: false,
             fetch_pace: Duration::from_millis(8),
             short_tail: None,
             work_stealing: false,

@@ -14,8 +14,6 @@ pub enum Event {
     PeerClosed(BrokerId),
     /// Every flush up to this one is durable.
     Flushed(FlushId),
-    /// The same, but only for the changes to one log.
-    LogFlushed(LogId, FlushId),
     Done(Done),
     /// Something outside the node, named by the first field, has gone wrong or come right.
     Alarm(&'static str, Option<String>),

@@ -63,15 +63,6 @@ pub(crate) enum ReadBackError {
 }
 
 impl DiskJob {
-    pub fn log(&self) -> LogId {
-        match self.0 {
-            Disk::Entries { log, .. }
-            | Disk::ReadBack { log, .. }
-            | Disk::TouchSlab { log, .. } => log,
-            Disk::EncodeCatalog { .. } => LogId::Catalog,
-        }
-    }
-
     pub fn run(self, reader: &LogReader) -> Done {
         match self.0 {
             Disk::Entries { log, id, from, through, max_bytes } => {

@@ -1,6 +1,6 @@
 //! Everything that a node wants done.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use weir_log::{Change, Checkpoint, Entry};
@@ -39,7 +39,6 @@ pub(crate) struct Output {
     pub meters: Meters,
     last_flush: FlushId,
     flushed: FlushId,
-    flushed_by_log: BTreeMap<LogId, FlushId>,
     unflushed: VecDeque<(FlushId, LogId, WriteId, Moment)>,
     effects: Vec<Effect>,
 }
@@ -112,23 +111,8 @@ impl Output {
         Some((log, write))
     }
 
-    /// The same, where each log has a writer of its own.
-    pub fn next_flushed_of(
-        &mut self,
-        now: Moment,
-        log: LogId,
-        through: FlushId,
-    ) -> Option<WriteId> {
-        self.flushed_by_log.insert(log, through);
-        let mut due = self.unflushed.iter().take_while(|(flush, ..)| *flush <= through);
-        let place = due.position(|&(_, writer, ..)| writer == log)?;
-        let (.., write, asked) = self.unflushed.remove(place)?;
-        self.meters.log_write.record(now - asked, 1);
-        Some(write)
-    }
-
-    pub fn is_flushed(&self, log: LogId, flush: FlushId) -> bool {
-        flush <= *self.flushed_by_log.get(&log).unwrap_or(&self.flushed)
+    pub fn is_flushed(&self, flush: FlushId) -> bool {
+        flush <= self.flushed
     }
 
     pub fn write(&mut self, log: LogId, change: Change) -> FlushId {

@@ -67,7 +67,7 @@ impl Seeds {
             Step::DownloadFailed(_, retry_at) if cx.now >= retry_at => download(cx, log, info),
             Step::Downloaded(state) => self.write(cx, log, info, state),
             Step::Written { flush, claim_at }
-                if may_claim && cx.out.is_flushed(log, flush) && cx.now >= claim_at =>
+                if may_claim && cx.out.is_flushed(flush) && cx.now >= claim_at =>
             {
                 let claim = Command::ClaimSeed { shard, incarnation, broker: cx.config.me };
                 cx.proposals.propose(cx.now, claim, Purpose::Seed(log));

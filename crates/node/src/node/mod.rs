@@ -88,11 +88,6 @@ impl Node {
                     self.replica(log).into_iter().for_each(|replica| replica.written(now, write));
                 }
             }
-            Event::LogFlushed(log, through) => {
-                while let Some(write) = self.out.next_flushed_of(now, log, through) {
-                    self.replica(log).into_iter().for_each(|replica| replica.written(now, write));
-                }
-            }
             Event::Done(done) => self.finished(now, done),
             Event::Alarm(source, Some(trouble)) => drop(self.alarms.insert(source, trouble)),
             Event::Alarm(source, None) => drop(self.alarms.remove(source)),
