@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use weir_catalog::{Catalog, Founding, check_unused};
-use weir_log::{FileDisk, Log, LogConfig, Recovered, WriteMode};
+use weir_log::{FileDisk, Log, LogConfig, Recovered};
 use weir_records::{BrokerId, ClusterId, Life, LogId};
 use weir_tier::{S3Bucket, probe};
 
@@ -47,9 +47,7 @@ pub(crate) fn open_log(
     life: Life,
 ) -> Result<(Log, BTreeMap<LogId, Recovered>)> {
     settings.check()?;
-    let mode = if settings.tuning.buffered_log { WriteMode::Buffered } else { WriteMode::Direct };
     let disk = FileDisk::open(&settings.data_dir, settings.log.mark_dir.as_deref())?;
-    let disk = disk.with_mode(mode);
     let config =
         LogConfig { broker: BrokerId(settings.id), capacity: settings.log.capacity.0, life };
     Ok(Log::open(Arc::new(disk), config)?)

@@ -128,8 +128,6 @@ pub struct Tuning {
     /// A busy client thread looks at its sockets at most this often.
     #[serde(with = "humantime_serde")]
     pub client_nap: Duration,
-    /// An experiment: write the log through the page cache. Every write is still synced.
-    pub buffered_log: bool,
     /// A busy shard proposes an entry at most this often.
     #[serde(with = "humantime_serde")]
     pub entry_pace: Duration,
@@ -189,7 +187,6 @@ impl Default for Tuning {
         Self {
             client_threads: (cores / 4).clamp(1, 4) as u8,
             client_nap: Duration::from_micros(500),
-            buffered_log: false,
             entry_pace: Duration::from_micros(900),
             fetch_pace: Duration::from_millis(8),
             short_tail: None,

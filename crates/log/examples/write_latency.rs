@@ -1,15 +1,13 @@
 //! How long `Log::write` takes at a steady offered load, and how long a restart takes after it.
 //!
-//! `cargo run --release -p weir-log --example write_latency -- DIR MB_PER_S SECONDS [buffered]`
+//! `cargo run --release -p weir-log --example write_latency -- DIR MB_PER_S SECONDS`
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use weir_log::{
-    Change, Checkpoint, Entry, EntryKind, FileDisk, Log, LogConfig, Membership, WriteMode,
-};
+use weir_log::{Change, Checkpoint, Entry, EntryKind, FileDisk, Log, LogConfig, Membership};
 use weir_records::{BrokerId, Incarnation, Life, LogId, LogIndex, Position, ShardId, Term};
 
 const SHARDS: u16 = 4;
@@ -19,12 +17,11 @@ const RANGE: u64 = 500;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [dir, rate, seconds, rest @ ..] = &arguments[..] else {
-        return Err("usage: write_latency DIR MB_PER_S SECONDS [buffered]".into());
+    let [dir, rate, seconds] = &arguments[..] else {
+        return Err("usage: write_latency DIR MB_PER_S SECONDS".into());
     };
-    let mode = if rest.is_empty() { WriteMode::Direct } else { WriteMode::Buffered };
     let open = || {
-        let disk = FileDisk::open(Path::new(dir), Some(Path::new("/dev/shm")))?.with_mode(mode);
+        let disk = FileDisk::open(Path::new(dir), Some(Path::new("/dev/shm")))?;
         let mark = disk.mark_path(BrokerId(0));
         let config = LogConfig { broker: BrokerId(0), capacity: 4 << 30, life: Life(1) };
         Log::open(Arc::new(disk), config).map(|(log, _)| (log, mark))

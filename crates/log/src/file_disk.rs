@@ -20,14 +20,6 @@ use crate::{Disk, DiskFile, LogError};
 const BLOCK: usize = 4096;
 const LARGEST_MARK: u64 = 1 << 20;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum WriteMode {
-    /// Past the page cache, where the file system allows it.
-    #[default]
-    Direct,
-    Buffered,
-}
-
 pub struct FileDisk {
     folder: Folder,
     location: String,
@@ -41,7 +33,6 @@ struct Folder {
     path: PathBuf,
     /// Holds the lock. It is on the directory itself, which has no lock file to delete by mistake.
     directory: Arc<File>,
-    mode: WriteMode,
 }
 
 /// A file that another thread is allocating.
@@ -72,14 +63,8 @@ impl FileDisk {
             let _ = parent.sync_all();
         }
         let mark_dir = mark_dir.unwrap_or(Path::new("/dev/shm")).to_owned();
-        let folder = Folder { path, directory: directory.into(), mode: WriteMode::default() };
+        let folder = Folder { path, directory: directory.into() };
         Ok(Self { folder, location, foreseen: Mutex::default(), mark_dir, mark: OnceLock::new() })
-    }
-
-    #[must_use]
-    pub fn with_mode(mut self, mode: WriteMode) -> Self {
-        self.folder.mode = mode;
-        self
     }
 
     /// Where this directory's mark is kept, for whoever deletes the directory for good.
@@ -126,19 +111,17 @@ impl Folder {
         Ok(file)
     }
 
+    /// Past the page cache, where the file system allows it. Each write is durable either way.
     fn open_file(&self, name: &str, create: bool) -> io::Result<File> {
         let open = |flags: OFlags| {
             let mut options = OpenOptions::new();
             options.read(true).write(true).create(create).custom_flags(flags.bits() as i32);
             options.open(self.path.join(name))
         };
-        match self.mode {
-            WriteMode::Direct => open(DURABLE | DIRECT).or_else(|error| {
-                let unsupported = Errno::from_io_error(&error) == Some(Errno::INVAL);
-                if unsupported { open(DURABLE) } else { Err(error) }
-            }),
-            WriteMode::Buffered => open(DURABLE),
-        }
+        open(DURABLE | DIRECT).or_else(|error| {
+            let unsupported = Errno::from_io_error(&error) == Some(Errno::INVAL);
+            if unsupported { open(DURABLE) } else { Err(error) }
+        })
     }
 }
 

@@ -37,7 +37,7 @@ mod writer;
 pub use change::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Standing, Vote};
 pub use disk::{Disk, DiskFile};
 pub use error::{LogError, ReadError};
-pub use file_disk::{FileDisk, WriteMode};
+pub use file_disk::FileDisk;
 pub use log::{Log, LogConfig};
 pub use memory_disk::{DiskImage, MemoryDisk};
 pub use reader::LogReader;

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 
 use tempfile::TempDir;
-use weir_log::{FileDisk, LogError, ReadError, Standing, WriteMode};
+use weir_log::{FileDisk, LogError, ReadError, Standing};
 
 use super::*;
 
@@ -18,25 +18,23 @@ fn open(disk: FileDisk) -> (Log, BTreeMap<LogId, Recovered>) {
 }
 
 #[test]
-fn entries_and_the_mark_outlive_the_process_in_either_mode() {
-    for mode in [WriteMode::Direct, WriteMode::Buffered] {
-        let root = TempDir::new().unwrap();
-        let (mut log, _) = open(disk(&root).unwrap().with_mode(mode));
-        seed(&mut log);
-        append(&mut log, A, 1, 1..=3, 700_001);
-        append(&mut log, A, 2, 3..=50, 33);
-        drop(log);
+fn entries_and_the_mark_outlive_the_process() {
+    let root = TempDir::new().unwrap();
+    let (mut log, _) = open(disk(&root).unwrap());
+    seed(&mut log);
+    append(&mut log, A, 1, 1..=3, 700_001);
+    append(&mut log, A, 2, 3..=50, 33);
+    drop(log);
 
-        let (log, found) = open(disk(&root).unwrap().with_mode(mode));
-        assert_eq!(found[&A].standing, Standing::Current);
-        let expected = [entries(A, 1, 1..=2, 700_001), entries(A, 2, 3..=50, 33)].concat();
-        assert!(read_all(&log, A, 1..=50) == expected);
-        drop(log);
+    let (log, found) = open(disk(&root).unwrap());
+    assert_eq!(found[&A].standing, Standing::Current);
+    let expected = [entries(A, 1, 1..=2, 700_001), entries(A, 2, 3..=50, 33)].concat();
+    assert!(read_all(&log, A, 1..=50) == expected);
+    drop(log);
 
-        let rebooted = disk(&root).unwrap();
-        std::fs::remove_file(rebooted.mark_path(BrokerId(1))).unwrap();
-        assert_eq!(open(rebooted).1[&A].standing, Standing::Unproven);
-    }
+    let rebooted = disk(&root).unwrap();
+    std::fs::remove_file(rebooted.mark_path(BrokerId(1))).unwrap();
+    assert_eq!(open(rebooted).1[&A].standing, Standing::Unproven);
 }
 
 #[test]
