@@ -13,6 +13,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 
 - [The Raft library](raft-library.md): why raft-rs, and how little of it is used.
 - [Rejoining](rejoining.md): how an old or empty disk earns its vote again.
+- [Catching up without holding up](catching-up.md): how a laggard was sent its log ten times over, and bad disks timed.
 - [One log per broker](one-log-per-broker.md): one fsync for all replicas.
 - [A manifest in every write](a-manifest-in-every-write.md): recovery that replays nothing.
 
