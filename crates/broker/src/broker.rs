@@ -138,7 +138,7 @@ async fn watch_cold_reads(me: BrokerId, node: NodeHandle, cold: ColdReader, rule
     loop {
         let view = node.view();
         let mut led = view.logs.values().filter(|log| log.leader == Some(me));
-        cold.set_uploading(led.any(|log| log.unsealed_ms > behind_ms || log.fullness > 0.5));
+        cold.set_sealing_behind(led.any(|log| log.unsealed_ms > behind_ms || log.fullness > 0.5));
         node.tell(Event::Alarm("cold reads", cold.alarm()));
         sleep(Duration::from_millis(500)).await;
     }

@@ -36,7 +36,7 @@ pub(crate) struct BlockId(u64);
 #[must_use]
 pub(crate) struct Claim {
     block: BlockId,
-    place: usize,
+    position: usize,
 }
 
 struct Block {
@@ -82,7 +82,8 @@ impl Cache {
     pub fn expect(&mut self, extents: Vec<Extent>) -> BlockId {
         self.clock += 1;
         let id = BlockId(self.clock);
-        self.index.extend(extents.iter().enumerate().map(|(place, extent)| (*extent, (id, place))));
+        self.index
+            .extend(extents.iter().enumerate().map(|(position, extent)| (*extent, (id, position))));
         self.pinned += weight(&extents);
         let (outcomes, watchers) = Default::default();
         self.blocks.insert(id, Block { extents, outcomes, watchers, holds: 1, idle_since: 0 });
@@ -102,7 +103,7 @@ impl Cache {
 
     /// `watcher` is notified when the extent has arrived, or at once if it has.
     pub fn claim(&mut self, extent: &Extent, watcher: &Arc<Notify>) -> Option<Claim> {
-        let &(id, place) = self.index.get(extent)?;
+        let &(id, position) = self.index.get(extent)?;
         let block = self.blocks.get_mut(&id)?;
         if block.holds == 0 {
             self.idle.remove(&block.idle_since);
@@ -116,12 +117,12 @@ impl Cache {
         } else {
             watcher.notify_waiters();
         }
-        Some(Claim { block: id, place })
+        Some(Claim { block: id, position })
     }
 
     /// `None` while it is on its way.
     pub fn get(&self, claim: &Claim) -> Option<&Outcome> {
-        self.blocks.get(&claim.block)?.outcomes.get(claim.place)
+        self.blocks.get(&claim.block)?.outcomes.get(claim.position)
     }
 
     pub fn release(&mut self, claim: Claim) {

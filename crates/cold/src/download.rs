@@ -12,7 +12,7 @@ use weir_tier::{BucketError, Extent, ObjectKey, ReadFailure};
 
 use crate::budget::Reservation;
 use crate::cache::Outcome;
-use crate::reader::Shared;
+use crate::shared::Shared;
 
 /// Few, because the client is waiting, and will ask again by itself.
 pub(crate) const TRIES: u32 = 4;
@@ -71,7 +71,7 @@ async fn get_hedged(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> O
     let patience = shared.throttle().patience();
     let hedge = async {
         sleep(patience).await;
-        if !shared.is_uploading()
+        if !shared.is_sealing_behind()
             && shared.throttle().allows_hedge(Instant::now(), bytes)
             && let Some(_room) = shared.reserve(bytes)
         {

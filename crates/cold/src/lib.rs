@@ -22,11 +22,12 @@ mod error;
 mod pages;
 mod reader;
 mod schedule;
-mod search;
 mod share;
+mod shared;
 mod stats;
 mod stream;
 mod throttle;
+mod time_search;
 
 pub use config::ColdConfig;
 pub use error::ColdError;

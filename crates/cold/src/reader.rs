@@ -1,33 +1,24 @@
-//! What the broker calls.
+//! What the broker calls: reads by offset, and searches by time.
 //!
-//! Invariant: on a caller's thread a lock is only ever tried. Its holder may be a low-priority
-//! thread that has lost its core, and the caller's thread has produces to acknowledge (I10).
+//! A read asks the schedule for its batches. If they have not arrived, it wakes the driver, waits
+//! for news and asks again.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use weir_records::{Offset, PartitionId, RecordTime, Timestamp};
 use weir_tier::{Bucket, History};
 
-use crate::budget::{Budget, Reservation};
-use crate::cache::Cache;
 use crate::pages::{CachedOnly, Pages};
-use crate::schedule::{Locate, Read, Schedule, Served};
-use crate::search::Search;
-use crate::stats::Meters;
-use crate::throttle::Throttle;
+use crate::schedule::{Read, Served};
+use crate::shared::Shared;
+use crate::time_search::TimeSearch;
 use crate::{ColdConfig, ColdError, ColdStats, driver};
-
-/// Some tens of microseconds: longer than the schedule is held by a thread that is running.
-const LOCK_TRIES: usize = 1000;
 
 /// Reads sealed records. All its work stops when the last clone and future are dropped.
 #[derive(Clone)]
@@ -46,40 +37,10 @@ impl ReaderId {
     pub(crate) const SEARCHES: Self = Self(u64::MAX);
 }
 
-pub(crate) struct Shared {
-    pub config: ColdConfig,
-    pub bucket: Arc<dyn Bucket>,
-    pub pages: Pages,
-    pub meters: Meters,
-    /// Wakes the driver.
-    pub work: Arc<Notify>,
-    budget: Arc<Budget>,
-    schedule: Mutex<Schedule>,
-    throttle: Mutex<Throttle>,
-    is_uploading: AtomicBool,
-    /// A caller has given up on the schedule's lock, and a cold thread is waiting for it instead.
-    is_jammed: AtomicBool,
-    unjammed: Notify,
-}
-
 impl ColdReader {
     /// Downloads, checksums and searches run on `runtime`.
     pub fn new(bucket: Arc<dyn Bucket>, runtime: Handle, config: ColdConfig) -> Self {
-        let work = Arc::new(Notify::new());
-        let budget = Budget::new(config.block_bytes(), work.clone());
-        let shared = Arc::new(Shared {
-            pages: Pages::new(bucket.clone(), config.page_bytes()),
-            schedule: Mutex::new(Schedule::new(config, Cache::new(budget.clone()))),
-            throttle: Mutex::new(Throttle::new(config.bytes_per_s, now(&runtime))),
-            meters: Meters::default(),
-            is_uploading: AtomicBool::new(false),
-            is_jammed: AtomicBool::new(false),
-            unjammed: Notify::new(),
-            config,
-            bucket,
-            work,
-            budget,
-        });
+        let shared = Arc::new(Shared::new(bucket, config, now(&runtime)));
         let mut driver = JoinSet::new();
         driver.spawn_on(driver::drive(shared.clone()), &runtime);
         Self { shared, runtime, _driver: Arc::new(driver) }
@@ -113,7 +74,7 @@ impl ColdReader {
         offsets: Range<Offset>,
         time: Timestamp,
     ) -> impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static + use<> {
-        let search = Search { reader: self.clone(), history, partition, offsets };
+        let search = TimeSearch { reader: self.clone(), history, partition, offsets };
         self.clone().run_search(search.find_time(time))
     }
 
@@ -124,15 +85,13 @@ impl ColdReader {
         partition: PartitionId,
         offsets: Range<Offset>,
     ) -> impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static + use<> {
-        let search = Search { reader: self.clone(), history, partition, offsets };
+        let search = TimeSearch { reader: self.clone(), history, partition, offsets };
         self.clone().run_search(search.newest())
     }
 
     /// While sealing is behind, fewer downloads run and none is hedged.
-    pub fn set_uploading(&self, busy: bool) {
-        if self.shared.is_uploading.swap(busy, Relaxed) != busy {
-            self.shared.work.notify_one();
-        }
+    pub fn set_sealing_behind(&self, is_behind: bool) {
+        self.shared.set_sealing_behind(is_behind);
     }
 
     pub fn stats(&self) -> ColdStats {
@@ -162,7 +121,7 @@ impl ColdReader {
     pub(crate) async fn wait_for(&self, read: &Read) -> Result<Vec<Bytes>, ColdError> {
         loop {
             let Some(served) = self.try_read(read) else {
-                self.wait_out_a_jam().await;
+                self.shared.wait_out_a_jam(&self.runtime).await;
                 continue;
             };
             self.shared.work.notify_one();
@@ -173,28 +132,9 @@ impl ColdReader {
         }
     }
 
-    /// One task waits for the lock on behalf of all callers.
-    async fn wait_out_a_jam(&self) {
-        let unjammed = self.shared.unjammed.notified();
-        if !self.shared.is_jammed.swap(true, SeqCst) {
-            let shared = self.shared.clone();
-            self.runtime.spawn(async move {
-                drop(shared.schedule());
-                shared.is_jammed.store(false, SeqCst);
-                shared.unjammed.notify_waiters();
-            });
-        }
-        unjammed.await;
-    }
-
     /// `None` if the schedule is in other hands.
     fn try_read(&self, read: &Read) -> Option<Result<Served, ColdError>> {
-        // A fetch asks for dozens of partitions, and should not spin again for each.
-        let tries = if self.shared.is_jammed.load(Relaxed) { 1 } else { LOCK_TRIES };
-        let mut schedule = (0..tries).find_map(|_| {
-            std::hint::spin_loop();
-            self.shared.schedule.try_lock().ok()
-        })?;
+        let mut schedule = self.shared.try_schedule()?;
         Some(schedule.read(now(&self.runtime), read, &CachedOnly(&self.shared.pages)))
     }
 
@@ -214,29 +154,6 @@ impl ColdReader {
         if let ColdError::Read(failure) = error {
             self.shared.meters.note_failure(now(&self.runtime), failure);
         }
-    }
-}
-
-/// These block, and are for the cold threads alone. None holds two locks.
-impl Shared {
-    pub fn schedule(&self) -> MutexGuard<'_, Schedule> {
-        self.schedule.lock().expect("a panic has left the schedule half changed")
-    }
-
-    pub fn throttle(&self) -> MutexGuard<'_, Throttle> {
-        self.throttle.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub fn reserve(&self, bytes: u64) -> Option<Reservation> {
-        self.schedule().cache.reserve(bytes)
-    }
-
-    pub fn next_search(&self) -> Option<Locate> {
-        self.schedule().next_search()
-    }
-
-    pub fn is_uploading(&self) -> bool {
-        self.is_uploading.load(Relaxed)
     }
 }
 

@@ -20,7 +20,9 @@ use crate::budget::Reservation;
 use crate::cache::{BlockId, Cache, weight};
 use crate::pages::CachedOnly;
 use crate::share::{Cursor, Rank, Share};
-use crate::stream::{LONGEST_PLAN, Lookup, Need, Pace, SHORTEST_PLAN, Stream, USUAL_PLAN};
+use crate::stream::{
+    LONGEST_PLAN, LookupState, Need, ReadAhead, SHORTEST_PLAN, Stream, USUAL_PLAN,
+};
 use crate::{ColdConfig, ColdError, ReaderId};
 
 /// A stream that nobody has asked for in this long is closed, and its claims with it.
@@ -35,7 +37,7 @@ pub(crate) struct Schedule {
     /// The weight of all streams.
     weight: u64,
     /// For the driver to run. They count toward `weight`, since they can outlive their streams.
-    searches: VecDeque<Locate>,
+    lookups: VecDeque<Lookup>,
 }
 
 pub(crate) struct Read {
@@ -53,7 +55,7 @@ pub(crate) enum Served {
 }
 
 /// A search for a stream's next extents that has to read pages from the bucket.
-pub(crate) struct Locate {
+pub(crate) struct Lookup {
     pub history: Arc<History>,
     pub reader: ReaderId,
     pub partition: PartitionId,
@@ -68,8 +70,8 @@ pub(crate) struct Grant {
 
 impl Schedule {
     pub fn new(config: ColdConfig, cache: Cache) -> Self {
-        let (shares, line, searches) = Default::default();
-        Self { config, cache, shares, line, turns: 0, weight: 0, searches }
+        let (shares, line, lookups) = Default::default();
+        Self { config, cache, shares, line, turns: 0, weight: 0, lookups }
     }
 
     pub fn read(
@@ -98,14 +100,14 @@ impl Schedule {
         })
     }
 
-    pub fn located(&mut self, locate: &Locate, found: Result<Vec<Extent>, ReadFailure>) {
-        let asked = |s: &Stream| s.lookup == Lookup::Running && s.planned_end == locate.from;
-        self.with_share(locate.reader, |this, share| {
-            let Some(cursor) = share.find(locate.partition, asked) else { return };
+    pub fn finish_lookup(&mut self, lookup: &Lookup, found: Result<Vec<Extent>, ReadFailure>) {
+        let asked = |s: &Stream| s.lookup == LookupState::Running && s.planned_end == lookup.from;
+        self.with_share(lookup.reader, |this, share| {
+            let Some(cursor) = share.find(lookup.partition, asked) else { return };
             let Some(mut stream) = share.take(cursor) else { return };
-            stream.lookup = found.map_or_else(Lookup::Failed, |extents| {
+            stream.lookup = found.map_or_else(LookupState::Failed, |extents| {
                 stream.extend_plan(&extents, this.longest_plan());
-                Lookup::Idle
+                LookupState::Idle
             });
             stream.news.notify_waiters();
             share.put(cursor, stream, &mut this.cache);
@@ -136,7 +138,7 @@ impl Schedule {
     }
 
     /// Closes the streams whose readers have gone. Returns how many are left.
-    pub fn sweep(&mut self, now: Instant) -> usize {
+    pub fn close_abandoned(&mut self, now: Instant) -> usize {
         let (mut abandoned, mut left) = (Vec::new(), 0);
         for (&reader, share) in &self.shares {
             for (&cursor, stream) in share.streams() {
@@ -158,28 +160,28 @@ impl Schedule {
         left
     }
 
-    pub fn next_search(&mut self) -> Option<Locate> {
-        self.searches.pop_front()
+    pub fn next_lookup(&mut self) -> Option<Lookup> {
+        self.lookups.pop_front()
     }
 
     /// Roughly the memory of everything but the blocks.
     pub fn weight(&self) -> u64 {
-        self.weight + (self.searches.len() * size_of::<Locate>()) as u64
+        self.weight + (self.lookups.len() * size_of::<Lookup>()) as u64
     }
 
     /// The new stream replaces one of the partition that nobody waits on: its reader has moved.
     fn open(&mut self, now: Instant, read: &Read, share: &mut Share) -> Result<Stream, ColdError> {
-        let mut pace = Pace::default();
+        let mut read_ahead = ReadAhead::default();
         let left_behind = share.find(read.partition, |stream| !stream.is_awaited);
         if let Some(old) = left_behind.and_then(|cursor| share.take(cursor)) {
             if old.is_near(read.offset) {
-                pace = old.pace;
+                read_ahead = old.read_ahead;
             }
             old.close(&mut self.cache);
         } else if self.weight() >= self.config.stream_bytes() {
             return Err(ColdError::Crowded);
         }
-        Ok(Stream::new(read.offset, pace, self.next_turn(), now))
+        Ok(Stream::new(read.offset, read_ahead, self.next_turn(), now))
     }
 
     fn serve(
@@ -194,7 +196,7 @@ impl Schedule {
         let batches = stream.serve(&mut self.cache, offset, read.max_bytes)?;
         stream.is_awaited = batches.is_empty();
         if stream.is_awaited {
-            if !stream.has_plan() && stream.lookup == Lookup::Idle {
+            if !stream.has_plan() && stream.lookup == LookupState::Idle {
                 return Err(ColdError::NotSealed(read.partition, read.offset));
             }
             return Ok(Served::After(stream.news.clone().notified_owned()));
@@ -203,7 +205,7 @@ impl Schedule {
         stream.news.notify_waiters();
         stream.turn = self.next_turn();
         if read.reader != ReaderId::SEARCHES {
-            stream.pace.note(now, read.offset, batches.iter().map(|b| b.len() as u64).sum());
+            stream.read_ahead.note(now, read.offset, batches.iter().map(|b| b.len() as u64).sum());
             self.plan(read, stream, pages);
         }
         Ok(Served::Now(batches))
@@ -219,13 +221,13 @@ impl Schedule {
         }
         match read.history.locate(pages, partition, from).now_or_never() {
             Some(Ok(extents)) => stream.extend_plan(&extents, longest),
-            Some(Err(failure)) => stream.lookup = Lookup::Failed(failure),
+            Some(Err(failure)) => stream.lookup = LookupState::Failed(failure),
             // A page of the index is not worth a GET until the stream itself is about to need it.
             None if !stream.plan_runs_short(SHORTEST_PLAN, longest) => {}
             None => {
-                stream.lookup = Lookup::Running;
+                stream.lookup = LookupState::Running;
                 let (history, reader) = (read.history.clone(), read.reader);
-                self.searches.push_back(Locate { history, reader, partition, from });
+                self.lookups.push_back(Lookup { history, reader, partition, from });
             }
         }
     }

@@ -32,19 +32,19 @@ pub(crate) struct Stream {
     /// Where in the first extent the next batch is, once that is known.
     position: Option<usize>,
     pub planned_end: Offset,
-    pub lookup: Lookup,
+    pub lookup: LookupState,
     /// Whether a read has asked for the stream's offset and has not had it.
     pub is_awaited: bool,
     pub news: Arc<Notify>,
     pub last_asked: Instant,
     /// Orders the streams that want the same: the lower goes first.
     pub turn: u64,
-    pub pace: Pace,
+    pub read_ahead: ReadAhead,
 }
 
 /// How the search for the extents after the plan is going.
 #[derive(PartialEq, Eq)]
-pub(crate) enum Lookup {
+pub(crate) enum LookupState {
     Idle,
     Running,
     Failed(ReadFailure),
@@ -58,7 +58,7 @@ pub(crate) enum Need {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Pace {
+pub(crate) struct ReadAhead {
     /// When and from where it was last served.
     last: Option<(Instant, Offset)>,
     /// The bytes served, each fading over `LEAD`.
@@ -66,7 +66,7 @@ pub(crate) struct Pace {
     window: u64,
 }
 
-impl Pace {
+impl ReadAhead {
     /// The bytes just served count only from the next time on. One fetch shows no pace, and a
     /// reader that comes back after seconds is not worth an extent of memory all that while.
     pub fn note(&mut self, now: Instant, from: Offset, bytes: u64) {
@@ -80,19 +80,19 @@ impl Pace {
 }
 
 impl Stream {
-    pub fn new(offset: Offset, pace: Pace, turn: u64, now: Instant) -> Self {
+    pub fn new(offset: Offset, read_ahead: ReadAhead, turn: u64, now: Instant) -> Self {
         Self {
             plan: VecDeque::new(),
             claims: VecDeque::new(),
             claimed_bytes: 0,
             position: None,
             planned_end: offset,
-            lookup: Lookup::Idle,
+            lookup: LookupState::Idle,
             is_awaited: false,
             news: Arc::default(),
             last_asked: now,
             turn,
-            pace,
+            read_ahead,
         }
     }
 
@@ -129,7 +129,7 @@ impl Stream {
             self.claims.pop_front().into_iter().for_each(|claim| cache.release(claim));
         }
         match &self.lookup {
-            Lookup::Failed(failure) if served.is_empty() && self.plan.is_empty() => {
+            LookupState::Failed(failure) if served.is_empty() && self.plan.is_empty() => {
                 Err(failure.clone())
             }
             _ => Ok(served),
@@ -156,13 +156,13 @@ impl Stream {
         if self.is_awaited && self.claims.is_empty() {
             return Some(Need::Now);
         }
-        (self.claimed_bytes + next.bytes <= self.pace.window).then_some(Need::Ahead)
+        (self.claimed_bytes + next.bytes <= self.read_ahead.window).then_some(Need::Ahead)
     }
 
     /// Whether, with `more` bytes claimed, it would take an extent that costs no GET of its own.
     /// This reaches further than `need`, or neighbours would rarely be wanted at the same moment.
     pub fn would_join(&self, more: u64) -> bool {
-        self.claimed_bytes + more < 2 * self.pace.window
+        self.claimed_bytes + more < 2 * self.read_ahead.window
     }
 
     pub fn claimed_bytes(&self) -> u64 {
@@ -172,7 +172,7 @@ impl Stream {
     /// Whether a read of `offset` is this stream going on, not a seek. A client that has thrown
     /// away some of a response asks for it again.
     pub fn is_near(&self, offset: Offset) -> bool {
-        self.pace.last.is_some_and(|(_, from)| (from..=self.planned_end).contains(&offset))
+        self.read_ahead.last.is_some_and(|(_, from)| (from..=self.planned_end).contains(&offset))
     }
 
     pub fn has_plan(&self) -> bool {
@@ -180,16 +180,16 @@ impl Stream {
     }
 
     pub fn plan_runs_short(&self, shortest: usize, longest: usize) -> bool {
-        self.lookup == Lookup::Idle
+        self.lookup == LookupState::Idle
             && self.plan.len() < longest / 2
-            && (self.plan.len() < shortest / 2 || self.planned_bytes() < 2 * self.pace.window)
+            && (self.plan.len() < shortest / 2 || self.planned_bytes() < 2 * self.read_ahead.window)
     }
 
     /// `extents` are those from `planned_end` on.
     pub fn extend_plan(&mut self, extents: &[Extent], longest: usize) {
         let mut bytes = self.planned_bytes();
         for extent in extents.iter().take(longest.saturating_sub(self.plan.len())) {
-            if self.plan.len() >= USUAL_PLAN && bytes >= 3 * self.pace.window {
+            if self.plan.len() >= USUAL_PLAN && bytes >= 3 * self.read_ahead.window {
                 break;
             }
             bytes += extent.bytes;

@@ -157,13 +157,13 @@ async fn slow_gets_are_hedged_within_a_budget() {
 #[tokio::test(start_paused = true)]
 async fn downloads_make_way_while_sealing_is_behind() {
     let stage = Stage::new(1, &topics(200, 1, 330), ColdConfig::default()).await;
-    stage.cold.set_uploading(true);
+    stage.cold.set_sealing_behind(true);
     for topic in 0..200 {
         assert!(stage.read(topic.into(), partition(topic, 0), 0, MIB).now_or_never().is_none());
     }
     sleep(Duration::from_millis(5)).await;
     assert_eq!(stage.cold.stats().gets, 16);
-    stage.cold.set_uploading(false);
+    stage.cold.set_sealing_behind(false);
     sleep(Duration::from_millis(5)).await;
     assert_eq!(stage.cold.stats().gets, 128);
 }

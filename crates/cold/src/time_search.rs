@@ -13,14 +13,14 @@ use weir_tier::{Extent, History};
 use crate::schedule::Read;
 use crate::{ColdError, ColdReader, ReaderId};
 
-pub(crate) struct Search {
+pub(crate) struct TimeSearch {
     pub reader: ColdReader,
     pub history: Arc<History>,
     pub partition: PartitionId,
     pub offsets: Range<Offset>,
 }
 
-impl Search {
+impl TimeSearch {
     pub async fn find_time(self, time: Timestamp) -> Result<Option<RecordTime>, ColdError> {
         self.check_reach()?;
         let (pages, mut from) = (self.reader.pages(), self.offsets.start);
