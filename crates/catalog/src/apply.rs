@@ -33,7 +33,7 @@ impl Catalog {
         }
         let encoded = encoding::encode(&command);
         let is_kept = !matches!(command, Command::Archived { .. } | Command::Fence { .. });
-        if is_kept && !self.backlog.has_room(&encoded, command.need()) {
+        if is_kept && !self.backlog.has_room(&encoded, command.urgency()) {
             return Err(Rejection::BacklogFull);
         }
         let version = self.version.next();

@@ -53,7 +53,7 @@ pub(crate) enum Reveals {
 }
 
 /// How full a backlog a command may still join.
-pub(crate) enum Need {
+pub(crate) enum Urgency {
     Ordinary,
     /// Without it no new producer could start (I3). The extra room is for 130 million of them.
     StartsProducers,
@@ -62,11 +62,11 @@ pub(crate) enum Need {
 }
 
 impl Backlog {
-    pub fn has_room(&self, command: &Bytes, need: Need) -> bool {
-        let limit = match need {
-            Need::Ordinary => MAX_BYTES / 2,
-            Need::StartsProducers => MAX_BYTES / 4 * 3,
-            Need::DigsOut => MAX_BYTES,
+    pub fn has_room(&self, command: &Bytes, urgency: Urgency) -> bool {
+        let limit = match urgency {
+            Urgency::Ordinary => MAX_BYTES / 2,
+            Urgency::StartsProducers => MAX_BYTES / 4 * 3,
+            Urgency::DigsOut => MAX_BYTES,
         };
         self.bytes + charge(command) <= limit
     }

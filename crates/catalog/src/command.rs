@@ -8,9 +8,9 @@ use weir_access::{Acl, BadChange};
 use weir_records::{
     BrokerId, CatalogVersion, Generation, Incarnation, Offset, PartitionId, ShardId, TopicId,
 };
-use weir_tier::{Fold, HistoryRefusal, Release, Seal};
+use weir_tier::{Fold, HistoryRejection, Release, Seal};
 
-use crate::backlog::Need;
+use crate::backlog::Urgency;
 use crate::topics::{MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
 use crate::{BadSetting, BrokerInfo, HandOver, MAX_MOVES, MAX_SHARDS, MoveId, SlotNumber};
 
@@ -120,9 +120,9 @@ pub enum Command {
 }
 
 impl Command {
-    pub(crate) fn need(&self) -> Need {
+    pub(crate) fn urgency(&self) -> Urgency {
         match self {
-            Self::ReserveProducerIds => Need::StartsProducers,
+            Self::ReserveProducerIds => Urgency::StartsProducers,
             Self::Register { .. }
             | Self::ClaimSeed { .. }
             | Self::Place { .. }
@@ -131,8 +131,8 @@ impl Command {
             | Self::Revive { .. }
             | Self::ChooseVoters(_)
             | Self::CancelMove { .. }
-            | Self::HandOver(_) => Need::DigsOut,
-            _ => Need::Ordinary,
+            | Self::HandOver(_) => Urgency::DigsOut,
+            _ => Urgency::Ordinary,
         }
     }
 }
@@ -195,7 +195,7 @@ pub enum Rejection {
     #[error("the archive's next slot is {next}")]
     WrongSlot { next: SlotNumber },
     #[error(transparent)]
-    History(#[from] HistoryRefusal),
+    History(#[from] HistoryRejection),
 
     #[error("broker {0} was drained and retired; stop it, or run `weir drain --broker {0} --undo`")]
     Retired(BrokerId),

@@ -79,10 +79,11 @@ impl Catalog {
         now: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.check_incarnation(shard, incarnation)?;
-        let hosts = self.hosts(among)?;
+        let candidates = self.candidates(among)?;
         let others = self.shards.iter().filter(|(other, _)| **other != shard);
         let held = others.flat_map(|(_, info)| info.replicas.iter().copied());
-        let replicas = placement::place(&hosts, held, 1, self.founding.replicas.into()).concat();
+        let replicas =
+            placement::place(&candidates, held, 1, self.founding.replicas.into()).concat();
 
         if let Some(progress) = self.progress_mut(shard) {
             let incarnation = incarnation.next();

@@ -8,7 +8,6 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod admin;
 mod apply;
 mod archive;
 mod backlog;
@@ -25,6 +24,7 @@ mod restore;
 mod roles;
 mod settings;
 mod shards;
+mod topic_commands;
 mod topics;
 mod verify;
 

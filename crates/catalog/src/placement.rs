@@ -13,7 +13,7 @@ use crate::BrokerInfo;
 const BROKERS_FOR_FIVE_VOTERS: usize = 20;
 
 pub(crate) fn voters(brokers: &BTreeMap<BrokerId, BrokerInfo>) -> BTreeSet<BrokerId> {
-    ring(brokers).iter().take(voters_for(brokers.len())).map(|host| host.id).collect()
+    ring(brokers).iter().take(voters_for(brokers.len())).map(|broker| broker.id).collect()
 }
 
 pub(crate) fn voters_for(brokers: usize) -> usize {
@@ -30,9 +30,9 @@ pub(crate) fn place(
 ) -> Vec<Vec<BrokerId>> {
     let mut ring = ring(brokers);
     for id in held {
-        ring.iter_mut().filter(|host| host.id == id).for_each(|host| host.load += 1);
+        ring.iter_mut().filter(|broker| broker.id == id).for_each(|broker| broker.load += 1);
     }
-    ring.sort_by_key(|host| host.load);
+    ring.sort_by_key(|broker| broker.load);
 
     // Dealing seats round the ring keeps replica counts within one of each other.
     let replicas = replicas.min(ring.len());
@@ -40,7 +40,7 @@ pub(crate) fn place(
     let mut turn = 0;
     for seats in &mut placed {
         for _ in 0..replicas {
-            let at = best_host(&ring, seats, turn);
+            let at = best_candidate(&ring, seats, turn);
             ring[at].load += 1;
             seats.push(at);
             turn = at + 1;
@@ -50,14 +50,14 @@ pub(crate) fn place(
     placed.iter().map(|seats| seats.iter().map(|&at| ring[at].id).collect()).collect()
 }
 
-struct Host {
+struct Candidate {
     id: BrokerId,
     rack: usize,
     load: usize,
 }
 
 /// The brokers in an order in which neighbours are in different racks.
-fn ring(brokers: &BTreeMap<BrokerId, BrokerInfo>) -> Vec<Host> {
+fn ring(brokers: &BTreeMap<BrokerId, BrokerInfo>) -> Vec<Candidate> {
     let mut racks: BTreeMap<Option<&str>, Vec<BrokerId>> = BTreeMap::new();
     for (&id, info) in brokers {
         racks.entry(info.rack.as_deref()).or_default().push(id);
@@ -67,10 +67,10 @@ fn ring(brokers: &BTreeMap<BrokerId, BrokerInfo>) -> Vec<Host> {
         rows.extend(members.into_iter().enumerate().map(|(row, id)| (row, rack, id)));
     }
     rows.sort_unstable();
-    rows.into_iter().map(|(_, rack, id)| Host { id, rack, load: 0 }).collect()
+    rows.into_iter().map(|(_, rack, id)| Candidate { id, rack, load: 0 }).collect()
 }
 
-fn best_host(ring: &[Host], seats: &[usize], turn: usize) -> usize {
+fn best_candidate(ring: &[Candidate], seats: &[usize], turn: usize) -> usize {
     let in_rack = |rack| seats.iter().filter(|&&at| ring[at].rack == rack).count();
     (0..ring.len())
         .map(|step| (turn + step) % ring.len())
@@ -80,8 +80,8 @@ fn best_host(ring: &[Host], seats: &[usize], turn: usize) -> usize {
 }
 
 /// Puts first, in each shard, the replica that leads the fewest others, until none can improve.
-fn choose_leaders(placed: &mut [Vec<usize>], hosts: usize) {
-    let mut leads = vec![0_usize; hosts];
+fn choose_leaders(placed: &mut [Vec<usize>], candidates: usize) {
+    let mut leads = vec![0_usize; candidates];
     placed.iter().filter_map(|seats| seats.first()).for_each(|&at| leads[at] += 1);
     let mut improved = true;
     while std::mem::take(&mut improved) {

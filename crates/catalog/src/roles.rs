@@ -103,13 +103,13 @@ impl Catalog {
     }
 
     /// The brokers that may be given new shards: those of `among`, or all if that is empty.
-    pub(crate) fn hosts(
+    pub(crate) fn candidates(
         &self,
         among: &BTreeSet<BrokerId>,
     ) -> Result<BTreeMap<BrokerId, BrokerInfo>, Rejection> {
         self.check_registered(among)?;
-        let mut hosts = (*self.brokers).clone();
-        hosts.retain(|broker, _| among.is_empty() || among.contains(broker));
-        Ok(hosts)
+        let mut candidates = (*self.brokers).clone();
+        candidates.retain(|broker, _| among.is_empty() || among.contains(broker));
+        Ok(candidates)
     }
 }

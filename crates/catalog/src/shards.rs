@@ -79,7 +79,7 @@ impl Catalog {
         now: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.check_placed()?;
-        let (hosts, first) = (self.hosts(among)?, self.progress.len());
+        let (candidates, first) = (self.candidates(among)?, self.progress.len());
         if usize::from(total) <= first {
             return Ok(Accepted::Unchanged);
         }
@@ -88,7 +88,7 @@ impl Catalog {
         }
         let held = self.shards.values().flat_map(|info| info.replicas.iter().copied());
         let (added, replicas) = (usize::from(total) - first, self.founding.replicas.into());
-        let placed = placement::place(&hosts, held, added, replicas);
+        let placed = placement::place(&candidates, held, added, replicas);
 
         // Like a revived shard, a new one is not seeded before the archive knows of it.
         // Its epochs start no lower than the others': it may get a partition that a restore lost.

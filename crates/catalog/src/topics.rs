@@ -42,7 +42,7 @@ impl Topic {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(try_from = "Listed", into = "Listed")]
+#[serde(try_from = "StoredTopics", into = "StoredTopics")]
 pub(crate) struct Topics {
     by_id: FxHashMap<TopicId, Arc<Topic>>,
     by_name: Arc<FxHashMap<Arc<str>, TopicId>>,
@@ -175,30 +175,30 @@ impl Topics {
 
 /// How the topics are stored: in order, and without what can be worked out.
 #[derive(Serialize, Deserialize)]
-struct Listed {
+struct StoredTopics {
     topics: Vec<Arc<Topic>>,
     next_id: TopicId,
 }
 
-impl From<Topics> for Listed {
+impl From<Topics> for StoredTopics {
     fn from(mut topics: Topics) -> Self {
-        let listed = topics.ids.iter().filter_map(|id| topics.by_id.remove(id)).collect();
-        Self { topics: listed, next_id: topics.next_id }
+        let stored = topics.ids.iter().filter_map(|id| topics.by_id.remove(id)).collect();
+        Self { topics: stored, next_id: topics.next_id }
     }
 }
 
-impl TryFrom<Listed> for Topics {
+impl TryFrom<StoredTopics> for Topics {
     type Error = &'static str;
 
-    fn try_from(listed: Listed) -> Result<Self, Self::Error> {
+    fn try_from(stored: StoredTopics) -> Result<Self, Self::Error> {
         let is_sound = |t: &Arc<Topic>| {
-            [t.numberings.len(), t.tenures.len()] == [t.shards.len(); 2] && t.id < listed.next_id
+            [t.numberings.len(), t.tenures.len()] == [t.shards.len(); 2] && t.id < stored.next_id
         };
-        if !listed.topics.iter().all(is_sound) || !listed.topics.is_sorted_by(|a, b| a.id < b.id) {
+        if !stored.topics.iter().all(is_sound) || !stored.topics.is_sorted_by(|a, b| a.id < b.id) {
             return Err("the topics are malformed");
         }
-        let mut topics = Self { next_id: listed.next_id, ..Self::default() };
-        listed.topics.into_iter().for_each(|topic| topics.insert(topic));
+        let mut topics = Self { next_id: stored.next_id, ..Self::default() };
+        stored.topics.into_iter().for_each(|topic| topics.insert(topic));
         Ok(topics)
     }
 }

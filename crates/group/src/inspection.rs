@@ -26,8 +26,8 @@ pub(crate) fn offsets(
 
 pub(crate) fn listing(groups: &Groups, group: &str, live: Option<&Membership>) -> Listing {
     let (state, protocol_type) = match (live, groups.roster(group)) {
-        (Some(live), _) => (live.state(), live.terms.protocol_type.clone()),
-        (None, Some(roster)) => (GroupState::Empty, roster.terms.protocol_type.clone()),
+        (Some(live), _) => (live.state(), live.agreement.protocol_type.clone()),
+        (None, Some(roster)) => (GroupState::Empty, roster.agreement.protocol_type.clone()),
         (None, None) => (GroupState::Dead, String::new()),
     };
     Listing { group: group.to_owned(), protocol_type, state }
@@ -35,7 +35,8 @@ pub(crate) fn listing(groups: &Groups, group: &str, live: Option<&Membership>) -
 
 pub(crate) fn description(groups: &Groups, group: &str, live: Option<&Membership>) -> Description {
     let Listing { state, protocol_type, .. } = listing(groups, group, live);
-    let protocol = live.filter(|_| state == GroupState::Stable).map(|live| &live.terms.protocol);
+    let protocol =
+        live.filter(|_| state == GroupState::Stable).map(|live| &live.agreement.protocol);
     let members = live.into_iter().flat_map(|live| &live.members).map(|(id, member)| {
         let profile = &member.profile;
         let metadata = protocol.and_then(|protocol| profile.metadata(protocol));
@@ -56,7 +57,7 @@ pub(crate) fn description(groups: &Groups, group: &str, live: Option<&Membership
 pub(crate) fn subscribed(live: Option<&Membership>) -> Result<BTreeSet<&[u8]>, GroupRefusal> {
     let mut topics = BTreeSet::new();
     let Some(live) = live else { return Ok(topics) };
-    let is_consumer = live.terms.protocol_type == subscription::CONSUMER;
+    let is_consumer = live.agreement.protocol_type == subscription::CONSUMER;
     for protocol in live.members.values().flat_map(|member| &member.profile.protocols) {
         let more = subscription::topics(&protocol.metadata).filter(|_| is_consumer);
         topics.extend(more.ok_or(GroupRefusal::NotEmpty)?);

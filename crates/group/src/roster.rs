@@ -15,7 +15,7 @@ use crate::{GroupGeneration, Protocol};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
-    pub(crate) terms: Terms,
+    pub(crate) agreement: Agreement,
     pub(crate) members: BTreeMap<String, Arc<Profile>>,
 }
 
@@ -29,7 +29,7 @@ pub(crate) struct StoredRoster {
 
 /// What all members of one generation agree on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Terms {
+pub(crate) struct Agreement {
     pub generation: GroupGeneration,
     pub protocol_type: String,
     pub protocol: String,
@@ -52,7 +52,7 @@ impl Roster {
     /// Roughly the bytes that it takes in memory, and the same on every replica.
     pub(crate) fn weight(&self) -> usize {
         let members = self.members.iter().map(|(id, profile)| id.len() + profile.weight());
-        self.terms.weight() + members.sum::<usize>()
+        self.agreement.weight() + members.sum::<usize>()
     }
 }
 
@@ -82,7 +82,7 @@ impl<'de> Deserialize<'de> for StoredRoster {
     }
 }
 
-impl Terms {
+impl Agreement {
     pub fn weight(&self) -> usize {
         self.protocol_type.len() + self.protocol.len() + self.leader.len()
     }
@@ -120,7 +120,10 @@ mod tests {
             protocols: vec![Protocol { name: "range".into(), metadata: "scans".into() }],
             assignment: "scans/0".into(),
         };
-        Arc::new(Roster { terms: Terms::default(), members: [("m".into(), profile.into())].into() })
+        Arc::new(Roster {
+            agreement: Agreement::default(),
+            members: [("m".into(), profile.into())].into(),
+        })
     }
 
     #[test]

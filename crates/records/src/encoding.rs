@@ -18,11 +18,11 @@ pub enum Undecodable {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    encode_about(0, value)
+    encode_with_size_hint(0, value)
 }
 
 /// For a large value whose size is roughly known, and that would be copied each time it doubled.
-pub fn encode_about<T: Serialize + ?Sized>(size: usize, value: &T) -> Bytes {
+pub fn encode_with_size_hint<T: Serialize + ?Sized>(size: usize, value: &T) -> Bytes {
     let mut bytes = Vec::with_capacity(size + size / 8);
     bytes.push(FORMAT);
     postcard::to_extend(value, bytes).expect("plain data always encodes").into()

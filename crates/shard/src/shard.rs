@@ -155,7 +155,7 @@ impl Shard {
 
     fn cut(&mut self, to: Position, age: Duration) -> Applied {
         let spans = self.ledger.cut(to.index, age);
-        let after = encoding::encode_about(self.open.before.len(), &self.ledger);
+        let after = encoding::encode_with_size_hint(self.open.before.len(), &self.ledger);
         let OpenRange { from, before, record_bytes, .. } =
             std::mem::replace(&mut self.open, OpenRange::after(to.index, after.clone()));
         self.unsealed.push_back(Range { from, to, before, after, record_bytes, spans });

@@ -151,7 +151,7 @@ async fn check_data(
     live: Vec<Extent>,
 ) -> (ObjectRef, Result<Vec<Extent>, Problem>) {
     let open = |contents: Vec<Extent>, bytes: &Bytes| {
-        let part = |extent: &Extent| extent.place.cut(bytes, 0);
+        let part = |extent: &Extent| extent.place.slice(bytes, 0);
         contents.iter().try_for_each(|extent| extent.check(&part(extent)))?;
         let is_wrong = |extent: &&Extent| {
             contents.binary_search(extent).is_err() || !describes(extent, &part(extent))

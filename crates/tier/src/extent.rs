@@ -67,7 +67,7 @@ pub async fn read_extents(
     let fetched = fetched.map_err(|error| ReadFailure::of(object, error))?;
     (extents.iter())
         .map(|extent| {
-            let bytes = extent.place.cut(&fetched, range.start);
+            let bytes = extent.place.slice(&fetched, range.start);
             extent.check(&bytes).map(|()| bytes)
         })
         .collect()

@@ -67,7 +67,7 @@ pub(crate) struct Stay {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum HistoryRefusal {
+pub enum HistoryRejection {
     #[error("the shard's recorded history ends at entry {end}, and the range does not start there")]
     NotAtEnd { end: LogIndex },
     #[error("partition {partition} must continue at offset {expected}, not {found}")]
@@ -113,15 +113,15 @@ impl History {
         &mut self,
         seal: Seal,
         next: impl Fn(PartitionId, Offset) -> Option<Offset>,
-    ) -> Result<(), HistoryRefusal> {
+    ) -> Result<(), HistoryRejection> {
         let range = seal.range;
         let end = self.recorded_end(range.shard);
         if range.from != end {
-            return Err(HistoryRefusal::NotAtEnd { end });
+            return Err(HistoryRejection::NotAtEnd { end });
         }
         let mut objects = seal.objects().iter().chain(std::iter::once(&seal.checkpoint));
         if range.to <= range.from || objects.any(|object| object.key.range != range) {
-            return Err(HistoryRefusal::Malformed);
+            return Err(HistoryRejection::Malformed);
         }
         let stays = self.stays_after(&seal, next)?;
         self.extend_stays(stays);
@@ -138,12 +138,12 @@ impl History {
     }
 
     /// Puts an index object in the place of the roots it was made from, if they are all still there.
-    pub fn fold(&mut self, fold: Fold) -> Result<(), HistoryRefusal> {
+    pub fn fold(&mut self, fold: Fold) -> Result<(), HistoryRejection> {
         let shard = fold.root.name.range.shard;
         let names: Vec<RootName> = self.roots(shard).iter().map(|root| root.name).collect();
         let first = (0..names.len())
             .find(|&first| !fold.inputs.is_empty() && names[first..].starts_with(&fold.inputs))
-            .ok_or(HistoryRefusal::InputsChanged)?;
+            .ok_or(HistoryRejection::InputsChanged)?;
         let shard = Arc::make_mut(self.shards.entry(shard).or_default());
         shard.roots.splice(first..first + fold.inputs.len(), [fold.root]);
         Ok(())
@@ -195,7 +195,7 @@ impl History {
         &self,
         seal: &Seal,
         next: impl Fn(PartitionId, Offset) -> Option<Offset>,
-    ) -> Result<Vec<Stay>, HistoryRefusal> {
+    ) -> Result<Vec<Stay>, HistoryRejection> {
         let mut stays: Vec<Stay> = Vec::new();
         for Extent { partition, base, end, .. } in seal.extents() {
             let stay = stays.last_mut().filter(|stay| stay.partition == partition);
@@ -203,7 +203,7 @@ impl History {
             let swept = match next(partition, so_far) {
                 Some(expected) if expected == base => Offset(0),
                 Some(expected) => {
-                    return Err(HistoryRefusal::NotDense { partition, expected, found: base });
+                    return Err(HistoryRejection::NotDense { partition, expected, found: base });
                 }
                 None => base,
             };

@@ -189,7 +189,7 @@ pub(crate) async fn read_index(
     let open = |contents: IndexContents, bytes: &Bytes| {
         let mut extents = Vec::new();
         for place in contents.pages {
-            extents.extend(decode_page(object.key, place, &place.cut(bytes, 0))?);
+            extents.extend(decode_page(object.key, place, &place.slice(bytes, 0))?);
         }
         Table::new(contents.children.iter().map(|child| child.object).collect(), extents)
             .ok_or(ReadFailure::Unreadable(object.key, Undecodable::Malformed))

@@ -25,9 +25,9 @@ mod lookup;
 mod ninety_days;
 mod object;
 mod orphan;
-mod seal;
 mod sweep;
 mod table;
+mod upload;
 
 pub use audit::{Audit, Problem, audit};
 pub use bucket::{
@@ -36,10 +36,10 @@ pub use bucket::{
 };
 pub use extent::{Extent, read_extents};
 pub use front::{Front, Keep};
-pub use history::{History, HistoryRefusal};
+pub use history::{History, HistoryRejection};
 pub use index::{FANOUT, Fold, IndexSource, Page, Uncached, fold, read_page};
 pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName};
 pub use object::{ObjectRef, Place, ReadFailure};
 pub use orphan::{Judge, Verdict};
-pub use seal::{Chunk, Run, Seal, download_checkpoint, upload};
 pub use sweep::{Release, Starts, Sweep, sweep};
+pub use upload::{Chunk, Run, Seal, download_checkpoint, upload};

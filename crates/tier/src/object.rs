@@ -44,7 +44,7 @@ impl Place {
 
     /// This place's bytes, unchecked, out of those fetched from `start` on. Empty if they are not
     /// all there.
-    pub(crate) fn cut(self, fetched: &Bytes, start: u64) -> Bytes {
+    pub(crate) fn slice(self, fetched: &Bytes, start: u64) -> Bytes {
         let Range { start: from, end } = self.range();
         if from < start || end - start > fetched.len() as u64 {
             return Bytes::new();
@@ -170,7 +170,7 @@ impl ObjectRef {
             if bytes.len() as u64 != self.size() || !bytes.ends_with(&self.trailer()) {
                 return Err(ReadFailure::Corrupt(self.key));
             }
-            open(self.decode_contents(&self.contents.cut(&bytes, 0))?, &bytes)
+            open(self.decode_contents(&self.contents.slice(&bytes, 0))?, &bytes)
         })
         .await
     }

@@ -85,7 +85,7 @@ pub async fn download_checkpoint(
     checkpoint: &ObjectRef,
 ) -> Result<Bytes, ReadFailure> {
     let open = |place: Place, object: &Bytes| {
-        let state = place.cut(object, 0);
+        let state = place.slice(object, 0);
         if place.holds(&state) { Ok(state) } else { Err(ReadFailure::Corrupt(checkpoint.key)) }
     };
     checkpoint.read_whole(bucket, open).await

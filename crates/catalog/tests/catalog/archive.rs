@@ -3,7 +3,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use weir_catalog::{ArchiveError, Catalog, Command, Rejection, check_unused};
 use weir_records::{LogIndex, PartitionId};
-use weir_tier::{Faults, HistoryRefusal, MemoryBucket};
+use weir_tier::{Faults, HistoryRejection, MemoryBucket};
 
 use crate::cluster::{Cluster, SHARD, create, founding, register, settle};
 
@@ -42,7 +42,7 @@ async fn a_range_is_recorded_once_and_even_if_its_topic_was_deleted_meanwhile() 
     let (first, rival) = (cluster.upload(SHARD).await, cluster.upload(SHARD).await);
     cluster.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
     cluster.apply(Command::Seal(first)).unwrap();
-    let refusal = HistoryRefusal::NotAtEnd { end: LogIndex(10) };
+    let refusal = HistoryRejection::NotAtEnd { end: LogIndex(10) };
     assert_eq!(cluster.apply(Command::Seal(rival)), Err(Rejection::History(refusal)));
 }
 

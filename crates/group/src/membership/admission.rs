@@ -49,7 +49,7 @@ impl Membership {
         }
 
         let has_restarted = former.as_ref().is_some_and(|former| *former != id);
-        let changes_nothing = join.protocol_type == self.terms.protocol_type
+        let changes_nothing = join.protocol_type == self.agreement.protocol_type
             && old.is_some_and(|old| self.changes_nothing(&id, has_restarted, &old, &profile));
         if let Some(former) = &former {
             let why = match has_restarted {
@@ -57,11 +57,11 @@ impl Membership {
                 false => GroupRefusal::RebalanceInProgress,
             };
             self.remove(now, former, why, out);
-            if self.terms.leader == *former {
-                self.terms.leader.clone_from(&id);
+            if self.agreement.leader == *former {
+                self.agreement.leader.clone_from(&id);
             }
         }
-        self.terms.protocol_type.clone_from(&join.protocol_type);
+        self.agreement.protocol_type.clone_from(&join.protocol_type);
         let mut member = Member::new(profile.into(), now);
 
         if changes_nothing {
@@ -69,7 +69,7 @@ impl Membership {
             if has_restarted {
                 self.save(out);
             }
-            let skip_assignment = has_restarted && self.terms.leader == id;
+            let skip_assignment = has_restarted && self.agreement.leader == id;
             out.reply(ticket, GroupReply::Joined(Joined { skip_assignment, ..self.joined(&id) }));
         } else {
             self.rebalance(now, out);
@@ -84,7 +84,7 @@ impl Membership {
         let others = || self.members.iter().filter(|(id, _)| Some(id.as_str()) != former);
         let is_shared = |name| others().all(|(_, other)| other.profile.metadata(name).is_some());
         let fits = !join.protocol_type.is_empty()
-            && (join.protocol_type == self.terms.protocol_type || others().next().is_none())
+            && (join.protocol_type == self.agreement.protocol_type || others().next().is_none())
             && join.protocols.len() <= limits::PROTOCOLS
             && join.protocols.iter().any(|protocol| is_shared(&protocol.name));
         if fits { Ok(()) } else { Err(GroupRefusal::InconsistentProtocol) }
@@ -95,7 +95,7 @@ impl Membership {
         match self.phase {
             Phase::Stable if has_restarted => self.wants_the_same(old, new),
             // A leader joins again to ask for a rebalance: its topics have grown, say.
-            Phase::Stable => old.protocols == new.protocols && self.terms.leader != id,
+            Phase::Stable => old.protocols == new.protocols && self.agreement.leader != id,
             // The leader is assigning to the ids that it was given, and a new one is not among them.
             Phase::Syncing { .. } => old.protocols == new.protocols && !has_restarted,
             Phase::Empty | Phase::Gathering { .. } | Phase::Joining { .. } => false,
@@ -105,11 +105,11 @@ impl Membership {
     /// A restarted consumer has forgotten what it owned, so its metadata always differs. Only a
     /// change of assignors or of topics calls for a new assignment.
     fn wants_the_same(&self, old: &Profile, new: &Profile) -> bool {
-        let protocol = &self.terms.protocol;
+        let protocol = &self.agreement.protocol;
         let [old_topics, new_topics] =
             [old, new].map(|profile| subscription::topics(profile.metadata(protocol)?));
         old.protocols.iter().map(|p| &p.name).eq(new.protocols.iter().map(|p| &p.name))
-            && (self.terms.protocol_type != subscription::CONSUMER || old_topics == new_topics)
+            && (self.agreement.protocol_type != subscription::CONSUMER || old_topics == new_topics)
     }
 
     fn await_others(&mut self, now: Moment, is_newcomer: bool) {

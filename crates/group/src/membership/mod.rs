@@ -19,12 +19,12 @@ use weir_records::{Moment, Ticket};
 use crate::member::Member;
 use crate::member_id::birth;
 use crate::outbox::Outbox;
-use crate::roster::Terms;
+use crate::roster::Agreement;
 use crate::{Caller, ChangeId, GroupRefusal, GroupReply, GroupState, Leaver, Roster};
 
 pub(crate) struct Membership {
     name: Arc<str>,
-    pub terms: Terms,
+    pub agreement: Agreement,
     pub members: BTreeMap<String, Member>,
     phase: Phase,
     save: Save,
@@ -62,7 +62,7 @@ impl Membership {
             .map(|(id, profile)| (id.clone(), Member::new(profile.clone(), now)))
             .collect();
         let phase = if members.is_empty() { Phase::Empty } else { Phase::Stable };
-        Self { name, terms: roster.terms.clone(), members, phase, save: Save::Done }
+        Self { name, agreement: roster.agreement.clone(), members, phase, save: Save::Done }
     }
 
     pub fn heartbeat(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
@@ -119,7 +119,7 @@ impl Membership {
 
     pub fn weight(&self) -> usize {
         let members = self.members.iter().map(|(id, member)| id.len() + member.profile.weight());
-        1024 + self.name.len() + self.terms.weight() + members.sum::<usize>()
+        1024 + self.name.len() + self.agreement.weight() + members.sum::<usize>()
     }
 
     pub fn held(&self) -> impl Iterator<Item = Ticket> {
@@ -131,7 +131,7 @@ impl Membership {
     }
 
     fn hear(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
-        let generation = self.terms.generation;
+        let generation = self.agreement.generation;
         let member = self.identify(&caller.member, caller.instance.as_deref())?;
         if caller.generation != generation {
             return Err(GroupRefusal::IllegalGeneration);

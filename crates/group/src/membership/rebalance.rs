@@ -29,12 +29,14 @@ impl Membership {
         out: &mut Outbox,
     ) -> Result<(), GroupRefusal> {
         self.heartbeat(now, &sync.caller)?;
-        if sync.protocol_type.as_ref().is_some_and(|name| *name != self.terms.protocol_type)
-            || sync.protocol.as_ref().is_some_and(|name| *name != self.terms.protocol)
+        if sync.protocol_type.as_ref().is_some_and(|name| *name != self.agreement.protocol_type)
+            || sync.protocol.as_ref().is_some_and(|name| *name != self.agreement.protocol)
         {
             return Err(GroupRefusal::InconsistentProtocol);
         }
-        if matches!(self.phase, Phase::Syncing { .. }) && sync.caller.member == self.terms.leader {
+        if matches!(self.phase, Phase::Syncing { .. })
+            && sync.caller.member == self.agreement.leader
+        {
             self.assign(&sync.assignments, room)?;
             self.phase = Phase::Stable;
             self.save(out);
@@ -110,26 +112,27 @@ impl Membership {
 
     pub(super) fn save(&mut self, out: &mut Outbox) {
         let members = self.members.iter().map(|(id, member)| (id.clone(), member.profile.clone()));
-        let roster = Arc::new(Roster { terms: self.terms.clone(), members: members.collect() });
+        let roster =
+            Arc::new(Roster { agreement: self.agreement.clone(), members: members.collect() });
         let group = self.name.to_string();
         let change = GroupChange::Roster { group: group.clone(), roster };
         self.save = Save::Proposed(out.propose(change, Awaited::Roster { group }));
     }
 
     pub(super) fn joined(&self, id: &str) -> Joined {
-        let terms = self.terms.clone();
+        let agreement = self.agreement.clone();
         let describe = |(id, member): (&String, &Member)| JoinedMember {
             member: id.clone(),
             instance: member.profile.instance.clone(),
-            metadata: member.profile.metadata(&terms.protocol).cloned().unwrap_or_default(),
+            metadata: member.profile.metadata(&agreement.protocol).cloned().unwrap_or_default(),
         };
-        let is_leader = terms.leader == id;
+        let is_leader = agreement.leader == id;
         let members = self.members.iter().take_while(|_| is_leader).map(describe).collect();
         Joined {
-            generation: terms.generation,
-            protocol_type: terms.protocol_type,
-            protocol: terms.protocol,
-            leader: terms.leader,
+            generation: agreement.generation,
+            protocol_type: agreement.protocol_type,
+            protocol: agreement.protocol,
+            leader: agreement.leader,
             member: id.to_owned(),
             members,
             skip_assignment: false,
@@ -154,11 +157,11 @@ impl Membership {
             self.phase = Phase::Joining { deadline };
             return;
         };
-        if !joined.contains(&self.terms.leader) {
-            self.terms.leader.clone_from(first);
+        if !joined.contains(&self.agreement.leader) {
+            self.agreement.leader.clone_from(first);
         }
-        self.terms.generation = next(self.terms.generation);
-        self.terms.protocol = self.elect_protocol().unwrap_or_default();
+        self.agreement.generation = next(self.agreement.generation);
+        self.agreement.protocol = self.elect_protocol().unwrap_or_default();
         self.phase = Phase::Syncing { deadline };
         self.members.values_mut().for_each(|member| member.assign(Bytes::new()));
         for id in &joined {
@@ -173,10 +176,11 @@ impl Membership {
     /// breaks a tie.
     fn elect_protocol(&self) -> Option<String> {
         let profiles = || self.members.values().map(|member| &member.profile);
-        let shared: Vec<&String> = (self.members.get(&self.terms.leader)?.profile.protocols.iter())
-            .map(|protocol| &protocol.name)
-            .filter(|name| profiles().all(|profile| profile.metadata(name).is_some()))
-            .collect();
+        let shared: Vec<&String> =
+            (self.members.get(&self.agreement.leader)?.profile.protocols.iter())
+                .map(|protocol| &protocol.name)
+                .filter(|name| profiles().all(|profile| profile.metadata(name).is_some()))
+                .collect();
         let votes: Vec<&String> = profiles()
             .filter_map(|voter| {
                 voter.protocols.iter().map(|p| &p.name).find(|n| shared.contains(n))
@@ -202,8 +206,8 @@ impl Membership {
     fn hand_out_assignments(&mut self, now: Moment, out: &mut Outbox) {
         for member in self.members.values_mut().filter(|member| member.held().is_some()) {
             let synced = Synced {
-                protocol_type: self.terms.protocol_type.clone(),
-                protocol: self.terms.protocol.clone(),
+                protocol_type: self.agreement.protocol_type.clone(),
+                protocol: self.agreement.protocol.clone(),
                 assignment: member.profile.assignment.clone(),
             };
             member.release(now, GroupReply::Synced(synced), out);
@@ -213,9 +217,9 @@ impl Membership {
     /// Saved too, or the next coordinator would wait out the sessions of members long gone.
     fn become_empty(&mut self, out: &mut Outbox) {
         self.phase = Phase::Empty;
-        self.terms.generation = next(self.terms.generation);
-        self.terms.protocol.clear();
-        self.terms.leader.clear();
+        self.agreement.generation = next(self.agreement.generation);
+        self.agreement.protocol.clear();
+        self.agreement.leader.clear();
         self.save(out);
     }
 

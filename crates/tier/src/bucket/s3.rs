@@ -179,19 +179,21 @@ fn classify(error: &object_store::Error, bucket: &str) -> BucketError {
         // but it means that two writes collided and perhaps neither was stored.
         Error::AlreadyExists { source, .. } if source.is::<Error>() => BucketError::AlreadyExists,
         Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
-            BucketError::Denied(brief(&text))
+            BucketError::Denied(for_operator(&text))
         }
-        _ if says(&["403 Forbidden", "401 Unauthorized"]) => BucketError::Denied(brief(&text)),
+        _ if says(&["403 Forbidden", "401 Unauthorized"]) => {
+            BucketError::Denied(for_operator(&text))
+        }
         _ if says(&["SlowDown", "429 Too Many Requests"]) => BucketError::Throttled,
         _ if says(&["AuthorizationHeaderMalformed", "redirect", "501 Not Implemented"]) => {
-            BucketError::Misconfigured(brief(&text))
+            BucketError::Misconfigured(for_operator(&text))
         }
-        _ => BucketError::Unavailable(brief(&text)),
+        _ => BucketError::Unavailable(for_operator(&text)),
     }
 }
 
 /// An operator reads this, so the library's preamble, the object's URL and the XML are left out.
-fn brief(text: &str) -> String {
+fn for_operator(text: &str) -> String {
     let Some((_, answer)) = text.split_once("non-2xx status code: ") else { return text.into() };
     let (status, body) = answer.split_once(": ").unwrap_or((answer, ""));
     let message = body.split_once("<Message>").and_then(|(_, rest)| rest.split_once("</Message>"));

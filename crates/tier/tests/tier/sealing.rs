@@ -91,11 +91,11 @@ async fn a_range_is_recorded_once_and_only_where_history_ends() {
     let second = world.upload(SHARD, &[]).await;
 
     let before = world.history.clone();
-    assert_eq!(world.record(rival), Err(HistoryRefusal::NotAtEnd { end: LogIndex(10) }));
-    assert_eq!(world.record(first), Err(HistoryRefusal::NotAtEnd { end: LogIndex(10) }));
+    assert_eq!(world.record(rival), Err(HistoryRejection::NotAtEnd { end: LogIndex(10) }));
+    assert_eq!(world.record(first), Err(HistoryRejection::NotAtEnd { end: LogIndex(10) }));
     assert_eq!(world.history, before);
     let gap = History::default().record(second.clone(), |_, end| Some(end));
-    assert_eq!(gap, Err(HistoryRefusal::NotAtEnd { end: LogIndex(0) }));
+    assert_eq!(gap, Err(HistoryRejection::NotAtEnd { end: LogIndex(0) }));
 
     world.record(second).unwrap();
     let checkpoint = world.history.checkpoint(SHARD).unwrap();
@@ -111,7 +111,7 @@ async fn offsets_are_dense_but_for_a_declared_hole() {
     let range = world.next_range(SHARD);
     let seal = upload(&world.bucket, range, Attempt(9), vec![run], Bytes::new()).await.unwrap();
     let refusal =
-        HistoryRefusal::NotDense { partition: scans, expected: Offset(2), found: resumed };
+        HistoryRejection::NotDense { partition: scans, expected: Offset(2), found: resumed };
     assert_eq!(world.record(seal.clone()), Err(refusal));
 
     let reusing = world.upload(SHARD, &[(1, 0)]).await;
@@ -144,7 +144,7 @@ async fn of_two_folds_of_the_same_roots_one_is_recorded_and_the_other_is_an_orph
     assert_eq!(world.verdict(&keys[1]).await, Ok(Verdict::Pending));
 
     world.history.fold(first.unwrap()).unwrap();
-    assert_eq!(world.history.fold(second.unwrap()), Err(HistoryRefusal::InputsChanged));
+    assert_eq!(world.history.fold(second.unwrap()), Err(HistoryRejection::InputsChanged));
     assert_eq!(world.verdict(&keys[0]).await, Ok(Verdict::Named));
     assert_eq!(world.verdict(&keys[1]).await, Ok(Verdict::Orphan));
 }

@@ -89,7 +89,7 @@ impl World {
         }
     }
 
-    pub fn record(&mut self, seal: Seal) -> Result<(), HistoryRefusal> {
+    pub fn record(&mut self, seal: Seal) -> Result<(), HistoryRejection> {
         let next = |partition, end| (!self.deleted.contains(&partition)).then_some(end);
         self.history.record(seal.clone(), next)?;
         self.sealed.extend(seal.extents());
