@@ -132,7 +132,7 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     pub entry_pace: Duration,
     /// A consumer that keeps up with a busy partition is answered at most this often. Hundreds of
-    /// them stretch it, up to three times.
+    /// them stretch it, up to four times.
     #[serde(with = "humantime_serde")]
     pub fetch_pace: Duration,
     /// An experiment: keep only this much of a shard in memory, and read each range back from the log to seal it.

@@ -14,10 +14,10 @@ use std::time::Duration;
 use rustc_hash::FxBuildHasher;
 use weir_records::{Moment, PartitionId};
 
-/// About a third of a core's worth.
+/// About half a core's worth.
 const FETCHES_PER_S: u32 = 25_000;
 /// With the default pace, this keeps a record's whole way to its consumer under 50 ms.
-const LONGEST: u32 = 3;
+const LONGEST: u32 = 4;
 /// In the configured pace. With fewer, each would keep the node from its produces for longer.
 const TICKS: u32 = 4;
 const WINDOW: Duration = Duration::from_millis(100);
@@ -104,7 +104,7 @@ mod tests {
             let first = pace.next(beat(0), Moment::START);
             pace.next(beat(0), first) - first
         };
-        for (consumers, millis) in [(40, 8), (300, 12), (5000, 24), (40, 8)] {
+        for (consumers, millis) in [(40, 8), (300, 12), (5000, 32), (40, 8)] {
             let until = now + Duration::from_secs(2);
             while now < until {
                 now = now + period(&pace) / consumers;
