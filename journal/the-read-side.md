@@ -29,7 +29,7 @@ Each fetch had a timer of its own, so each woke the node and then a client threa
 | after, two runs | 0.07, 0.07 | 270, 430 |
 
 What is left, about 30 µs an expiry, is two thirds in the client thread, and most of that in reading and writing the socket. Offset commits that repeat
-the stored offset added 0.05 to 0.08 cores a broker, since each goes through the log. That was left.
+the stored offset added 0.07 to 0.09 cores a broker, since each goes through the log. That was left.
 
 | one broker's share of `fleet`, quiet runs | fetches/s | end to end p99 | ack p99 | consumers' threads | node | producers' threads |
 |---|---|---|---|---|---|---|
