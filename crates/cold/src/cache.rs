@@ -13,7 +13,7 @@ use weir_tier::{Extent, ReadFailure};
 
 use crate::budget::{Budget, Reservation};
 
-/// What is known about an extent, in a block and in the index. It matters for tiny ones.
+/// The memory that it takes to keep track of an extent. It matters for tiny ones.
 const EXTENT_OVERHEAD: u64 = 512;
 
 pub(crate) type Outcome = Result<Bytes, ReadFailure>;
@@ -21,9 +21,11 @@ pub(crate) type Outcome = Result<Bytes, ReadFailure>;
 pub(crate) struct Cache {
     budget: Arc<Budget>,
     blocks: FxHashMap<BlockId, Block>,
+    /// Each extent's block, and its position there.
     index: FxHashMap<Extent, (BlockId, usize)>,
     /// The blocks that may be evicted, by when they became so.
     idle: BTreeMap<u64, BlockId>,
+    /// Counts up, to name blocks and to order the idle ones.
     clock: u64,
     /// The weight of all other blocks.
     pinned: u64,
@@ -39,6 +41,7 @@ pub(crate) struct Claim {
     position: usize,
 }
 
+#[derive(Default)]
 struct Block {
     extents: Vec<Extent>,
     /// One for each extent, once the GET is over.
@@ -49,14 +52,21 @@ struct Block {
     idle_since: u64,
 }
 
+/// The memory that a block of these extents takes.
 pub(crate) fn weight(extents: &[Extent]) -> u64 {
     extents.iter().map(|extent| u64::from(extent.place.length) + EXTENT_OVERHEAD).sum()
 }
 
 impl Cache {
     pub fn new(budget: Arc<Budget>) -> Self {
-        let (blocks, index, idle) = Default::default();
-        Self { budget, blocks, index, idle, clock: 0, pinned: 0 }
+        Self {
+            budget,
+            blocks: FxHashMap::default(),
+            index: FxHashMap::default(),
+            idle: BTreeMap::new(),
+            clock: 0,
+            pinned: 0,
+        }
     }
 
     pub fn pinned(&self) -> u64 {
@@ -85,19 +95,22 @@ impl Cache {
         self.index
             .extend(extents.iter().enumerate().map(|(position, extent)| (*extent, (id, position))));
         self.pinned += weight(&extents);
-        let (outcomes, watchers) = Default::default();
-        self.blocks.insert(id, Block { extents, outcomes, watchers, holds: 1, idle_since: 0 });
+        self.blocks.insert(id, Block { extents, holds: 1, ..Block::default() });
         id
     }
 
     /// A failure reaches those who claimed the extent. Whoever asks next gets a new GET.
     pub fn arrive(&mut self, id: BlockId, outcomes: Vec<Outcome>) {
         let block = self.blocks.get_mut(&id).expect("its GET holds it");
-        for (extent, _) in block.extents.iter().zip(&outcomes).filter(|(_, got)| got.is_err()) {
-            self.index.remove(extent);
+        for (extent, outcome) in block.extents.iter().zip(&outcomes) {
+            if outcome.is_err() {
+                self.index.remove(extent);
+            }
         }
         block.outcomes = outcomes;
-        std::mem::take(&mut block.watchers).iter().for_each(|watcher| watcher.notify_waiters());
+        for watcher in std::mem::take(&mut block.watchers) {
+            watcher.notify_waiters();
+        }
         self.let_go(id);
     }
 
@@ -111,7 +124,7 @@ impl Cache {
         }
         block.holds += 1;
         if block.outcomes.is_empty() {
-            // One that only blocks still know belongs to a stream that has been closed.
+            // A watcher that nobody else holds belonged to a stream that has been closed.
             block.watchers.retain(|watcher| Arc::strong_count(watcher) > 1);
             block.watchers.push(watcher.clone());
         } else {
@@ -147,9 +160,11 @@ impl Cache {
 
     fn remove(&mut self, id: BlockId) {
         let Some(block) = self.blocks.remove(&id) else { return };
-        for (extent, _) in block.extents.iter().zip(&block.outcomes).filter(|(_, got)| got.is_ok())
-        {
-            self.index.remove(extent);
+        for (extent, outcome) in block.extents.iter().zip(&block.outcomes) {
+            // One that failed left the index then, and may be there again for another block.
+            if outcome.is_ok() {
+                self.index.remove(extent);
+            }
         }
     }
 }

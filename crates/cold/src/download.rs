@@ -33,14 +33,13 @@ pub(crate) async fn download(
         let is_last = tries == TRIES;
         match get_hedged(shared, object, &range).await {
             Ok(block) => {
-                let check = |extent: &Extent| {
-                    let place = place_in(&range, extent);
-                    extent.check(block.get(place.clone()).unwrap_or_default()).map(|()| place)
-                };
-                let places: Vec<_> = extents.iter().map(check).collect();
-                if is_last || places.iter().all(Result::is_ok) {
+                let spans: Vec<_> = extents
+                    .iter()
+                    .map(|extent| checked_span(extent, &block, range.start))
+                    .collect();
+                if is_last || spans.iter().all(Result::is_ok) {
                     let block = reservation.cover(block);
-                    return places.into_iter().map(|place| Ok(block.slice(place?))).collect();
+                    return spans.into_iter().map(|span| Ok(block.slice(span?))).collect();
                 }
             }
             Err(failure) if is_last => return vec![Err(failure); extents.len()],
@@ -65,6 +64,8 @@ pub(crate) async fn within_timeout<T>(
     timeout(TIMEOUT, read).await.unwrap_or_else(|_| Err(ReadFailure::Bucket(object, silence())))
 }
 
+/// One GET, and a second beside it (a *hedge*) if the first is slow.
+///
 /// The loser is dropped before this returns, so one reservation covers whichever wins.
 async fn get_hedged(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> Outcome {
     let (started, bytes) = (Instant::now(), range.end - range.start);
@@ -102,7 +103,14 @@ async fn get(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> Result<B
     .await
 }
 
-fn place_in(block: &Range<u64>, extent: &Extent) -> Range<usize> {
+/// Where the extent lies in a block that was fetched from `block_start` on, if it is sound.
+fn checked_span(
+    extent: &Extent,
+    block: &[u8],
+    block_start: u64,
+) -> Result<Range<usize>, ReadFailure> {
     let Range { start, end } = extent.range();
-    (start - block.start) as usize..(end - block.start) as usize
+    let span = (start - block_start) as usize..(end - block_start) as usize;
+    extent.check(block.get(span.clone()).unwrap_or_default())?;
+    Ok(span)
 }

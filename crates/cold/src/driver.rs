@@ -13,6 +13,7 @@ use crate::shared::Shared;
 
 /// A fetch asks for its partitions one after another. Waiting for the last lets them share a GET.
 const GATHER: Duration = Duration::from_millis(1);
+/// How often abandoned streams are looked for.
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 /// More lookups than this wait in the schedule.
 const CONCURRENT_LOOKUPS: usize = 1024;
@@ -21,7 +22,9 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
     let (mut downloads, mut lookups) = (JoinSet::new(), JoinSet::new());
     let mut next_tidy = Instant::now();
     loop {
-        while downloads.try_join_next().or_else(|| lookups.try_join_next()).is_some() {}
+        // A task counts as running until it has been joined.
+        while downloads.try_join_next().is_some() {}
+        while lookups.try_join_next().is_some() {}
         let now = Instant::now();
         if next_tidy <= now {
             next_tidy = now + TIDY_INTERVAL;
@@ -54,12 +57,14 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
 }
 
 fn next_grant(shared: &Shared, running: usize, now: Instant) -> Option<Grant> {
-    let most = (shared.config.downloads / if shared.is_sealing_behind() { 8 } else { 1 }).max(1);
+    let downloads = shared.config.downloads;
+    let most = if shared.is_sealing_behind() { downloads / 8 } else { downloads }.max(1);
     if running >= most || shared.throttle().opens_at() > now {
         return None;
     }
     // The last quarter is kept for readers that are waiting.
-    let grant = shared.schedule().grant(running < most - most / 4)?;
+    let may_read_ahead = running < most - most / 4;
+    let grant = shared.schedule().grant(may_read_ahead)?;
     shared.throttle().charge(now, weight(&grant.extents));
     Some(grant)
 }

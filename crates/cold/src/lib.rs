@@ -5,6 +5,16 @@
 //! the cache until it has read them. The *schedule* decides whose turn it is, without I/O, and the
 //! *driver* makes the GETs.
 //!
+//! A read that finds nothing cached goes this way:
+//!
+//! 1. [`ColdReader::read`] asks the `schedule`, which opens a `stream`.
+//! 2. The stream's plan comes from the index. If that takes `pages` that are not cached, the
+//!    `driver` runs a *lookup*, and the read asks again afterwards.
+//! 3. When the reader's `share` is first in line, the schedule grows a `haul` around the extent,
+//!    reserves its memory in the `budget`, and grants it to the driver.
+//! 4. The driver has it fetched and checked (`download`), and puts the block in the `cache`.
+//! 5. That wakes the read. The stream serves its batches, and notes how far to `read_ahead`.
+//!
 //! Invariants:
 //! - A read gives exactly the sealed batches from the offset asked for, or fails (I9).
 //! - No GET starts before its memory is reserved, and the reservation lasts until the last
@@ -19,7 +29,9 @@ mod config;
 mod download;
 mod driver;
 mod error;
+mod haul;
 mod pages;
+mod read_ahead;
 mod reader;
 mod schedule;
 mod share;

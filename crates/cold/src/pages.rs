@@ -38,14 +38,21 @@ pub(crate) struct CachedOnly<'a>(pub &'a Pages);
 
 impl Pages {
     pub fn new(bucket: Arc<dyn Bucket>, limit: u64) -> Self {
-        let (shelf, reads, bytes) = Default::default();
-        Self { bucket, limit, shelf, turns: Semaphore::new(CONCURRENT_READS), reads, bytes }
+        Self {
+            bucket,
+            limit,
+            shelf: Mutex::default(),
+            turns: Semaphore::new(CONCURRENT_READS),
+            reads: Counter::default(),
+            bytes: Counter::default(),
+        }
     }
 
-    fn place_for(&self, pointer: &Extent) -> Arc<OnceCell<Page>> {
+    /// Where the page is, or will be once somebody has read it. Older pages make room.
+    fn cell_for(&self, pointer: &Extent) -> Arc<OnceCell<Page>> {
         let mut shelf = self.shelf.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(place) = shelf.pages.get(pointer) {
-            return place.clone();
+        if let Some(cell) = shelf.pages.get(pointer) {
+            return cell.clone();
         }
         shelf.bytes += weight(pointer);
         while shelf.bytes > self.limit
@@ -76,7 +83,7 @@ impl Pages {
 #[async_trait]
 impl IndexSource for Pages {
     async fn page(&self, pointer: &Extent) -> Result<Page, ReadFailure> {
-        self.place_for(pointer).get_or_try_init(|| self.download(pointer)).await.cloned()
+        self.cell_for(pointer).get_or_try_init(|| self.download(pointer)).await.cloned()
     }
 }
 

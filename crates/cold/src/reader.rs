@@ -7,7 +7,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -145,8 +144,11 @@ impl ColdReader {
     ) -> Result<Option<RecordTime>, ColdError> {
         let mut task = JoinSet::new();
         task.spawn_on(search, &self.runtime);
-        let found = task.join_next().map(|joined| joined?.ok()).await;
-        found.unwrap_or(Err(ColdError::Stopped)).inspect_err(|error| self.note_failure(error))
+        let found = match task.join_next().await {
+            Some(Ok(found)) => found,
+            Some(Err(_)) | None => Err(ColdError::Stopped),
+        };
+        found.inspect_err(|error| self.note_failure(error))
     }
 
     fn note_failure(&self, error: &ColdError) {

@@ -18,11 +18,11 @@ use weir_tier::{Extent, History, ReadFailure};
 
 use crate::budget::Reservation;
 use crate::cache::{BlockId, Cache, weight};
+use crate::haul::{Haul, HaulLimits};
 use crate::pages::CachedOnly;
+use crate::read_ahead::ReadAhead;
 use crate::share::{Cursor, Rank, Share};
-use crate::stream::{
-    LONGEST_PLAN, LookupState, Need, ReadAhead, SHORTEST_PLAN, Stream, USUAL_PLAN,
-};
+use crate::stream::{LONGEST_PLAN, LookupState, Need, SHORTEST_PLAN, Stream, USUAL_PLAN};
 use crate::{ColdConfig, ColdError, ReaderId};
 
 /// A stream that nobody has asked for in this long is closed, and its claims with it.
@@ -32,7 +32,9 @@ pub(crate) struct Schedule {
     config: ColdConfig,
     pub cache: Cache,
     shares: BTreeMap<ReaderId, Share>,
+    /// The readers that want a GET, in the order in which they will get one.
     line: BTreeSet<(Rank, ReaderId)>,
+    /// Counts up, so that a stream that has had its turn goes behind all others.
     turns: u64,
     /// The weight of all streams.
     weight: u64,
@@ -54,7 +56,7 @@ pub(crate) enum Served {
     After(OwnedNotified),
 }
 
-/// A search for a stream's next extents that has to read pages from the bucket.
+/// The finding of a stream's next extents, when that takes pages from the bucket.
 pub(crate) struct Lookup {
     pub history: Arc<History>,
     pub reader: ReaderId,
@@ -62,6 +64,7 @@ pub(crate) struct Lookup {
     pub from: Offset,
 }
 
+/// A GET that may start now.
 pub(crate) struct Grant {
     pub block: BlockId,
     pub extents: Vec<Extent>,
@@ -70,10 +73,18 @@ pub(crate) struct Grant {
 
 impl Schedule {
     pub fn new(config: ColdConfig, cache: Cache) -> Self {
-        let (shares, line, lookups) = Default::default();
-        Self { config, cache, shares, line, turns: 0, weight: 0, lookups }
+        Self {
+            config,
+            cache,
+            shares: BTreeMap::new(),
+            line: BTreeSet::new(),
+            turns: 0,
+            weight: 0,
+            lookups: VecDeque::new(),
+        }
     }
 
+    /// Serves what has arrived from `read.offset` on, or says when to ask again.
     pub fn read(
         &mut self,
         now: Instant,
@@ -88,7 +99,7 @@ impl Schedule {
             stream.last_asked = now;
             let mut offset = read.offset;
             let served = this.serve(now, read, &mut stream, &mut offset, pages);
-            // One that has read all that is sealed is kept only for its pace, if there is room.
+            // One that has read all that is sealed is kept only for its window, if there is room.
             let is_in_the_way =
                 || this.is_half_full() && offset >= read.history.sealed_end(read.partition);
             match served {
@@ -101,14 +112,19 @@ impl Schedule {
     }
 
     pub fn finish_lookup(&mut self, lookup: &Lookup, found: Result<Vec<Extent>, ReadFailure>) {
-        let asked = |s: &Stream| s.lookup == LookupState::Running && s.planned_end == lookup.from;
+        let asked = |stream: &Stream| {
+            stream.lookup == LookupState::Running && stream.planned_end == lookup.from
+        };
         self.with_share(lookup.reader, |this, share| {
             let Some(cursor) = share.find(lookup.partition, asked) else { return };
             let Some(mut stream) = share.take(cursor) else { return };
-            stream.lookup = found.map_or_else(LookupState::Failed, |extents| {
-                stream.extend_plan(&extents, this.longest_plan());
-                LookupState::Idle
-            });
+            stream.lookup = match found {
+                Ok(extents) => {
+                    stream.extend_plan(&extents, this.longest_plan());
+                    LookupState::Idle
+                }
+                Err(failure) => LookupState::Failed(failure),
+            };
             stream.news.notify_waiters();
             share.put(cursor, stream, &mut this.cache);
         });
@@ -117,7 +133,7 @@ impl Schedule {
     /// The next GET, unless there is none to make or no memory for it.
     pub fn grant(&mut self, may_read_ahead: bool) -> Option<Grant> {
         loop {
-            let &((need, ..), reader) = self.line.first()?;
+            let &(Rank { need, .. }, reader) = self.line.first()?;
             let share = &self.shares[&reader];
             let (cursor, extent) = share.first_in_line()?;
             let ahead_room = self.config.ahead_bytes().saturating_sub(self.cache.pinned());
@@ -128,11 +144,11 @@ impl Schedule {
                 self.claim_for(reader, &[cursor]);
                 continue;
             }
-            let limit = self.config.joined_bytes();
-            let haul = share.haul(cursor, extent, &self.cache, limit, ahead_room);
+            let limits = HaulLimits { any: self.config.joined_bytes(), reading_ahead: ahead_room };
+            let haul = Haul::around(share, cursor, extent, &self.cache, limits);
             let reservation = self.cache.reserve(weight(&haul.extents))?;
             let block = self.cache.expect(haul.extents.clone());
-            self.claim_for(reader, &haul.streams);
+            self.claim_for(reader, &haul.claimants);
             return Some(Grant { block, extents: haul.extents, reservation });
         }
     }
@@ -211,6 +227,7 @@ impl Schedule {
         Ok(Served::Now(batches))
     }
 
+    /// Tops up a plan that runs short: at once if the index's pages are cached, or else by a lookup.
     fn plan(&mut self, read: &Read, stream: &mut Stream, pages: &CachedOnly) {
         let (partition, from) = (read.partition, stream.planned_end);
         let longest = self.longest_plan();
@@ -271,7 +288,9 @@ impl Schedule {
         let weight_before = share.weight();
         let result = change(self, &mut share);
         self.weight = self.weight - weight_before + share.weight();
-        self.line.extend(share.rank().map(|rank| (rank, reader)));
+        if let Some(rank) = share.rank() {
+            self.line.insert((rank, reader));
+        }
         if share.streams().len() > 0 {
             self.shares.insert(reader, share);
         }

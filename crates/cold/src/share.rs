@@ -7,49 +7,44 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_records::{Offset, PartitionId};
 use weir_tier::Extent;
 
-use crate::cache::{Cache, weight};
-use crate::stream::{Need, Stream, USUAL_PLAN};
-
-/// How many streams to either side are asked whether they want a GET's neighbours. Partitions of
-/// other shards lie in between.
-const NEIGHBOURS: usize = 32;
-/// About what could be downloaded for the processor time of one more GET.
-const LARGEST_RIDER: u64 = 256 << 10;
+use crate::cache::Cache;
+use crate::stream::{Need, Stream};
 
 /// A stream is known by the offset that it will serve next, so two reads of one partition at
 /// different places do not disturb each other.
 pub(crate) type Cursor = (PartitionId, Offset);
 
-/// The lowest is served first: whoever waits, then whoever holds least, then in turn.
-pub(crate) type Rank = (Need, u64, u64);
+/// A share's place in the schedule's line. The lowest is served first: whoever waits, then whoever
+/// holds least, then in turn.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    pub need: Need,
+    claimed_bytes: u64,
+    turn: u64,
+}
 
 #[derive(Default)]
 pub(crate) struct Share {
     streams: BTreeMap<Cursor, Stream>,
-    queue: BTreeSet<(Need, u64, Cursor)>,
+    /// The streams that want another extent.
+    queue: BTreeSet<Queued>,
     claimed_bytes: u64,
     weight: u64,
 }
 
-/// The extents of one GET in the object's order, and the streams that they are for.
-pub(crate) struct Haul {
-    pub extents: Vec<Extent>,
-    pub streams: Vec<Cursor>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Joins {
-    Claimed,
-    /// Its stream wants it only later, and may lose it to eviction meanwhile. Each stream reads
-    /// ahead by its own pace, so small neighbours would otherwise cost a GET each.
-    AsRider,
+/// A stream's place in its share's queue. The lowest is served first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Queued {
+    need: Need,
+    turn: u64,
+    cursor: Cursor,
 }
 
 impl Share {
     pub fn take(&mut self, cursor: Cursor) -> Option<Stream> {
         let stream = self.streams.remove(&cursor)?;
         if let Some(need) = stream.need() {
-            self.queue.remove(&(need, stream.turn, cursor));
+            self.queue.remove(&Queued { need, turn: stream.turn, cursor });
         }
         self.claimed_bytes -= stream.claimed_bytes();
         self.weight -= stream.weight();
@@ -60,7 +55,7 @@ impl Share {
     pub fn put(&mut self, cursor: Cursor, stream: Stream, cache: &mut Cache) {
         self.close(cursor, cache);
         if let Some(need) = stream.need() {
-            self.queue.insert((need, stream.turn, cursor));
+            self.queue.insert(Queued { need, turn: stream.turn, cursor });
         }
         self.claimed_bytes += stream.claimed_bytes();
         self.weight += stream.weight();
@@ -77,73 +72,39 @@ impl Share {
         self.streams.iter()
     }
 
-    pub fn find(&self, partition: PartitionId, is: impl Fn(&Stream) -> bool) -> Option<Cursor> {
+    /// The stream at `cursor` and those after it.
+    pub fn streams_from(&self, cursor: Cursor) -> impl Iterator<Item = (&Cursor, &Stream)> {
+        self.streams.range(cursor..)
+    }
+
+    /// Nearest first.
+    pub fn streams_before(&self, cursor: Cursor) -> impl Iterator<Item = (&Cursor, &Stream)> {
+        self.streams.range(..cursor).rev()
+    }
+
+    pub fn find(
+        &self,
+        partition: PartitionId,
+        matches: impl Fn(&Stream) -> bool,
+    ) -> Option<Cursor> {
         let mut streams =
             self.streams.range((partition, Offset(0))..=(partition, Offset(u64::MAX)));
-        streams.find(|(_, stream)| is(stream)).map(|(cursor, _)| *cursor)
+        streams.find(|(_, stream)| matches(stream)).map(|(cursor, _)| *cursor)
     }
 
     pub fn weight(&self) -> u64 {
         self.weight
     }
 
+    /// `None` if no stream wants anything.
     pub fn rank(&self) -> Option<Rank> {
-        self.queue.first().map(|&(need, turn, _)| (need, self.claimed_bytes, turn))
+        let first = self.queue.first()?;
+        Some(Rank { need: first.need, claimed_bytes: self.claimed_bytes, turn: first.turn })
     }
 
     /// The stream whose turn it is, and the extent that it wants.
     pub fn first_in_line(&self) -> Option<(Cursor, Extent)> {
-        let &(_, _, cursor) = self.queue.first()?;
+        let cursor = self.queue.first()?.cursor;
         Some((cursor, *self.streams[&cursor].unclaimed().next()?))
-    }
-
-    /// Grows a GET for `first` over the adjacent extents that this reader also wants: up to `limit`
-    /// for those that it waits for, and up to `ahead_limit` for the others.
-    pub fn haul(
-        &self,
-        cursor: Cursor,
-        first: Extent,
-        cache: &Cache,
-        limit: u64,
-        ahead_limit: u64,
-    ) -> Haul {
-        let mut haul = Haul { extents: vec![first], streams: vec![cursor] };
-        // `own` is what the stream has in the haul, if it could claim this extent next.
-        let joins = |haul: &Haul, stream: &Stream, own: Option<u64>, extent: &Extent| {
-            let size = weight(&haul.extents) + weight(&[*extent]);
-            if size > limit || cache.has(extent) {
-                None
-            } else if own == Some(0) && stream.need() == Some(Need::Now) {
-                Some(Joins::Claimed)
-            } else if size > ahead_limit {
-                None
-            } else if own.is_some_and(|own| stream.would_join(own)) {
-                Some(Joins::Claimed)
-            } else {
-                (extent.bytes <= LARGEST_RIDER).then_some(Joins::AsRider)
-            }
-        };
-
-        // An object is sorted by partition, as the streams are.
-        for (&at, stream) in self.streams.range(cursor..).take(NEIGHBOURS) {
-            let mut own = Some(if at == cursor { first.bytes } else { 0 });
-            for extent in stream.unclaimed().skip(usize::from(at == cursor)).take(USUAL_PLAN) {
-                let adjoins = haul.extents[haul.extents.len() - 1].adjoins(extent);
-                let joined = adjoins.then(|| joins(&haul, stream, own, extent)).flatten();
-                haul.extents.extend(joined.map(|_| *extent));
-                own = own.filter(|_| joined == Some(Joins::Claimed)).map(|own| own + extent.bytes);
-                haul.streams.extend(own.map(|_| at));
-            }
-        }
-        for (&at, stream) in self.streams.range(..cursor).rev().take(NEIGHBOURS) {
-            let mut unclaimed = stream.unclaimed().take(USUAL_PLAN).enumerate();
-            if let Some((place, extent)) = unclaimed.find(|(_, it)| it.adjoins(&haul.extents[0]))
-                && let Some(joined) = joins(&haul, stream, (place == 0).then_some(0), extent)
-            {
-                haul.extents.insert(0, *extent);
-                haul.streams.extend((joined == Joins::Claimed).then_some(at));
-            }
-        }
-        haul
     }
 }

@@ -1,11 +1,10 @@
-//! One reader's way through one partition: what comes next, and how far ahead to fetch it.
+//! One reader's way through one partition: what comes next, and how much of it is claimed.
 //!
 //! Invariant: the plan is the extents from the stream's offset up to `planned_end`, with none left
 //! out, and the claims are on its first ones. So serving from the front never skips (I9).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::Notify;
@@ -14,12 +13,9 @@ use weir_records::{Offset, batches};
 use weir_tier::{Extent, ReadFailure};
 
 use crate::cache::{Cache, Claim};
+use crate::read_ahead::ReadAhead;
 
-/// A stream reads ahead by what it takes in this long: several times a slow GET.
-const LEAD: Duration = Duration::from_millis(500);
-/// Or a reader of tiny extents that fetches rarely would get one a fetch, and never catch up.
-const LEAST_WINDOW: u64 = 32 << 10;
-const LARGEST_WINDOW: u64 = 64 << 20;
+// How many extents a plan holds.
 pub(crate) const SHORTEST_PLAN: usize = 4;
 /// Far enough that a slow stream knows the extents beside those that its neighbours are fetching.
 pub(crate) const USUAL_PLAN: usize = 16;
@@ -35,6 +31,7 @@ pub(crate) struct Stream {
     pub lookup: LookupState,
     /// Whether a read has asked for the stream's offset and has not had it.
     pub is_awaited: bool,
+    /// Wakes the reads that wait on this stream, so that they ask again.
     pub news: Arc<Notify>,
     pub last_asked: Instant,
     /// Orders the streams that want the same: the lower goes first.
@@ -42,7 +39,7 @@ pub(crate) struct Stream {
     pub read_ahead: ReadAhead,
 }
 
-/// How the search for the extents after the plan is going.
+/// How the lookup of the extents after the plan is going.
 #[derive(PartialEq, Eq)]
 pub(crate) enum LookupState {
     Idle,
@@ -55,28 +52,6 @@ pub(crate) enum Need {
     /// A reader is waiting.
     Now,
     Ahead,
-}
-
-#[derive(Clone, Copy, Default)]
-pub(crate) struct ReadAhead {
-    /// When and from where it was last served.
-    last: Option<(Instant, Offset)>,
-    /// The bytes served, each fading over `LEAD`.
-    recent: f64,
-    window: u64,
-}
-
-impl ReadAhead {
-    /// The bytes just served count only from the next time on. One fetch shows no pace, and a
-    /// reader that comes back after seconds is not worth an extent of memory all that while.
-    pub fn note(&mut self, now: Instant, from: Offset, bytes: u64) {
-        if let Some((then, _)) = self.last {
-            self.recent *= (-(now - then).div_duration_f64(LEAD)).exp();
-            self.window = (self.recent as u64).clamp(LEAST_WINDOW, LARGEST_WINDOW);
-        }
-        self.recent += bytes as f64;
-        self.last = Some((now, from));
-    }
 }
 
 impl Stream {
@@ -104,29 +79,30 @@ impl Stream {
         max_bytes: usize,
     ) -> Result<Vec<Bytes>, ReadFailure> {
         let (mut served, mut room) = (Vec::new(), max_bytes);
-        // Only the first extent is ever cut: finding a cut means visiting every batch before it.
-        while let Some(&extent) = self.plan.front()
-            && (served.is_empty() || extent.bytes <= room as u64)
-            && (!self.claims.is_empty() || self.claim_next(cache))
-        {
+        while let Some(&extent) = self.plan.front() {
+            // Only the first extent is ever served in part, since that means visiting its batches.
+            if !served.is_empty() && extent.bytes > room as u64 {
+                break;
+            }
+            if self.claims.is_empty() && !self.claim_next(cache) {
+                break;
+            }
             let bytes = match cache.get(&self.claims[0]) {
                 Some(Ok(bytes)) => bytes,
                 Some(Err(failure)) if served.is_empty() => return Err(failure.clone()),
                 Some(Err(_)) | None => break,
             };
             let start = self.position.unwrap_or_else(|| seek(bytes, *offset));
-            let cut = cut(&bytes[start..], extent.end, room);
-            let (length, end) = cut.ok_or(ReadFailure::Corrupt(extent.object))?;
+            let fitting = fitting(&bytes[start..], extent.end, room);
+            let (length, end) = fitting.ok_or(ReadFailure::Corrupt(extent.object))?;
             served.push(bytes.slice(start..start + length));
-            (*offset, room) = (end, room.saturating_sub(length));
+            *offset = end;
+            room = room.saturating_sub(length);
             if start + length < bytes.len() {
                 self.position = Some(start + length);
                 break;
             }
-            self.position = None;
-            self.plan.pop_front();
-            self.claimed_bytes -= extent.bytes;
-            self.claims.pop_front().into_iter().for_each(|claim| cache.release(claim));
+            self.finish_first_extent(cache);
         }
         match &self.lookup {
             LookupState::Failed(failure) if served.is_empty() && self.plan.is_empty() => {
@@ -156,13 +132,13 @@ impl Stream {
         if self.is_awaited && self.claims.is_empty() {
             return Some(Need::Now);
         }
-        (self.claimed_bytes + next.bytes <= self.read_ahead.window).then_some(Need::Ahead)
+        (self.claimed_bytes + next.bytes <= self.read_ahead.window()).then_some(Need::Ahead)
     }
 
     /// Whether, with `more` bytes claimed, it would take an extent that costs no GET of its own.
     /// This reaches further than `need`, or neighbours would rarely be wanted at the same moment.
     pub fn would_join(&self, more: u64) -> bool {
-        self.claimed_bytes + more < 2 * self.read_ahead.window
+        self.claimed_bytes + more < 2 * self.read_ahead.window()
     }
 
     pub fn claimed_bytes(&self) -> u64 {
@@ -172,24 +148,29 @@ impl Stream {
     /// Whether a read of `offset` is this stream going on, not a seek. A client that has thrown
     /// away some of a response asks for it again.
     pub fn is_near(&self, offset: Offset) -> bool {
-        self.read_ahead.last.is_some_and(|(_, from)| (from..=self.planned_end).contains(&offset))
+        self.read_ahead
+            .last_offset()
+            .is_some_and(|last| (last..=self.planned_end).contains(&offset))
     }
 
     pub fn has_plan(&self) -> bool {
         !self.plan.is_empty()
     }
 
+    /// Whether to look up more extents: the plan holds under half of `shortest`, or covers less
+    /// than two windows. Never while it holds half of `longest`.
     pub fn plan_runs_short(&self, shortest: usize, longest: usize) -> bool {
-        self.lookup == LookupState::Idle
-            && self.plan.len() < longest / 2
-            && (self.plan.len() < shortest / 2 || self.planned_bytes() < 2 * self.read_ahead.window)
+        if self.lookup != LookupState::Idle || self.plan.len() >= longest / 2 {
+            return false;
+        }
+        self.plan.len() < shortest / 2 || self.planned_bytes() < 2 * self.read_ahead.window()
     }
 
-    /// `extents` are those from `planned_end` on.
+    /// `extents` are those from `planned_end` on. It takes enough for three windows.
     pub fn extend_plan(&mut self, extents: &[Extent], longest: usize) {
         let mut bytes = self.planned_bytes();
         for extent in extents.iter().take(longest.saturating_sub(self.plan.len())) {
-            if self.plan.len() >= USUAL_PLAN && bytes >= 3 * self.read_ahead.window {
+            if self.plan.len() >= USUAL_PLAN && bytes >= 3 * self.read_ahead.window() {
                 break;
             }
             bytes += extent.bytes;
@@ -204,8 +185,20 @@ impl Stream {
     }
 
     pub fn close(self, cache: &mut Cache) {
-        self.claims.into_iter().for_each(|claim| cache.release(claim));
+        for claim in self.claims {
+            cache.release(claim);
+        }
         self.news.notify_waiters();
+    }
+
+    fn finish_first_extent(&mut self, cache: &mut Cache) {
+        self.position = None;
+        if let Some(extent) = self.plan.pop_front()
+            && let Some(claim) = self.claims.pop_front()
+        {
+            self.claimed_bytes -= extent.bytes;
+            cache.release(claim);
+        }
     }
 
     fn planned_bytes(&self) -> u64 {
@@ -220,14 +213,17 @@ fn seek(bytes: &[u8], offset: Offset) -> usize {
 }
 
 /// The length and end offset of the batches that fit in `room`, or of the first if none does.
-fn cut(bytes: &[u8], end: Offset, room: usize) -> Option<(usize, Offset)> {
+fn fitting(bytes: &[u8], end: Offset, room: usize) -> Option<(usize, Offset)> {
     if (1..=room).contains(&bytes.len()) {
         return Some((bytes.len(), end));
     }
-    let ends = batches(bytes).scan(0, |length, batch| {
-        let is_first = *length == 0;
-        *length += batch.bytes().len();
-        (is_first || *length <= room).then(|| (*length, batch.end_offset()))
-    });
-    ends.last()
+    let (mut fitting, mut length) = (None, 0);
+    for batch in batches(bytes) {
+        length += batch.bytes().len();
+        if fitting.is_some() && length > room {
+            break;
+        }
+        fitting = Some((length, batch.end_offset()));
+    }
+    fitting
 }

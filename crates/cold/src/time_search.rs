@@ -45,9 +45,13 @@ impl TimeSearch {
         for extent in self.history.newest(pages, self.partition, offsets).await? {
             let bytes = self.load(&extent).await?;
             for batch in batches(&bytes) {
+                // Opening a batch may mean inflating it, so ask its header first.
                 let at_best = (batch.max_timestamp(), Reverse(batch.base_offset()));
-                if newest.is_none_or(|newest| at_best > rank(&newest)) {
-                    newest = newest.into_iter().chain(self.newest_in(batch)).max_by_key(rank);
+                if newest.is_none_or(|newest| at_best > rank(&newest))
+                    && let Some(found) = self.newest_in(batch)
+                    && newest.is_none_or(|newest| rank(&found) >= rank(&newest))
+                {
+                    newest = Some(found);
                 }
             }
         }

@@ -1,0 +1,44 @@
+//! How far a stream fetches ahead of its reader: its *window*, which follows how fast it is read.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use weir_records::Offset;
+
+/// A stream reads ahead by what it takes in this long: several times a slow GET.
+const HORIZON: Duration = Duration::from_millis(500);
+/// With less, a reader of tiny extents that fetches rarely gets one a fetch, and never catches up.
+const LEAST_WINDOW: u64 = 32 << 10;
+const LARGEST_WINDOW: u64 = 64 << 20;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReadAhead {
+    /// When and from where the stream was last served.
+    last: Option<(Instant, Offset)>,
+    /// The bytes served, each fading over `HORIZON`.
+    recent: f64,
+    window: u64,
+}
+
+impl ReadAhead {
+    /// The bytes just served count only from the next time on. One fetch shows no speed, and a
+    /// reader that comes back after seconds is not worth an extent of memory all that while.
+    pub fn note(&mut self, now: Instant, from: Offset, bytes: u64) {
+        if let Some((then, _)) = self.last {
+            self.recent *= (-(now - then).div_duration_f64(HORIZON)).exp();
+            self.window = (self.recent as u64).clamp(LEAST_WINDOW, LARGEST_WINDOW);
+        }
+        self.recent += bytes as f64;
+        self.last = Some((now, from));
+    }
+
+    /// In bytes. Zero until the stream has been served twice.
+    pub fn window(&self) -> u64 {
+        self.window
+    }
+
+    /// Where the last read that was served began.
+    pub fn last_offset(&self) -> Option<Offset> {
+        self.last.map(|(_, offset)| offset)
+    }
+}
