@@ -25,6 +25,9 @@ pub(crate) mod at {
     pub const RECORDS: usize = 61;
 }
 
+/// What the header's `MAGIC` field must say.
+pub(crate) const FORMAT_V2: u8 = 2;
+
 /// The bits of the attributes field.
 pub(crate) mod attribute {
     pub const COMPRESSION: u16 = 0b111;
@@ -32,6 +35,8 @@ pub(crate) mod attribute {
     pub const TRANSACTIONAL: u16 = 1 << 4;
     pub const CONTROL: u16 = 1 << 5;
 }
+
+const LARGEST_GATHERED: usize = 4096;
 
 /// A batch that has passed [`Batch::validate`], so that every consumer can read it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,15 +51,18 @@ impl Batch {
         &self.0
     }
 
-    /// Moves the small batches of a list next to each other in memory.
+    /// Copies the small batches of a list into one allocation, so that the thread that packs
+    /// them into an entry does not miss the cache for each.
     pub fn gather<T>(batches: &mut [(T, Self)]) {
-        let is_small = |batch: &Self| batch.0.len() <= 4096;
-        let small = batches.iter().map(|(_, batch)| batch).filter(|batch| is_small(batch));
-        let mut all = Vec::with_capacity(small.clone().map(|batch| batch.0.len()).sum());
-        small.for_each(|batch| all.extend_from_slice(&batch.0));
-        let mut all = Bytes::from(all);
+        let is_small = |batch: &Self| batch.0.len() <= LARGEST_GATHERED;
+        let small = || batches.iter().map(|(_, batch)| batch).filter(|batch| is_small(batch));
+        let mut gathered = Vec::with_capacity(small().map(|batch| batch.0.len()).sum());
+        for batch in small() {
+            gathered.extend_from_slice(&batch.0);
+        }
+        let mut gathered = Bytes::from(gathered);
         for (_, batch) in batches.iter_mut().filter(|(_, batch)| is_small(batch)) {
-            batch.0 = all.split_to(batch.0.len());
+            batch.0 = gathered.split_to(batch.0.len());
         }
     }
 }
@@ -76,8 +84,12 @@ impl<'a> BatchView<'a> {
     #[inline]
     pub fn first_of(bytes: &'a [u8]) -> Option<Self> {
         let header = Self(bytes.get(..at::RECORDS)?);
+        // The length counts only what comes after its own field.
         let size = at::LEADER_EPOCH + u32::from_be_bytes(header.field(at::LENGTH)) as usize;
-        bytes.get(..size).filter(|_| size >= at::RECORDS).map(Self)
+        if size < at::RECORDS {
+            return None;
+        }
+        bytes.get(..size).map(Self)
     }
 
     #[inline]
@@ -108,7 +120,7 @@ impl<'a> BatchView<'a> {
 
     /// The first record's, as every stock client writes a batch. Nothing checks that it is.
     pub fn first_timestamp(self) -> Timestamp {
-        if self.attributes() & attribute::LOG_APPEND_TIME != 0 {
+        if self.has_append_time() {
             return self.max_timestamp();
         }
         Timestamp(i64::from_be_bytes(self.field(at::BASE_TIMESTAMP)))
@@ -132,6 +144,11 @@ impl<'a> BatchView<'a> {
 
     pub fn checksum_holds(self) -> bool {
         u32::from_be_bytes(self.field(at::CRC)) == crc32c(&self.0[at::ATTRIBUTES..])
+    }
+
+    /// Whether `max_timestamp` is the broker's clock, and stands for that of every record.
+    pub(crate) fn has_append_time(self) -> bool {
+        self.attributes() & attribute::LOG_APPEND_TIME != 0
     }
 
     pub(crate) fn attributes(self) -> u16 {
@@ -158,8 +175,7 @@ pub fn empty_batch_before(offset: Offset) -> Bytes {
     // Every field that is not set here says "none".
     let mut batch = [0xff; at::RECORDS];
     put(&mut batch, at::BASE_OFFSET, offset.0.saturating_sub(1).to_be_bytes());
-    put(&mut batch, at::LENGTH, ((at::RECORDS - at::LEADER_EPOCH) as u32).to_be_bytes());
-    put(&mut batch, at::MAGIC, [2]);
+    put_framing(&mut batch, at::RECORDS);
     put(&mut batch, at::ATTRIBUTES, [0; 2]);
     put(&mut batch, at::LAST_OFFSET_DELTA, [0; 4]);
     put(&mut batch, at::RECORD_COUNT, [0; 4]);
@@ -177,6 +193,13 @@ pub fn stamp(batch: &mut [u8], base: Offset, epoch: LeaderEpoch) {
 #[inline]
 pub(crate) fn put<const N: usize>(batch: &mut [u8], at: usize, field: [u8; N]) {
     batch[at..at + N].copy_from_slice(&field);
+}
+
+/// Writes the length and the format of a batch that has `size` bytes in all.
+#[inline]
+pub(crate) fn put_framing(batch: &mut [u8], size: usize) {
+    put(batch, at::LENGTH, ((size - at::LEADER_EPOCH) as u32).to_be_bytes());
+    put(batch, at::MAGIC, [FORMAT_V2]);
 }
 
 pub(crate) fn renew_checksum(batch: &mut [u8]) {

@@ -1,6 +1,6 @@
 //! Writes batches as a producer would, for tests and the simulator.
 
-use crate::batch::{at, put, renew_checksum};
+use crate::batch::{at, put, put_framing, renew_checksum};
 use crate::varint::put_signed;
 use crate::{Batch, Compression, Sequence, Timestamp};
 
@@ -23,13 +23,16 @@ impl BatchBuilder {
 
     /// Adds a record with no key and no headers.
     pub fn record(mut self, time: Timestamp, value: &[u8]) -> Self {
-        let mut record = vec![0];
-        put_signed(&mut record, time.0 - self.times.first().unwrap_or(&time).0);
-        put_signed(&mut record, self.times.len() as i64);
-        put_signed(&mut record, -1);
+        let time_delta = time.0 - self.times.first().unwrap_or(&time).0;
+        let offset_delta = self.times.len() as i64;
+        let (no_attributes, no_key, no_headers) = (0, -1, 0);
+        let mut record = vec![no_attributes];
+        put_signed(&mut record, time_delta);
+        put_signed(&mut record, offset_delta);
+        put_signed(&mut record, no_key);
         put_signed(&mut record, value.len() as i64);
         record.extend(value);
-        put_signed(&mut record, 0);
+        put_signed(&mut record, no_headers);
 
         put_signed(&mut self.records, record.len() as i64);
         self.records.extend(record);
@@ -46,9 +49,8 @@ impl BatchBuilder {
 
         let mut batch = vec![0; at::RECORDS];
         batch.extend(self.compression.deflate(&self.records).expect("writing to memory"));
-        let length = (batch.len() - at::LEADER_EPOCH) as u32;
-        put(&mut batch, at::LENGTH, length.to_be_bytes());
-        put(&mut batch, at::MAGIC, [2]);
+        let size = batch.len();
+        put_framing(&mut batch, size);
         put(&mut batch, at::ATTRIBUTES, (self.compression as u16).to_be_bytes());
         put(&mut batch, at::LAST_OFFSET_DELTA, (count - 1).to_be_bytes());
         put(&mut batch, at::BASE_TIMESTAMP, self.times[0].0.to_be_bytes());

@@ -12,18 +12,21 @@ pub struct Limit {
 impl Limit {
     /// The longest front part of `bytes` that holds whole batches and fits. The limit shrinks by it.
     pub fn take(&mut self, bytes: &[u8]) -> usize {
-        let mut size = bytes.len();
-        if size > self.bytes {
-            size = 0;
-            for batch in batches(bytes) {
-                let end = size + batch.bytes().len();
-                if end > self.bytes && !(size == 0 && self.at_least_one) {
-                    break;
-                }
-                size = end;
-            }
-        }
+        let size = if bytes.len() <= self.bytes { bytes.len() } else { self.fitting_part(bytes) };
         *self = Self { bytes: self.bytes.saturating_sub(size), at_least_one: false };
+        size
+    }
+
+    fn fitting_part(&self, bytes: &[u8]) -> usize {
+        let mut size = 0;
+        for batch in batches(bytes) {
+            let end = size + batch.bytes().len();
+            let goes_anyway = size == 0 && self.at_least_one;
+            if end > self.bytes && !goes_anyway {
+                break;
+            }
+            size = end;
+        }
         size
     }
 }

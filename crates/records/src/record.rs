@@ -16,7 +16,7 @@ impl BatchView<'_> {
         if self.max_timestamp() < time || self.end_offset() <= from {
             return None;
         }
-        let broker_set_the_time = self.attributes() & attribute::LOG_APPEND_TIME != 0;
+        let broker_set_the_time = self.has_append_time();
         let mut found = None;
         self.walk(|delta, own_time| {
             let offset = self.base_offset() + delta.into();
@@ -31,7 +31,7 @@ impl BatchView<'_> {
 
     /// The highest timestamp at or after offset `from`.
     pub fn newest_from(self, from: Offset) -> Option<Timestamp> {
-        if self.base_offset() >= from || self.attributes() & attribute::LOG_APPEND_TIME != 0 {
+        if self.base_offset() >= from || self.has_append_time() {
             return (self.end_offset() > from).then(|| self.max_timestamp());
         }
         let mut newest = None;
@@ -57,7 +57,7 @@ impl BatchView<'_> {
             let time_delta = fields.record(delta).ok_or(BadBatch::LiesAboutRecords)?;
             visit(delta, Timestamp(base_time.wrapping_add(time_delta)));
         }
-        fields.0.is_empty().then_some(()).ok_or(BadBatch::LiesAboutRecords)
+        if fields.0.is_empty() { Ok(()) } else { Err(BadBatch::LiesAboutRecords) }
     }
 }
 
@@ -76,10 +76,11 @@ impl<'a> Fields<'a> {
         }
         let _key = record.nullable()?;
         let _value = record.nullable()?;
-        for _ in 0..u32::try_from(record.int()?).ok()? {
+        let headers = u32::try_from(record.int()?).ok()?;
+        for _ in 0..headers {
             let name_size = record.int()?;
-            record.take(name_size)?;
-            record.nullable()?;
+            let _name = record.take(name_size)?;
+            let _value = record.nullable()?;
         }
         record.0.is_empty().then_some(time_delta)
     }

@@ -7,7 +7,7 @@
 
 use bytes::BytesMut;
 
-use crate::batch::{at, put};
+use crate::batch::{at, put, put_framing};
 use crate::varint::{self, put_signed, take_signed};
 use crate::{Batch, LeaderEpoch, Offset, ProducerId, Sequence, Timestamp, stamp};
 
@@ -17,6 +17,7 @@ pub struct Stripped<'a> {
     pub records: &'a [u8],
 }
 
+/// The fields of a batch's header that do not follow from the others.
 #[derive(Clone, Copy, Debug)]
 pub struct Header {
     checksum: [u8; 4],
@@ -79,7 +80,7 @@ impl Batch {
 }
 
 impl Stripped<'_> {
-    /// Of the whole batch.
+    /// The size of the whole batch, once it is put together again.
     #[inline]
     pub fn size(&self) -> usize {
         at::RECORDS + self.records.len()
@@ -103,8 +104,7 @@ impl Stripped<'_> {
         let (header, mut bytes) = (self.header, [0; at::RECORDS]);
         let base_timestamp = header.max_timestamp.0.wrapping_sub(header.span);
         stamp(&mut bytes, base, epoch);
-        put(&mut bytes, at::LENGTH, ((self.size() - at::LEADER_EPOCH) as u32).to_be_bytes());
-        put(&mut bytes, at::MAGIC, [2]);
+        put_framing(&mut bytes, self.size());
         put(&mut bytes, at::CRC, header.checksum);
         put(&mut bytes, at::ATTRIBUTES, header.attributes.to_be_bytes());
         put(&mut bytes, at::LAST_OFFSET_DELTA, header.record_count.wrapping_sub(1).to_be_bytes());

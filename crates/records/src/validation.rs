@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 
-use crate::batch::{at, attribute, put, renew_checksum};
+use crate::batch::{FORMAT_V2, at, attribute, put, renew_checksum};
 use crate::{Batch, BatchView, Timestamp};
 
 /// What a topic asks of its batches.
@@ -45,7 +45,7 @@ impl Batch {
         if bytes.len() > rules.max_bytes {
             return Err(BadBatch::TooLarge);
         }
-        if bytes.get(at::MAGIC).is_some_and(|&magic| magic != 2) {
+        if bytes.get(at::MAGIC).is_some_and(|&magic| magic != FORMAT_V2) {
             return Err(BadBatch::OldFormat);
         }
         let whole = |batch: &BatchView| batch.bytes().len() == bytes.len();
@@ -55,19 +55,18 @@ impl Batch {
         let mut newest = Timestamp::MIN;
         batch.walk(|_, timestamp| newest = newest.max(timestamp))?;
 
-        let own_time = batch.attributes() & !attribute::LOG_APPEND_TIME;
-        let timing = match rules.append_time {
-            Some(now) => (own_time | attribute::LOG_APPEND_TIME, now),
-            None => (own_time, newest),
+        let (attributes, max_timestamp) = match rules.append_time {
+            Some(now) => (batch.attributes() | attribute::LOG_APPEND_TIME, now),
+            None => (batch.attributes() & !attribute::LOG_APPEND_TIME, newest),
         };
-        if timing == (batch.attributes(), batch.max_timestamp()) {
+        if attributes == batch.attributes() && max_timestamp == batch.max_timestamp() {
             return Ok(Self(bytes));
         }
         // Some clients leave the header's highest timestamp unset. Like Kafka we correct it, because
         // retention and searches by time look no deeper.
         let mut corrected = bytes.to_vec();
-        put(&mut corrected, at::ATTRIBUTES, timing.0.to_be_bytes());
-        put(&mut corrected, at::MAX_TIMESTAMP, timing.1.0.to_be_bytes());
+        put(&mut corrected, at::ATTRIBUTES, attributes.to_be_bytes());
+        put(&mut corrected, at::MAX_TIMESTAMP, max_timestamp.0.to_be_bytes());
         renew_checksum(&mut corrected);
         Ok(Self(corrected.into()))
     }
