@@ -104,11 +104,17 @@ impl Walk<'_> {
     }
 
     fn tally<T>(&mut self, object: &ObjectRef, outcome: Result<T, Problem>) -> Option<T> {
-        if outcome.is_ok() {
-            self.audit.objects += 1;
-            self.audit.bytes += object.size();
-        }
-        let sound = outcome.map_err(|problem| self.audit.problems.push(problem)).ok();
+        let sound = match outcome {
+            Ok(sound) => {
+                self.audit.objects += 1;
+                self.audit.bytes += object.size();
+                Some(sound)
+            }
+            Err(problem) => {
+                self.audit.problems.push(problem);
+                None
+            }
+        };
         (self.progress)(&self.audit);
         sound
     }
@@ -132,6 +138,7 @@ impl Walk<'_> {
         let mut seen = self.seen.remove(&partition).unwrap_or_default();
         seen.sort_by_key(|stretch| stretch.start);
         let mut reached = None;
+        // An empty stretch at the very end shows up a gap after the last that was read.
         for stretch in seen.into_iter().chain(std::iter::once(live.end..live.end)) {
             let from = past_holes(reached.unwrap_or(live.start));
             if stretch.start > from {
@@ -168,6 +175,7 @@ async fn check_data(
     (object, outcome)
 }
 
+/// Whether the batches are sound, dense, and just what the extent says of them.
 fn describes(extent: &Extent, bytes: &[u8]) -> bool {
     let (mut next, mut newest, mut size) = (extent.base, Timestamp::MIN, 0);
     for batch in batches(bytes) {

@@ -55,7 +55,7 @@ impl Extent {
 }
 
 /// Fetches and checks extents of one object with a single GET, which takes in any gaps between
-/// them. It tries once, since a reader has its own deadline. The results share one allocation.
+/// them. It tries once. This is the plain way to read, for tests: `weir-cold` makes its own GETs.
 pub async fn read_extents(
     bucket: &dyn Bucket,
     extents: &[Extent],
@@ -65,10 +65,9 @@ pub async fn read_extents(
     let object = extents[0].object;
     let fetched = bucket.get(&object.to_string(), Some(range.clone())).await;
     let fetched = fetched.map_err(|error| ReadFailure::of(object, error))?;
-    (extents.iter())
-        .map(|extent| {
-            let bytes = extent.place.slice(&fetched, range.start);
-            extent.check(&bytes).map(|()| bytes)
-        })
-        .collect()
+    let checked = |extent: &Extent| {
+        let bytes = extent.place.slice(&fetched, range.start);
+        extent.check(&bytes).map(|()| bytes)
+    };
+    extents.iter().map(checked).collect()
 }

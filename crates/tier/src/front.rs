@@ -9,7 +9,7 @@ use bytes::Bytes;
 use weir_records::{Offset, PartitionId, Timestamp, batches};
 
 use crate::object::read_patiently;
-use crate::{Bucket, Extent, History, IndexSource, ReadFailure};
+use crate::{Bucket, Extent, History, IndexSource, ReadFailure, SizedStart};
 
 /// Records go from the front of a partition for as long as either rule lets them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,16 +47,16 @@ impl History {
         start: Offset,
         keep: Keep,
     ) -> Result<Front, ReadFailure> {
-        let (start, surplus) = match keep.bytes {
+        let SizedStart { start, surplus } = match keep.bytes {
             Some(bytes) => self.start_for_size(index, partition, start, bytes).await?,
-            None => (start, 0),
+            None => SizedStart { start, surplus: 0 },
         };
         let since = keep.since.unwrap_or(Timestamp::MIN);
         let Some(extent) = self.find_time(index, partition, start, since).await? else {
             let start = start.max(self.sealed_end(partition));
             return Ok(Front { start, oldest: None, edge: None });
         };
-        // Time may have passed by the extent in which the surplus lay.
+        // The rule of time may have moved the start on, past the extent in which the surplus lay.
         let surplus = if extent.base <= start { surplus } else { 0 };
         let oldest = (extent.base >= start).then_some(extent.first_timestamp);
         let may_have_expired = oldest.unwrap_or(Timestamp::MIN) < since;
@@ -73,11 +73,13 @@ impl Front {
 
     /// The second step, which moves the start within its extent.
     pub async fn exact(self, bucket: &dyn Bucket) -> Result<Self, ReadFailure> {
-        let Some(Edge { extent, since, mut surplus }) = self.edge else { return Ok(self) };
+        let Some(Edge { extent, since, surplus }) = self.edge else { return Ok(self) };
         let check = |bytes: Bytes| extent.check(&bytes).map(|()| bytes);
         let bytes = read_patiently(bucket, extent.object, Some(extent.range()), check).await?;
+        let mut bytes_so_far = 0;
         let mut wanted = batches(&bytes).skip_while(|batch| {
-            surplus.checked_sub(batch.bytes().len() as u64).map(|left| surplus = left).is_some()
+            bytes_so_far += batch.bytes().len() as u64;
+            bytes_so_far <= surplus
         });
         let first = wanted.find_map(|batch| batch.find_time(self.start, since));
         Ok(Self {

@@ -31,6 +31,7 @@ pub struct History {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct ShardHistory {
     checkpoint: Option<ObjectRef>,
+    /// Earlier checkpoints that no sweep has deleted yet, oldest first.
     superseded: VecDeque<ObjectKey>,
     roots: Vec<Root>,
 }
@@ -123,11 +124,13 @@ impl History {
         if range.to <= range.from || objects.any(|object| object.key.range != range) {
             return Err(HistoryRejection::Malformed);
         }
-        let stays = self.stays_after(&seal, next)?;
+        let stays = self.check_density(&seal, next)?;
         self.extend_stays(stays);
 
         let shard = Arc::make_mut(self.shards.entry(range.shard).or_default());
-        shard.superseded.extend(shard.checkpoint.replace(seal.checkpoint).map(|old| old.key));
+        if let Some(old) = shard.checkpoint.replace(seal.checkpoint) {
+            shard.superseded.push_back(old.key);
+        }
         if shard.superseded.len() > SUPERSEDED_CHECKPOINTS {
             shard.superseded.pop_front();
         }
@@ -186,12 +189,15 @@ impl History {
 
     /// Whether a sweep has been past the extent, or its whole topic has been forgotten.
     pub(crate) fn is_swept(&self, extent: &Extent) -> bool {
-        let stay = find_stay(&self.stays, extent.partition, extent.object.range.shard);
-        stay.map_or(true, |at| extent.end <= self.stays[at].swept)
+        match find_stay(&self.stays, extent.partition, extent.object.range.shard) {
+            Ok(at) => extent.end <= self.stays[at].swept,
+            Err(_) => true,
+        }
     }
 
-    /// Checks a seal's density, and gives each of its partitions' stay as if it were the first.
-    fn stays_after(
+    /// Checks that each extent goes on where its partition ends. Returns the stays that the seal
+    /// would make if the shard had none yet.
+    fn check_density(
         &self,
         seal: &Seal,
         next: impl Fn(PartitionId, Offset) -> Option<Offset>,
@@ -205,6 +211,7 @@ impl History {
                 Some(expected) => {
                     return Err(HistoryRejection::NotDense { partition, expected, found: base });
                 }
+                // The topic is deleted. All before this extent may have been swept and forgotten.
                 None => base,
             };
             match stay {
@@ -215,17 +222,17 @@ impl History {
         Ok(stays)
     }
 
-    fn extend_stays(&mut self, mut newer: Vec<Stay>) {
+    fn extend_stays(&mut self, newer: Vec<Stay>) {
         let stays = Arc::make_mut(&mut self.stays);
-        newer.retain(|stay| match find_stay(stays, stay.partition, stay.shard) {
-            Ok(at) => {
-                stays[at].end = stays[at].end.max(stay.end);
-                false
+        let mut first_stays = Vec::new();
+        for stay in newer {
+            match find_stay(stays, stay.partition, stay.shard) {
+                Ok(at) => stays[at].end = stays[at].end.max(stay.end),
+                Err(_) => first_stays.push(stay),
             }
-            Err(_) => true,
-        });
-        if !newer.is_empty() {
-            stays.append(&mut newer);
+        }
+        if !first_stays.is_empty() {
+            stays.append(&mut first_stays);
             stays.sort_by_key(|stay| (stay.partition, stay.shard));
         }
     }

@@ -84,11 +84,13 @@ pub(crate) struct Child {
 
 /// The table's objects that no sweep has finished with.
 pub(crate) fn live_children(history: &History, table: &Table) -> Vec<Child> {
-    let child = |(object, extents): (ObjectRef, Vec<Extent>)| {
-        let witness = extents.into_iter().find(|extent| !history.is_swept(extent))?;
-        Some(Child { object, witness })
-    };
-    table.by_object().into_iter().filter_map(child).collect()
+    let mut children = Vec::new();
+    for (object, extents) in table.by_object() {
+        if let Some(witness) = extents.into_iter().find(|extent| !history.is_swept(extent)) {
+            children.push(Child { object, witness });
+        }
+    }
+    children
 }
 
 /// Uploads the shard's next index object, if some level has `fanout` roots.
@@ -118,9 +120,11 @@ pub(crate) async fn fold_roots(
     let below = merge(history, inputs);
     let extents: Vec<Extent> = below.extents().collect();
     let mut draft = Draft::new(key);
-    let pointers: Vec<Extent> = (extents.chunk_by(|a, b| a.partition == b.partition))
-        .map(|page| point_at(page, key, draft.push([encode(page)])))
-        .collect();
+    let mut pointers = Vec::new();
+    for page in extents.chunk_by(|a, b| a.partition == b.partition) {
+        let place = draft.push([encode(page)]);
+        pointers.push(point_at(page, key, place));
+    }
     let pages = pointers.iter().map(|pointer| pointer.place).collect();
     let contents = IndexContents { children: live_children(history, &below), pages };
     let object = draft.create(bucket, &contents).await?;
@@ -147,16 +151,15 @@ fn merge(history: &History, roots: &[Root]) -> Table {
         .expect("each extent came with its object")
 }
 
+/// The pointer that sums up a page, which must not be empty.
 fn point_at(page: &[Extent], object: ObjectKey, place: Place) -> Extent {
+    let timestamps = page.iter().map(|extent| extent.max_timestamp);
     Extent {
         partition: page[0].partition,
         base: page[0].base,
         end: page[page.len() - 1].end,
         first_timestamp: page[0].first_timestamp,
-        max_timestamp: page
-            .iter()
-            .map(|extent| extent.max_timestamp)
-            .fold(Timestamp::MIN, Ord::max),
+        max_timestamp: timestamps.max().unwrap_or(Timestamp::MIN),
         bytes: page.iter().map(|extent| extent.bytes).fold(0, u64::saturating_add),
         object,
         place,

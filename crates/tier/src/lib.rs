@@ -31,14 +31,15 @@ mod upload;
 
 pub use audit::{Audit, Problem, audit};
 pub use bucket::{
-    Bucket, BucketConfig, BucketCounts, BucketError, Faults, LISTING_PAGE, Listed, MemoryBucket,
-    PROBE_KEY, Pace, S3Bucket, probe, retry,
+    Bucket, BucketConfig, BucketCounts, BucketError, Faults, KEYS_PER_DELETE, LISTING_PAGE, Listed,
+    MemoryBucket, Pace, S3Bucket, probe, retry,
 };
 pub use extent::{Extent, read_extents};
 pub use front::{Front, Keep};
 pub use history::{History, HistoryRejection};
 pub use index::{FANOUT, Fold, IndexSource, Page, Uncached, fold, read_page};
 pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName};
+pub use lookup::SizedStart;
 pub use object::{ObjectRef, Place, ReadFailure};
 pub use orphan::{Judge, Verdict};
 pub use sweep::{Release, Starts, Sweep, sweep};

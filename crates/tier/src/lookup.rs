@@ -14,6 +14,14 @@ use weir_records::{Offset, PartitionId, Timestamp};
 
 use crate::{Extent, History, IndexSource, ReadFailure};
 
+/// Where a limit on size puts a partition's start, as nearly as the index can say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SizedStart {
+    pub start: Offset,
+    /// How many of the first bytes of the extent there are not needed to make up the size.
+    pub surplus: u64,
+}
+
 impl History {
     /// The first extent that ends after `offset`, and as many of those that follow as are known
     /// without another read. It begins after `offset` only across a hole. There are none only at
@@ -70,32 +78,33 @@ impl History {
         }
     }
 
-    /// The latest start of an extent that leaves at least `keep_bytes` of sealed records, and how
-    /// many of that extent's first bytes are not needed for it.
+    /// The latest start of an extent that leaves at least `keep_bytes` of sealed records.
     pub async fn start_for_size(
         &self,
         index: &dyn IndexSource,
         partition: PartitionId,
         start: Offset,
         keep_bytes: u64,
-    ) -> Result<(Offset, u64), ReadFailure> {
+    ) -> Result<SizedStart, ReadFailure> {
         let start = start.max(self.swept(partition));
         let mut frontier: Vec<Extent> = self.top_extents(partition).collect();
         frontier.sort_by_key(|extent| extent.end);
         let (mut kept_from, mut kept) = (self.sealed_end(partition), 0);
         while kept < keep_bytes {
             let Some(last) = frontier.pop().filter(|last| last.end > start) else {
-                return Ok((start, 0));
+                return Ok(SizedStart { start, surplus: 0 });
             };
+            // A pointer spans the offsets that the partition spent on other shards in between.
             let is_interleaved = frontier.last().is_some_and(|before| before.end > last.base);
             if last.is_pointer() && (last.bytes > keep_bytes - kept || is_interleaved) {
                 frontier.extend(index.page(&last).await?.iter());
                 frontier.sort_by_key(|extent| extent.end);
             } else {
-                (kept_from, kept) = (last.base, kept.saturating_add(last.bytes));
+                kept_from = last.base;
+                kept = kept.saturating_add(last.bytes);
             }
         }
-        Ok((kept_from.max(start), kept - keep_bytes))
+        Ok(SizedStart { start: kept_from.max(start), surplus: kept - keep_bytes })
     }
 
     /// The first extents that match, up to the next pointer that does. A pointer must match
@@ -114,14 +123,16 @@ impl History {
                     let page = index.page(&frontier.remove(0)).await?;
                     frontier.extend(page.iter().copied().filter(&matches));
                 }
-                pointer => {
-                    frontier.truncate(pointer.unwrap_or(usize::MAX));
+                Some(pointer) => {
+                    frontier.truncate(pointer);
                     return Ok(frontier);
                 }
+                None => return Ok(frontier),
             }
         }
     }
 
+    /// What the roots hold of the partition: extents of the newest ranges, and pointers to the rest.
     fn top_extents(&self, partition: PartitionId) -> impl Iterator<Item = Extent> {
         let roots = self.stays_of(partition).iter().flat_map(|stay| self.roots(stay.shard));
         roots.flat_map(move |root| root.table.extents_of(partition))

@@ -88,7 +88,7 @@ async fn any_offset_or_time_is_three_index_reads_away() {
         count_reads();
         let keep = (RANGES - range) * BYTES_PER_RANGE;
         let found = history.start_for_size(&index, partition, Offset(0), keep).await;
-        assert_eq!(found, Ok((base, 0)));
+        assert_eq!(found, Ok(crate::SizedStart { start: base, surplus: 0 }));
         count_reads();
     }
     let (roots, index_bytes) = (history.roots(shard).len(), bucket.stored_bytes());

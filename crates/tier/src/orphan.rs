@@ -67,6 +67,7 @@ impl<'a> Judge<'a> {
         roots.any(|root| root.name.range.from == range.from && root.name.level < level)
     }
 
+    /// Follows the one path down the index on which `key` could be.
     async fn is_named(&mut self, key: &ObjectKey) -> Result<bool, ReadFailure> {
         let shard = key.range.shard;
         if self.history.checkpoint(shard).is_some_and(|newest| newest.key == *key)
@@ -98,10 +99,11 @@ impl<'a> Judge<'a> {
             Some((_, children)) => children,
             None => index.read_contents::<IndexContents>(self.bucket).await?.children,
         };
+        // A witness that has been swept proves nothing. Another extent may keep its object alive.
         if toward(&children, key).is_some_and(|child| self.history.is_swept(&child.witness)) {
             children = live_children(self.history, &read_index(self.bucket, index).await?);
         }
-        // Or the search could go round in circles.
+        // Every step must go down a level, or the search could go round in circles.
         if children.iter().any(|child| child.object.key.kind.level() >= index.key.kind.level()) {
             return Err(ReadFailure::Unreadable(index.key, Undecodable::Malformed));
         }

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use weir_records::{LogIndex, Offset, PartitionId, ShardId};
 
-use crate::history::RootName;
+use crate::history::{Root, RootName};
 use crate::index::read_index;
 use crate::table::Table;
 use crate::{Bucket, Extent, History, ObjectKey, ReadFailure};
@@ -68,33 +68,24 @@ pub async fn sweep(
         doomed: BTreeMap::from([(0, checkpoints)]),
     };
     let mut roots = Vec::new();
-    let mut more = false;
-    for root in history.roots(shard) {
-        more = walk.visit(&root.table).await? == Visit::OutOfBudget;
-        if more {
-            break;
-        }
-        if root.table.extents().all(|extent| is_released(starts, &extent)) {
-            roots.push(root.name);
-            // A fold that crossed with a release has nothing due, so the visit passed it by.
-            root.table.objects().iter().for_each(|object| walk.doom(object.key));
-        }
-    }
-    if !more {
-        walk.reached = walk.due.iter().map(|(&partition, due)| (partition, due.start)).collect();
-    }
+    let more = walk.visit_roots(history.roots(shard), &mut roots).await? == Visit::OutOfBudget;
 
     let partitions = history.stays_in(shard).map(|stay| stay.partition);
     let deleted: Vec<_> = partitions.filter(|&partition| starts(partition).is_none()).collect();
     let swept: Vec<_> = walk.reached.into_iter().collect();
-    let mut doomed: Vec<_> = walk.doomed.into_values().filter(|keys| !keys.is_empty()).collect();
-    for keys in &mut doomed {
-        keys.sort();
-        keys.dedup();
-    }
+    let doomed = lowest_level_first(walk.doomed);
     let is_idle = doomed.is_empty() && swept.is_empty() && deleted.is_empty() && roots.is_empty();
     let release = Release { shard, swept, deleted, roots, checkpoints_through };
     Ok((!is_idle).then_some(Sweep { doomed, release, more }))
+}
+
+fn lowest_level_first(doomed: BTreeMap<u8, Vec<ObjectKey>>) -> Vec<Vec<ObjectKey>> {
+    let mut levels: Vec<_> = doomed.into_values().filter(|keys| !keys.is_empty()).collect();
+    for keys in &mut levels {
+        keys.sort();
+        keys.dedup();
+    }
+    levels
 }
 
 /// A partition's offsets that have been released and not yet swept.
@@ -104,13 +95,15 @@ struct Due {
 }
 
 fn due(history: &History, shard: ShardId, starts: Starts<'_>) -> BTreeMap<PartitionId, Due> {
-    (history.stays_in(shard))
-        .filter_map(|stay| {
-            // A log start may lie in the tail. What is sealed below it later is due then.
-            let start = starts(stay.partition).map_or(stay.end, |start| start.min(stay.end));
-            (stay.swept < start).then_some((stay.partition, Due { swept: stay.swept, start }))
-        })
-        .collect()
+    let mut due = BTreeMap::new();
+    for stay in history.stays_in(shard) {
+        // A log start may lie in the tail. What is sealed below it later is due then.
+        let start = starts(stay.partition).map_or(stay.end, |start| start.min(stay.end));
+        if stay.swept < start {
+            due.insert(stay.partition, Due { swept: stay.swept, start });
+        }
+    }
+    due
 }
 
 struct Walk<'a> {
@@ -131,6 +124,29 @@ enum Visit {
 }
 
 impl Walk<'_> {
+    /// Adds to `released` the roots in which nothing is left.
+    async fn visit_roots(
+        &mut self,
+        roots: &[Root],
+        released: &mut Vec<RootName>,
+    ) -> Result<Visit, ReadFailure> {
+        for root in roots {
+            if self.visit(&root.table).await? == Visit::OutOfBudget {
+                return Ok(Visit::OutOfBudget);
+            }
+            if root.table.extents().all(|extent| is_released(self.starts, &extent)) {
+                released.push(root.name);
+                // A fold that crossed with a release has nothing due, so the visit passed it by.
+                for object in root.table.objects() {
+                    self.doom(object.key);
+                }
+            }
+        }
+        self.reached = self.due.iter().map(|(&partition, due)| (partition, due.start)).collect();
+        Ok(Visit::Finished)
+    }
+
+    /// Dooms the released objects in and under a table, and opens only those with something due.
     async fn visit(&mut self, table: &Table) -> Result<Visit, ReadFailure> {
         for (object, extents) in table.by_object() {
             let reaches: Vec<_> = extents.iter().filter_map(|extent| self.reach(extent)).collect();
@@ -149,10 +165,13 @@ impl Walk<'_> {
                             return Ok(Visit::OutOfBudget);
                         }
                     }
+                    // An earlier sweep deleted it, and so all under it, but was cut short.
                     Err(ReadFailure::Missing(_)) if released => {}
                     Err(failure) => return Err(failure),
                 }
-                self.budget -= usize::from(level == 1);
+                if level == 1 {
+                    self.budget -= 1;
+                }
             }
             self.reached.extend(reaches);
             if released {

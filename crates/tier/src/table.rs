@@ -3,7 +3,7 @@
 //! Invariant: rows are sorted by partition and offset, and each names one of the table's objects.
 //! Objects are in the order in which they were sealed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use weir_records::{Offset, PartitionId, Timestamp};
@@ -26,6 +26,7 @@ struct Row {
     first_timestamp: Timestamp,
     max_timestamp: Timestamp,
     bytes: u64,
+    /// A position in the table's objects.
     object: u32,
     place: Place,
 }
@@ -34,23 +35,24 @@ impl Table {
     /// Leaves out objects that no extent is in. `None` if an extent is empty or in none of them.
     pub fn new(mut objects: Vec<ObjectRef>, mut extents: Vec<Extent>) -> Option<Self> {
         extents.sort_by_key(|extent| (extent.partition, extent.base));
-        let mut numbers: BTreeMap<_, u32> = BTreeMap::new();
-        for extent in &extents {
-            numbers.insert(extent.object, u32::MAX);
+        let mut in_use = BTreeSet::new();
+        in_use.extend(extents.iter().map(|extent| extent.object));
+        objects.retain(|object| in_use.contains(&object.key));
+        let numbers: BTreeMap<_, u32> = objects.iter().map(|object| object.key).zip(0..).collect();
+        let mut rows = Vec::with_capacity(extents.len());
+        for extent in extents {
+            rows.push(Row {
+                partition: extent.partition,
+                base: extent.base,
+                records: extent.end.0.saturating_sub(extent.base.0),
+                first_timestamp: extent.first_timestamp,
+                max_timestamp: extent.max_timestamp,
+                bytes: extent.bytes,
+                object: *numbers.get(&extent.object)?,
+                place: extent.place,
+            });
         }
-        objects.retain(|object| numbers.contains_key(&object.key));
-        numbers.extend(objects.iter().map(|object| object.key).zip(0..));
-        let rows = extents.iter().map(|extent| Row {
-            partition: extent.partition,
-            base: extent.base,
-            records: extent.end.0.saturating_sub(extent.base.0),
-            first_timestamp: extent.first_timestamp,
-            max_timestamp: extent.max_timestamp,
-            bytes: extent.bytes,
-            object: numbers[&extent.object],
-            place: extent.place,
-        });
-        Self::try_from((objects, rows.collect())).ok()
+        Self::try_from((objects, rows)).ok()
     }
 
     pub fn objects(&self) -> &[ObjectRef] {

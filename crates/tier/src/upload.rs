@@ -16,7 +16,7 @@ use crate::{
     Attempt, Bucket, BucketError, Extent, Kind, ObjectKey, ObjectRef, Place, RangeName, ReadFailure,
 };
 
-/// A range in one wave, since each wave lasts as long as its slowest PUT.
+/// Enough for all of a range's objects at once. Each further wave would wait for its slowest PUT.
 const PARALLEL_PUTS: usize = 128;
 
 /// One partition's stamped batches in one range, in order and dense.
@@ -91,35 +91,30 @@ pub async fn download_checkpoint(
     checkpoint.read_whole(bucket, open).await
 }
 
+/// Each of `runs` becomes one extent.
 async fn upload_data(
     bucket: &dyn Bucket,
     object: ObjectKey,
     runs: Vec<Run>,
 ) -> Result<(ObjectRef, Vec<Extent>), BucketError> {
     let mut draft = Draft::new(object);
-    let mut extents = Vec::new();
-    for Run { partition, chunks, .. } in runs {
-        let (base, end) = (chunks[0].base, chunks[chunks.len() - 1].end);
-        let max_timestamp =
-            chunks.iter().map(|chunk| chunk.max_timestamp).fold(Timestamp::MIN, Ord::max);
-        let first_timestamp =
-            BatchView::first_of(&chunks[0].bytes).map_or(max_timestamp, BatchView::first_timestamp);
-        let place = draft.push(chunks.into_iter().map(|chunk| chunk.bytes));
-        let bytes = place.length.into();
-        extents.push(Extent {
-            partition,
-            base,
-            end,
-            first_timestamp,
-            max_timestamp,
-            bytes,
-            object,
-            place,
-        });
-    }
+    let extents: Vec<_> =
+        runs.into_iter().map(|run| push_extent(&mut draft, object, run)).collect();
     // Checksums take milliseconds an object, and the thread is shared.
     tokio::task::yield_now().await;
     Ok((draft.create(bucket, &extents).await?, extents))
+}
+
+fn push_extent(draft: &mut Draft, object: ObjectKey, run: Run) -> Extent {
+    let Run { partition, chunks, .. } = run;
+    let (base, end) = (chunks[0].base, chunks[chunks.len() - 1].end);
+    let timestamps = chunks.iter().map(|chunk| chunk.max_timestamp);
+    let max_timestamp = timestamps.max().unwrap_or(Timestamp::MIN);
+    let first_batch = BatchView::first_of(&chunks[0].bytes);
+    let first_timestamp = first_batch.map_or(max_timestamp, BatchView::first_timestamp);
+    let place = draft.push(chunks.into_iter().map(|chunk| chunk.bytes));
+    let bytes = place.length.into();
+    Extent { partition, base, end, first_timestamp, max_timestamp, bytes, object, place }
 }
 
 async fn upload_checkpoint(

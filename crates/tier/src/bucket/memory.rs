@@ -151,7 +151,7 @@ impl State {
         if self.happens(self.faults.lost_reply_rate) {
             outcome = Err(BucketError::Unavailable("the reply was lost".into()));
         }
-        if !matches!(outcome, Ok(_) | Err(BucketError::AlreadyExists | BucketError::NotFound)) {
+        if outcome.as_ref().is_err_and(|error| !error.is_an_answer()) {
             self.counts.errors += 1;
         }
         outcome

@@ -40,6 +40,8 @@ pub trait Bucket: Send + Sync {
 }
 
 pub const LISTING_PAGE: usize = 1000;
+/// The most that S3 deletes in one request.
+pub const KEYS_PER_DELETE: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listed {
@@ -77,6 +79,11 @@ impl BucketError {
     /// Whether the same request may succeed without an operator's help.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Throttled | Self::Unavailable(_))
+    }
+
+    /// Whether the bucket did its job, and this is what it has to say.
+    fn is_an_answer(&self) -> bool {
+        matches!(self, Self::AlreadyExists | Self::NotFound)
     }
 }
 
@@ -117,7 +124,7 @@ where
 }
 
 /// Never deleted: that could fall between another broker's two writes and fail its probe.
-pub const PROBE_KEY: &str = "probe";
+const PROBE_KEY: &str = "probe";
 
 /// Checks that the bucket can be written and refuses to overwrite. The archive's fence rests on
 /// that refusal, and some look-alikes of S3 silently skip it.

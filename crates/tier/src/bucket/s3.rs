@@ -18,7 +18,7 @@ use object_store::{
 use serde::{Deserialize, Serialize};
 
 use super::paced_http::{PacedBody, PacingConnector};
-use super::{Bucket, BucketCounts, BucketError, LISTING_PAGE, Listed, Pace};
+use super::{Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pace};
 
 /// Long enough for a full object at a quarter of a megabyte a second: a throttled bucket must
 /// still make progress.
@@ -119,7 +119,7 @@ impl S3Bucket {
 
     fn failure(&self, error: &object_store::Error) -> BucketError {
         let failure = classify(error, &self.name);
-        if !matches!(failure, BucketError::AlreadyExists | BucketError::NotFound) {
+        if !failure.is_an_answer() {
             self.count().errors += 1;
         }
         failure
@@ -164,13 +164,7 @@ fn misconfigured(reason: impl ToString) -> BucketError {
 fn classify(error: &object_store::Error, bucket: &str) -> BucketError {
     use object_store::Error;
 
-    let mut text = error.to_string();
-    if let Some(cause) = std::iter::successors(error.source(), |&cause| cause.source()).last() {
-        let cause = cause.to_string();
-        if !text.contains(&cause) {
-            text = format!("{text}: {cause}");
-        }
-    }
+    let text = with_root_cause(error);
     let says = |phrases: &[&str]| phrases.iter().any(|phrase| text.contains(phrase));
     match error {
         _ if says(&["NoSuchBucket"]) => BucketError::NoSuchBucket(bucket.into()),
@@ -189,6 +183,15 @@ fn classify(error: &object_store::Error, bucket: &str) -> BucketError {
             BucketError::Misconfigured(for_operator(&text))
         }
         _ => BucketError::Unavailable(for_operator(&text)),
+    }
+}
+
+fn with_root_cause(error: &object_store::Error) -> String {
+    let text = error.to_string();
+    let root_cause = std::iter::successors(error.source(), |&cause| cause.source()).last();
+    match root_cause.map(ToString::to_string) {
+        Some(cause) if !text.contains(&cause) => format!("{text}: {cause}"),
+        _ => text,
     }
 }
 
@@ -258,7 +261,7 @@ impl Bucket for S3Bucket {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
-        for batch in keys.chunks(LISTING_PAGE) {
+        for batch in keys.chunks(KEYS_PER_DELETE) {
             self.count().deletes += 1;
             let paths = batch.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
             let deleted = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());

@@ -199,6 +199,6 @@ async fn check_lookups(world: &World, partition: PartitionId, rng: &mut StdRng) 
         let keeps_enough = |at: &usize| rest[*at..].iter().map(|e| e.bytes).sum::<u64>() >= keep;
         let expected = (0..rest.len()).rfind(keeps_enough).map_or(from, |at| rest[at].base);
         let found = history.start_for_size(&index, partition, from, keep).await;
-        assert_eq!(found.unwrap().0, expected.max(from));
+        assert_eq!(found.unwrap().start, expected.max(from));
     }
 }
