@@ -1,7 +1,7 @@
 # Scale: floods, a thousand consumers, and ten times Quillmark
 
-[docs/fleet.md](../docs/fleet.md) has the results. The changes below were measured on one busy machine. Separate machines could be had only at the end, and only eight,
-so what they showed is recorded here and not yet fixed.
+[docs/fleet.md](../docs/fleet.md) has the results. The changes below were measured on one busy machine. What eight separate machines then showed is recorded here too.
+[Pacing uploads](pacing-uploads.md) and [Catching up](catching-up.md) tell what was done about it.
 
 ## A turn that did not end
 
@@ -67,7 +67,7 @@ That is 3 GB/s, 90 brokers, 40,000 partitions, 400,000 vans, 3,000 hubs and 12,0
 |---|---|---|
 | Requests for each record | A hub's 40 partitions lie on 9 brokers today, and would lie on 32. Its requests would be three times as many and a third as full. A group's 20 partitions go from 9 fetches to 18. | Placing a topic's partitions on few shards, not on all; or a longer linger. |
 | The hottest partition | Under Zipf 0.8 it has 2.7% of all traffic, 81 MB/s, where a broker's share is 33. Its 10,000 vans are also more than the 8,192 producers that can move with it. | Nothing in a broker: the topic needs a better key. |
-| Uploads share the network with replication | A range goes up as fast as it can, in up to twelve PUTs. On a link that is nearly full that doubles the acks' tail, at any size of cluster. | Pacing an upload over part of the time that its range took to fill. |
+| A lost broker's load falls on its neighbours | Shards lie on closed sets of three brokers, so one survivor leads twice its share and also feeds the repair. At `peak` that filled its link. | Spreading each broker's shards over more partners, with more shards than brokers. |
 | The catalog, which every broker holds | Its seals come ten times as fast, each with an extent for every partition, and one keeper archives, folds and deletes for all. | Folding in the shards' leaders, so that the catalog has only roots. |
 | Groups stay on the founding shards | A cluster that grew from 10 shards has 1,200 groups on each of those. | Moving groups, as partitions move. |
 | Announcements | Each broker tells every other, five times a second: 40,000 messages a second at 90, and 0.03 cores a broker. It would be a third of a core at 900. | Sending only changes, or through a few relays. |
