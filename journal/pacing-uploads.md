@@ -50,5 +50,6 @@ A new leader still uploads what it inherits in a burst, since it does not know h
 ## Mistakes in measuring
 
 - The machines' clocks were up to 50 ms apart, which for a while looked like a tail of 70 ms from end to end at a tenth of the load. With the clocks set it was 30. The first pair above was run before that was found.
+- With five generators' machines, not six, paced runs gave 152 to 205 ms. It looked like a regression until the older build gave the same: the generators' tunnels were full.
 - A control with no uploads at all would have shown what pacing leaves. It was run once and gave 223 ms, but one machine's disk then stalled for two minutes, so it shows nothing.
 - A generator that started late took the other parts' records for an earlier run's, and refused to run. That is fixed.

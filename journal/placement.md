@@ -29,7 +29,7 @@ along a chain. A newcomer goes last in a shard's list, so the preferred leader a
 
 Measured with four brokers at 60 MB/s, on a machine with a load average of 46 on 32 cores: a killed
 broker held three shards with unsealed tails of 154, 31 and 231 MB. With `repair.after` at 3 s, every
-log was whole again 5.3 s after the kill. On separate machines it took over 30 s: see [Scale](scale.md).
+log was whole again 5.3 s after the kill. On separate machines it took over 30 s at first, and then 12 to 22: see [Catching up](catching-up.md).
 
 ## The log's budget
 
