@@ -17,7 +17,7 @@ pub trait Disk: Send + Sync {
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// Creates the file or lengthens it, durably, so that no write within `size` lacks space.
     fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>>;
-    /// A hint that the next `allocate` will be for this file, which may be begun on another thread.
+    /// A hint that the next `allocate` will be for this new file, which another thread may begin.
     fn foresee(&self, _name: &str, _size: u64) {}
     fn remove(&self, name: &str) -> io::Result<()>;
     /// What was last stored, perhaps followed by older bytes. Empty if there is no mark.

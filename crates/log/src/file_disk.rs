@@ -111,6 +111,11 @@ impl Folder {
         Ok(file)
     }
 
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))?;
+        self.directory.sync_all()
+    }
+
     /// Past the page cache, where the file system allows it. Each write is durable either way.
     fn open_file(&self, name: &str, create: bool) -> io::Result<File> {
         let open = |flags: OFlags| {
@@ -184,15 +189,17 @@ impl Disk for FileDisk {
 
     fn foresee(&self, name: &str, size: u64) {
         let (folder, its_name) = (self.folder.clone(), name.to_owned());
-        let file = std::thread::Builder::new().spawn(move || folder.allocate(&its_name, size));
+        // A disk that fills part of the way leaves a short file, which no start could lengthen.
+        let file = std::thread::Builder::new().spawn(move || {
+            folder.allocate(&its_name, size).inspect_err(|_| drop(folder.remove(&its_name)))
+        });
         if let (Ok(file), Ok(mut foreseen)) = (file, self.foreseen.lock()) {
             *foreseen = Some(Foreseen { name: name.into(), size, file });
         }
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.folder.path.join(name))?;
-        self.folder.directory.sync_all()
+        self.folder.remove(name)
     }
 
     fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>> {

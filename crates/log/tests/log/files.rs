@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 
 use tempfile::TempDir;
-use weir_log::{FileDisk, LogError, ReadError, Standing};
+use weir_log::{Disk, FileDisk, LogError, ReadError, Standing};
 
 use super::*;
 
@@ -91,4 +91,14 @@ fn a_reader_racing_with_relocation_and_reuse_sees_no_damage() {
         done.store(true, Ordering::Relaxed);
         written.unwrap();
     });
+}
+
+/// A start would take it for a segment, and could not lengthen it on a disk that is full.
+#[test]
+fn a_foreseen_segment_that_the_disk_refused_is_not_left_behind() {
+    let root = TempDir::new().unwrap();
+    let refusing = disk(&root).unwrap();
+    refusing.foresee("too-large", u64::MAX);
+    drop(refusing);
+    assert_eq!(disk(&root).unwrap().list().unwrap(), [""; 0]);
 }
