@@ -89,18 +89,40 @@ impl Window {
 
     /// The entry to ask about, if the follower has acknowledged nothing for so long.
     pub fn query(&mut self, now: Moment, patience: Duration) -> Option<LogIndex> {
-        let &(last, _) = self.appends.back().filter(|_| now - self.owing_since >= patience)?;
+        let furthest = self.furthest().filter(|_| now - self.owing_since >= patience)?;
         self.is_queried = true;
-        Some(last)
+        Some(furthest)
     }
 
     /// Whether "I do not hold this entry" answers a query, and is not an echo of earlier losses.
     pub fn is_lost_without(&self, missing: LogIndex) -> bool {
-        self.is_queried && self.appends.back().is_some_and(|&(last, _)| last == missing)
+        self.is_queried && self.furthest() == Some(missing)
+    }
+
+    /// Not always the latest append's: a probe that was taken in part is followed by its own rest.
+    fn furthest(&self) -> Option<LogIndex> {
+        self.appends.iter().map(|&(last, _)| last).max()
     }
 
     pub fn write_off(&mut self) {
         self.appends.clear();
         self.bytes = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A follower took only the start of a long append, and was then sent a shorter one.
+    #[test]
+    fn an_append_that_reaches_beyond_a_later_one_is_still_found_to_be_lost() {
+        let (now, mut window) = (Moment::START, Window::new(Moment::START));
+        window.book(now, Lane::Bulk, LogIndex(110), 2 << 20);
+        window.book(now, Lane::Bulk, LogIndex(63), SMALL_PIECE_BYTES);
+        window.land(now, LogIndex(63));
+        assert!(!window.has_room_on(Lane::Bulk));
+        assert_eq!(window.query(now, Duration::ZERO), Some(LogIndex(110)));
+        assert!(window.is_lost_without(LogIndex(110)));
     }
 }
