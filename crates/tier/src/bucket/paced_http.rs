@@ -4,6 +4,7 @@
 //! takes no other kind. So a request that carries a [`PacedBody`] is sent by a client of ours.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,6 +17,9 @@ use object_store::{ClientConfigKey, ClientOptions};
 
 use super::Pace;
 use super::s3::PUT_TIMEOUT;
+
+/// As the library's. The system backs off to a minute between tries, and would miss a bucket's return.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Travels with a request, and holds the same bytes as its body.
 #[derive(Clone)]
@@ -31,7 +35,8 @@ impl HttpConnector for PacingConnector {
         // Our client follows `HTTPS_PROXY`, but none of the library's own ways to reach a bucket.
         let is_special = option(ClientConfigKey::ProxyUrl).is_some()
             || option(ClientConfigKey::AllowInvalidCertificates).is_some_and(|is| is != "false");
-        let ours = reqwest::Client::builder().http1_only().timeout(PUT_TIMEOUT);
+        let ours = reqwest::Client::builder().http1_only();
+        let ours = ours.connect_timeout(CONNECT_TIMEOUT).timeout(PUT_TIMEOUT);
         Ok(match ours.build() {
             Ok(ours) if !is_special => HttpClient::new(Pacing { usual, ours }),
             _ => usual,

@@ -1,5 +1,6 @@
 //! The S3 client against the local bucket, and the bucket in memory against the same story.
 
+use std::net::TcpStream;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -63,6 +64,23 @@ async fn a_paced_put_takes_its_time_and_is_otherwise_like_any_other() {
         let again = pace().govern(bucket).create("a", vec!["x".into()]).await;
         assert_eq!(again, Err(BucketError::AlreadyExists));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paced_put_soon_gives_up_on_a_bucket_that_takes_no_connection() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    // A listener whose queue is full answers no more.
+    let silent = socket.listen(1).unwrap();
+    let address = silent.local_addr().unwrap();
+    let connect = || TcpStream::connect_timeout(&address, Duration::from_millis(200)).ok();
+    let _queued = Vec::from_iter(std::iter::from_fn(connect));
+
+    let config = BucketConfig { endpoint: Some(format!("http://{address}")), ..start().1 };
+    let (s3, started) = (S3Bucket::new(&config).unwrap(), tokio::time::Instant::now());
+    let put = s3.create_at(Pace::new(1, Duration::from_secs(1)), "a", vec!["x".into()]).await;
+    assert!(matches!(put, Err(BucketError::Unavailable(_))));
+    assert!(started.elapsed() < Duration::from_secs(10));
 }
 
 #[tokio::test]
