@@ -1,13 +1,18 @@
 //! Responses on their way to the socket. All that are ready leave in one write.
+//!
+//! Invariant (I5): a client that is slow to read keeps alive only the bytes that it is counted for.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use futures::FutureExt;
 use smallvec::SmallVec;
 use tokio::io::AsyncWrite;
+use tokio::time::{Sleep, sleep};
 
 use crate::call::Response;
 
@@ -17,6 +22,10 @@ const KEPT_BYTES: usize = 1 << 10;
 /// The most pieces in one vectored write.
 const PIECES: usize = 256;
 
+/// A piece may be a slice of something far larger, such as a slab of the tail, so that a megabyte of
+/// response can keep a whole range in memory. Pieces that wait this long are copied.
+const LONGEST_LOAN: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub struct Outbox {
     pieces: VecDeque<Bytes>,
@@ -25,6 +34,17 @@ pub struct Outbox {
     open: Vec<u8>,
     /// The stream may be holding bytes back, as TLS does.
     unflushed: bool,
+    loan: Loan,
+}
+
+/// Whether the pieces may be slices of another's memory.
+#[derive(Default)]
+enum Loan {
+    #[default]
+    None,
+    Fresh,
+    /// The stream has made them wait.
+    Until(Pin<Box<Sleep>>),
 }
 
 impl Outbox {
@@ -44,6 +64,9 @@ impl Outbox {
         self.close_open();
         self.piece_bytes += response.iter().map(Bytes::len).sum::<usize>();
         self.pieces.extend(response.into_iter().filter(|piece| !piece.is_empty()));
+        if let Loan::None = self.loan {
+            self.loan = Loan::Fresh;
+        }
     }
 
     /// Writes once. True if the stream took anything.
@@ -65,7 +88,24 @@ impl Outbox {
         if self.unflushed && self.is_empty() {
             self.unflushed = stream.poll_flush(cx)?.is_pending();
         }
+        if self.pieces.is_empty() {
+            self.loan = Loan::None;
+        } else if !sent {
+            self.end_a_long_loan(cx);
+        }
         Ok(sent)
+    }
+
+    fn end_a_long_loan(&mut self, cx: &mut Context) {
+        if let Loan::Fresh = self.loan {
+            self.loan = Loan::Until(Box::pin(sleep(LONGEST_LOAN)));
+        }
+        if let Loan::Until(end) = &mut self.loan
+            && end.poll_unpin(cx).is_ready()
+        {
+            self.pieces.iter_mut().for_each(|piece| *piece = Bytes::copy_from_slice(piece));
+            self.loan = Loan::None;
+        }
     }
 
     fn write(

@@ -59,6 +59,21 @@ async fn records_small_and_large_arrive_as_they_were_stored_at_every_version() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn a_consumer_that_stops_reading_does_not_keep_the_tails_memory_alive() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let slab = Bytes::from([batch(200_000), batch(1_000_000)].concat());
+    let wanted = ..batch(200_000).len();
+    client.send(&fetch(&[(0, 60)]), 12).await;
+    serve(&fake, vec![tail(&[slab.slice(wanted)])]).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert!(!slab.is_unique());
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(slab.is_unique());
+    assert!(said(&client.receive().await) == [(0, 0, 90, slab.slice(wanted))]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_leader_epoch_that_is_not_ours_is_refused_with_the_one_that_is() {
     let fake = Fake::new();
     fake.move_leaders(Some(BrokerId(1)), Term(8));
