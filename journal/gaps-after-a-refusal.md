@@ -46,7 +46,9 @@ a partition, or first of a new epoch, went to the old leader. Two attempts to pr
 failovers. The race needs the client to know the new leader while its batch still waits at the old one. So: pause the leader,
 let 16 fresh producers send first batches to it and refresh their metadata, and wake it while they send more. That gave 19
 gaps called out of order in 29 failovers, and none with the rule as it now is (`node/takeover.rs`):
-**whoever takes over a partition excuses each producer's first gap in it.** It needs no count of batches, and nothing in the ledger.
+**whoever takes over a partition excuses each producer's first gap in it.** It needs nothing in the ledger.
+At first it also dropped the count of five batches, and so blamed a real gap on a failover of any age. The count is back, at no cost
+to a write: the ledger knows where a producer's fifth-last batch lies, and the leader where it took over.
 
 - *Excuse every first gap, whoever leads,* is simpler still. It was rejected because Kafka calls a plain gap out of order at once.
 - *UNKNOWN_PRODUCER_ID is excused for only 3 s.* Once a partition has forgotten anybody, a new producer with a lower id looks
@@ -55,4 +57,5 @@ gaps called out of order in 29 failovers, and none with the rule as it now is (`
 
 **Still as in Kafka.** A batch behind one that was refused for good (too large, invalid) is out of order.
 **What remains:** a new producer that looks forgotten, and overtakes its own first batch more than 3 s after the takeover, starts a
-new epoch. One that really was forgotten, and writes within those 3 s, stops with an error.
+new epoch. One that really was forgotten, and writes within those 3 s, stops with an error. That is the better side to
+err on: without the excuse the price is a silent duplicate, and such a producer stops anyway if its first attempt goes to the old leader.

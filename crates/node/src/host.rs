@@ -227,6 +227,14 @@ impl Host {
                     (Verdict::Refused(refusal), Some(lead)) if let Some(by) = batch.sequence() => {
                         Err(lead.takeover.excuse(cx.now, partition, by.producer, refusal))
                     }
+                    (Verdict::Gap(fifth_last), Some(lead))
+                        if let Some(by) = batch.sequence()
+                            && lead.takeover.came_after(partition, fifth_last) =>
+                    {
+                        let refusal = Refusal::OutOfOrder;
+                        Err(lead.takeover.excuse(cx.now, partition, by.producer, refusal))
+                    }
+                    (Verdict::Gap(_), _) => Err(Refusal::OutOfOrder),
                     (Verdict::Refused(refusal), _) => Err(refusal),
                 };
                 cx.produces.settle(asker, result, cx.out);

@@ -49,8 +49,8 @@ impl Lead {
     pub fn new(cx: &Context, id: ShardId, term: Term, shard: &Shard) -> Self {
         let (now, config) = (cx.now, cx.config);
         // The old leader was also sent batches for partitions that it never got to open.
-        let placed = cx.catalog.brief(id).partitions.into_iter().map(|partition| partition.id);
-        let opened = shard.bytes_taken().map(|(partition, _)| partition);
+        let placed = cx.catalog.brief(id).partitions.into_iter().map(|it| (it.id, it.tenure.from));
+        let opened = shard.bytes_taken().filter_map(|(id, _)| Some((id, shard.bounds(id)?.end)));
         Self {
             term,
             since: now,

@@ -4,14 +4,15 @@
 //! it is out of order, librdkafka starts a new epoch for all its partitions, and so writes again
 //! whatever had committed without its knowing. Such a batch is asked to retry.
 //!
-//! Invariant: whoever takes over a partition excuses each producer's first gap in it, and no other.
+//! Invariant: whoever takes over a partition excuses each producer's first gap in it, and no other,
+//! and only until that producer has written here as many batches as it can have had in flight.
 //! This decides only what a refusal is called, so no other replica needs to agree.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::{Brief, Passage};
-use weir_records::{Moment, PartitionId, ProducerId};
+use weir_records::{Moment, Offset, PartitionId, ProducerId};
 
 use crate::Refusal;
 
@@ -22,25 +23,30 @@ const DOUBTS_FORGETTING_FOR: Duration = Duration::from_secs(3);
 const MOST_EXCUSED: usize = 1 << 16;
 
 pub(crate) struct Takeover {
-    /// The partitions that had another leader before, and when this one began.
-    since: BTreeMap<PartitionId, Moment>,
+    /// The partitions that had another leader before, and when and where this one began.
+    since: BTreeMap<PartitionId, (Moment, Offset)>,
     excused: BTreeSet<(PartitionId, ProducerId)>,
 }
 
 impl Takeover {
-    pub fn new(now: Moment, partitions: impl Iterator<Item = PartitionId>) -> Self {
-        Self { since: partitions.map(|id| (id, now)).collect(), excused: BTreeSet::new() }
+    pub fn new(now: Moment, ends: impl Iterator<Item = (PartitionId, Offset)>) -> Self {
+        Self { since: ends.map(|(id, end)| (id, (now, end))).collect(), excused: BTreeSet::new() }
     }
 
     /// A partition that moves here is taken over too.
     pub fn follow(&mut self, now: Moment, brief: &Brief) {
         self.since.retain(|id, _| brief.partitions.binary_search_by_key(id, |it| it.id).is_ok());
         self.excused.retain(|(id, _)| self.since.contains_key(id));
-        for (&id, passage) in &brief.passages {
-            if let Passage::Arriving(_) = passage {
-                self.since.entry(id).or_insert(now);
+        for told in &brief.partitions {
+            if let Some(Passage::Arriving(_)) = brief.passages.get(&told.id) {
+                self.since.entry(told.id).or_insert((now, told.tenure.from));
             }
         }
+    }
+
+    /// Whether an earlier leader wrote this offset.
+    pub fn came_after(&self, partition: PartitionId, offset: Offset) -> bool {
+        self.since.get(&partition).is_some_and(|&(_, end)| offset < end)
     }
 
     /// What to tell a producer whose batch the ledger has refused.
@@ -51,7 +57,7 @@ impl Takeover {
         producer: ProducerId,
         refusal: Refusal,
     ) -> Refusal {
-        let may_overtake = self.since.get(&partition).is_some_and(|&since| match refusal {
+        let may_overtake = self.since.get(&partition).is_some_and(|&(since, _)| match refusal {
             Refusal::UnknownProducer { .. } => now - since < DOUBTS_FORGETTING_FOR,
             _ => refusal == Refusal::OutOfOrder,
         });
@@ -65,7 +71,7 @@ impl Takeover {
 
 #[cfg(test)]
 mod tests {
-    use weir_records::{Offset, TopicId};
+    use weir_records::TopicId;
 
     use super::*;
 
@@ -74,7 +80,7 @@ mod tests {
 
     #[test]
     fn once_a_failover_is_over_a_forgotten_producer_is_told_at_its_first_attempt() {
-        let mut takeover = Takeover::new(Moment::START, [SCANS].into_iter());
+        let mut takeover = Takeover::new(Moment::START, [(SCANS, Offset(0))].into_iter());
         let mut hears = |seconds, producer, refusal| {
             let now = Moment::START + Duration::from_secs(seconds);
             takeover.excuse(now, SCANS, ProducerId(producer), refusal)

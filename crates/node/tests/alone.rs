@@ -194,3 +194,22 @@ async fn so_is_one_that_overtakes_the_first_of_its_producer_or_epoch_but_only_on
         assert!(broker.produce_as(producer, epoch, 1).await.is_ok());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_is_excused_only_among_the_batches_that_may_have_been_in_flight() {
+    let mut broker = Broker::found().await;
+    for (producer, first) in (0..=5).flat_map(|producer| (0..5).map(move |n| (producer, n))) {
+        broker.produce_as(producer, 0, first).await.unwrap();
+    }
+
+    let mut broker = Broker::start(broker.disk, Life(3)).await;
+    for written in 0..=5 {
+        let producer = written as u64;
+        for first in 5..5 + written {
+            broker.produce_as(producer, 0, first).await.unwrap();
+        }
+        let at_first = if written < 5 { Refusal::Overtaking } else { Refusal::OutOfOrder };
+        assert_eq!(broker.produce_as(producer, 0, 6 + written).await, Err(at_first));
+        assert_eq!(broker.produce_as(producer, 0, 6 + written).await, Err(Refusal::OutOfOrder));
+    }
+}

@@ -19,6 +19,8 @@ pub enum Verdict {
     Appended(Appended, EpochShift),
     /// An earlier copy was appended, there.
     Duplicate(Appended),
+    /// It is out of order, and its producer's last five batches lie at this offset or after it.
+    Gap(Offset),
     Refused(Refusal),
 }
 

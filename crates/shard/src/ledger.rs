@@ -107,7 +107,10 @@ impl Ledger {
             match partition.producers.admit(sequence, count, base, self.uptime) {
                 Admission::New => self.producer_count += partition.producers.len() - known,
                 Admission::Duplicate(base) => return Verdict::Duplicate(Appended { base, start }),
-                Admission::OutOfOrder => return Verdict::Refused(Refusal::OutOfOrder),
+                Admission::OutOfOrder => {
+                    let fifth_last = partition.producers.fifth_last(sequence.producer);
+                    return fifth_last.map_or(Verdict::Refused(Refusal::OutOfOrder), Verdict::Gap);
+                }
                 Admission::StaleSequence => return Verdict::Refused(Refusal::StaleSequence),
                 Admission::Forgotten => {
                     return Verdict::Refused(Refusal::UnknownProducer { start });

@@ -69,6 +69,12 @@ impl Producers {
         }
     }
 
+    /// Where the oldest of its last five batches went, if it has written so many.
+    pub fn fifth_last(&self, id: ProducerId) -> Option<Offset> {
+        let oldest = self.known.get(&id)?.recent[REMEMBERED - 1];
+        (oldest.count > 0).then_some(oldest.base)
+    }
+
     #[inline]
     pub fn warm_up(&self, id: ProducerId) {
         let both_ends =
