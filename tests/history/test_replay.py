@@ -2,11 +2,11 @@
 
 import json
 
+import pytest
+
 from cluster import weir
 from traffic import MB
 
-# The least that has room for what the allocator keeps, so that the whole process stays within it.
-COLD_MEMORY = 128 * MB
 WARMUP_S = 20
 WANTED_MB_PER_S = 80
 
@@ -31,9 +31,13 @@ replay = {{ pace = 1.0, seek_within = 0.4 }}
 """
 
 
-def test_200_groups_replay_within_cold_memory_and_none_is_starved(start_cluster, tmp_path):
+# 128 MB is the least that has room for all that the allocator keeps. With 32 the groups must queue.
+@pytest.mark.parametrize(("memory", "allowed"), [(32 * MB, 67 * MB), (128 * MB, 128 * MB)])
+def test_200_groups_replay_within_cold_memory_and_none_is_starved(
+    start_cluster, tmp_path, memory, allowed
+):
     settings = {"log.capacity": "256MiB", "seal.size": "8MiB", "seal.interval": "2s"}
-    cluster = start_cluster(brokers=1, settings=settings | {"cold.memory": COLD_MEMORY})
+    cluster = start_cluster(brokers=1, settings=settings | {"cold.memory": memory})
     cluster.bucket.set_faults(latency_ms={"p50": 20, "p99": 100})
     (tmp_path / "replay.toml").write_text(WORKLOAD)
     bench = ["bench", tmp_path / "replay.toml", f"--cluster={cluster.dir}", "--json"]
@@ -42,8 +46,8 @@ def test_200_groups_replay_within_cold_memory_and_none_is_starved(start_cluster,
     before_the_replay = max(second["broker_rss_bytes"] for second in seconds[:WARMUP_S])
     grown = cluster.brokers[0].peak_memory() - before_the_replay
 
-    assert report["bucket"]["get_bytes"] > 1.5 * COLD_MEMORY, "too little came from the bucket to tell"
-    assert grown < COLD_MEMORY
+    assert report["bucket"]["get_bytes"] > 2 * allowed, "too little came from the bucket to tell"
+    assert grown < allowed
     # The groups are alike, so a starved one falls far below the mean, however slow the machine.
     mean_pace = report["replay"]["mb_per_s"] / WANTED_MB_PER_S
     assert report["replay"]["slowest_pace"] > mean_pace / 4
