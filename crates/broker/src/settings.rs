@@ -135,8 +135,6 @@ pub struct Tuning {
     /// them stretch it, up to four times.
     #[serde(with = "humantime_serde")]
     pub fetch_pace: Duration,
-    /// An experiment: keep only this much of a shard in memory, and read each range back from the log to seal it.
-    pub short_tail: Option<ByteSize>,
     /// An experiment: serve all clients from one work-stealing runtime. It knows no TLS.
     pub work_stealing: bool,
     /// How often retention, deletion and index folds look for work.
@@ -189,7 +187,6 @@ impl Default for Tuning {
             client_nap: Duration::from_micros(500),
             entry_pace: Duration::from_micros(900),
             fetch_pace: Duration::from_millis(8),
-            short_tail: None,
             work_stealing: false,
             chore_interval: Duration::from_secs(10),
         }
@@ -243,7 +240,6 @@ impl Settings {
                 balance_after: self.balance.after,
                 balance_above: self.balance.above.0,
             },
-            short_tail: self.tuning.short_tail.map(|size| size.0),
             entry_pace: self.tuning.entry_pace,
             fetch_pace: self.tuning.fetch_pace,
         })

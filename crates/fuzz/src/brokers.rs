@@ -123,7 +123,6 @@ fn start(me: BrokerId, life: Life, founding: Option<Founding>) -> (Node, Log) {
         seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
         timing: Timing::default(),
         plan: PlanRules::default(),
-        short_tail: None,
         entry_pace: Duration::ZERO,
         fetch_pace: Duration::ZERO,
     };

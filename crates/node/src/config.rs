@@ -20,8 +20,6 @@ pub struct NodeConfig {
     pub seal: SealRules,
     pub timing: Timing,
     pub plan: PlanRules,
-    /// Keep only so many bytes of a shard in memory, and seal by reading ranges back.
-    pub short_tail: Option<u64>,
     /// A busy shard proposes an entry at most this often. An idle one does not wait.
     pub entry_pace: Duration,
     /// A consumer that keeps up with a busy partition is answered at most this often.

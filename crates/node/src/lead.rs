@@ -54,7 +54,7 @@ impl Lead {
         Self {
             term,
             since: now,
-            tail: Tail::new(config.seal.size / 2).shortened_to(config.short_tail),
+            tail: Tail::new(config.seal.size / 2),
             confirmations: Confirmations::new(),
             mover: Mover::new(now, shard),
             gauge: TrafficGauge::new(now, shard),
@@ -127,8 +127,6 @@ impl Lead {
             self.follow_the_catalog(cx, id, shard, replica);
             self.seal(cx, id, incarnation, shard);
         }
-        // With no quota, any range is large enough to cut.
-        let quota = if self.tail.wants_a_cut() { 0 } else { quota };
         if replica.takes_proposals()
             && let Some(cut) = self.sealer.cut_if_due(cx.now, shard, quota)
             && replica.propose(cut.encode()).is_err()

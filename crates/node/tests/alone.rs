@@ -53,7 +53,6 @@ impl Broker {
             seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
             timing: Timing::default(),
             plan: weir_node::PlanRules::default(),
-            short_tail: None,
             entry_pace: Duration::ZERO,
             fetch_pace: Duration::ZERO,
         };

@@ -11,7 +11,6 @@ use weir_records::{
     Limit, LogIndex, Moment, Offset, PartitionId, RecordTime, Stripped, Term, Timestamp,
 };
 
-use crate::partition::Span;
 use crate::run::{Run, Scraps};
 use crate::{Contents, ReadBack, Records, Shard, Slab, Verdict};
 
@@ -27,7 +26,6 @@ const READ_BACK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 pub struct Tail {
     open: Contents,
-    short: Option<Short>,
     /// In order of arrival.
     closed: VecDeque<Closed>,
     /// No range is read back for a reader while the closed ones take this much.
@@ -39,37 +37,6 @@ pub struct Tail {
     /// `NEVER` while a range is being read back.
     read_back_at: Moment,
     scraps: Scraps,
-}
-
-/// An experiment: only the newest records stay in memory, and every range is read back to be
-/// sealed. `open` then holds just the newest stretch of the open range.
-#[derive(Default)]
-struct Short {
-    size: u64,
-    /// The stretches before `open`, oldest first.
-    recent: VecDeque<Contents>,
-    has_dropped_since_cut: bool,
-    /// A reader is too far behind in the open range, which can be read back only once it is cut.
-    wants_a_cut: bool,
-}
-
-impl Short {
-    const STRETCHES: u64 = 2;
-
-    fn push(&mut self, open: &mut Contents) {
-        let mut stretch = std::mem::take(open).finish();
-        open.stock = std::mem::take(&mut stretch.stock);
-        self.recent.push_back(stretch);
-        while self.recent.len() > 8
-            || self.recent.iter().skip(1).map(Contents::bytes).sum::<u64>() >= self.stretch()
-        {
-            self.recent.pop_front();
-        }
-    }
-
-    fn stretch(&self) -> u64 {
-        (self.size / Self::STRETCHES).max(1)
-    }
 }
 
 struct Closed {
@@ -91,26 +58,8 @@ pub struct Loading;
 
 impl Tail {
     pub fn new(budget: u64) -> Self {
-        let (open, closed, wanted, to_upload) = Default::default();
-        Self {
-            open,
-            short: None,
-            closed,
-            budget,
-            wanted,
-            to_upload,
-            read_back_at: Moment::START,
-            scraps: Scraps::default(),
-        }
-    }
-
-    #[must_use]
-    pub fn shortened_to(self, size: Option<u64>) -> Self {
-        Self { short: size.map(|size| Short { size, ..Short::default() }), ..self }
-    }
-
-    pub fn wants_a_cut(&self) -> bool {
-        self.short.as_ref().is_some_and(|short| short.wants_a_cut)
+        let (open, closed, wanted, to_upload, scraps) = Default::default();
+        Self { open, closed, budget, wanted, to_upload, read_back_at: Moment::START, scraps }
     }
 
     #[inline]
@@ -119,10 +68,6 @@ impl Tail {
     }
 
     pub fn cut(&mut self, now: Moment, to: LogIndex) {
-        if let Some(short) = &mut self.short {
-            (short.has_dropped_since_cut, short.wants_a_cut) = (false, false);
-            return short.push(&mut self.open);
-        }
         while self.is_over_budget() {
             self.closed.pop_front();
         }
@@ -133,8 +78,7 @@ impl Tail {
 
     /// True if a [`Slab`] should be made now, and given to `add_slab`.
     pub fn order_slab(&mut self) -> bool {
-        let recent = self.short.iter().flat_map(|short| &short.recent).map(Contents::bytes);
-        let in_use = self.open.bytes() + self.closed_bytes() + recent.sum::<u64>();
+        let in_use = self.open.bytes() + self.closed_bytes();
         self.open.stock.order(in_use)
     }
 
@@ -144,10 +88,6 @@ impl Tail {
 
     /// Drops what nobody reads, and names the next range to read back, if there is room for one.
     pub fn poll(&mut self, now: Moment, shard: &Shard) -> Option<ReadBack> {
-        if let Some(short) = self.short.as_mut().filter(|s| self.open.bytes() >= s.stretch()) {
-            short.has_dropped_since_cut = true;
-            short.push(&mut self.open);
-        }
         self.closed.retain(|range| now - range.last_read < IDLE_STAY);
         if now < self.read_back_at {
             return None;
@@ -279,13 +219,6 @@ impl Tail {
         if holds(&self.open) {
             return Ok(self.open.run(partition));
         }
-        if let Some(place) = self.short.as_ref().and_then(|s| s.recent.iter().position(holds)) {
-            return Ok(self.short.as_ref().and_then(|short| short.recent[place].run(partition)));
-        }
-        let in_open = |(cut, span): (Option<_>, Span)| cut.is_none() && span.base <= offset;
-        if self.short.is_some() && shard.spans(partition).any(in_open) {
-            return self.run_in(now, None, partition);
-        }
         let in_memory = self.closed.iter().find(|range| holds(&range.contents)).map(|r| r.to);
         let in_log = || shard.spans(partition).find(|(_, s)| (s.base..s.end).contains(&offset))?.0;
         match in_memory.or_else(in_log) {
@@ -302,13 +235,7 @@ impl Tail {
     ) -> Result<Option<&Run>, Loading> {
         Ok(match cut {
             Some(to) => self.contents(now, to)?.run(partition),
-            None => match self.short.as_mut().filter(|short| short.has_dropped_since_cut) {
-                Some(short) => {
-                    short.wants_a_cut = true;
-                    return Err(Loading);
-                }
-                None => self.open.run(partition),
-            },
+            None => self.open.run(partition),
         })
     }
 

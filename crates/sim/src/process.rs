@@ -76,7 +76,6 @@ impl Process {
             seal: world.plan.seal,
             timing: Timing::default(),
             plan: world.plan.planner,
-            short_tail: None,
             entry_pace: world.dice.millis(0..=2),
             fetch_pace: world.dice.millis(0..=8),
         };
