@@ -20,7 +20,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 ## Speed
 
 - [The baseline](baseline.md): the untuned version beside Kafka, and how little tuning added.
-- [Trade-offs](trade-offs.md): buffered against direct writes, and what was not run both ways.
+- [Trade-offs](trade-offs.md): a log for each shard, buffered writes, reading ranges back, and the size of a range.
 - [Making a small produce cheap](the-produce-path.md): naps, bundles and stripped headers, and why threads are not tied to processors.
 - [Staying calm when every disk is slow](overload.md): how a slow disk became a storm of elections, and what stops that.
 

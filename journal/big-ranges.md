@@ -24,6 +24,8 @@ was recorded is retention.
 bucket at 200 ms latency (`examples/upload_speed.rs`, five uploads, loopback without TLS, on a busy machine). That
 is about 18 times a shard's ingest; a backlog needs 3. Real S3 was not tried.
 
+[Later runs](trade-offs.md) of 16, 64 and 256 MiB found far fewer GETs than this table, since neighbours are joined.
+
 **The price.**
 - Up to a minute of acknowledged records is on the brokers' disks alone.
 - A quiet partition still gets a small piece in every range. It is cheap to read only along with its neighbours.

@@ -30,8 +30,8 @@ shared the machine and its disk with compilers (load average 27 to 41 on 32 core
 | nine processes (the middle one by p50) | 0.78 / 4.4, 5.2 / 299, 1.7 / 35 | 1.4 / 14, 2,870 / 8,440, 2.8 / 19 |
 
 Direct had the lower p50 in every pair, and never fell behind for good as buffered once did, so it
-is the default. But buffered had the lower p99 in three pairs of five: **that is not settled**, and
-wants a quiet machine. `WriteMode::Buffered` stays for that. A restart on 384 to 448 MiB of segments
+is the default. But buffered had the lower p99 in three pairs of five: that was
+[settled later](trade-offs.md), on whole brokers, as a draw. A restart on 384 to 448 MiB of segments
 took 0.5 s alone, and 1.2 to 1.9 s with nine at once. It reads every segment that has anything live.
 
 **Blocks are 4 KiB,** though the disk takes 512-byte writes: it reports 4 KiB physical sectors, and
