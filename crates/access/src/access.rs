@@ -1,16 +1,12 @@
 //! The users and the ACLs: the part of the catalog that says who may do what.
-//!
-//! The catalog is copied for every command, and a fleet has a user for each van. So both are kept
-//! in pages by user name, and a change copies only the pages that it touches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_records::crc32c;
 
 use crate::acl::EVERY;
+use crate::pages::Pages;
 use crate::{ADMIN, Acl, Filter, Kind, Mechanism, Operation, Operations, Permission, Resource};
 
 const MAX_USERS: usize = 200_000;
@@ -168,40 +164,6 @@ impl Access {
 
 fn check_name(name: &str) -> Result<(), BadChange> {
     (1..=LONGEST_NAME).contains(&name.len()).then_some(()).ok_or(BadChange::BadName)
-}
-
-/// A map by user name, whose copies share what neither has changed.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Pages<T>(BTreeMap<u8, Arc<BTreeMap<String, Arc<T>>>>);
-
-impl<T: Clone + Default> Pages<T> {
-    fn get(&self, name: &str) -> Option<&T> {
-        Some(self.0.get(&page_of(name))?.get(name)?)
-    }
-
-    fn entry(&mut self, name: &str) -> &mut T {
-        Arc::make_mut(self.page(name).entry(name.to_owned()).or_default())
-    }
-
-    fn remove(&mut self, name: &str) {
-        self.page(name).remove(name);
-    }
-
-    fn page(&mut self, name: &str) -> &mut BTreeMap<String, Arc<T>> {
-        Arc::make_mut(self.0.entry(page_of(name)).or_default())
-    }
-
-    fn iter(&self) -> impl Iterator<Item = (&str, &T)> {
-        self.0.values().flat_map(|page| page.iter()).map(|(name, value)| (&**name, &**value))
-    }
-
-    fn len(&self) -> usize {
-        self.0.values().map(|page| page.len()).sum()
-    }
-}
-
-fn page_of(name: &str) -> u8 {
-    crc32c(name.as_bytes()) as u8
 }
 
 #[cfg(test)]

@@ -13,6 +13,7 @@
 mod access;
 mod acl;
 mod gate;
+mod pages;
 mod scram;
 mod secret;
 

@@ -82,19 +82,12 @@ impl Catalog {
                 self.all_briefed = now;
                 Ok(Accepted::DONE)
             }
-            Command::Fold(fold) => {
-                self.check_generation(fold.generation())?;
-                Arc::make_mut(&mut self.history).fold(fold)?;
-                Ok(Accepted::DONE)
-            }
+            Command::Fold(fold) => self.record_fold(fold),
             Command::Access(change) => {
                 let removed = Arc::make_mut(&mut self.access).apply(change)?;
                 Ok(Accepted::Changed(Outcome::AccessChanged(removed), Reveals::Nothing))
             }
-            Command::Release(release) => {
-                Arc::make_mut(&mut self.history).release(&release);
-                Ok(Accepted::DONE)
-            }
+            Command::Release(release) => Ok(self.record_release(&release)),
             Command::ChooseVoters(voters) => self.choose_voters(voters),
             Command::Drain(broker) => self.drain(broker),
             Command::Undrain(broker) => self.undrain(broker),

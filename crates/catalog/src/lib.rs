@@ -16,6 +16,7 @@ mod broker;
 mod catalog;
 mod command;
 mod disaster;
+mod history_commands;
 mod keeper;
 mod moves;
 mod numbering;

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_records::{BrokerId, CatalogVersion, Generation, Incarnation, LogIndex, ShardId};
-use weir_tier::{ObjectKey, ObjectRef, Seal};
+use weir_records::{BrokerId, CatalogVersion, Incarnation, LogIndex, ShardId};
+use weir_tier::{ObjectKey, ObjectRef};
 
 use crate::apply::Accepted;
 use crate::backlog::Reveals;
-use crate::{BrokerInfo, Catalog, Outcome, Rejection, placement};
+use crate::{Catalog, Outcome, Rejection, placement};
 
 pub const MAX_SHARDS: u16 = 1024;
 
@@ -45,33 +45,6 @@ pub(crate) struct Progress {
 }
 
 impl Catalog {
-    pub(crate) fn register(
-        &mut self,
-        broker: BrokerId,
-        info: BrokerInfo,
-    ) -> Result<Accepted, Rejection> {
-        if self.is_retired(broker) {
-            return Err(Rejection::Retired(broker));
-        }
-        if self.brokers.get(&broker) == Some(&info) {
-            return Ok(Accepted::Unchanged);
-        }
-        Arc::make_mut(&mut self.brokers).insert(broker, info);
-        // Later on the planner chooses, since it knows who is up.
-        if self.shards.is_empty() {
-            Arc::make_mut(&mut self.roles).voters = placement::voters(&self.brokers);
-        }
-        if self.shards.is_empty() && self.brokers.len() >= self.founding.brokers.into() {
-            let (shards, replicas) = (self.progress.len(), self.founding.replicas.into());
-            for (shard, replicas) in
-                (0..=u16::MAX).zip(placement::place(&self.brokers, [], shards, replicas))
-            {
-                self.sow(ShardId(shard), replicas);
-            }
-        }
-        Ok(Accepted::DONE)
-    }
-
     pub(crate) fn add_shards(
         &mut self,
         total: u16,
@@ -164,19 +137,6 @@ impl Catalog {
         Ok(Accepted::DONE)
     }
 
-    pub(crate) fn record_seal(&mut self, seal: Seal) -> Result<Accepted, Rejection> {
-        let (shard, to) = (seal.range.shard, seal.range.to);
-        self.check_generation(seal.range.generation)?;
-        self.check_incarnation(shard, seal.range.incarnation)?;
-        let (topics, version) = (&self.topics, self.version);
-        Arc::make_mut(&mut self.history).record(seal, |partition, sealed_end| {
-            let numbering =
-                topics.get(partition.topic)?.numberings.get(partition.index as usize)?;
-            Some(numbering.past_holes(sealed_end, version))
-        })?;
-        Ok(Accepted::Changed(Outcome::Done, Reveals::Sealed(shard, to)))
-    }
-
     /// Whether this is the checkpoint that a shard's present incarnation starts from. It is kept
     /// even once there is a newer one, because a slow broker may not have fetched it yet.
     pub(crate) fn is_seed(&self, key: &ObjectKey) -> bool {
@@ -190,16 +150,6 @@ impl Catalog {
             return Err(Rejection::NoShardsYet { registered, wanted });
         }
         Ok(())
-    }
-
-    pub(crate) fn check_registered(&self, brokers: &BTreeSet<BrokerId>) -> Result<(), Rejection> {
-        let stranger = brokers.iter().find(|broker| !self.brokers.contains_key(broker));
-        stranger.map_or(Ok(()), |&broker| Err(Rejection::UnknownBroker(broker)))
-    }
-
-    pub(crate) fn check_generation(&self, generation: Generation) -> Result<(), Rejection> {
-        let current = self.generation;
-        (generation == current).then_some(()).ok_or(Rejection::WrongGeneration { current })
     }
 
     pub(crate) fn check_incarnation(

@@ -1,0 +1,43 @@
+//! A map by user name, whose copies share what neither has changed.
+//!
+//! The catalog is copied for every command, and a fleet has a user for each van. So users and ACLs
+//! are kept in pages, and a change copies only the pages that it touches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_records::crc32c;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Pages<T>(BTreeMap<u8, Arc<BTreeMap<String, Arc<T>>>>);
+
+impl<T: Clone + Default> Pages<T> {
+    pub fn get(&self, name: &str) -> Option<&T> {
+        Some(self.0.get(&page_of(name))?.get(name)?)
+    }
+
+    pub fn entry(&mut self, name: &str) -> &mut T {
+        Arc::make_mut(self.page(name).entry(name.to_owned()).or_default())
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.page(name).remove(name);
+    }
+
+    fn page(&mut self, name: &str) -> &mut BTreeMap<String, Arc<T>> {
+        Arc::make_mut(self.0.entry(page_of(name)).or_default())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &T)> {
+        self.0.values().flat_map(|page| page.iter()).map(|(name, value)| (&**name, &**value))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.values().map(|page| page.len()).sum()
+    }
+}
+
+fn page_of(name: &str) -> u8 {
+    crc32c(name.as_bytes()) as u8
+}

@@ -1,0 +1,46 @@
+//! The commands that change the history: a seal adds to it, a fold moves its oldest roots into the
+//! bucket, and a release forgets what has been deleted.
+//!
+//! The history itself checks that nothing is skipped or repeated. What is checked here is that new
+//! objects are of the present generation, and a seal's of its shard's present incarnation.
+
+use std::sync::Arc;
+
+use weir_records::Generation;
+use weir_tier::{Fold, Release, Seal};
+
+use crate::apply::Accepted;
+use crate::backlog::Reveals;
+use crate::{Catalog, Outcome, Rejection};
+
+impl Catalog {
+    /// The shard hears of it, and drops the range, only once this is archived.
+    pub(crate) fn record_seal(&mut self, seal: Seal) -> Result<Accepted, Rejection> {
+        let (shard, to) = (seal.range.shard, seal.range.to);
+        self.check_generation(seal.range.generation)?;
+        self.check_incarnation(shard, seal.range.incarnation)?;
+        let (topics, version) = (&self.topics, self.version);
+        Arc::make_mut(&mut self.history).record(seal, |partition, sealed_end| {
+            let numbering =
+                topics.get(partition.topic)?.numberings.get(partition.index as usize)?;
+            Some(numbering.past_holes(sealed_end, version))
+        })?;
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Sealed(shard, to)))
+    }
+
+    pub(crate) fn record_fold(&mut self, fold: Fold) -> Result<Accepted, Rejection> {
+        self.check_generation(fold.generation())?;
+        Arc::make_mut(&mut self.history).fold(fold)?;
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn record_release(&mut self, release: &Release) -> Accepted {
+        Arc::make_mut(&mut self.history).release(release);
+        Accepted::DONE
+    }
+
+    fn check_generation(&self, generation: Generation) -> Result<(), Rejection> {
+        let current = self.generation;
+        (generation == current).then_some(()).ok_or(Rejection::WrongGeneration { current })
+    }
+}
