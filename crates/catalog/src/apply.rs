@@ -106,6 +106,7 @@ impl Catalog {
         Accepted::Changed(Outcome::ProducerIds(first.0..self.next_producer.0), Reveals::Nothing)
     }
 
+    /// Empties the backlog up to `through`, and changes the briefs that were waiting for that.
     fn archived(
         &mut self,
         slot: SlotNumber,
@@ -126,7 +127,8 @@ impl Catalog {
                 Reveals::Moves => self.reveal_moves(now),
                 Reveals::Sealed(shard, to) => {
                     if let Some(progress) = self.progress_mut(shard) {
-                        (progress.sealed, progress.briefed) = (to, now);
+                        progress.sealed = to;
+                        progress.briefed = now;
                     }
                 }
             }

@@ -48,6 +48,7 @@ pub(crate) struct Applied {
 pub(crate) enum Reveals {
     Nothing,
     Sealed(ShardId, LogIndex),
+    /// Holes, and with them that a resumed, revived or added shard may take records.
     Holes,
     Moves,
 }
@@ -81,7 +82,9 @@ impl Backlog {
 
     /// Takes the oldest command off, unless it is newer than `through`.
     pub fn pop_through(&mut self, through: CatalogVersion) -> Option<Reveals> {
-        self.iter().next().filter(|oldest| oldest.version <= through)?;
+        if self.iter().next()?.version > through {
+            return None;
+        }
         let page = Arc::make_mut(self.pages.front_mut()?);
         let (applied, reveals) = page.pop_front()?;
         if page.is_empty() {

@@ -49,24 +49,6 @@ pub struct PartitionBrief {
 impl Catalog {
     pub fn brief(&self, shard: ShardId) -> Brief {
         let archived = self.archive.through;
-        let mut partitions = Vec::new();
-        for topic in self.topics() {
-            let places = topic.partitions().zip(&topic.shards).zip(&topic.numberings);
-            partitions.extend(places.filter(|((_, on), _)| **on == shard).map(
-                |((id, _), numbering)| PartitionBrief {
-                    id,
-                    start: numbering.start,
-                    floor: numbering.floor(archived),
-                    tenure: topic.tenures[id.index as usize],
-                },
-            ));
-        }
-        let passage = |it: &Move| match &it.producers {
-            None if it.from == shard && it.id.0 <= archived => Some(Passage::Leaving(it.id)),
-            Some(producers) if it.to == shard => Some(Passage::Arriving(producers.clone())),
-            _ => None,
-        };
-        let passages = self.moves.iter().filter_map(|(&id, it)| Some((id, passage(it)?))).collect();
         let progress = self.progress(shard);
         Brief {
             version: self.brief_version(shard),
@@ -74,13 +56,51 @@ impl Catalog {
             sealed: progress.sealed,
             writable: self.is_writable() && progress.revived <= archived,
             topics: self.topics.ids().to_vec(),
-            partitions,
-            passages,
+            partitions: self.partition_briefs(shard),
+            passages: self.passages(shard),
         }
     }
 
     /// When that shard's brief last changed, without building it.
     pub fn brief_version(&self, shard: ShardId) -> CatalogVersion {
         self.progress(shard).briefed.max(self.all_briefed)
+    }
+
+    /// Notes that this shard's brief has changed, so that its leader copies it again.
+    pub(crate) fn rebrief(&mut self, shard: ShardId, now: CatalogVersion) {
+        if let Some(progress) = self.progress_mut(shard) {
+            progress.briefed = now;
+        }
+    }
+
+    fn partition_briefs(&self, shard: ShardId) -> Vec<PartitionBrief> {
+        let mut briefs = Vec::new();
+        for topic in self.topics() {
+            for (id, _) in topic.partitions().zip(&topic.shards).filter(|(_, on)| **on == shard) {
+                let numbering = &topic.numberings[id.index as usize];
+                briefs.push(PartitionBrief {
+                    id,
+                    start: numbering.start,
+                    floor: numbering.floor(self.archive.through),
+                    tenure: topic.tenures[id.index as usize],
+                });
+            }
+        }
+        briefs
+    }
+
+    /// The source hears of a move once it is archived, and the target once it is handed over.
+    fn passages(&self, shard: ShardId) -> BTreeMap<PartitionId, Passage> {
+        let mut passages = BTreeMap::new();
+        for (&partition, Move { id, from, to, producers }) in self.moves.iter() {
+            let is_archived = id.0 <= self.archive.through;
+            let passage = match producers {
+                None if *from == shard && is_archived => Passage::Leaving(*id),
+                Some(producers) if *to == shard => Passage::Arriving(producers.clone()),
+                _ => continue,
+            };
+            passages.insert(partition, passage);
+        }
+        passages
     }
 }

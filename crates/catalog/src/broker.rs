@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_records::{BrokerId, ShardId};
+use weir_records::BrokerId;
 
 use crate::apply::Accepted;
 use crate::{Catalog, Rejection, placement};
@@ -48,23 +48,20 @@ impl Catalog {
             return Ok(Accepted::Unchanged);
         }
         Arc::make_mut(&mut self.brokers).insert(broker, info);
-        // Later on the planner chooses, since it knows who is up.
+        // Once the shards are placed it is the planner that chooses, since it knows who is up.
         if self.shards.is_empty() {
             Arc::make_mut(&mut self.roles).voters = placement::voters(&self.brokers);
-        }
-        if self.shards.is_empty() && self.brokers.len() >= self.founding.brokers.into() {
-            let (shards, replicas) = (self.progress.len(), self.founding.replicas.into());
-            for (shard, replicas) in
-                (0..=u16::MAX).zip(placement::place(&self.brokers, [], shards, replicas))
-            {
-                self.sow(ShardId(shard), replicas);
+            if self.brokers.len() >= self.founding.brokers.into() {
+                self.place_first_shards();
             }
         }
         Ok(Accepted::DONE)
     }
 
     pub(crate) fn check_registered(&self, brokers: &BTreeSet<BrokerId>) -> Result<(), Rejection> {
-        let stranger = brokers.iter().find(|broker| !self.brokers.contains_key(broker));
-        stranger.map_or(Ok(()), |&broker| Err(Rejection::UnknownBroker(broker)))
+        match brokers.iter().find(|broker| !self.brokers.contains_key(broker)) {
+            Some(&stranger) => Err(Rejection::UnknownBroker(stranger)),
+            None => Ok(()),
+        }
     }
 }

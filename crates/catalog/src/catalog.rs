@@ -214,7 +214,7 @@ impl Catalog {
     }
 
     pub(crate) fn numbering(&self, partition: PartitionId) -> Option<&Numbering> {
-        self.topics.get(partition.topic)?.numberings.get(partition.index as usize)
+        self.topics.numbering(partition)
     }
 
     pub(crate) fn progress(&self, shard: ShardId) -> Progress {

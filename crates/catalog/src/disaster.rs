@@ -57,11 +57,9 @@ impl Catalog {
         let Some(topic) = Arc::make_mut(&mut self.topics).get_mut(id) else { return };
         topic.fresh_start = topic.fresh_start + UNSEALED_OFFSET_LIMIT;
         // Records may have been deleted that were never sealed, and a start is never past the end.
-        topic
-            .numberings
-            .iter_mut()
-            .zip(ends)
-            .for_each(|(numbering, end)| numbering.start = numbering.start.min(end));
+        for (numbering, end) in topic.numberings.iter_mut().zip(ends) {
+            numbering.start = numbering.start.min(end);
+        }
     }
 
     pub(crate) fn resume(&mut self, now: CatalogVersion) -> Accepted {
@@ -89,7 +87,7 @@ impl Catalog {
             let incarnation = incarnation.next();
             *progress = Progress { incarnation, revived: now, briefed: now, ..*progress };
         }
-        self.sow(shard, replicas);
+        self.start_incarnation(shard, replicas);
         self.make_holes(|_, on| on == shard, now);
         self.forget_moves(|catalog, partition| catalog.shard_of(partition) == Some(shard));
         Ok(Accepted::Changed(Outcome::Done, Reveals::Holes))

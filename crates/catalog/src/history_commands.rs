@@ -21,9 +21,7 @@ impl Catalog {
         self.check_incarnation(shard, seal.range.incarnation)?;
         let (topics, version) = (&self.topics, self.version);
         Arc::make_mut(&mut self.history).record(seal, |partition, sealed_end| {
-            let numbering =
-                topics.get(partition.topic)?.numberings.get(partition.index as usize)?;
-            Some(numbering.past_holes(sealed_end, version))
+            Some(topics.numbering(partition)?.past_holes(sealed_end, version))
         })?;
         Ok(Accepted::Changed(Outcome::Done, Reveals::Sealed(shard, to)))
     }
@@ -41,6 +39,9 @@ impl Catalog {
 
     fn check_generation(&self, generation: Generation) -> Result<(), Rejection> {
         let current = self.generation;
-        (generation == current).then_some(()).ok_or(Rejection::WrongGeneration { current })
+        if generation != current {
+            return Err(Rejection::WrongGeneration { current });
+        }
+        Ok(())
     }
 }

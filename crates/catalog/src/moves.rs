@@ -132,8 +132,10 @@ impl Catalog {
         now: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         let &Move { from, to, .. } = self.leaving(partition, id)?;
-        let before = self.tenure(partition).filter(|_| end == self.sealed_end(partition));
-        let before = before.ok_or(Rejection::NotLeaving(partition))?;
+        let before = self.tenure(partition).ok_or(Rejection::NotLeaving(partition))?;
+        if end != self.sealed_end(partition) {
+            return Err(Rejection::NotLeaving(partition));
+        }
 
         let first_epoch = before.shift.epoch(term) + EPOCH_GAP;
         let first_term = self.progress(to).incarnation.first_term();
@@ -166,15 +168,13 @@ impl Catalog {
     /// Tells the sources of moves that these are archived. A source does not freeze before that,
     /// so a bucket that is down stops no partition, and no epoch runs far ahead of the archive.
     pub(crate) fn reveal_moves(&mut self, now: CatalogVersion) {
-        self.moves.clone().values().for_each(|it| self.rebrief(it.from, now));
+        for moving in self.moves.clone().values() {
+            self.rebrief(moving.from, now);
+        }
     }
 
     fn leaving(&self, partition: PartitionId, id: MoveId) -> Result<&Move, Rejection> {
         let leaving = self.moves.get(&partition).filter(|it| it.id == id && it.producers.is_none());
         leaving.ok_or(Rejection::NotLeaving(partition))
-    }
-
-    fn rebrief(&mut self, shard: ShardId, now: CatalogVersion) {
-        self.progress_mut(shard).into_iter().for_each(|progress| progress.briefed = now);
     }
 }

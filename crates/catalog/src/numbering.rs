@@ -36,12 +36,16 @@ impl Numbering {
         self.shown(archived).last().map_or(Offset(0), |hole| hole.to)
     }
 
-    pub fn past_holes(&self, offset: Offset, archived: CatalogVersion) -> Offset {
-        self.shown(archived).fold(offset, |offset, hole| {
-            if (hole.from..hole.to).contains(&offset) { hole.to } else { offset }
-        })
+    pub fn past_holes(&self, mut offset: Offset, archived: CatalogVersion) -> Offset {
+        for hole in self.shown(archived) {
+            if (hole.from..hole.to).contains(&offset) {
+                offset = hole.to;
+            }
+        }
+        offset
     }
 
+    /// How many of `offsets` exist.
     pub fn count(&self, offsets: Range<Offset>, archived: CatalogVersion) -> u64 {
         let (start, end) = (offsets.start.max(self.start), offsets.end);
         let among = |from: Offset, to: Offset| to.min(end).0.saturating_sub(from.max(start).0);

@@ -70,6 +70,8 @@ fn ring(brokers: &BTreeMap<BrokerId, BrokerInfo>) -> Vec<Candidate> {
     rows.into_iter().map(|(_, rack, id)| Candidate { id, rack, load: 0 }).collect()
 }
 
+/// The position in the ring for a shard's next replica: in the rack that has the fewest of them,
+/// then on the least loaded broker, then the first from `turn` on.
 fn best_candidate(ring: &[Candidate], seats: &[usize], turn: usize) -> usize {
     let in_rack = |rack| seats.iter().filter(|&&at| ring[at].rack == rack).count();
     (0..ring.len())
@@ -82,9 +84,12 @@ fn best_candidate(ring: &[Candidate], seats: &[usize], turn: usize) -> usize {
 /// Puts first, in each shard, the replica that leads the fewest others, until none can improve.
 fn choose_leaders(placed: &mut [Vec<usize>], candidates: usize) {
     let mut leads = vec![0_usize; candidates];
-    placed.iter().filter_map(|seats| seats.first()).for_each(|&at| leads[at] += 1);
+    for &leader in placed.iter().filter_map(|seats| seats.first()) {
+        leads[leader] += 1;
+    }
     let mut improved = true;
-    while std::mem::take(&mut improved) {
+    while improved {
+        improved = false;
         for seats in placed.iter_mut() {
             let Some(idlest) = (0..seats.len()).min_by_key(|&seat| leads[seats[seat]]) else {
                 continue;

@@ -149,7 +149,7 @@ const RULES: &[Rule] = &[
     },
 ];
 
-/// Kafka writes "no limit" as -1.
+/// Kafka writes "no limit" as -1, which gives `Some(None)`. What is not a limit gives `None`.
 fn limit(value: &str) -> Option<Option<u64>> {
     match value.parse::<i64>().ok()? {
         -1 => Some(None),
@@ -166,12 +166,13 @@ impl TopicSettings {
         for (name, value) in given {
             let value = value.trim();
             let rule = rule(name)?;
-            let set = (rule.set)(&mut settings, value).filter(|()| value.len() <= MAX_VALUE_LENGTH);
-            set.ok_or_else(|| BadSetting::Value {
-                name: name.to_owned(),
-                value: value.to_owned(),
-                allowed: rule.allowed.to_owned(),
-            })?;
+            if value.len() > MAX_VALUE_LENGTH || (rule.set)(&mut settings, value).is_none() {
+                return Err(BadSetting::Value {
+                    name: name.to_owned(),
+                    value: value.to_owned(),
+                    allowed: rule.allowed.to_owned(),
+                });
+            }
             settings.given.insert(name.to_owned(), value.to_owned());
         }
         Ok(settings)

@@ -45,6 +45,15 @@ pub(crate) struct Progress {
 }
 
 impl Catalog {
+    /// Places every shard of a cluster that has just been founded or restored.
+    pub(crate) fn place_first_shards(&mut self) {
+        let (shards, replicas) = (self.progress.len(), self.founding.replicas.into());
+        let placed = placement::place(&self.brokers, [], shards, replicas);
+        for (id, replicas) in (0..=u16::MAX).zip(placed) {
+            self.start_incarnation(ShardId(id), replicas);
+        }
+    }
+
     pub(crate) fn add_shards(
         &mut self,
         total: u16,
@@ -68,7 +77,9 @@ impl Catalog {
         let incarnation = self.highest_incarnation();
         let progress = Progress { incarnation, revived: now, briefed: now, ..Progress::default() };
         Arc::make_mut(&mut self.progress).resize(total.into(), progress);
-        (first as u16..).zip(placed).for_each(|(id, replicas)| self.sow(ShardId(id), replicas));
+        for (id, replicas) in (first as u16..).zip(placed) {
+            self.start_incarnation(ShardId(id), replicas);
+        }
         Ok(Accepted::Changed(Outcome::Done, Reveals::Holes))
     }
 
@@ -82,14 +93,19 @@ impl Catalog {
     /// did, and a restore would then put partitions on other shards than those that sealed them.
     pub(crate) fn open_shards(&self) -> Vec<ShardId> {
         let oldest = self.progress.iter().map(|progress| progress.revived).min();
-        let is_open = |(id, info): &(&ShardId, &ShardInfo)| {
-            Some(self.progress(**id).revived) == oldest || info.unseeded != info.seed.voters
-        };
-        self.shards.iter().filter(is_open).map(|(&id, _)| id).collect()
+        let mut open = Vec::new();
+        for (&id, info) in self.shards.iter() {
+            let is_among_oldest = Some(self.progress(id).revived) == oldest;
+            let has_started = info.unseeded != info.seed.voters;
+            if is_among_oldest || has_started {
+                open.push(id);
+            }
+        }
+        open
     }
 
     /// Starts the shard's present incarnation on these brokers, from its recorded end.
-    pub(crate) fn sow(&mut self, shard: ShardId, replicas: Vec<BrokerId>) {
+    pub(crate) fn start_incarnation(&mut self, shard: ShardId, replicas: Vec<BrokerId>) {
         let voters: BTreeSet<_> = replicas.iter().copied().collect();
         let seed = Seed {
             index: self.history.recorded_end(shard),
@@ -159,7 +175,10 @@ impl Catalog {
     ) -> Result<(), Rejection> {
         self.check_placed()?;
         let current = self.shards.get(&shard).ok_or(Rejection::UnknownShard(shard))?.incarnation;
-        (incarnation == current).then_some(()).ok_or(Rejection::WrongIncarnation { shard, current })
+        if incarnation != current {
+            return Err(Rejection::WrongIncarnation { shard, current });
+        }
+        Ok(())
     }
 
     fn shard_mut(&mut self, shard: ShardId) -> Result<&mut ShardInfo, Rejection> {

@@ -106,9 +106,7 @@ impl Catalog {
             let index = partition.index as usize;
             topic.numberings[index].start = start.max(topic.numberings[index].start);
             let shard = topic.shards[index];
-            if let Some(progress) = self.progress_mut(shard) {
-                progress.briefed = now;
-            }
+            self.rebrief(shard, now);
         }
         Ok(Accepted::DONE)
     }

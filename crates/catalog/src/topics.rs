@@ -65,6 +65,10 @@ impl Topics {
         self.by_id.get_mut(&id).map(Arc::make_mut)
     }
 
+    pub fn numbering(&self, partition: PartitionId) -> Option<&Numbering> {
+        self.get(partition.topic)?.numberings.get(partition.index as usize)
+    }
+
     pub fn ids(&self) -> &[TopicId] {
         &self.ids
     }
@@ -108,16 +112,14 @@ impl Topics {
     pub fn create(&mut self, name: &str, settings: TopicSettings) -> TopicId {
         let id = self.next_id;
         self.next_id = id.next();
-        let (name, (shards, tenures, numberings, fresh_start)) =
-            (name.to_owned(), Default::default());
         self.insert(Arc::new(Topic {
             id,
-            name,
-            shards,
-            tenures,
+            name: name.to_owned(),
+            shards: Vec::new(),
+            tenures: Vec::new(),
             settings,
-            numberings,
-            fresh_start,
+            numberings: Vec::new(),
+            fresh_start: Offset(0),
         }));
         id
     }
@@ -130,22 +132,21 @@ impl Topics {
         for &shard in &topic.shards {
             own.entry(shard).and_modify(|count| *count += 1);
         }
-        let mut emptiest: BinaryHeap<_> = own
-            .into_iter()
-            .map(|(shard, own)| {
-                Reverse((own, *self.partitions_on.entry(shard).or_default(), shard))
-            })
-            .collect();
+        let mut emptiest = BinaryHeap::new();
+        for (shard, of_topic) in own {
+            let of_all = *self.partitions_on.entry(shard).or_default();
+            emptiest.push(Reverse(Load { of_topic, of_all, shard }));
+        }
         for _ in topic.shards.len()..partitions as usize {
             let Some(mut top) = emptiest.peek_mut() else { break };
-            let Reverse((own, all, shard)) = *top;
-            *top = Reverse((own + 1, all + 1, shard));
-            topic.shards.push(shard);
+            let Reverse(load) = &mut *top;
+            load.of_topic += 1;
+            load.of_all += 1;
+            self.partitions_on.insert(load.shard, load.of_all);
+            topic.shards.push(load.shard);
             topic.tenures.push(Tenure::default());
             topic.numberings.push(Numbering::starting_at(topic.fresh_start));
         }
-        self.partitions_on
-            .extend(emptiest.into_iter().map(|Reverse((_, all, shard))| (shard, all)));
     }
 
     pub fn transfer(&mut self, partition: PartitionId, to: ShardId, tenure: Tenure) {
@@ -166,11 +167,21 @@ impl Topics {
     }
 
     fn insert(&mut self, topic: Arc<Topic>) {
-        topic.shards.iter().for_each(|&shard| *self.partitions_on.entry(shard).or_default() += 1);
+        for &shard in &topic.shards {
+            *self.partitions_on.entry(shard).or_default() += 1;
+        }
         Arc::make_mut(&mut self.by_name).insert(topic.name.as_str().into(), topic.id);
         self.ids.push(topic.id);
         self.by_id.insert(topic.id, topic);
     }
+}
+
+/// How many partitions a shard has. Of two, the lesser gets the next.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Load {
+    of_topic: u32,
+    of_all: u32,
+    shard: ShardId,
 }
 
 /// How the topics are stored: in order, and without what can be worked out.
@@ -191,14 +202,18 @@ impl TryFrom<StoredTopics> for Topics {
     type Error = &'static str;
 
     fn try_from(stored: StoredTopics) -> Result<Self, Self::Error> {
-        let is_sound = |t: &Arc<Topic>| {
-            [t.numberings.len(), t.tenures.len()] == [t.shards.len(); 2] && t.id < stored.next_id
+        let is_sound = |topic: &Arc<Topic>| {
+            topic.numberings.len() == topic.shards.len()
+                && topic.tenures.len() == topic.shards.len()
+                && topic.id < stored.next_id
         };
         if !stored.topics.iter().all(is_sound) || !stored.topics.is_sorted_by(|a, b| a.id < b.id) {
             return Err("the topics are malformed");
         }
         let mut topics = Self { next_id: stored.next_id, ..Self::default() };
-        stored.topics.into_iter().for_each(|topic| topics.insert(topic));
+        for topic in stored.topics {
+            topics.insert(topic);
+        }
         Ok(topics)
     }
 }

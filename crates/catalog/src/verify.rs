@@ -52,8 +52,10 @@ impl Report {
     }
 
     fn count(&mut self, audit: &Audit) {
-        (self.objects, self.extents) = (audit.objects, audit.extents);
-        (self.records, self.bytes) = (audit.records, audit.bytes);
+        self.objects = audit.objects;
+        self.extents = audit.extents;
+        self.records = audit.records;
+        self.bytes = audit.bytes;
     }
 }
 
@@ -67,7 +69,8 @@ pub async fn verify(bucket: &dyn Bucket, mut progress: impl FnMut(&Report) + Sen
             return report;
         }
     };
-    (report.cluster, report.generation) = (Some(catalog.cluster()), catalog.generation());
+    report.cluster = Some(catalog.cluster());
+    report.generation = catalog.generation();
     report.topics = catalog.topics().count();
     report.partitions = catalog.topics().map(|topic| topic.shards.len()).sum();
     progress(&report);

@@ -72,13 +72,14 @@ impl Catalog {
         if self.archive.next_slot == SlotNumber::FIRST {
             return Some(self.next_slot(Body::Founding(self.founding)));
         }
-        let mut bytes = 0;
-        let commands = self.backlog.iter().take(MAX_COMMANDS).take_while(|applied| {
-            let has_room = bytes < MAX_BYTES;
+        let (mut commands, mut bytes) = (Vec::new(), 0);
+        for applied in self.backlog.iter().take(MAX_COMMANDS) {
+            if bytes >= MAX_BYTES {
+                break;
+            }
             bytes += applied.command.len();
-            has_room
-        });
-        let commands: Vec<_> = commands.cloned().collect();
+            commands.push(applied.clone());
+        }
         (!commands.is_empty()).then(|| self.next_slot(Body::Commands(commands)))
     }
 

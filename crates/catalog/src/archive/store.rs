@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_records::{crc32c, encoding};
-use weir_tier::{Bucket, BucketError, LISTING_PAGE, retry};
+use weir_tier::{Bucket, BucketError, KEYS_PER_DELETE, LISTING_PAGE, retry};
 
 use super::{ArchiveError, Slot, SlotNumber};
 use crate::Catalog;
@@ -15,7 +15,6 @@ const NOTICES: &str = "archive/notices/";
 
 /// A checksum that fails may have been damaged on its way, and not in the bucket.
 const READS_BEFORE_CORRUPT: usize = 5;
-const KEYS_PER_DELETE: usize = 1000;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Archive<'a>(pub &'a dyn Bucket);
@@ -50,10 +49,7 @@ impl Archive<'_> {
 
     /// Every command that `catalog` has applied must be archived already.
     pub async fn write_snapshot(self, catalog: &Catalog) -> Result<(), ArchiveError> {
-        match self.create(&key(SNAPSHOTS, catalog.archive.next_slot), catalog).await {
-            Ok(()) | Err(BucketError::AlreadyExists) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+        self.create_if_absent(&key(SNAPSHOTS, catalog.archive.next_slot), catalog).await
     }
 
     pub async fn snapshot(self, number: SlotNumber) -> Result<Catalog, ArchiveError> {
@@ -72,10 +68,7 @@ impl Archive<'_> {
 
     /// Asks the generation that filled this slot to leave a later one free for a restore's claim.
     pub async fn give_notice(self, filled: SlotNumber) -> Result<(), ArchiveError> {
-        match self.create(&key(NOTICES, filled), &filled).await {
-            Ok(()) | Err(BucketError::AlreadyExists) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+        self.create_if_absent(&key(NOTICES, filled), &filled).await
     }
 
     /// Whether the generation that began with this claim has been given notice.
@@ -93,6 +86,13 @@ impl Archive<'_> {
         let body = encoding::encode(value);
         let checksum = Bytes::copy_from_slice(&crc32c(&body).to_be_bytes());
         retry(|| self.0.create(key, vec![body.clone(), checksum.clone()])).await
+    }
+
+    async fn create_if_absent(self, key: &str, value: &impl Serialize) -> Result<(), ArchiveError> {
+        match self.create(key, value).await {
+            Ok(()) | Err(BucketError::AlreadyExists) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     async fn read<T: DeserializeOwned>(self, key: String) -> Result<Option<T>, ArchiveError> {

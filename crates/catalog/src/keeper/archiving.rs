@@ -33,6 +33,7 @@ pub(super) async fn wait_for_usable_bucket(keeper: &Keeper<'_>) {
 }
 
 pub(super) async fn run(keeper: &Keeper<'_>) {
+    // Whether this keeper's last write went in at the very end of the archive.
     let mut at_head = false;
     loop {
         let catalog = keeper.seat.catalog();
@@ -66,15 +67,17 @@ async fn write(
 ) -> Result<Command, ArchiveError> {
     let held = fill_or_give_way(keeper.archive(), catalog, slot).await?;
     keeper.check_own(catalog, &held).await?;
-    // Raft cannot tell a catalog whose every disk is an old copy that its slot had been pruned.
-    // Once it has written at the archive's head, only its own successors prune, and Raft can.
+    // If every disk is an old copy, the slot may have been free only because it was pruned, and
+    // the catalog would accept it all the same. Once this keeper has written at the archive's head,
+    // only its own successors prune, and the catalog rejects a slot that they have passed.
     if !at_head {
         keeper.archive().check_never_pruned(held.number).await?;
     }
     Ok(Command::Archived { slot: held.number, through: held.through() })
 }
 
-/// Returns what the slot holds. After a notice that is left to the restore, whose claim turns up here.
+/// Returns what the slot holds. Once a restore has given notice, the slot is left free for its
+/// claim, and is only read.
 async fn fill_or_give_way(
     archive: Archive<'_>,
     catalog: &Catalog,

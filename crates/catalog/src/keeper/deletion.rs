@@ -8,22 +8,24 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 use weir_records::ShardId;
-use weir_tier::{ObjectKey, retry, sweep};
+use weir_tier::{KEYS_PER_DELETE, ObjectKey, retry, sweep};
 
 use super::{Keeper, Trouble};
 use crate::{Catalog, Command};
 
 const INDEX_READS_PER_STEP: usize = 16;
-/// The most that S3 takes. A request holds fewer if that is more than a second's worth.
-const KEYS_PER_DELETE: usize = 1000;
 
 pub(super) async fn run(keeper: &Keeper<'_>) {
+    // Until the catalog moves on from this version, a sweep would find nothing.
     let mut swept = None;
     loop {
         let mut result = Ok(());
         let version = keeper.seat.catalog().version();
         if swept != Some(version) {
-            result = sweep_all(keeper).await.map(|finished| swept = finished.then_some(version));
+            match sweep_all(keeper).await {
+                Ok(all_heard) => swept = all_heard.then_some(version),
+                Err(trouble) => result = Err(trouble),
+            }
         }
         keeper.rest("deletion", result, keeper.config.chore_interval).await;
     }
@@ -33,7 +35,7 @@ pub(super) async fn run(keeper: &Keeper<'_>) {
 /// rest. Returns whether the catalog heard of every step.
 async fn sweep_all(keeper: &Keeper<'_>) -> Result<bool, Trouble> {
     let mut shards: Vec<_> = keeper.seat.catalog().history().shards().collect();
-    let mut result = Ok(true);
+    let (mut all_heard, mut last_trouble) = (true, None);
     while !shards.is_empty() {
         let _turn = keeper.deleting.lock().await;
         let catalog = keeper.archived_catalog().await;
@@ -41,17 +43,18 @@ async fn sweep_all(keeper: &Keeper<'_>) -> Result<bool, Trouble> {
             match step(keeper, &catalog, shard).await {
                 Ok(Step::Finished) => {}
                 Ok(Step::More) => shards.push(shard),
-                Ok(Step::Unheard) => result = result.map(|_| false),
-                Err(trouble) => result = Err(trouble),
+                Ok(Step::Unheard) => all_heard = false,
+                Err(trouble) => last_trouble = Some(trouble),
             }
         }
     }
-    result
+    last_trouble.map_or(Ok(all_heard), Err)
 }
 
 enum Step {
     Finished,
     More,
+    /// The objects are gone, but the catalog may not have taken the release.
     Unheard,
 }
 
@@ -79,6 +82,7 @@ impl Keeper<'_> {
         }
         self.check_standing().await?;
         let per_second = self.config.deletes_per_second.max(1);
+        // A request holds no more than a second's worth.
         let per_request = KEYS_PER_DELETE.min(per_second as usize);
         for keys in batches.iter().flat_map(|batch| batch.chunks(per_request)) {
             let keys = keys.iter().filter(|key| !archived.is_seed(key));

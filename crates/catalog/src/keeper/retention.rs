@@ -47,6 +47,14 @@ struct Retention {
     bytes: Option<u64>,
 }
 
+/// A partition that is to be looked at.
+struct Due {
+    partition: PartitionId,
+    retention: Retention,
+    start: Offset,
+    sealed_end: Offset,
+}
+
 /// Where a partition should start, and what that was worked out from.
 struct Look {
     at: Instant,
@@ -73,34 +81,46 @@ impl Trimmer<'_> {
         Ok(looked.and(read)?)
     }
 
+    /// The first step: moves starts past whole extents, by the index alone.
     async fn look_at_what_is_due(&mut self, catalog: &Catalog) -> Result<(), ReadFailure> {
-        let (index, wall) = (Uncached(self.keeper.bucket), self.keeper.seat.wall());
-        let mut due = Vec::new();
-        for partition in catalog.topics().flat_map(|topic| topic.partitions()) {
-            let found = Retention::of(catalog, partition).zip(catalog.start(partition));
-            let Some((retention, start)) = found else { continue };
-            let sealed_end = catalog.history().sealed_end(partition);
-            let is_limited = retention.age.is_some() || retention.bytes.is_some();
-            let last = self.looks.get(&partition);
-            if start < sealed_end && last.map_or(is_limited, |it| it.is_stale(sealed_end, wall)) {
-                due.push((partition, retention, start, sealed_end));
-            }
-        }
-
-        let index = &index;
-        let look = |(partition, retention, start, sealed_end): (_, Retention, _, _)| async move {
+        let (index, wall) = (&Uncached(self.keeper.bucket), self.keeper.seat.wall());
+        let look = |Due { partition, retention, start, sealed_end }| async move {
             let keep = Keep { since: retention.age.map(|age| wall - age), bytes: retention.bytes };
             let front = catalog.history().front(index, partition, start, keep).await?;
             Ok((partition, Look { at: Instant::now(), retention, sealed_end, front }))
         };
-        let mut found = stream::iter(due).map(look).buffer_unordered(PARALLEL_READS);
+        let due = self.due(catalog, wall);
+        let mut looks = stream::iter(due).map(look).buffer_unordered(PARALLEL_READS);
         let mut result = Ok(());
-        while let Some(found) = found.next().await {
-            result = result.and(found.map(|look| self.looks.extend([look])));
+        while let Some(found) = looks.next().await {
+            match found {
+                Ok((partition, look)) => {
+                    self.looks.insert(partition, look);
+                }
+                Err(failure) => result = result.and(Err(failure)),
+            }
         }
         result
     }
 
+    fn due(&self, catalog: &Catalog, wall: Timestamp) -> Vec<Due> {
+        let mut due = Vec::new();
+        for partition in catalog.topics().flat_map(|topic| topic.partitions()) {
+            let Some(retention) = Retention::of(catalog, partition) else { continue };
+            let Some(start) = catalog.start(partition) else { continue };
+            let sealed_end = catalog.history().sealed_end(partition);
+            let may_move = match self.looks.get(&partition) {
+                Some(last) => last.is_stale(sealed_end, wall),
+                None => retention.age.is_some() || retention.bytes.is_some(),
+            };
+            if start < sealed_end && may_move {
+                due.push(Due { partition, retention, start, sealed_end });
+            }
+        }
+        due
+    }
+
+    /// The second step: moves some of the starts to the very record, by reading their extents.
     async fn read_some_extents(&mut self) -> Result<(), ReadFailure> {
         let bucket = self.keeper.bucket;
         let read = |(partition, front): (PartitionId, Front)| async move {
@@ -110,9 +130,11 @@ impl Trimmer<'_> {
         let mut result = Ok(());
         while let Some((partition, front)) = found.next().await {
             self.last_read = Some(partition);
-            match (front, self.looks.get_mut(&partition)) {
-                (Ok(front), Some(look)) => look.front = front,
-                (front, _) => result = result.and(front.map(drop)),
+            match front {
+                Ok(front) => {
+                    self.looks.entry(partition).and_modify(|look| look.front = front);
+                }
+                Err(failure) => result = result.and(Err(failure)),
             }
         }
         result
@@ -167,6 +189,7 @@ impl Retention {
 }
 
 impl Look {
+    /// Whether another look could give a later start.
     fn is_stale(&self, sealed_end: Offset, wall: Timestamp) -> bool {
         let has_grown = self.sealed_end != sealed_end;
         let by_time = |age: Duration| match self.front.oldest {
