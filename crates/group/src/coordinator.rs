@@ -45,7 +45,7 @@ impl Coordinator {
         };
         for name in groups.names() {
             if groups.roster(name).is_some_and(|roster| !roster.members.is_empty()) {
-                coordinator.change(now, groups, name, |_, _| ());
+                coordinator.advance(now, groups, name);
             }
         }
         coordinator
@@ -79,7 +79,7 @@ impl Coordinator {
         let outcome = outcome.unwrap_or(GroupOutcome::Refused(GroupRefusal::Unavailable));
         match self.outbox.awaited.remove(&change) {
             Some(Awaited::Roster { group }) if self.live.contains_key(&*group) => {
-                self.change(now, groups, &group, |membership, this| {
+                self.with_group(now, groups, &group, |membership, this| {
                     membership.saved(now, change, outcome, &mut this.outbox);
                 });
             }
@@ -91,7 +91,7 @@ impl Coordinator {
 
     pub fn poll(&mut self, now: Moment, groups: &Groups, out: &mut Vec<GroupEffect>) {
         while let Some((_, name)) = self.timers.first().filter(|(at, _)| *at <= now).cloned() {
-            self.change(now, groups, &name, |_, _| ());
+            self.advance(now, groups, &name);
         }
         out.append(&mut self.outbox.effects);
     }
@@ -118,13 +118,13 @@ impl Coordinator {
         Ok(match request {
             GroupRequest::Join(join) => {
                 check_join(groups, &join)?;
-                self.change(now, groups, &join.group, |membership, this| {
+                self.with_group(now, groups, &join.group, |membership, this| {
                     membership.join(now, ticket, &join, &mut this.ids, room, &mut this.outbox)
                 })?;
                 None
             }
             GroupRequest::Sync(sync) => {
-                self.change(now, groups, &sync.group, |membership, this| {
+                self.with_group(now, groups, &sync.group, |membership, this| {
                     membership.sync(now, ticket, &sync, room, &mut this.outbox)
                 })?;
                 None
@@ -163,8 +163,9 @@ impl Coordinator {
     }
 
     fn leave(&mut self, now: Moment, groups: &Groups, leave: &Leave) -> GroupReply {
-        self.change(now, groups, &leave.group, |membership, this| {
+        self.with_group(now, groups, &leave.group, |membership, this| {
             let results = leave.members.iter().map(|leaver| match &leaver.member {
+                // It was offered an id, and leaves without ever having joined.
                 Some(id) if this.ids.claim(id) => Ok(()),
                 _ => membership.leave(now, leaver, &mut this.outbox),
             });
@@ -219,8 +220,13 @@ impl Coordinator {
         self.live.get(group).map(|live| &live.membership)
     }
 
+    /// Lets the time alone act on a group.
+    fn advance(&mut self, now: Moment, groups: &Groups, name: &str) {
+        self.with_group(now, groups, name, |_, _| ());
+    }
+
     /// Takes a group out, or loads it, lets `event` and then the time act on it, and files it again.
-    fn change<T>(
+    fn with_group<T>(
         &mut self,
         now: Moment,
         groups: &Groups,

@@ -29,7 +29,7 @@ struct Group {
 
 impl Groups {
     pub fn apply(&mut self, change: &GroupChange) -> GroupOutcome {
-        match change {
+        let outcome = match change {
             GroupChange::Commit { group, from_member, offsets } => {
                 self.commit(group, *from_member, offsets)
             }
@@ -38,8 +38,8 @@ impl Groups {
             GroupChange::DeleteOffsets { group, partitions } => {
                 self.delete_offsets(group, partitions)
             }
-        }
-        .unwrap_or_else(GroupOutcome::Refused)
+        };
+        outcome.unwrap_or_else(GroupOutcome::Refused)
     }
 
     /// Forgets the offsets of deleted topics.
@@ -103,8 +103,11 @@ impl Groups {
             if old.is_some_and(|old| new.offset < old.offset) {
                 // A member has consumed all before its offset, so success is the truth. A tool
                 // would take success for a rewind that did not happen.
-                self.backward_commits = self.backward_commits.saturating_add(from_member.into());
-                return if from_member { Ok(()) } else { Err(GroupRefusal::Backward) };
+                if !from_member {
+                    return Err(GroupRefusal::Backward);
+                }
+                self.backward_commits = self.backward_commits.saturating_add(1);
+                return Ok(());
             }
             reweigh(&mut self.weight, old.map_or(0, offset_weight), offset_weight(new))?;
             group.offsets.insert(*partition, new.clone());
@@ -147,6 +150,7 @@ impl Groups {
         Ok(GroupOutcome::Done)
     }
 
+    /// Does nothing if the group exists.
     fn create(&mut self, name: &str) -> Result<(), GroupRefusal> {
         if !self.admits(name) {
             return Err(GroupRefusal::Full);

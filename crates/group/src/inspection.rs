@@ -59,8 +59,10 @@ pub(crate) fn subscribed(live: Option<&Membership>) -> Result<BTreeSet<&[u8]>, G
     let Some(live) = live else { return Ok(topics) };
     let is_consumer = live.agreement.protocol_type == subscription::CONSUMER;
     for protocol in live.members.values().flat_map(|member| &member.profile.protocols) {
-        let more = subscription::topics(&protocol.metadata).filter(|_| is_consumer);
-        topics.extend(more.ok_or(GroupRefusal::NotEmpty)?);
+        match subscription::topics(&protocol.metadata) {
+            Some(more) if is_consumer => topics.extend(more),
+            _ => return Err(GroupRefusal::NotEmpty),
+        }
     }
     Ok(topics)
 }

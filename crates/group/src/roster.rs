@@ -98,6 +98,11 @@ impl Profile {
             + protocols.sum::<usize>()
     }
 
+    /// Most preferred first.
+    pub fn protocol_names(&self) -> impl Iterator<Item = &String> {
+        self.protocols.iter().map(|protocol| &protocol.name)
+    }
+
     pub fn metadata(&self, protocol: &str) -> Option<&Bytes> {
         self.protocols.iter().find(|p| p.name == protocol).map(|p| &p.metadata)
     }

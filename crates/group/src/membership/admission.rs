@@ -22,20 +22,9 @@ impl Membership {
         room: usize,
         out: &mut Outbox,
     ) -> Result<(), GroupRefusal> {
-        let instance = join.instance.as_deref();
-        let former = match &join.member {
-            Some(id) if instance.is_none() && ids.claim(id) => None,
-            Some(id) => self.identify(id, instance).map(|_| Some(id.clone()))?,
-            None => self.holder(instance).cloned(),
-        };
+        let former = self.former_id(join, ids)?;
         self.check_protocols(join, former.as_deref())?;
-        let id = match &join.member {
-            Some(id) => id.clone(),
-            None if instance.is_none() && join.member_id_required => {
-                return Err(GroupRefusal::MemberIdRequired(ids.offer(join)));
-            }
-            None => ids.issue(join),
-        };
+        let id = id_for(join, ids)?;
 
         let mut profile = Profile::from(join);
         let old = former.as_ref().map(|former| self.members[former].profile.clone());
@@ -44,22 +33,13 @@ impl Membership {
             profile.instance.clone_from(&old.instance);
         }
         let growth = profile.weight().saturating_sub(old.as_deref().map_or(0, Profile::weight));
-        if growth > room.min(limits::ROSTER_BYTES.saturating_sub(self.weight())) {
-            return Err(GroupRefusal::Full);
-        }
+        self.check_growth(growth, room)?;
 
         let has_restarted = former.as_ref().is_some_and(|former| *former != id);
         let changes_nothing = join.protocol_type == self.agreement.protocol_type
             && old.is_some_and(|old| self.changes_nothing(&id, has_restarted, &old, &profile));
         if let Some(former) = &former {
-            let why = match has_restarted {
-                true => GroupRefusal::FencedInstance,
-                false => GroupRefusal::RebalanceInProgress,
-            };
-            self.remove(now, former, why, out);
-            if self.agreement.leader == *former {
-                self.agreement.leader.clone_from(&id);
-            }
+            self.supersede(now, former, &id, out);
         }
         self.agreement.protocol_type.clone_from(&join.protocol_type);
         let mut member = Member::new(profile.into(), now);
@@ -78,6 +58,35 @@ impl Membership {
             self.await_others(now, former.is_none());
         }
         Ok(())
+    }
+
+    /// The id under which the joiner is a member already. `None` for a newcomer.
+    fn former_id(
+        &mut self,
+        join: &Join,
+        ids: &mut MemberIds,
+    ) -> Result<Option<String>, GroupRefusal> {
+        let instance = join.instance.as_deref();
+        // A static member that has restarted knows only its instance id.
+        let Some(id) = &join.member else { return Ok(self.holder(instance).cloned()) };
+        if instance.is_none() && ids.claim(id) {
+            return Ok(None);
+        }
+        self.identify(id, instance)?;
+        Ok(Some(id.clone()))
+    }
+
+    /// Takes out a member that is joining again as `id`. If it led the group, it still does.
+    fn supersede(&mut self, now: Moment, former: &str, id: &str, out: &mut Outbox) {
+        let why = if former == id {
+            GroupRefusal::RebalanceInProgress
+        } else {
+            GroupRefusal::FencedInstance
+        };
+        self.remove(now, former, why, out);
+        if self.agreement.leader == former {
+            id.clone_into(&mut self.agreement.leader);
+        }
     }
 
     fn check_protocols(&self, join: &Join, former: Option<&str>) -> Result<(), GroupRefusal> {
@@ -108,7 +117,7 @@ impl Membership {
         let protocol = &self.agreement.protocol;
         let [old_topics, new_topics] =
             [old, new].map(|profile| subscription::topics(profile.metadata(protocol)?));
-        old.protocols.iter().map(|p| &p.name).eq(new.protocols.iter().map(|p| &p.name))
+        old.protocol_names().eq(new.protocol_names())
             && (self.agreement.protocol_type != subscription::CONSUMER || old_topics == new_topics)
     }
 
@@ -119,5 +128,17 @@ impl Membership {
             Phase::Gathering { deadline, .. } if is_newcomer => Phase::Gathering { lull, deadline },
             phase => phase,
         };
+    }
+}
+
+/// A newcomer is first sent away with an id, if its client understands that. Then a join that it
+/// repeats after a timeout does not make a second member.
+fn id_for(join: &Join, ids: &mut MemberIds) -> Result<String, GroupRefusal> {
+    match &join.member {
+        Some(id) => Ok(id.clone()),
+        None if join.instance.is_none() && join.member_id_required => {
+            Err(GroupRefusal::MemberIdRequired(ids.offer(join)))
+        }
+        None => Ok(ids.issue(join)),
     }
 }

@@ -20,7 +20,7 @@ use crate::member::Member;
 use crate::member_id::birth;
 use crate::outbox::Outbox;
 use crate::roster::Agreement;
-use crate::{Caller, ChangeId, GroupRefusal, GroupReply, GroupState, Leaver, Roster};
+use crate::{Caller, ChangeId, GroupRefusal, GroupReply, GroupState, Leaver, Roster, limits};
 
 pub(crate) struct Membership {
     name: Arc<str>,
@@ -122,8 +122,15 @@ impl Membership {
         1024 + self.name.len() + self.agreement.weight() + members.sum::<usize>()
     }
 
+    /// The requests that wait for an answer.
     pub fn held(&self) -> impl Iterator<Item = Ticket> {
         self.members.values().filter_map(Member::held)
+    }
+
+    /// `room` is what the coordinator has left. The roster must also go on fitting in one entry.
+    fn check_growth(&self, growth: usize, room: usize) -> Result<(), GroupRefusal> {
+        let room_in_roster = limits::ROSTER_BYTES.saturating_sub(self.weight());
+        if growth > room.min(room_in_roster) { Err(GroupRefusal::Full) } else { Ok(()) }
     }
 
     fn awaits_joins(&self) -> bool {
@@ -146,9 +153,10 @@ impl Membership {
             // Being fenced ends a consumer, so only a later holder fences. An id later than the
             // holder's came from a coordinator that died before it saved the roster.
             let is_fenced = self.holder(instance).is_some_and(|holder| birth(holder) > birth(id));
-            return Err(match is_fenced {
-                true => GroupRefusal::FencedInstance,
-                false => GroupRefusal::UnknownMember,
+            return Err(if is_fenced {
+                GroupRefusal::FencedInstance
+            } else {
+                GroupRefusal::UnknownMember
             });
         }
         self.members.get_mut(id).ok_or(GroupRefusal::UnknownMember)
@@ -156,9 +164,9 @@ impl Membership {
 
     /// The id of the static member that has this instance id.
     fn holder(&self, instance: Option<&str>) -> Option<&String> {
-        instance?;
-        let mut members = self.members.iter();
-        members.find(|(_, member)| member.profile.instance.as_deref() == instance).map(|(id, _)| id)
+        let instance = instance?;
+        let holds = |member: &Member| member.profile.instance.as_deref() == Some(instance);
+        self.members.iter().find(|(_, member)| holds(member)).map(|(id, _)| id)
     }
 
     fn remove(&mut self, now: Moment, id: &str, why: GroupRefusal, out: &mut Outbox) {

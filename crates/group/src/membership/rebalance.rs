@@ -4,6 +4,7 @@
 //!
 //! Invariant: a sync is answered with an assignment only while the log has the latest roster.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -127,7 +128,8 @@ impl Membership {
             metadata: member.profile.metadata(&agreement.protocol).cloned().unwrap_or_default(),
         };
         let is_leader = agreement.leader == id;
-        let members = self.members.iter().take_while(|_| is_leader).map(describe).collect();
+        let members =
+            if is_leader { self.members.iter().map(describe).collect() } else { Vec::new() };
         Joined {
             generation: agreement.generation,
             protocol_type: agreement.protocol_type,
@@ -176,25 +178,24 @@ impl Membership {
     /// breaks a tie.
     fn elect_protocol(&self) -> Option<String> {
         let profiles = || self.members.values().map(|member| &member.profile);
-        let shared: Vec<&String> =
-            (self.members.get(&self.agreement.leader)?.profile.protocols.iter())
-                .map(|protocol| &protocol.name)
-                .filter(|name| profiles().all(|profile| profile.metadata(name).is_some()))
-                .collect();
-        let votes: Vec<&String> = profiles()
-            .filter_map(|voter| {
-                voter.protocols.iter().map(|p| &p.name).find(|n| shared.contains(n))
-            })
-            .collect();
-        let tally = |name: &&String| votes.iter().filter(|vote| *vote == name).count();
-        shared.into_iter().rev().max_by_key(tally).cloned()
+        let leader = &self.members.get(&self.agreement.leader)?.profile;
+        let is_shared = |name: &&String| profiles().all(|profile| profile.metadata(name).is_some());
+        let shared: Vec<_> = leader.protocol_names().filter(is_shared).collect();
+
+        let mut votes = vec![0_usize; shared.len()];
+        for voter in profiles() {
+            let among_shared = |name| shared.iter().position(|&shared| shared == name);
+            if let Some(favourite) = voter.protocol_names().find_map(among_shared) {
+                votes[favourite] += 1;
+            }
+        }
+        let winner = (0..shared.len()).min_by_key(|&position| Reverse(votes[position]))?;
+        Some(shared[winner].clone())
     }
 
     fn assign(&mut self, assignments: &[(String, Bytes)], room: usize) -> Result<(), GroupRefusal> {
         let growth: usize = assignments.iter().map(|(_, assignment)| assignment.len()).sum();
-        if growth > room.min(limits::ROSTER_BYTES.saturating_sub(self.weight())) {
-            return Err(GroupRefusal::Full);
-        }
+        self.check_growth(growth, room)?;
         for (id, assignment) in assignments {
             if let Some(member) = self.members.get_mut(id) {
                 member.assign(Bytes::copy_from_slice(assignment));
