@@ -80,6 +80,7 @@ impl Access {
     }
 
     pub fn acls<'a>(&'a self, filter: &'a Filter) -> impl Iterator<Item = &'a Acl> {
+        // A filter that names a user need not go through everyone else's.
         let of_one = filter.user.as_deref().and_then(|user| self.acls.get(user));
         let of_all = filter.user.is_none().then(|| self.acls.iter().map(|(_, acls)| acls));
         let candidates = of_one.into_iter().chain(of_all.into_iter().flatten());
@@ -132,30 +133,41 @@ impl Access {
         };
         for (mechanism, credential) in credentials {
             match credential {
-                Some(credential) => drop(user.credentials.insert(mechanism, credential)),
-                None => drop(user.credentials.remove(&mechanism).ok_or(BadChange::NoSuchPassword)?),
+                Some(credential) => {
+                    user.credentials.insert(mechanism, credential);
+                }
+                None => {
+                    user.credentials.remove(&mechanism).ok_or(BadChange::NoSuchPassword)?;
+                }
             }
         }
-        match user.credentials.is_empty() {
-            true => self.users.remove(name),
-            false => *self.users.entry(name) = user,
+        if user.credentials.is_empty() {
+            self.users.remove(name);
+        } else {
+            *self.users.entry(name) = user;
         }
         Ok(())
     }
 
     fn add(&mut self, acl: Acl) -> Result<(), BadChange> {
-        check_name(&acl.name).and(check_name(&acl.user))?;
+        check_name(&acl.name)?;
+        check_name(&acl.user)?;
         let of_user = self.acls.get(&acl.user).map_or(0, BTreeSet::len);
         if self.acl_count >= MAX_ACLS || of_user >= MAX_ACLS_PER_USER {
             return Err(BadChange::Full);
         }
-        self.acl_count += usize::from(self.acls.entry(&acl.user).insert(acl));
+        let is_new = self.acls.entry(&acl.user).insert(acl);
+        if is_new {
+            self.acl_count += 1;
+        }
         Ok(())
     }
 
     fn remove(&mut self, acl: &Acl) {
         let of_user = self.acls.entry(&acl.user);
-        self.acl_count -= usize::from(of_user.remove(acl));
+        if of_user.remove(acl) {
+            self.acl_count -= 1;
+        }
         if of_user.is_empty() {
             self.acls.remove(&acl.user);
         }
@@ -163,7 +175,7 @@ impl Access {
 }
 
 fn check_name(name: &str) -> Result<(), BadChange> {
-    (1..=LONGEST_NAME).contains(&name.len()).then_some(()).ok_or(BadChange::BadName)
+    if (1..=LONGEST_NAME).contains(&name.len()) { Ok(()) } else { Err(BadChange::BadName) }
 }
 
 #[cfg(test)]

@@ -70,6 +70,7 @@ pub struct Filter {
     pub name: Option<String>,
     pub naming: Naming,
     pub user: Option<String>,
+    /// `Some(None)` selects only the ACLs that hold for any host.
     pub host: Option<Option<IpAddr>>,
     pub operation: Option<Operation>,
     pub permission: Option<Permission>,
@@ -112,6 +113,7 @@ impl Operations {
         let (mut allowed, mut denied) = (0, 0);
         for acl in acls {
             let named = if acl.operation == All { !0 } else { bit(acl.operation) };
+            // As in Kafka, leave to use something is also leave to describe it.
             match (acl.permission, acl.operation) {
                 (Permission::Deny, _) => denied |= named,
                 (_, Read | Write | Delete | Alter) => allowed |= named | bit(Describe),

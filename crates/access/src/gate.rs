@@ -39,8 +39,9 @@ impl Gate {
         Credential { iterations: verifier.iterations, salt: verifier.salt, locked_keys }
     }
 
-    /// Who the client is if it satisfies the verifier, which is of the first of `mechanisms` that
-    /// the user has. An unknown user gets one that nothing satisfies, and so fails no sooner.
+    /// Returns who the client is if it satisfies the verifier, and that verifier: the user's own
+    /// for the first of `mechanisms` that it has. An unknown user gets one that nothing satisfies,
+    /// so that it fails no sooner than a wrong password does.
     pub fn claim(
         &self,
         access: &Access,

@@ -102,6 +102,7 @@ impl Verifier {
 }
 
 impl Hello {
+    /// Reads `n,[a=USER],n=USER,r=NONCE`, and ignores any fields after those.
     pub fn parse(message: &[u8]) -> Result<Self, Denied> {
         let message = str::from_utf8(message).map_err(|_| Denied)?;
         let fields: Vec<_> = message.splitn(5, ',').collect();
@@ -126,7 +127,7 @@ impl Challenged {
         &self.challenge
     }
 
-    /// Checks the client's proof, and returns the server's own.
+    /// Checks the client's proof in `c=HEADER,r=NONCE,p=PROOF`, and returns the server's own.
     pub fn finish(self, message: &[u8]) -> Result<String, Denied> {
         let message = str::from_utf8(message).map_err(|_| Denied)?;
         let (signed, proof) = message.rsplit_once(",p=").ok_or(Denied)?;
@@ -137,18 +138,23 @@ impl Challenged {
         require(nonce.starts_with("r=") && nonce.ends_with(&self.nonce))?;
 
         let Verifier { mechanism, keys, .. } = &self.verifier;
-        let (stored, server) = keys.split_at_checked(mechanism.key_bytes()).ok_or(Denied)?;
-        let said = format!("{},{},{signed}", self.hello.bare, self.challenge);
-        let mut key = BASE64.decode(proof).map_err(|_| Denied)?;
-        let mask = mechanism.sign(stored, said.as_bytes());
-        key.iter_mut().zip(mask.as_ref()).for_each(|(byte, mask)| *byte ^= mask);
-        require(mechanism.hash(&key).as_ref().ct_eq(stored).into())?;
-        Ok(format!("v={}", BASE64.encode(mechanism.sign(server, said.as_bytes()))))
+        let (stored_key, server_key) =
+            keys.split_at_checked(mechanism.key_bytes()).ok_or(Denied)?;
+        let transcript = format!("{},{},{signed}", self.hello.bare, self.challenge);
+
+        // The proof is the client's key, masked with a signature that we can make too.
+        let mut client_key = BASE64.decode(proof).map_err(|_| Denied)?;
+        let mask = mechanism.sign(stored_key, transcript.as_bytes());
+        for (byte, mask) in client_key.iter_mut().zip(mask.as_ref()) {
+            *byte ^= mask;
+        }
+        require(mechanism.hash(&client_key).as_ref().ct_eq(stored_key).into())?;
+        Ok(format!("v={}", BASE64.encode(mechanism.sign(server_key, transcript.as_bytes()))))
     }
 }
 
 fn require(holds: bool) -> Result<(), Denied> {
-    holds.then_some(()).ok_or(Denied)
+    if holds { Ok(()) } else { Err(Denied) }
 }
 
 #[cfg(test)]

@@ -30,9 +30,10 @@ pub struct TooShort;
 
 impl Secret {
     pub fn new(text: &str) -> Result<Self, TooShort> {
-        (text.len() >= SHORTEST)
-            .then(|| Self(Key::new(HMAC_SHA256, text.as_bytes())))
-            .ok_or(TooShort)
+        if text.len() < SHORTEST {
+            return Err(TooShort);
+        }
+        Ok(Self(Key::new(HMAC_SHA256, text.as_bytes())))
     }
 
     pub fn sign(&self, purpose: Purpose, message: &[u8]) -> [u8; 32] {
