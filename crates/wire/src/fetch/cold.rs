@@ -61,11 +61,12 @@ fn poll_reads(
     parts: &mut [Part],
     allowance: &mut Allowance,
 ) -> Poll<()> {
-    reads.retain_mut(|(place, read)| {
-        read.as_mut()
-            .poll(cx)
-            .map(|records| allowance.give(&mut parts[*place], records))
-            .is_pending()
+    reads.retain_mut(|(place, read)| match read.as_mut().poll(cx) {
+        Poll::Ready(records) => {
+            allowance.give(&mut parts[*place], records);
+            false
+        }
+        Poll::Pending => true,
     });
     if allowance.taken > 0 { Poll::Ready(()) } else { Poll::Pending }
 }
@@ -93,7 +94,9 @@ impl Allowance<'_> {
             piece.truncate(size);
             left = left.saturating_sub(size);
             self.taken += size;
-            served.records.extend((size > 0).then_some(piece));
+            if size > 0 {
+                served.records.push(piece);
+            }
             if size < whole {
                 return;
             }
