@@ -4,6 +4,18 @@
 //! log's leader, [`keep`] copies it into the bucket and does the bucket's housekeeping. With no
 //! broker at all, [`restore`] rebuilds it from there and [`verify`] audits what it names.
 //!
+//! Start with `command`, then `apply`, which hands each command to the module for its subject. There
+//! `now` is never a time: it is the version that the command gives the catalog.
+//!
+//! | subject | modules |
+//! |---|---|
+//! | brokers and shards | `broker`, `roles`, `shards`, `placement` |
+//! | topics and partitions | `topic_commands`, `topics`, `settings`, `numbering`, `moves` |
+//! | what is sealed | `history_commands` |
+//! | what a shard is told | `brief` |
+//! | the way to the bucket | `backlog`, `keeper`, `archive` |
+//! | the way back | `restore`, `disaster`, `verify` |
+//!
 //! Invariant: whatever lets data be dropped, or an offset be skipped, waits for the archive.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]

@@ -3,6 +3,10 @@
 //! [`Groups`] is the part that every replica of a shard holds: offsets and rosters, changed only
 //! by entries in the shard's log. [`Coordinator`] is the part that only the leader holds: who is
 //! alive, who is waiting, and how far each rebalance has come. Neither does I/O or reads a clock.
+//!
+//! A `request` reaches the `coordinator`, which lets the group's `membership` act on it. What must
+//! last leaves through the `outbox` as a `change`. Once `groups` has applied that, the coordinator
+//! hears the outcome, and only then sends the `reply`.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

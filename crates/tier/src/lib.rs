@@ -4,6 +4,14 @@
 //! [`History`], whose oldest roots [`fold`] moves into index objects. Readers find [`Extent`]s
 //! through the history, and [`sweep`] and [`Judge`] say what may be deleted.
 //!
+//! | subject | modules |
+//! |---|---|
+//! | what is in the bucket | `key`, `object`, `extent` |
+//! | writing a range | `layout`, `upload` |
+//! | the index | `table`, `history`, `index`, `lookup` |
+//! | letting go | `front`, `sweep`, `orphan` |
+//! | checking it all | `audit` |
+//!
 //! Invariant: every byte taken from the bucket is checked against a checksum that was reached from
 //! the catalog, so neither damage nor a wrong object can pass for data (I7, I9).
 //!
