@@ -144,7 +144,7 @@ impl NodeThread {
         for (desk, replies) in desks.iter().zip(&mut self.sorted).filter(|(_, r)| !r.is_empty()) {
             desk.post(replies.drain(..));
         }
-        for job in outbox.disk_jobs.drain(..) {
+        for job in outbox.blocking_jobs.drain(..) {
             let (node, reader) = (self.handle.clone(), reader.clone());
             background.spawn_blocking(move || node.tell(Event::Done(job.run(&reader))));
         }

@@ -86,7 +86,7 @@ impl Brokers {
             }
             node.handle(self.now, Event::Flushed(flush.id));
         }
-        for job in outbox.disk_jobs {
+        for job in outbox.blocking_jobs {
             node.handle(self.now, Event::Done(job.run(&log.reader())));
         }
         for (to, message) in outbox.messages {

@@ -10,11 +10,11 @@ use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote
 use weir_records::{BrokerId, ClusterId, LogId, LogIndex, Moment, Position, Term, encoding};
 use weir_replica::Replica;
 
-use crate::job::Disk;
+use crate::job::Work;
 use crate::message::Body;
 use crate::outbox::{Committed, Output};
 use crate::proposals::{Forwarded, Proposal, Proposals, Purpose, Taken};
-use crate::{DiskJob, LogReport, NodeConfig, Refusal};
+use crate::{BlockingJob, LogReport, NodeConfig, Refusal};
 
 /// The catalog's log is dropped behind a checkpoint as often as this much has been added.
 const CHECKPOINT_EVERY: u64 = 16 << 20;
@@ -85,8 +85,8 @@ impl CatalogCopy {
         }
         if self.since_checkpoint >= self.checkpoint_every {
             self.since_checkpoint = 0;
-            let job = Disk::EncodeCatalog { at: self.applied, catalog: self.catalog.clone() };
-            out.outbox.disk_jobs.push(DiskJob(job));
+            let job = Work::EncodeCatalog { at: self.applied, catalog: self.catalog.clone() };
+            out.outbox.blocking_jobs.push(BlockingJob(job));
         }
         settled
     }

@@ -16,14 +16,14 @@ use weir_tier::{Attempt, Bucket, BucketError, ObjectRef, Pace, RangeName, ReadFa
 const READ_BACK_STEP: usize = 4 << 20;
 
 /// Work that blocks its thread.
-pub struct DiskJob(pub(crate) Disk);
+pub struct BlockingJob(pub(crate) Work);
 
 /// Work that waits for the bucket.
 pub struct BucketJob(pub(crate) Transfer);
 
 pub struct Done(pub(crate) LogId, pub(crate) Finished);
 
-pub(crate) enum Disk {
+pub(crate) enum Work {
     Entries { log: LogId, id: ReadId, from: LogIndex, through: LogIndex, max_bytes: usize },
     ReadBack { log: LogId, term: Term, range: ReadBack },
     TouchSlab { log: LogId, term: Term },
@@ -62,19 +62,19 @@ pub(crate) enum ReadBackError {
     Entry(#[from] Undecodable),
 }
 
-impl DiskJob {
+impl BlockingJob {
     pub fn run(self, reader: &LogReader) -> Done {
         match self.0 {
-            Disk::Entries { log, id, from, through, max_bytes } => {
+            Work::Entries { log, id, from, through, max_bytes } => {
                 Done(log, Finished::Entries(id, reader.read(log, from, through, max_bytes)))
             }
-            Disk::ReadBack { log, term, range } => {
+            Work::ReadBack { log, term, range } => {
                 let to = range.to;
                 let contents = range.run(|from| Ok(reader.read(log, from, to, READ_BACK_STEP)?));
                 Done(log, Finished::ReadBack { term, to, contents })
             }
-            Disk::TouchSlab { log, term } => Done(log, Finished::Slab(term, Slab::touch())),
-            Disk::EncodeCatalog { at, catalog } => {
+            Work::TouchSlab { log, term } => Done(log, Finished::Slab(term, Slab::touch())),
+            Work::EncodeCatalog { at, catalog } => {
                 Done(LogId::Catalog, Finished::CatalogEncoded(at, catalog.encode()))
             }
         }

@@ -16,13 +16,13 @@ use weir_tier::{Attempt, BucketError, RangeName, Seal};
 use crate::confirmations::Confirmations;
 use crate::context::Context;
 use crate::coordination::Coordination;
-use crate::job::{Disk, Transfer};
+use crate::job::{Transfer, Work};
 use crate::mover::Mover;
 use crate::proposals::Purpose;
 use crate::reads::ReadKey;
 use crate::takeover::Takeover;
 use crate::traffic::TrafficGauge;
-use crate::{BucketJob, DiskJob, Refusal, Reply};
+use crate::{BlockingJob, BucketJob, Refusal, Reply};
 
 pub(crate) struct Lead {
     pub term: Term,
@@ -135,10 +135,10 @@ impl Lead {
         }
         let (log, term) = (LogId::Shard(id, incarnation), self.term);
         if let Some(range) = self.tail.poll(cx.now, shard) {
-            cx.out.outbox.disk_jobs.push(DiskJob(Disk::ReadBack { log, term, range }));
+            cx.out.outbox.blocking_jobs.push(BlockingJob(Work::ReadBack { log, term, range }));
         }
         if self.tail.order_slab() {
-            cx.out.outbox.disk_jobs.push(DiskJob(Disk::TouchSlab { log, term }));
+            cx.out.outbox.blocking_jobs.push(BlockingJob(Work::TouchSlab { log, term }));
         }
     }
 

@@ -41,7 +41,7 @@ mod view;
 pub use catalog_copy::first_changes;
 pub use config::NodeConfig;
 pub use event::Event;
-pub use job::{BucketJob, DiskJob, Done};
+pub use job::{BlockingJob, BucketJob, Done};
 pub use message::PeerMessage;
 pub use meters::{Histogram, Meters, Reason};
 pub use node::Node;

@@ -7,9 +7,9 @@ use weir_log::{Change, Checkpoint, Entry};
 use weir_records::{BrokerId, LogId, Moment, Ticket};
 use weir_replica::{Effect, Replica, WriteId};
 
-use crate::job::Disk;
+use crate::job::Work;
 use crate::message::Body;
-use crate::{BucketJob, DiskJob, Meters, PeerMessage, Reply, View};
+use crate::{BlockingJob, BucketJob, Meters, PeerMessage, Reply, View};
 
 /// The driver empties this after each poll.
 #[derive(Default)]
@@ -19,7 +19,7 @@ pub struct Outbox {
     pub replies: Vec<(Ticket, Reply)>,
     pub messages: Vec<(BrokerId, PeerMessage)>,
     pub flush: Option<Flush>,
-    pub disk_jobs: Vec<DiskJob>,
+    pub blocking_jobs: Vec<BlockingJob>,
     pub bucket_jobs: Vec<BucketJob>,
 }
 
@@ -81,8 +81,8 @@ impl Output {
                     self.unflushed.push_back((flush, log, write, now));
                 }
                 Effect::Read { id, from, through, max_bytes } => {
-                    let read = Disk::Entries { log, id, from, through, max_bytes };
-                    self.outbox.disk_jobs.push(DiskJob(read));
+                    let read = Work::Entries { log, id, from, through, max_bytes };
+                    self.outbox.blocking_jobs.push(BlockingJob(read));
                 }
                 Effect::Restore(checkpoint) => committed.push(Committed::Restore(checkpoint)),
                 Effect::Apply(entry) => committed.push(Committed::Apply(entry)),

@@ -75,7 +75,7 @@ impl Broker {
                 self.written.extend(flush.changes);
                 self.node.handle(self.now, Event::Flushed(flush.id));
             }
-            for job in outbox.disk_jobs {
+            for job in outbox.blocking_jobs {
                 self.node.handle(self.now, Event::Done(job.run(&self.log.reader())));
             }
             for job in outbox.bucket_jobs {

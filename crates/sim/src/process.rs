@@ -213,7 +213,7 @@ impl Threads {
             world.note(format_args!("{} replies {reply:?}", machine.id));
             process.desk.answer(ticket, reply);
         }
-        for job in outbox.disk_jobs.drain(..) {
+        for job in outbox.blocking_jobs.drain(..) {
             let this = self.clone();
             process.spawn(async move {
                 this.wait_for_the_disk().await;
