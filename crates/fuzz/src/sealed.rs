@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use tokio::time::sleep;
 use weir_catalog::*;
 use weir_records::*;
-use weir_tier::{Attempt, Chunk, MemoryBucket, RangeName, Run, upload};
+use weir_tier::{Attempt, Chunk, FinishedRun, MemoryBucket, RangeName, upload};
 
 use crate::brokers::SCANS;
 
@@ -83,7 +83,8 @@ impl Chair {
             stamp(&mut bytes, base, LeaderEpoch(1));
             let chunk =
                 Chunk { bytes: bytes.into(), base, end: base + 2, max_timestamp: Timestamp(20) };
-            let runs = vec![Run { partition: SCANS, retention_class: 0, chunks: vec![chunk] }];
+            let runs =
+                vec![FinishedRun { partition: SCANS, retention_class: 0, chunks: vec![chunk] }];
             let (generation, incarnation) = Default::default();
             let range = RangeName { generation, shard: SHARD, incarnation, from, to: from.next() };
             let seal = upload(bucket, range, Attempt(1), runs, "state".into()).await;

@@ -11,7 +11,9 @@ use weir_records::encoding::Undecodable;
 use weir_records::{LogId, LogIndex, Position, Term};
 use weir_replica::ReadId;
 use weir_shard::{Contents, ReadBack, Shard, Slab};
-use weir_tier::{Attempt, Bucket, BucketError, ObjectRef, Pace, RangeName, ReadFailure, Run, Seal};
+use weir_tier::{
+    Attempt, Bucket, BucketError, FinishedRun, ObjectRef, Pace, RangeName, ReadFailure, Seal,
+};
 
 const READ_BACK_STEP: usize = 4 << 20;
 
@@ -35,7 +37,7 @@ pub(crate) enum Transfer {
         term: Term,
         name: RangeName,
         attempt: Attempt,
-        runs: Vec<Run>,
+        runs: Vec<FinishedRun>,
         checkpoint: Bytes,
         pace: Pace,
     },

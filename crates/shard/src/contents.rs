@@ -2,6 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use weir_records::{PartitionId, Stripped, Term, TopicId};
+use weir_tier::FinishedRun;
 
 use crate::Verdict;
 use crate::run::Run;
@@ -40,8 +41,8 @@ impl Contents {
     }
 
     /// A finished range, as the tier uploads it. The records are shared, not copied.
-    pub fn runs(&self, retention_class: impl Fn(TopicId) -> u64) -> Vec<weir_tier::Run> {
-        let run = |(&partition, run): (&PartitionId, &Run)| weir_tier::Run {
+    pub fn runs(&self, retention_class: impl Fn(TopicId) -> u64) -> Vec<FinishedRun> {
+        let run = |(&partition, run): (&PartitionId, &Run)| FinishedRun {
             partition,
             retention_class: retention_class(partition.topic),
             chunks: run.chunks().to_vec(),

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_records::{LogIndex, Moment, TopicId};
-use weir_tier::{Pace, Run, Seal};
+use weir_tier::{FinishedRun, Pace, Seal};
 
 use crate::{Command, Range, Shard, Tail};
 
@@ -57,13 +57,13 @@ pub struct Sealer {
 }
 
 enum Stage {
-    Uploading(Vec<Run>),
-    UploadFailed { runs: Vec<Run>, retry_at: Moment },
+    Uploading(Vec<FinishedRun>),
+    UploadFailed { runs: Vec<FinishedRun>, retry_at: Moment },
     Uploaded { seal: Seal, record_at: Moment },
 }
 
 pub enum SealStep<'a> {
-    Upload(&'a Range, Vec<Run>, Pace),
+    Upload(&'a Range, Vec<FinishedRun>, Pace),
     Record(Seal),
 }
 

@@ -8,17 +8,17 @@ use std::time::Instant;
 use bytes::Bytes;
 use weir_local_s3::{ACCESS_KEY, BUCKET, Faults, Latency, LocalS3, SECRET_KEY};
 use weir_records::*;
-use weir_tier::{Attempt, BucketConfig, Chunk, RangeName, Run, S3Bucket, upload};
+use weir_tier::{Attempt, BucketConfig, Chunk, FinishedRun, RangeName, S3Bucket, upload};
 
 /// 256 MiB in 400 partitions.
-fn full_range() -> Vec<Run> {
+fn full_range() -> Vec<FinishedRun> {
     let chunk = |n| Chunk {
         bytes: Bytes::from(vec![7; (256 << 20) / 1200]),
         base: Offset(n),
         end: Offset(n + 1),
         max_timestamp: Timestamp(0),
     };
-    let run = |index| Run {
+    let run = |index| FinishedRun {
         partition: PartitionId::new(TopicId(1), index),
         retention_class: 0,
         chunks: (0..3).map(chunk).collect(),

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_records::{PartitionId, TopicId};
 
-use crate::Run;
+use crate::FinishedRun;
 
 /// An extent is read and checked whole, so this bounds what a reader fetches in vain.
 const EXTENT_BYTES: usize = 1 << 20;
@@ -36,7 +36,7 @@ enum Owner {
 }
 
 /// Splits runs into one for each extent, and groups those by object.
-pub(crate) fn lay_out(runs: Vec<Run>) -> Vec<Vec<Run>> {
+pub(crate) fn lay_out(runs: Vec<FinishedRun>) -> Vec<Vec<FinishedRun>> {
     let mut objects = Vec::new();
     for mut runs in by_owner(runs).into_values() {
         runs.sort_by_key(|run| run.partition);
@@ -46,11 +46,11 @@ pub(crate) fn lay_out(runs: Vec<Run>) -> Vec<Vec<Run>> {
     objects
 }
 
-fn by_owner(runs: Vec<Run>) -> BTreeMap<Owner, Vec<Run>> {
+fn by_owner(runs: Vec<FinishedRun>) -> BTreeMap<Owner, Vec<FinishedRun>> {
     let range_bytes: usize = runs.iter().map(size).sum();
     let large = (range_bytes / PARTITIONS_APART).max(LEAST_PARTITION_APART);
     let topics_apart = largest_topics(&runs);
-    let mut owned: BTreeMap<Owner, Vec<Run>> = BTreeMap::new();
+    let mut owned: BTreeMap<Owner, Vec<FinishedRun>> = BTreeMap::new();
     for run in runs {
         let owner = if size(&run) >= large {
             Owner::Partition(run.partition)
@@ -64,7 +64,7 @@ fn by_owner(runs: Vec<Run>) -> BTreeMap<Owner, Vec<Run>> {
     owned
 }
 
-fn largest_topics(runs: &[Run]) -> BTreeSet<TopicId> {
+fn largest_topics(runs: &[FinishedRun]) -> BTreeSet<TopicId> {
     let mut sizes: BTreeMap<TopicId, usize> = BTreeMap::new();
     for run in runs {
         *sizes.entry(run.partition.topic).or_default() += size(run);
@@ -75,15 +75,15 @@ fn largest_topics(runs: &[Run]) -> BTreeSet<TopicId> {
 }
 
 fn split_into_extents(
-    Run { partition, retention_class, chunks }: Run,
-) -> impl Iterator<Item = Run> {
+    FinishedRun { partition, retention_class, chunks }: FinishedRun,
+) -> impl Iterator<Item = FinishedRun> {
     let chunks = chunks.into_iter().filter(|chunk| !chunk.bytes.is_empty());
     pack(chunks, EXTENT_BYTES, |chunk| chunk.bytes.len(), |a, b| a.end == b.base)
         .into_iter()
-        .map(move |chunks| Run { partition, retention_class, chunks })
+        .map(move |chunks| FinishedRun { partition, retention_class, chunks })
 }
 
-fn size(run: &Run) -> usize {
+fn size(run: &FinishedRun) -> usize {
     run.chunks.iter().map(|chunk| chunk.bytes.len()).sum()
 }
 

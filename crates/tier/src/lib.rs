@@ -51,4 +51,4 @@ pub use lookup::SizedStart;
 pub use object::{ObjectRef, Place, ReadFailure};
 pub use orphan::{Judge, Verdict};
 pub use sweep::{Release, Starts, Sweep, sweep};
-pub use upload::{Chunk, Run, Seal, download_checkpoint, upload};
+pub use upload::{Chunk, FinishedRun, Seal, download_checkpoint, upload};

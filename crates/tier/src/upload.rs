@@ -21,7 +21,7 @@ const PARALLEL_PUTS: usize = 128;
 
 /// One partition's stamped batches in one range, in order and dense.
 #[derive(Clone, Debug)]
-pub struct Run {
+pub struct FinishedRun {
     pub partition: PartitionId,
     /// Runs of different classes never share an object, so that none keeps another alive.
     pub retention_class: u64,
@@ -63,7 +63,7 @@ pub async fn upload(
     bucket: &dyn Bucket,
     range: RangeName,
     attempt: Attempt,
-    runs: Vec<Run>,
+    runs: Vec<FinishedRun>,
     checkpoint: Bytes,
 ) -> Result<Seal, BucketError> {
     let key = |kind| ObjectKey { range, attempt, kind };
@@ -95,7 +95,7 @@ pub async fn download_checkpoint(
 async fn upload_data(
     bucket: &dyn Bucket,
     object: ObjectKey,
-    runs: Vec<Run>,
+    runs: Vec<FinishedRun>,
 ) -> Result<(ObjectRef, Vec<Extent>), BucketError> {
     let mut draft = Draft::new(object);
     let extents: Vec<_> =
@@ -105,8 +105,8 @@ async fn upload_data(
     Ok((draft.create(bucket, &extents).await?, extents))
 }
 
-fn push_extent(draft: &mut Draft, object: ObjectKey, run: Run) -> Extent {
-    let Run { partition, chunks, .. } = run;
+fn push_extent(draft: &mut Draft, object: ObjectKey, run: FinishedRun) -> Extent {
+    let FinishedRun { partition, chunks, .. } = run;
     let (base, end) = (chunks[0].base, chunks[chunks.len() - 1].end);
     let timestamps = chunks.iter().map(|chunk| chunk.max_timestamp);
     let max_timestamp = timestamps.max().unwrap_or(Timestamp::MIN);

@@ -19,7 +19,7 @@ use weir_records::{
     ShardId, Timestamp, TopicId, batches, stamp,
 };
 use weir_tier::{
-    Attempt, Chunk, MemoryBucket, RangeName, Run, Seal, Uncached, read_extents, upload,
+    Attempt, Chunk, FinishedRun, MemoryBucket, RangeName, Seal, Uncached, read_extents, upload,
 };
 
 pub const SHARD: ShardId = ShardId(0);
@@ -158,7 +158,7 @@ impl Cluster {
                 stamp(&mut bytes, base, LeaderEpoch(1));
                 Chunk { bytes: bytes.into(), base, end: base + 1, max_timestamp: time }
             };
-            runs.push(Run {
+            runs.push(FinishedRun {
                 partition: partition.id,
                 retention_class: catalog.retention_class(partition.id.topic),
                 chunks: (0..self.batches_per_run).map(|n| chunk(base + n)).collect(),

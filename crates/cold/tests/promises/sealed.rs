@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_records::*;
-use weir_tier::{Attempt, Bucket, Chunk, History, RangeName, Run, fold, upload};
+use weir_tier::{Attempt, Bucket, Chunk, FinishedRun, History, RangeName, fold, upload};
 
 pub const RECORDS_A_BATCH: u64 = 2;
 /// Roughly.
@@ -30,7 +30,7 @@ impl Sealed {
             let bases: Vec<_> =
                 (0..bytes.div_ceil(BATCH_BYTES)).map(|n| first + n * RECORDS_A_BATCH).collect();
             let chunks = bases.chunks(BATCHES_A_CHUNK).map(|bases| chunk(partition, bases));
-            Run { partition, retention_class: 0, chunks: chunks.collect() }
+            FinishedRun { partition, retention_class: 0, chunks: chunks.collect() }
         });
         let from = history.recorded_end(shard);
         let (generation, incarnation, attempt) = (Generation(0), Incarnation(0), Attempt(from.0));

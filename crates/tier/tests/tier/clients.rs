@@ -116,7 +116,7 @@ async fn an_upload_outlasts_errors_and_lost_replies() {
         weir_local_s3::Faults { error_rate: 0.1, lost_reply_rate: 0.1, ..Default::default() };
     server.set_faults(faults).unwrap();
     let chunk = |topic| chunk(partition(topic), Offset(0), 0);
-    let run = |topic: u32| Run {
+    let run = |topic: u32| FinishedRun {
         partition: partition(topic),
         retention_class: topic.into(),
         chunks: vec![chunk(topic)],

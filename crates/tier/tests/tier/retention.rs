@@ -34,7 +34,7 @@ async fn fill(world: &mut World, rng: &mut StdRng, disorder: i64) -> Vec<Sent> {
             let max_timestamp = times.into_iter().max().unwrap();
             chunks.push(Chunk { bytes: bytes.into(), base, end: base + 3, max_timestamp });
         }
-        let runs = vec![Run { partition: partition(1), retention_class: 0, chunks }];
+        let runs = vec![FinishedRun { partition: partition(1), retention_class: 0, chunks }];
         let (range, attempt) = (world.next_range(SHARD), world.attempt());
         let seal = upload(&world.bucket, range, attempt, runs, Bytes::new()).await;
         world.record(seal.unwrap()).unwrap();

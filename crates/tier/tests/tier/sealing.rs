@@ -11,7 +11,7 @@ use weir_tier::*;
 use crate::world::*;
 
 /// 256 KiB chunks that share one buffer. Upload does not look inside them.
-fn large_run(topic: u32, chunks: u64) -> Run {
+fn large_run(topic: u32, chunks: u64) -> FinishedRun {
     let bytes = Bytes::from(vec![topic as u8; 256 << 10]);
     let chunk = |n| Chunk {
         bytes: bytes.clone(),
@@ -19,7 +19,7 @@ fn large_run(topic: u32, chunks: u64) -> Run {
         end: Offset(n * 100 + 100),
         max_timestamp: Timestamp(n as i64),
     };
-    Run {
+    FinishedRun {
         partition: partition(topic),
         retention_class: 0,
         chunks: (0..chunks).map(chunk).collect(),
@@ -45,15 +45,15 @@ async fn a_full_range_goes_up_in_one_wave_of_bounded_objects_and_extents() {
     History::default().record(seal, |_, end| Some(end)).unwrap();
 }
 
-async fn extents_of(world: &World, runs: Vec<Run>) -> Vec<Extent> {
+async fn extents_of(world: &World, runs: Vec<FinishedRun>) -> Vec<Extent> {
     let seal = upload(&world.bucket, world.next_range(SHARD), Attempt(1), runs, Bytes::new()).await;
     seal.unwrap().extents().collect()
 }
 
-fn small_run(topic: u32, index: u32) -> Run {
+fn small_run(topic: u32, index: u32) -> FinishedRun {
     let partition = PartitionId::new(TopicId(topic), index);
     let chunks = vec![chunk(partition, Offset(0), 0)];
-    Run { partition, retention_class: (topic % 2).into(), chunks }
+    FinishedRun { partition, retention_class: (topic % 2).into(), chunks }
 }
 
 #[tokio::test]
@@ -107,7 +107,11 @@ async fn offsets_are_dense_but_for_a_declared_hole() {
     let mut world = World::new(0);
     world.fill(1, &[1]).await;
     let (scans, resumed) = (partition(1), Offset(1 << 32));
-    let run = Run { partition: scans, retention_class: 0, chunks: vec![chunk(scans, resumed, 0)] };
+    let run = FinishedRun {
+        partition: scans,
+        retention_class: 0,
+        chunks: vec![chunk(scans, resumed, 0)],
+    };
     let range = world.next_range(SHARD);
     let seal = upload(&world.bucket, range, Attempt(9), vec![run], Bytes::new()).await.unwrap();
     let refusal =

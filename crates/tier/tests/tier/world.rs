@@ -74,12 +74,12 @@ impl World {
 
     /// Uploads one chunk for each (topic, time). Odd and even topics differ in retention.
     pub async fn upload(&mut self, shard: ShardId, records: &[(u32, i64)]) -> Seal {
-        let run = |&(topic, time): &(u32, i64)| Run {
+        let run = |&(topic, time): &(u32, i64)| FinishedRun {
             partition: partition(topic),
             retention_class: (topic % 2).into(),
             chunks: vec![chunk(partition(topic), self.end(partition(topic)), time)],
         };
-        let runs: Vec<Run> = records.iter().map(run).collect();
+        let runs: Vec<FinishedRun> = records.iter().map(run).collect();
         loop {
             let (range, attempt) = (self.next_range(shard), self.attempt());
             let state = Bytes::from(format!("state at {}", range.to));
