@@ -24,9 +24,9 @@ pub(crate) struct Confirmation {
     /// Someone waits for the round that has not started yet, and for this much to be applied.
     wanted: Option<LogIndex>,
     /// Rounds that end when the entry at that index is applied.
-    riding: VecDeque<(LogIndex, Round)>,
+    by_entry: VecDeque<(LogIndex, Round)>,
     /// The round that ends when a quorum has answered a heartbeat.
-    beating: Option<Round>,
+    by_heartbeat: Option<Round>,
 }
 
 impl Confirmation {
@@ -37,14 +37,14 @@ impl Confirmation {
     pub fn ride_on(&mut self, index: LogIndex) {
         if self.wanted.take().is_some() {
             self.started.0 += 1;
-            self.riding.push_back((index, self.started));
+            self.by_entry.push_back((index, self.started));
         }
     }
 
     /// What an earlier term left unfinished ends with this term's first entry.
     pub fn begin_term(&mut self, first: LogIndex) {
-        self.riding.clear();
-        self.beating = None;
+        self.by_entry.clear();
+        self.by_heartbeat = None;
         self.wanted = Some(first);
         self.ride_on(first);
     }
@@ -66,26 +66,27 @@ impl Replica {
     /// Runs only on a leader, whose own entries nobody has replaced.
     pub(crate) fn run_confirmation(&mut self) {
         let (state, applied) = (&mut self.confirmation, self.applied);
-        while let Some((_, round)) = state.riding.pop_front_if(|(index, _)| *index <= applied) {
+        while let Some((_, round)) = state.by_entry.pop_front_if(|(index, _)| *index <= applied) {
             state.confirmed = state.confirmed.max(round);
         }
-        self.end_beating();
+        self.end_heartbeat_round();
         // Entries in flight have to be waited for anyway, and by then another may have come.
         let state = &mut self.confirmation;
-        if state.beating.is_none() && state.wanted.take_if(|index| *index <= applied).is_some() {
+        if state.by_heartbeat.is_none() && state.wanted.take_if(|index| *index <= applied).is_some()
+        {
             state.started.0 += 1;
-            state.beating = Some(state.started);
+            state.by_heartbeat = Some(state.started);
             for voter in self.store().membership().voters.clone() {
                 if voter != self.config.me {
                     self.send_heartbeat(voter);
                 }
             }
-            self.end_beating();
+            self.end_heartbeat_round();
         }
     }
 
-    fn end_beating(&mut self) {
-        let Some(round) = self.confirmation.beating else { return };
+    fn end_heartbeat_round(&mut self) {
+        let Some(round) = self.confirmation.by_heartbeat else { return };
         let voters = &self.store().membership().voters;
         let followers = voters.iter().filter_map(|&voter| self.follower(voter));
         let has_quorum =
@@ -93,7 +94,7 @@ impl Replica {
         let state = &mut self.confirmation;
         if has_quorum || state.confirmed >= round {
             state.confirmed = state.confirmed.max(round);
-            state.beating = None;
+            state.by_heartbeat = None;
         }
     }
 }

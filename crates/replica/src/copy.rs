@@ -79,7 +79,7 @@ impl Replica {
     }
 
     pub(crate) fn on_copied_checkpoint(&mut self, nonce: Nonce, checkpoint: Checkpoint) {
-        let (now, advances) = (self.now, self.advances(&checkpoint));
+        let (now, advances) = (self.now, self.is_advanced_by(&checkpoint));
         let Some(copying) = self.copying(nonce).filter(|_| advances) else { return };
         (copying.reached, copying.ask_at, copying.heard_at) = (checkpoint.position, now, now);
         self.take_checkpoint(checkpoint);

@@ -175,7 +175,7 @@ impl Replica {
     }
 
     /// The peer has a new life, so if it led, it no longer does.
-    pub(crate) fn outlive(&mut self, peer: BrokerId) {
+    pub(crate) fn on_new_life(&mut self, peer: BrokerId) {
         if self.leader() == Some(peer) {
             self.suspect(peer);
             self.election.suspected = None;

@@ -18,7 +18,7 @@ impl Replica {
         // The fence makes the leader forget what an earlier life held. The library would panic if
         // it had not.
         let commit = if commit <= self.store().last.index { commit } else { LogIndex(0) };
-        if !self.submit(from, term, commit) {
+        if !self.follow(from, term, commit) {
             return;
         }
         self.goal = self.goal.or(goal);
@@ -70,17 +70,17 @@ impl Replica {
     /// Not left to the library, which refuses a checkpoint from before its receiver was a member,
     /// and frees no room with one that the log has already passed.
     pub(crate) fn on_install(&mut self, from: BrokerId, term: Term, checkpoint: Checkpoint) {
-        if !self.submit(from, term, LogIndex(0)) {
+        if !self.follow(from, term, LogIndex(0)) {
             return;
         }
-        if self.advances(&checkpoint) {
+        if self.is_advanced_by(&checkpoint) {
             self.take_checkpoint(checkpoint);
         }
         self.send(from, Body::Appended { term, through: self.store().commit });
     }
 
     /// Whether the checkpoint is newer than ours, and agrees with what we know to be committed.
-    pub(crate) fn advances(&self, checkpoint: &Checkpoint) -> bool {
+    pub(crate) fn is_advanced_by(&self, checkpoint: &Checkpoint) -> bool {
         let (store, position) = (self.store(), checkpoint.position);
         let committed = store.committed();
         let is_beyond = position.index > committed.index && position.term >= committed.term;
@@ -88,7 +88,7 @@ impl Replica {
     }
 
     /// Follows the sender, unless its term is over.
-    fn submit(&mut self, from: BrokerId, term: Term, commit: LogIndex) -> bool {
+    fn follow(&mut self, from: BrokerId, term: Term, commit: LogIndex) -> bool {
         let mut heartbeat = message(MessageType::MsgHeartbeat, from, term);
         heartbeat.commit = commit.0;
         self.step(heartbeat, Vec::new());

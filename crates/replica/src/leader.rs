@@ -1,4 +1,4 @@
-//! Leading: taking proposals, beating, and giving the lead up when it is time.
+//! Leading: taking proposals, sending heartbeats, and giving the lead up when it is time.
 
 use std::collections::BTreeMap;
 
@@ -25,13 +25,13 @@ pub(crate) struct Leadership {
     pub first: LogIndex,
     /// Every other member, voter or learner.
     pub followers: BTreeMap<BrokerId, Follower>,
-    beat_at: Moment,
-    /// What was committed at the last beat. A follower that holds this much is keeping up.
-    pub pace: LogIndex,
+    heartbeat_at: Moment,
+    /// What was committed at the last heartbeat. A follower that holds this much is keeping up.
+    pub recent_commit: LogIndex,
     /// The end of the log as of the last poll, and when it last grew.
     grown: (LogIndex, Moment),
     /// When to tell followers of a commit, unless an append has done so by then.
-    announce_at: Moment,
+    tell_commit_at: Moment,
     successor: Option<Successor>,
     /// Non-voters that wait to hear so, and the round that must be confirmed first.
     pub petitions: BTreeMap<BrokerId, Round>,
@@ -112,10 +112,10 @@ impl Replica {
             since: self.now,
             first,
             followers: BTreeMap::new(),
-            beat_at: self.now,
-            pace: self.store().commit,
+            heartbeat_at: self.now,
+            recent_commit: self.store().commit,
             grown: (first, Moment::START),
-            announce_at: self.now,
+            tell_commit_at: self.now,
             successor: None,
             petitions: BTreeMap::new(),
         });
@@ -139,12 +139,12 @@ impl Replica {
     /// Returns when to look again.
     pub(crate) fn run_leader(&mut self) -> Moment {
         let Some(leadership) = &self.leadership else { return Moment::NEVER };
-        if self.now >= leadership.beat_at {
+        if self.now >= leadership.heartbeat_at {
             if self.has_lost_quorum(leadership.since) {
                 self.step_down();
                 return self.now;
             }
-            self.beat();
+            self.run_heartbeat();
         }
         self.step_toward_wanted();
         self.replicate();
@@ -152,8 +152,10 @@ impl Replica {
         self.run_confirmation();
         self.grant_releases();
         self.call_successor();
-        let announce_at = self.announce_commit();
-        self.leadership.as_ref().map_or(self.now, |leadership| leadership.beat_at.min(announce_at))
+        let tell_commit_at = self.tell_commit();
+        self.leadership
+            .as_ref()
+            .map_or(self.now, |leadership| leadership.heartbeat_at.min(tell_commit_at))
     }
 
     fn has_lost_quorum(&self, since: Moment) -> bool {
@@ -162,11 +164,11 @@ impl Replica {
         self.now >= grace && self.live_voters().count() < voters / 2
     }
 
-    fn beat(&mut self) {
+    fn run_heartbeat(&mut self) {
         let commit = self.store().commit;
         let Some(leadership) = &mut self.leadership else { return };
-        leadership.beat_at = self.now + self.config.timing.heartbeat;
-        leadership.pace = commit;
+        leadership.heartbeat_at = self.now + self.config.timing.heartbeat;
+        leadership.recent_commit = commit;
         for peer in self.followers() {
             self.send_heartbeat(peer);
             self.query_if_stuck(peer);
@@ -208,7 +210,7 @@ impl Replica {
         let commit = committed.index.min(self.matched(peer));
         let goal = (committed.term == self.term()).then_some(committed.index);
         if let Some(follower) = self.follower_mut(peer) {
-            follower.told = follower.told.max(commit);
+            follower.told_commit = follower.told_commit.max(commit);
         }
         let round = self.confirmation.started();
         self.send(peer, Body::Heartbeat(Heartbeat { term: self.term(), commit, goal, round }));
@@ -239,21 +241,23 @@ impl Replica {
 
     /// On a busy log the next append carries the commit index. On a quiet one, a heartbeat does at
     /// once. Returns when to look again.
-    fn announce_commit(&mut self) -> Moment {
+    fn tell_commit(&mut self) -> Moment {
         let (now, lull) = (self.now, self.config.timing.round_trip());
         let (last, commit) = (self.store().last.index, self.store().commit);
         let Some(leadership) = &mut self.leadership else { return Moment::NEVER };
         if last != leadership.grown.0 {
             let is_busy = now - leadership.grown.1 < lull;
-            leadership.announce_at = if is_busy { now + lull } else { now };
+            leadership.tell_commit_at = if is_busy { now + lull } else { now };
             leadership.grown = (last, now);
         }
-        if now < leadership.announce_at {
-            return leadership.announce_at;
+        if now < leadership.tell_commit_at {
+            return leadership.tell_commit_at;
         }
         for peer in self.followers() {
             let holds_all = self.matched(peer) >= commit;
-            if holds_all && self.follower_mut(peer).is_some_and(|follower| follower.told < commit) {
+            if holds_all
+                && self.follower_mut(peer).is_some_and(|follower| follower.told_commit < commit)
+            {
                 self.send_heartbeat(peer);
             }
         }

@@ -128,14 +128,14 @@ impl Replica {
         self.raft.raft_log.applied = self.raft.raft_log.committed;
         // Its only errors are for proposals, which do not come this way.
         let _ = self.raft.step(message);
-        self.settle(entries);
+        self.obey_library(entries);
     }
 
     /// Has the leader add one entry to its log.
     pub(crate) fn originate(&mut self, kind: EntryKind, data: Bytes) -> Position {
         let position = Position { term: self.term(), index: self.store().last.index.next() };
         self.raft.raft_log.append(&[stub(position)]);
-        self.settle(vec![Entry { position, kind, data }]);
+        self.obey_library(vec![Entry { position, kind, data }]);
         position
     }
 
@@ -158,7 +158,7 @@ impl Replica {
         let index = self.writes.persisted;
         if let Some(term) = self.store().term_at(index) {
             self.raft.on_persist_entries(index.0, term.0);
-            self.settle(Vec::new());
+            self.obey_library(Vec::new());
         }
     }
 
@@ -204,7 +204,7 @@ impl Replica {
     }
 
     /// Carries out what the library has decided: first the vote, then entries, then messages.
-    pub(crate) fn settle(&mut self, mut entries: Vec<Entry>) {
+    pub(crate) fn obey_library(&mut self, mut entries: Vec<Entry>) {
         let vote = Vote { term: self.term(), voted_for: broker_of(self.raft.vote) };
         if vote != self.writes.vote && !self.is_mute() {
             self.write(Change::Vote(vote));

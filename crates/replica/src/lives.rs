@@ -77,7 +77,7 @@ impl Replica {
         }
         known.challenge.0 += 1;
         if known.life.replace(life).is_some() {
-            self.outlive(peer);
+            self.on_new_life(peer);
         }
         self.forget_progress(peer);
         self.ask_if_awaited(peer);

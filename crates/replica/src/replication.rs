@@ -28,7 +28,7 @@ pub(crate) struct Follower {
     pub disk_lag: Duration,
     pub is_leaving: bool,
     /// The highest commit index that it has been sent.
-    pub told: LogIndex,
+    pub told_commit: LogIndex,
     /// The earliest that it may be sent the checkpoint again.
     pub install_at: Moment,
     pub window: Window,
@@ -45,7 +45,7 @@ impl Follower {
             may_vote: false,
             disk_lag: Duration::ZERO,
             is_leaving: false,
-            told: LogIndex(0),
+            told_commit: LogIndex(0),
             install_at: now,
             window: Window::new(now),
         }
@@ -76,7 +76,9 @@ impl Replica {
     }
 
     pub(crate) fn keeps_up(&self, peer: BrokerId) -> bool {
-        self.leadership.as_ref().is_some_and(|leadership| self.matched(peer) >= leadership.pace)
+        self.leadership
+            .as_ref()
+            .is_some_and(|leadership| self.matched(peer) >= leadership.recent_commit)
     }
 
     /// How far every live follower has the log.
@@ -170,9 +172,10 @@ impl Replica {
         }
     }
 
-    /// No producer waits for an entry that was committed a beat ago.
+    /// No producer waits for an entry that was committed a heartbeat ago.
     fn lane_for(&self, index: LogIndex) -> Lane {
-        let is_late = self.leadership.as_ref().is_some_and(|leadership| index <= leadership.pace);
+        let is_late =
+            self.leadership.as_ref().is_some_and(|leadership| index <= leadership.recent_commit);
         if is_late { Lane::Bulk } else { Lane::Data }
     }
 
@@ -189,7 +192,7 @@ impl Replica {
                 let (last, lane) =
                     (stretch.last().index, self.lane_for(stretch.after.index.next()));
                 let Some(follower) = self.follower_mut(peer) else { return };
-                follower.told = follower.told.max(last.min(*commit));
+                follower.told_commit = follower.told_commit.max(last.min(*commit));
                 if !stretch.entries.is_empty() {
                     follower.window.book(now, lane, last, stretch.entries.iter().map(cost).sum());
                 }
@@ -215,7 +218,7 @@ impl Replica {
         let mut appended = message(MessageType::MsgAppendResponse, from, term);
         appended.index = through.0;
         self.step(appended, Vec::new());
-        self.take_stock(from, term);
+        self.note_progress(from, term);
     }
 
     pub(crate) fn on_mismatch(
@@ -242,10 +245,10 @@ impl Replica {
         {
             window.write_off();
         }
-        self.take_stock(from, term);
+        self.note_progress(from, term);
     }
 
-    fn take_stock(&mut self, peer: BrokerId, term: Term) {
+    fn note_progress(&mut self, peer: BrokerId, term: Term) {
         if self.leading() != Some(term) {
             return;
         }

@@ -1,19 +1,19 @@
 //! How much of its quota a log uses (I11), with no row for each entry (I5).
 //!
-//! Invariant: `used` is never below the truth. A stretch that is cut in two counts in full until
+//! Invariant: `used` is never below the truth. A tally that is cut in two counts in full until
 //! the rest of it goes.
 
 use std::collections::VecDeque;
 
 use weir_records::LogIndex;
 
-/// A full log is counted in about this many stretches.
-const STRETCHES: u64 = 4096;
+/// A full log is counted in about this many tallies.
+const TALLIES: u64 = 4096;
 
 #[derive(Default)]
 pub(crate) struct Space {
-    /// The last index of each stretch, and its footprint.
-    stretches: VecDeque<(LogIndex, u64)>,
+    /// The last index of each tally, and its footprint.
+    tallies: VecDeque<(LogIndex, u64)>,
     used: u64,
     quota: u64,
     /// The quota in force. Truncating a log takes entries, so one that was caught above a lowered
@@ -22,10 +22,10 @@ pub(crate) struct Space {
 }
 
 impl Space {
-    pub fn new(quota: u64, stretches: Vec<(LogIndex, u64)>) -> Self {
-        let used = stretches.iter().map(|(_, bytes)| bytes).sum();
+    pub fn new(quota: u64, tallies: Vec<(LogIndex, u64)>) -> Self {
+        let used = tallies.iter().map(|(_, bytes)| bytes).sum();
         let limit = if used > quota { used + used / 16 } else { quota };
-        Self { stretches: stretches.into(), used, quota, limit }
+        Self { tallies: tallies.into(), used, quota, limit }
     }
 
     pub fn used(&self) -> u64 {
@@ -52,7 +52,7 @@ impl Space {
     /// The room there would be with the log cut after `index`.
     pub fn room_after(&self, index: LogIndex) -> u64 {
         let freed: u64 =
-            self.stretches.iter().rev().take(self.wholly_after(index)).map(|s| s.1).sum();
+            self.tallies.iter().rev().take(self.wholly_after(index)).map(|s| s.1).sum();
         self.limit.saturating_sub(self.used - freed)
     }
 
@@ -65,29 +65,29 @@ impl Space {
 
     pub fn push(&mut self, index: LogIndex, bytes: u64) {
         self.used += bytes;
-        match self.stretches.back_mut() {
-            Some(last) if last.1 < self.quota / STRETCHES => *last = (index, last.1 + bytes),
-            _ => self.stretches.push_back((index, bytes)),
+        match self.tallies.back_mut() {
+            Some(last) if last.1 < self.quota / TALLIES => *last = (index, last.1 + bytes),
+            _ => self.tallies.push_back((index, bytes)),
         }
     }
 
     pub fn cut_after(&mut self, index: LogIndex) {
-        let kept = self.stretches.len() - self.wholly_after(index);
-        self.used -= self.stretches.drain(kept..).map(|(_, bytes)| bytes).sum::<u64>();
-        if let Some((last, _)) = self.stretches.back_mut() {
+        let kept = self.tallies.len() - self.wholly_after(index);
+        self.used -= self.tallies.drain(kept..).map(|(_, bytes)| bytes).sum::<u64>();
+        if let Some((last, _)) = self.tallies.back_mut() {
             *last = index.min(*last);
         }
     }
 
     pub fn drop_through(&mut self, index: LogIndex) {
-        while let Some((_, bytes)) = self.stretches.pop_front_if(|(last, _)| *last <= index) {
+        while let Some((_, bytes)) = self.tallies.pop_front_if(|(last, _)| *last <= index) {
             self.used -= bytes;
         }
         self.set_quota(self.quota);
     }
 
-    /// How many stretches are known to start after `index`.
+    /// How many tallies are known to start after `index`.
     fn wholly_after(&self, index: LogIndex) -> usize {
-        self.stretches.iter().rev().skip(1).take_while(|(last, _)| *last >= index).count()
+        self.tallies.iter().rev().skip(1).take_while(|(last, _)| *last >= index).count()
     }
 }
