@@ -11,7 +11,7 @@ use crate::frame::StreamId;
 use crate::manifest::Stretch;
 use crate::{Checkpoint, Entry, EntryKind, entry};
 
-pub struct Unwritten {
+pub struct PendingCheckpoint {
     pub log: LogId,
     pub position: Position,
     pub stretch: Stretch,
@@ -19,7 +19,7 @@ pub struct Unwritten {
     offset: u64,
 }
 
-impl Unwritten {
+impl PendingCheckpoint {
     pub fn new(log: LogId, stream: StreamId, checkpoint: &Checkpoint) -> Self {
         let Checkpoint { position, membership, state } = checkpoint;
         let mut parts = VecDeque::new();

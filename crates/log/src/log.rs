@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use weir_records::{BrokerId, Life, LogId, LogIndex};
 
-use crate::checkpoint::Unwritten;
+use crate::checkpoint::PendingCheckpoint;
 use crate::entry::{self, Landmark};
 use crate::frame::StreamId;
 use crate::manifest::{Head, Stretch};
@@ -33,15 +33,15 @@ pub struct Log {
     writer: Writer,
     relocation: Relocation,
     /// Of `Truncate`s that have yet to take effect: at most one for each replica, oldest first.
-    checkpoints: Vec<Unwritten>,
+    checkpoints: Vec<PendingCheckpoint>,
     /// The streams that may be appended to. One from an earlier start may not: a torn write can
     /// have left other bytes under its next offsets.
-    growing: BTreeMap<LogId, Growing>,
+    growing: BTreeMap<LogId, GrowingStream>,
     failed: bool,
 }
 
 #[derive(Clone, Copy)]
-struct Growing {
+struct GrowingStream {
     stream: StreamId,
     end: u64,
     last_landmark: u64,
@@ -145,7 +145,7 @@ impl Log {
         if self.checkpoints.iter().any(|next| next.log == log && next.position.index >= first) {
             self.finish_checkpoint(log)?;
         }
-        let head = self.started(log).ok_or(LogError::Gap { log, index: first })?;
+        let head = self.started_head(log).ok_or(LogError::Gap { log, index: first })?;
         let (base, last) = (head.base.index, head.last_index());
         if first <= last {
             self.drop_from(log, first.max(base.next()))?;
@@ -158,25 +158,26 @@ impl Log {
 
     fn append_entry(&mut self, log: LogId, entry: &Entry) -> Result<(), LogError> {
         let index = entry.position.index;
-        if self.started(log).is_none_or(|head| head.last_index().next() != index) {
+        if self.started_head(log).is_none_or(|head| head.last_index().next() != index) {
             return Err(LogError::Gap { log, index });
         }
         // The replica already spends the quota that its `Truncate` freed. It must not take the
         // room that the checkpoint needs to free it in fact.
-        let waiting: usize = self.checkpoints.iter().map(Unwritten::bytes_left).sum();
+        let waiting: usize = self.checkpoints.iter().map(PendingCheckpoint::bytes_left).sum();
         if waiting > 0
             && !self.relocation.can_spare(&mut self.writer, waiting + entry.data.len())?
         {
             self.write_checkpoints(usize::MAX)?;
         }
 
-        let Growing { stream, end: offset, mut last_landmark } = match self.growing.get(&log) {
+        let GrowingStream { stream, end: offset, mut last_landmark } = match self.growing.get(&log)
+        {
             Some(growing) => *growing,
-            None => Growing { stream: self.writer.new_stream(), end: 0, last_landmark: 0 },
+            None => GrowingStream { stream: self.writer.new_stream(), end: 0, last_landmark: 0 },
         };
         self.writer.put(stream, offset, &entry::header(stream, entry))?;
         let mut end = offset + entry::HEADER as u64;
-        let mut slices = entry.data.chunks(self.slice());
+        let mut slices = entry.data.chunks(self.slice_bytes());
         loop {
             if !self.relocation.make_room(&mut self.writer)? {
                 return Err(self.writer.out_of_space());
@@ -190,7 +191,7 @@ impl Log {
             self.writer.reader.index().add_landmark(stream, Landmark { index, offset });
             last_landmark = offset;
         }
-        self.growing.insert(log, Growing { stream, end, last_landmark });
+        self.growing.insert(log, GrowingStream { stream, end, last_landmark });
         let head = self.writer.head(log);
         head.newest = entry.position;
         match head.stretches.last_mut() {
@@ -228,13 +229,17 @@ impl Log {
 
     fn truncate(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
         let index = checkpoint.position.index;
-        let Some(head) = self.started(log).filter(|head| index <= head.last_index()) else {
+        let Some(head) = self.started_head(log).filter(|head| index <= head.last_index()) else {
             return self.reset(log, checkpoint);
         };
-        let overtaken = |next: &Unwritten| next.log == log && next.position.index > index;
+        let overtaken = |next: &PendingCheckpoint| next.log == log && next.position.index > index;
         if index >= head.base.index && !self.checkpoints.iter().any(overtaken) {
             self.abandon_checkpoint(log);
-            self.checkpoints.push(Unwritten::new(log, self.writer.new_stream(), checkpoint));
+            self.checkpoints.push(PendingCheckpoint::new(
+                log,
+                self.writer.new_stream(),
+                checkpoint,
+            ));
         }
         Ok(())
     }
@@ -242,7 +247,7 @@ impl Log {
     fn reset(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
         self.abandon_checkpoint(log);
         self.write_checkpoints(usize::MAX)?;
-        let mut unwritten = Unwritten::new(log, self.writer.new_stream(), checkpoint);
+        let mut unwritten = PendingCheckpoint::new(log, self.writer.new_stream(), checkpoint);
         self.put_checkpoint(&mut unwritten, usize::MAX)?;
         self.writer.prepare()?;
         self.growing.remove(&log);
@@ -286,7 +291,7 @@ impl Log {
         }
     }
 
-    fn take_checkpoint(&mut self, log: LogId) -> Option<Unwritten> {
+    fn take_checkpoint(&mut self, log: LogId) -> Option<PendingCheckpoint> {
         let place = self.checkpoints.iter().position(|next| next.log == log)?;
         Some(self.checkpoints.remove(place))
     }
@@ -294,12 +299,12 @@ impl Log {
     /// Returns what is left of the budget.
     fn put_checkpoint(
         &mut self,
-        next: &mut Unwritten,
+        next: &mut PendingCheckpoint,
         mut budget: usize,
     ) -> Result<usize, LogError> {
         while next.bytes_left() > 0 && budget > 0 {
             self.relocation.make_room(&mut self.writer)?;
-            let (offset, bytes) = next.take(budget.min(self.slice()));
+            let (offset, bytes) = next.take(budget.min(self.slice_bytes()));
             self.writer.put(next.stretch.stream, offset, &bytes)?;
             budget -= bytes.len();
         }
@@ -309,7 +314,7 @@ impl Log {
     /// Makes a `Truncate` take effect, now that its checkpoint has been put.
     fn adopt(
         &mut self,
-        Unwritten { log, position, stretch, .. }: Unwritten,
+        PendingCheckpoint { log, position, stretch, .. }: PendingCheckpoint,
     ) -> Result<(), LogError> {
         self.writer.prepare()?;
         let head = self.writer.head(log);
@@ -334,12 +339,12 @@ impl Log {
     }
 
     /// The head of a replica that has a log, and not just a vote.
-    fn started(&self, log: LogId) -> Option<&Head> {
+    fn started_head(&self, log: LogId) -> Option<&Head> {
         self.writer.heads().get(&log).filter(|head| head.checkpoint.is_some())
     }
 
     /// The most to put before looking at the reserve again.
-    fn slice(&self) -> usize {
+    fn slice_bytes(&self) -> usize {
         self.writer.reader.segment_size() / 4
     }
 }

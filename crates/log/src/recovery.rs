@@ -12,7 +12,7 @@ use crate::frame::{SegmentId, StreamId, WriteNumber};
 use crate::identity::Identity;
 use crate::manifest::{Head, Manifest};
 use crate::mark::{self, Mark};
-use crate::scan::{self, Newest, Written};
+use crate::scan::{self, NewestWrite, WrittenSegment};
 use crate::survey::Survey;
 use crate::writer::Resume;
 use crate::{Disk, LogConfig, LogError, LogReader, Recovered, Standing, checkpoint};
@@ -26,7 +26,7 @@ pub fn recover(
     let unreadable = |source| LogError::io("read the log", disk.location(), source);
     let reader = LogReader::new(Identity::establish(disk, config)?, disk.block_size());
     let full_size = open_segments(disk, config.broker, &reader)?;
-    let written = Written::all(&reader).map_err(unreadable)?;
+    let written = WrittenSegment::all(&reader).map_err(unreadable)?;
     let (newest, broken) = scan::newest(&reader, &written).map_err(unreadable)?;
 
     let starts = broken.iter().chain(newest.iter().map(|newest| &newest.name.number));
@@ -63,7 +63,7 @@ pub fn recover(
     let mut surveys = survey(&reader, &written, &newest).map_err(unreadable)?;
     let mut recovered = BTreeMap::new();
     newest.manifest.heads.retain(|&log, head| {
-        let found = settle(&reader, log, head, &mut surveys);
+        let found = keep_what_is_intact(&reader, log, head, &mut surveys);
         found.map(|found| recovered.insert(log, found)).is_some()
     });
     let manifest = Manifest { life: config.life, previous: newest.name, ..newest.manifest };
@@ -102,7 +102,7 @@ fn open_segments(
 /// With no mark to say so: is there a sign that the newest whole write was not the last durable one?
 fn may_have_lost_writes(
     reader: &LogReader,
-    newest: &Newest,
+    newest: &NewestWrite,
     broken: &[WriteNumber],
     full_size: &BTreeSet<SegmentId>,
 ) -> bool {
@@ -116,7 +116,11 @@ fn may_have_lost_writes(
 }
 
 /// Fills the index, and checks every stream that the manifest names.
-fn survey(reader: &LogReader, written: &[Written], newest: &Newest) -> io::Result<Surveys> {
+fn survey(
+    reader: &LogReader,
+    written: &[WrittenSegment],
+    newest: &NewestWrite,
+) -> io::Result<Surveys> {
     let mut surveys = Surveys::new();
     for head in newest.manifest.heads.values() {
         let log = head.stretches.iter().map(|stretch| Survey::of_log(stretch, head.base.index));
@@ -147,7 +151,7 @@ fn survey(reader: &LogReader, written: &[Written], newest: &Newest) -> io::Resul
 }
 
 /// Cuts a head back to what is intact. `None` if that is nothing, for want of its checkpoint.
-fn settle(
+fn keep_what_is_intact(
     reader: &LogReader,
     log: LogId,
     head: &mut Head,

@@ -28,10 +28,10 @@ const STEP_READS: usize = 4;
 
 #[derive(Default)]
 pub struct Relocation {
-    under_way: Option<Move>,
+    under_way: Option<Evacuation>,
 }
 
-struct Move {
+struct Evacuation {
     segment: SegmentId,
     reuses: u64,
     left: BTreeMap<StreamId, Range<u64>>,
@@ -51,7 +51,7 @@ impl Relocation {
                 break;
             }
             self.under_way = None;
-            let Some(mut sparsest) = Move::sparsest(writer, size - size / 32) else {
+            let Some(mut sparsest) = Evacuation::sparsest(writer, size - size / 32) else {
                 return Ok(false);
             };
             while sparsest.copy_piece(writer)?.is_some() {}
@@ -81,15 +81,15 @@ impl Relocation {
                 && free >= SWEEP_BELOW * size
             {
                 if writer.is_in_line(excess) {
-                    return writer.move_on(STEP_BYTES.min(size / 4)).map(|()| true);
+                    return writer.write_filler(STEP_BYTES.min(size / 4)).map(|()| true);
                 } else if writer.shrink()? {
                     return Ok(true);
                 }
-                writer.reader.index().segment(excess).map(|segment| Move::of(excess, segment))
+                writer.reader.index().segment(excess).map(|segment| Evacuation::of(excess, segment))
             } else if free + writer.unmade_bytes() < SHORT_BELOW * size {
-                Move::sparsest(writer, size / 4 * 3)
+                Evacuation::sparsest(writer, size / 4 * 3)
             } else if free < SWEEP_BELOW * size {
-                Move::sparsest(writer, size / 32)
+                Evacuation::sparsest(writer, size / 32)
             } else {
                 None
             };
@@ -117,7 +117,7 @@ impl Relocation {
     }
 }
 
-impl Move {
+impl Evacuation {
     fn sparsest(writer: &Writer, most_live: usize) -> Option<Self> {
         let index = writer.reader.index();
         let (id, segment) = index

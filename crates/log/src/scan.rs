@@ -13,7 +13,7 @@ use crate::manifest::{Manifest, WriteName};
 use crate::{DiskFile, LogReader, disk};
 
 /// A segment that has been written to.
-pub struct Written {
+pub struct WrittenSegment {
     pub id: SegmentId,
     /// It orders the segments.
     pub first_write: WriteNumber,
@@ -29,7 +29,7 @@ pub struct Write {
 }
 
 /// The newest whole write.
-pub struct Newest {
+pub struct NewestWrite {
     pub name: WriteName,
     pub manifest: Manifest,
     pub segment: SegmentId,
@@ -37,7 +37,7 @@ pub struct Newest {
     pub end: usize,
 }
 
-impl Written {
+impl WrittenSegment {
     /// Oldest first.
     pub fn all(reader: &LogReader) -> io::Result<Vec<Self>> {
         let files: Vec<_> = (reader.index().segments())
@@ -88,8 +88,8 @@ fn checked(segment: &[u8], manifest: &Frame) -> Option<u32> {
 /// Also returns the numbers of the writes that came after it, and are torn or damaged.
 pub fn newest(
     reader: &LogReader,
-    written: &[Written],
-) -> io::Result<(Option<Newest>, Vec<WriteNumber>)> {
+    written: &[WrittenSegment],
+) -> io::Result<(Option<NewestWrite>, Vec<WriteNumber>)> {
     let mut broken = Vec::new();
     for segment in written.iter().rev() {
         let (bytes, writes) = segment.read(reader)?;
@@ -99,7 +99,7 @@ pub fn newest(
                 let manifest: Manifest = decode(encoded).ok()?;
                 let name = WriteName { life: manifest.life, number, checksum };
                 let end = frame.payload().end.next_multiple_of(reader.block);
-                Some(Newest { name, manifest, segment: segment.id, end })
+                Some(NewestWrite { name, manifest, segment: segment.id, end })
             });
             if found.is_some() {
                 broken.retain(|later| *later > number);

@@ -49,7 +49,7 @@ pub struct Writer {
     position: usize,
     segment_limit: usize,
     /// The disk had no room for a new segment. It is asked again after the next one is filled.
-    refused: bool,
+    is_disk_full: bool,
 }
 
 impl Writer {
@@ -74,7 +74,7 @@ impl Writer {
             number,
             streams_made: 0,
             segment_limit,
-            refused: false,
+            is_disk_full: false,
         };
         // What recovery found must be durable before the files that show it are mended.
         writer.flush()?;
@@ -218,7 +218,7 @@ impl Writer {
 
     /// The draft must be empty.
     fn next_segment(&mut self) -> Result<(), LogError> {
-        self.refused = false;
+        self.is_disk_full = false;
         self.choose_spare();
         if self.manifest.spare.is_none() && self.grow()? {
             self.choose_spare();
@@ -266,7 +266,7 @@ impl Writer {
     /// What the segments that have yet to be made would hold.
     pub fn unmade_bytes(&self) -> usize {
         let unmade = self.segment_limit.saturating_sub(self.segment_count());
-        if self.refused { 0 } else { unmade * self.reader.segment_size() }
+        if self.is_disk_full { 0 } else { unmade * self.reader.segment_size() }
     }
 
     /// Makes a segment, if the capacity and the disk allow it.
@@ -285,11 +285,11 @@ impl Writer {
                 tracing::warn!(dir, "the disk is full: the log makes do with the segments it has");
                 // There may be no such file, and an empty one does no harm.
                 let _ = self.disk.remove(&name);
-                self.refused = true;
+                self.is_disk_full = true;
             }
             Err(source) => return Err(self.io_error("allocate a segment", source)),
         }
-        Ok(!self.refused)
+        Ok(!self.is_disk_full)
     }
 
     /// A shard's replicas fill their segments in step, so a pause to make one would stop them all.
@@ -313,7 +313,7 @@ impl Writer {
 
     /// Writes filler toward the end of the active segment. Just leaving it would be quicker, but
     /// recovery takes a segment that is half empty as proof that no later one has been lost.
-    pub fn move_on(&mut self, bytes: usize) -> Result<(), LogError> {
+    pub fn write_filler(&mut self, bytes: usize) -> Result<(), LogError> {
         self.prepare()?;
         let filler = self.new_stream();
         self.put(filler, 0, &vec![0; bytes])?;

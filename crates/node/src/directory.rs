@@ -53,7 +53,7 @@ impl Directory {
         }
     }
 
-    pub fn lose_the_closed(&mut self, broker: BrokerId) {
+    pub fn socket_closed(&mut self, broker: BrokerId) {
         if self.brokers.contains_key(&broker) {
             self.lingering.insert(broker);
         }

@@ -52,7 +52,7 @@ impl FetchPace {
     }
 
     /// Counts a fetch that was made to wait. Pacing would not make the others any fewer.
-    pub fn held(&mut self, now: Moment) {
+    pub fn count_held(&mut self, now: Moment) {
         self.held += 1;
         let window = now - self.since;
         if window >= WINDOW {
@@ -108,7 +108,7 @@ mod tests {
             let until = now + Duration::from_secs(2);
             while now < until {
                 now = now + period(&pace) / consumers;
-                pace.held(now);
+                pace.count_held(now);
             }
             assert_eq!(period(&pace).as_millis(), millis);
         }

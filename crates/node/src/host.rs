@@ -216,7 +216,7 @@ impl Host {
         let applied = self.shard.apply(entry, |partition, batch, verdict| {
             if let Some(lead) = &mut self.lead {
                 lead.tail.keep(partition, batch, verdict, position.term);
-                cx.reads.appended(partition);
+                cx.reads.wake_watchers(partition);
             }
             if let Some(asker) = askers.next() {
                 let result = match (verdict, &mut self.lead) {
@@ -229,7 +229,7 @@ impl Host {
                     }
                     (Verdict::Gap(fifth_last), Some(lead))
                         if let Some(by) = batch.sequence()
-                            && lead.takeover.came_after(partition, fifth_last) =>
+                            && lead.takeover.is_inherited(partition, fifth_last) =>
                     {
                         let refusal = Refusal::OutOfOrder;
                         Err(lead.takeover.excuse(cx.now, partition, by.producer, refusal))

@@ -176,7 +176,7 @@ impl Lead {
             }
         }
         cx.produces.refuse(self.mover.abdicate(), Refusal::NotLeader, cx.out);
-        cx.reads.lost(cx.now, shard);
+        cx.reads.lead_lost(cx.now, shard);
     }
 
     fn release_readers(&mut self, cx: &mut Context, id: ShardId, shard: &Shard, replica: &Replica) {

@@ -113,7 +113,7 @@ impl Mover {
             let is_handed_over = producers.is_some();
             if from == here && is_handed_over {
                 // Whoever waits here for its records should look for them elsewhere.
-                cx.reads.appended(partition);
+                cx.reads.wake_watchers(partition);
                 continue;
             }
             if (from != here && to != here) || self.tell_at.contains_key(&partition) {

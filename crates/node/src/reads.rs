@@ -79,7 +79,7 @@ impl Reads {
         if keeps_up {
             // A look before its beat would only find too little.
             first_look = paced_until.min(now + query.max_wait());
-            self.pace.held(now);
+            self.pace.count_held(now);
         }
         self.reads.insert(Read {
             ticket,
@@ -111,7 +111,7 @@ impl Reads {
     }
 
     #[inline]
-    pub fn appended(&mut self, partition: PartitionId) {
+    pub fn wake_watchers(&mut self, partition: PartitionId) {
         if self.watchers.is_empty() {
             return;
         }
@@ -122,7 +122,7 @@ impl Reads {
     }
 
     /// Sends the fetches that wait on `shard` to look for its new leader.
-    pub fn lost(&mut self, now: Moment, shard: ShardId) {
+    pub fn lead_lost(&mut self, now: Moment, shard: ShardId) {
         let waits = |read: &Read| read.unconfirmed == 0 && read.confirmed.contains(&shard);
         let keys: Vec<_> = self.reads.iter().filter(|(_, r)| waits(r)).map(|(k, _)| k).collect();
         keys.into_iter().for_each(|key| self.look_by(ReadKey(key), now));
@@ -149,7 +149,7 @@ impl Reads {
                 Err(Wait::Loading) => self.look_by(key, deadline.min(now + LOOK_WHILE_LOADING)),
                 // On a busy partition the second look finds records, and nothing is ever watched.
                 Err(Wait::Records) if now < paced => {
-                    self.pace.held(now);
+                    self.pace.count_held(now);
                     self.look_by(key, deadline.min(paced));
                 }
                 Err(Wait::Records) => {

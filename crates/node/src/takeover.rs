@@ -45,7 +45,7 @@ impl Takeover {
     }
 
     /// Whether an earlier leader wrote this offset.
-    pub fn came_after(&self, partition: PartitionId, offset: Offset) -> bool {
+    pub fn is_inherited(&self, partition: PartitionId, offset: Offset) -> bool {
         self.since.get(&partition).is_some_and(|&(_, end)| offset < end)
     }
 

@@ -35,7 +35,7 @@ impl Node {
             self.copy.replica.set_wanted(wanted);
         }
         if self.caught_up {
-            let (hosting, mut cx) = self.split(now);
+            let (hosting, mut cx) = self.hosting_and_context(now);
             hosting.reconcile(&mut cx, is_replicated);
         }
         if self.planner.is_due(now) && !self.copy.proposals.has(Purpose::Plan) {
@@ -49,7 +49,7 @@ impl Node {
             self.copy.replica.hand_over(None);
         }
         if self.leaving || !self.caught_up {
-            let (hosting, cx) = self.split(now);
+            let (hosting, cx) = self.hosting_and_context(now);
             hosting.hand_over_all(&cx);
         }
     }

@@ -80,7 +80,7 @@ impl Node {
                 self.announce_at = now;
             }
             Event::PeerClosed(peer) => {
-                self.directory.lose_the_closed(peer);
+                self.directory.socket_closed(peer);
                 self.replicas().for_each(|(_, replica)| replica.peer_closed(now, peer));
             }
             Event::Flushed(through) => {
@@ -105,7 +105,7 @@ impl Node {
         if self.copy.has_news || now >= self.chores_at {
             self.chores(now);
         }
-        let (hosting, mut cx) = self.split(now);
+        let (hosting, mut cx) = self.hosting_and_context(now);
         hosting.hosts.values_mut().for_each(|host| host.poll(&mut cx));
         cx.reads.poll(now, cx.catalog, &mut hosting.hosts, cx.out);
 
@@ -134,7 +134,7 @@ impl Node {
             Request::Fetch(fetch) => Query::Fetch(fetch),
             Request::Lookup(lookups) => Query::lookup(lookups),
             Request::Group(shard, request) => {
-                let (hosting, mut cx) = self.split(now);
+                let (hosting, mut cx) = self.hosting_and_context(now);
                 return match hosting.hosts.get_mut(&shard) {
                     Some(host) => host.group(&mut cx, ticket, request),
                     None => cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
@@ -218,7 +218,7 @@ impl Node {
                 self.producer_ids.reserved(now, block, &mut self.out);
             }
             Purpose::Seed(log) => {
-                let (hosting, mut cx) = self.split(now);
+                let (hosting, mut cx) = self.hosting_and_context(now);
                 hosting.claimed(&mut cx, log, outcome.ok().map(|answer| answer.is_ok()));
             }
             Purpose::Plan | Purpose::Unwatched => {}
@@ -246,7 +246,7 @@ impl Node {
         shards.chain([(LogId::Catalog, &mut self.copy.replica)])
     }
 
-    fn split(&mut self, now: Moment) -> (&mut Hosting, Context<'_>) {
+    fn hosting_and_context(&mut self, now: Moment) -> (&mut Hosting, Context<'_>) {
         let context = Context {
             now,
             config: &self.config,
