@@ -1,14 +1,13 @@
 //! Whose log this is, and how to read it. Written once, in two files, so that one may be lost.
 
-use bytes::{Buf, BufMut};
+use bytes::BufMut;
 use memmap2::MmapMut;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use weir_records::encoding::{Undecodable, decode, encode};
-use weir_records::{BrokerId, crc32c};
+use weir_records::BrokerId;
+use weir_records::encoding::Undecodable;
 
 use crate::frame::SegmentId;
-use crate::{Disk, LogConfig, LogError, disk, mark, space};
+use crate::{Disk, LogConfig, LogError, disk, envelope, mark, space};
 
 const FILES: [&str; 2] = ["identity", "identity-copy"];
 
@@ -56,7 +55,7 @@ impl Identity {
         let failed = |source| LogError::io("read the log's identity", disk.location(), source);
         let (file, block) = (disk.open(name).map_err(failed)?, disk.block_size());
         file.sync().map_err(|source| mark::sync_failed(disk, broker, source))?;
-        match unwrap::<Self>(&disk::read(&*file, block, 0..block).map_err(failed)?) {
+        match envelope::unwrap::<Self>(&disk::read(&*file, block, 0..block).map_err(failed)?) {
             Ok(identity) => {
                 let size = u64::from(identity.segment_size);
                 let sane = (1..=space::LARGEST_SEGMENT).contains(&size) && size % block as u64 == 0;
@@ -72,23 +71,8 @@ impl Identity {
     fn write(&self, disk: &dyn Disk, name: &str) -> Result<(), LogError> {
         let failed = |source| LogError::io("write the log's identity", disk.location(), source);
         let mut block = MmapMut::map_anon(disk.block_size()).map_err(failed)?;
-        (&mut block[..]).put_slice(&wrap(self));
+        (&mut block[..]).put_slice(&envelope::wrap(self));
         let file = disk.allocate(name, block.len() as u64).map_err(failed)?;
         file.write_at(0, &block).map_err(|source| mark::sync_failed(disk, self.broker, source))
     }
-}
-
-/// A small value behind its length and checksum. These never change with the format, so that
-/// another format can be told from a flipped bit.
-pub fn wrap<T: Serialize>(value: &T) -> Vec<u8> {
-    let body = encode(value);
-    [&(body.len() as u32).to_le_bytes()[..], &crc32c(&body).to_le_bytes(), &body].concat()
-}
-
-pub fn unwrap<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Undecodable> {
-    let (Ok(len), Ok(checksum)) = (bytes.try_get_u32_le(), bytes.try_get_u32_le()) else {
-        return Err(Undecodable::Malformed);
-    };
-    let body = bytes.get(..len as usize).filter(|body| crc32c(body) == checksum);
-    decode(body.ok_or(Undecodable::Malformed)?)
 }

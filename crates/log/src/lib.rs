@@ -17,6 +17,7 @@ mod checkpoint;
 mod disk;
 mod draft;
 mod entry;
+mod envelope;
 mod error;
 mod file_disk;
 mod frame;

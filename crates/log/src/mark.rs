@@ -9,9 +9,8 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, LogId, Position};
 
-use crate::identity::{unwrap, wrap};
 use crate::manifest::{Head, Manifest, WriteName};
-use crate::{Disk, LogError, Vote};
+use crate::{Disk, LogError, Vote, envelope};
 
 #[derive(Serialize, Deserialize)]
 pub struct Mark {
@@ -37,11 +36,11 @@ impl Mark {
     }
 
     pub fn load(disk: &dyn Disk, broker: BrokerId) -> io::Result<Option<Self>> {
-        Ok(unwrap(&disk.load_mark(broker)?).ok())
+        Ok(envelope::unwrap(&disk.load_mark(broker)?).ok())
     }
 
     pub fn store(&self, disk: &dyn Disk, broker: BrokerId) -> Result<(), LogError> {
-        disk.store_mark(broker, &wrap(self)).map_err(|source| LogError::Io {
+        disk.store_mark(broker, &envelope::wrap(self)).map_err(|source| LogError::Io {
             action: "store the mark of the log",
             dir: disk.location().to_owned(),
             source,

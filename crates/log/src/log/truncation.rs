@@ -1,0 +1,127 @@
+//! Replacing the start of a replica's log, or all of it, with a checkpoint.
+//!
+//! A checkpoint can be megabytes, and an acknowledgement should not wait behind one. So that of a
+//! `Truncate` goes out a little with each write. That of a `Reset` is written at once.
+//!
+//! Invariant: entries are let go of only once the whole checkpoint that covers them has been put.
+
+use weir_records::LogId;
+
+use super::Log;
+use crate::checkpoint::PendingCheckpoint;
+use crate::entry::Landmark;
+use crate::manifest::Head;
+use crate::{Checkpoint, LogError};
+
+impl Log {
+    pub(super) fn truncate(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
+        let index = checkpoint.position.index;
+        let Some(head) = self.started_head(log).filter(|head| index <= head.last_index()) else {
+            return self.reset(log, checkpoint);
+        };
+        let overtaken = |next: &PendingCheckpoint| next.log == log && next.position.index > index;
+        if index >= head.base.index && !self.checkpoints.iter().any(overtaken) {
+            self.abandon_checkpoint(log);
+            self.checkpoints.push(PendingCheckpoint::new(
+                log,
+                self.writer.new_stream(),
+                checkpoint,
+            ));
+        }
+        Ok(())
+    }
+
+    pub(super) fn reset(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
+        self.abandon_checkpoint(log);
+        self.write_checkpoints(usize::MAX)?;
+        let mut unwritten = PendingCheckpoint::new(log, self.writer.new_stream(), checkpoint);
+        self.put_checkpoint(&mut unwritten, usize::MAX)?;
+        self.writer.prepare()?;
+        self.growing.remove(&log);
+        let head = self.writer.head(log);
+        let old = head.clone();
+        *head = Head {
+            commit: checkpoint.position.index,
+            base: checkpoint.position,
+            checkpoint: Some(unwritten.stretch),
+            stretches: Vec::new(),
+            newest: checkpoint.position,
+            ..old
+        };
+        old.streams().for_each(|stretch| self.writer.release(stretch));
+        Ok(())
+    }
+
+    /// Writes about `budget` bytes of the waiting checkpoints, the one nearest its end first.
+    pub(super) fn write_checkpoints(&mut self, mut budget: usize) -> Result<(), LogError> {
+        self.checkpoints.sort_by_key(|next| std::cmp::Reverse(next.bytes_left()));
+        while let Some(mut next) = self.checkpoints.pop() {
+            budget = self.put_checkpoint(&mut next, budget)?;
+            if next.bytes_left() > 0 {
+                self.checkpoints.push(next);
+                break;
+            }
+            self.adopt(next)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish_checkpoint(&mut self, log: LogId) -> Result<(), LogError> {
+        let Some(mut next) = self.take_checkpoint(log) else { return Ok(()) };
+        self.put_checkpoint(&mut next, usize::MAX)?;
+        self.adopt(next)
+    }
+
+    pub(super) fn abandon_checkpoint(&mut self, log: LogId) {
+        if let Some(abandoned) = self.take_checkpoint(log) {
+            self.writer.release(&abandoned.stretch);
+        }
+    }
+
+    fn take_checkpoint(&mut self, log: LogId) -> Option<PendingCheckpoint> {
+        let place = self.checkpoints.iter().position(|next| next.log == log)?;
+        Some(self.checkpoints.remove(place))
+    }
+
+    /// Returns what is left of the budget.
+    fn put_checkpoint(
+        &mut self,
+        next: &mut PendingCheckpoint,
+        mut budget: usize,
+    ) -> Result<usize, LogError> {
+        while next.bytes_left() > 0 && budget > 0 {
+            self.relocation.make_room(&mut self.writer)?;
+            let (offset, bytes) = next.take(budget.min(self.slice_bytes()));
+            self.writer.put(next.stretch.stream, offset, &bytes)?;
+            budget -= bytes.len();
+        }
+        Ok(budget)
+    }
+
+    /// Makes a `Truncate` take effect, now that its checkpoint has been put.
+    fn adopt(
+        &mut self,
+        PendingCheckpoint { log, position, stretch, .. }: PendingCheckpoint,
+    ) -> Result<(), LogError> {
+        self.writer.prepare()?;
+        let head = self.writer.head(log);
+        (head.base, head.commit) = (position, head.commit.max(position.index));
+        let covered = head.stretches.partition_point(|stretch| stretch.last <= position.index);
+        let old = head.checkpoint.replace(stretch);
+        let dropped: Vec<_> = head.stretches.drain(..covered).chain(old).collect();
+        match head.stretches.first().map(|first| first.stream) {
+            Some(stream) => {
+                let around =
+                    self.writer.reader.index().landmarks_around(stream, position.index.next());
+                let first = &mut self.writer.head(log).stretches[0];
+                if let Some(Landmark { index, offset }) = around[0] {
+                    (first.first, first.offsets.start) = (index, offset);
+                    self.writer.keep_only(stream, offset..u64::MAX);
+                }
+            }
+            None => drop(self.growing.remove(&log)),
+        }
+        dropped.iter().for_each(|stretch| self.writer.release(stretch));
+        Ok(())
+    }
+}

@@ -1,0 +1,145 @@
+//! The writer's supply of segments: which one comes next, and when one is made or given up.
+//!
+//! Invariant: a segment is written over only when the index finds nothing live in it.
+
+use std::sync::Arc;
+
+use super::Writer;
+use crate::error::is_out_of_space;
+use crate::frame::SegmentId;
+use crate::{DiskFile, LogError};
+
+impl Writer {
+    pub fn active(&self) -> Option<SegmentId> {
+        self.active
+    }
+
+    pub(super) fn segment_count(&self) -> usize {
+        self.reader.index().segment_count()
+    }
+
+    /// What can be written before another segment is made or emptied.
+    pub fn free_bytes(&self) -> usize {
+        let (index, size) = (self.reader.index(), self.reader.segment_size());
+        let active_is_empty = self.active.is_some_and(|active| index.empty().contains(&active));
+        let free_segments = index.empty().len() - usize::from(active_is_empty);
+        (free_segments + 1) * size - self.position - self.draft.len()
+    }
+
+    /// What the segments that have yet to be made would hold.
+    pub fn unmade_bytes(&self) -> usize {
+        let unmade = self.segment_limit.saturating_sub(self.segment_count());
+        if self.is_disk_full { 0 } else { unmade * self.reader.segment_size() }
+    }
+
+    /// The draft must be empty.
+    pub(super) fn next_segment(&mut self) -> Result<(), LogError> {
+        self.is_disk_full = false;
+        self.choose_spare();
+        if self.manifest.spare.is_none() && self.grow()? {
+            self.choose_spare();
+        }
+        let next = self.manifest.spare.take().ok_or_else(|| self.out_of_space())?;
+        self.reader.index().reuse(next);
+        (self.active, self.position) = (Some(next), 0);
+        Ok(())
+    }
+
+    pub(super) fn describe_segments(&mut self, active: SegmentId) {
+        self.manifest.spare.take_if(|spare| spare.place() >= self.segment_limit);
+        self.choose_spare();
+        let index = self.reader.index();
+        self.manifest.in_use = vec![0; index.segment_count().div_ceil(8)];
+        for (id, _) in index.segments().filter(|(id, segment)| segment.live > 0 || *id == active) {
+            self.manifest.in_use[id.place() / 8] |= 1 << (id.0 % 8);
+        }
+    }
+
+    /// The lowest, so that the same few segments go round, and the highest can be given up.
+    fn choose_spare(&mut self) {
+        let index = self.reader.index();
+        let free = |id: &SegmentId| Some(*id) != self.active && index.empty().contains(id);
+        self.manifest.spare =
+            self.manifest.spare.filter(free).or_else(|| index.empty().iter().copied().find(free));
+    }
+
+    pub(super) fn file(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>, LogError> {
+        let file = self.reader.index().segment(id).and_then(|segment| segment.file.clone());
+        file.map_or_else(|| self.mend(id), Ok)
+    }
+
+    /// Gives a segment that is missing or short its size back.
+    pub(super) fn mend(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>, LogError> {
+        let size = self.reader.segment_size() as u64;
+        let file = self.reader.index().segment(id).and_then(|segment| segment.file.clone());
+        if let Some(file) = file.filter(|file| file.size().is_ok_and(|found| found >= size)) {
+            return Ok(file);
+        }
+        let file = self.disk.allocate(&id.file_name(), size);
+        let file = file.map_err(|source| self.io_error("allocate a segment", source))?;
+        self.reader.index().set_file(id, file.clone());
+        Ok(file)
+    }
+
+    /// Makes a segment, if the capacity and the disk allow it.
+    pub fn grow(&mut self) -> Result<bool, LogError> {
+        if self.unmade_bytes() == 0 {
+            return Ok(false);
+        }
+        let name = SegmentId(self.segment_count() as u16).file_name();
+        match self.disk.allocate(&name, self.reader.segment_size() as u64) {
+            Ok(file) => {
+                self.reader.index().add_segment(Some(file));
+                self.foresee_growth();
+            }
+            Err(error) if is_out_of_space(&error) => {
+                let dir = self.disk.location();
+                tracing::warn!(dir, "the disk is full: the log makes do with the segments it has");
+                // There may be no such file, and an empty one does no harm.
+                let _ = self.disk.remove(&name);
+                self.is_disk_full = true;
+            }
+            Err(source) => return Err(self.io_error("allocate a segment", source)),
+        }
+        Ok(!self.is_disk_full)
+    }
+
+    /// A shard's replicas fill their segments in step, so a pause to make one would stop them all.
+    fn foresee_growth(&self) {
+        if self.unmade_bytes() > 0 {
+            let name = SegmentId(self.segment_count() as u16).file_name();
+            self.disk.foresee(&name, self.reader.segment_size() as u64);
+        }
+    }
+
+    /// The last segment, if the capacity was lowered to leave it out.
+    pub fn excess_segment(&self) -> Option<SegmentId> {
+        let count = self.segment_count();
+        (count > self.segment_limit).then(|| SegmentId((count - 1) as u16))
+    }
+
+    /// It is being written, or is next to be.
+    pub fn is_in_line(&self, segment: SegmentId) -> bool {
+        [self.active, self.manifest.spare].contains(&Some(segment))
+    }
+
+    /// Writes filler toward the end of the active segment. Just leaving it would be quicker, but
+    /// recovery takes a segment that is half empty as proof that no later one has been lost.
+    pub fn write_filler(&mut self, bytes: usize) -> Result<(), LogError> {
+        self.prepare()?;
+        let filler = self.new_stream();
+        self.put(filler, 0, &vec![0; bytes])?;
+        self.keep_only(filler, 0..0);
+        self.flush()
+    }
+
+    /// Gives up the excess segment, if it is free.
+    pub fn shrink(&mut self) -> Result<bool, LogError> {
+        let is_free =
+            |id: &SegmentId| !self.is_in_line(*id) && self.reader.index().empty().contains(id);
+        let Some(last) = self.excess_segment().filter(is_free) else { return Ok(false) };
+        self.reader.index().drop_last_segment();
+        let removed = self.disk.remove(&last.file_name());
+        removed.map(|()| true).map_err(|source| self.io_error("remove a segment", source))
+    }
+}

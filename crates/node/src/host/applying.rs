@@ -1,0 +1,85 @@
+//! A batch's way out of a shard's log: its committed entry is applied, and its producer answered.
+//!
+//! Invariant (P1, P5): a batch is acknowledged, and becomes visible, in the one step that applies
+//! its committed entry.
+
+use weir_log::{Entry, EntryKind};
+use weir_shard::{Applied, Shard, Verdict};
+
+use super::Host;
+use crate::Refusal;
+use crate::context::Context;
+use crate::lead::Lead;
+use crate::outbox::Committed;
+
+impl Host {
+    pub(super) fn apply_committed(&mut self, cx: &mut Context) {
+        let log = self.log();
+        for committed in cx.out.poll_replica(cx.now, log, &mut self.replica) {
+            match committed {
+                Committed::Apply(entry) => self.apply(cx, &entry),
+                Committed::Restore(checkpoint) => {
+                    self.step_down(cx);
+                    self.in_flight.lose_track(cx);
+                    self.shard = Shard::restore(checkpoint.position.index, checkpoint.state)
+                        .unwrap_or_else(|error| panic!("the checkpoint of {log} is {error}"));
+                }
+            }
+        }
+        if self.lead.as_ref().is_some_and(|lead| self.replica.leading() != Some(lead.term)) {
+            self.step_down(cx);
+        }
+    }
+
+    fn apply(&mut self, cx: &mut Context, entry: &Entry) {
+        let (log, position) = (self.log(), entry.position);
+        if self.lead.as_ref().is_some_and(|lead| lead.term != position.term) {
+            self.step_down(cx);
+        }
+        let mut askers = self.in_flight.committed(cx, position).into_iter();
+
+        let applied = self.shard.apply(entry, |partition, batch, verdict| {
+            if let Some(lead) = &mut self.lead {
+                lead.tail.keep(partition, batch, verdict, position.term);
+                cx.reads.wake_watchers(partition);
+            }
+            if let Some(asker) = askers.next() {
+                let result = match (verdict, &mut self.lead) {
+                    (Verdict::Appended(at, _) | Verdict::Duplicate(at), _) => Ok(at),
+                    (Verdict::Refused(Refusal::NotLeader), Some(lead)) => {
+                        return lead.mover.hold(cx.now, partition, asker);
+                    }
+                    (Verdict::Refused(refusal), Some(lead)) if let Some(by) = batch.sequence() => {
+                        Err(lead.takeover.excuse(cx.now, partition, by.producer, refusal))
+                    }
+                    (Verdict::Gap(fifth_last), Some(lead))
+                        if let Some(by) = batch.sequence()
+                            && lead.takeover.is_inherited(partition, fifth_last) =>
+                    {
+                        let refusal = Refusal::OutOfOrder;
+                        Err(lead.takeover.excuse(cx.now, partition, by.producer, refusal))
+                    }
+                    (Verdict::Gap(_), _) => Err(Refusal::OutOfOrder),
+                    (Verdict::Refused(refusal), _) => Err(refusal),
+                };
+                cx.produces.settle(asker, result, cx.out);
+            }
+        });
+        let applied =
+            applied.unwrap_or_else(|e| panic!("entry {} of {log} is {e}", position.index));
+
+        if let Applied::Sealed(range) = &applied {
+            self.replica.truncate(range.to, range.after.clone());
+            self.has_news |= self.lead.is_some() && self.unsealed_bytes() == 0;
+        }
+        let opens_a_term = entry.kind == EntryKind::Command && entry.data.is_empty();
+        if let Some(lead) = &mut self.lead {
+            lead.applied(cx.now, &self.shard, applied);
+        } else if opens_a_term && self.replica.leading() == Some(position.term) {
+            tracing::info!(%log, term = %position.term, "leading");
+            cx.out.meters.elections += 1;
+            self.lead = Some(Lead::new(cx, self.id, position.term, &self.shard));
+            self.has_news = true;
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! One shard on this broker: its replica, its state, and the batches on their way through it.
+//!
+//! A batch goes into the log in `proposing`, and comes out of it in `applying`. What only the
+//! shard's leader needs is kept apart, in a [`Lead`].
+
+mod applying;
+mod proposing;
+
+use std::time::Duration;
+
+use weir_group::GroupRequest;
+use weir_records::{Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
+use weir_replica::Replica;
+use weir_shard::{Intake, Shard};
+
+use crate::context::Context;
+use crate::in_flight::InFlight;
+use crate::job::{Finished, ReadBackError};
+use crate::lead::Lead;
+use crate::produces::Asker;
+use crate::reads::ReadKey;
+use crate::{LogReport, NodeConfig, Refusal, Reply};
+
+pub(crate) struct Host {
+    pub id: ShardId,
+    pub incarnation: Incarnation,
+    pub replica: Replica,
+    /// Something changed that the other brokers should hear of at once.
+    pub has_news: bool,
+    quota: u64,
+    shard: Shard,
+    lead: Option<Lead>,
+    intake: Intake<Asker>,
+    in_flight: InFlight,
+    next_entry_at: Moment,
+    stepped_down_at: Moment,
+    /// A term that it won with a log that ends before the shard's recorded history.
+    outdated_in: Option<Term>,
+}
+
+impl Host {
+    pub fn new(id: ShardId, incarnation: Incarnation, replica: Replica, quota: u64) -> Self {
+        Self {
+            id,
+            incarnation,
+            replica,
+            has_news: false,
+            quota,
+            shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
+            lead: None,
+            intake: Intake::default(),
+            in_flight: InFlight::default(),
+            next_entry_at: Moment::START,
+            stepped_down_at: Moment::START,
+            outdated_in: None,
+        }
+    }
+
+    pub fn log(&self) -> LogId {
+        LogId::Shard(self.id, self.incarnation)
+    }
+
+    pub fn quota(&self) -> u64 {
+        self.quota
+    }
+
+    pub fn set_quota(&mut self, quota: u64) {
+        self.quota = quota;
+        self.replica.set_quota(quota);
+    }
+
+    pub fn led(&mut self) -> Option<(&Shard, &mut Lead)> {
+        Some((&self.shard, self.lead.as_mut()?))
+    }
+
+    pub fn leading_since(&self) -> Option<Moment> {
+        self.lead.as_ref().map(|lead| lead.since)
+    }
+
+    /// False if this broker does not lead, so that no confirmation will come.
+    pub fn confirm_read(&mut self, now: Moment, is_patient: bool, key: ReadKey) -> bool {
+        let may_wait = is_patient || self.is_busy(now);
+        self.lead.as_mut().map(|lead| lead.confirm_read(now, may_wait, key)).is_some()
+    }
+
+    pub fn group(&mut self, cx: &mut Context, ticket: Ticket, request: GroupRequest) {
+        let busy = self.is_busy(cx.now);
+        match &mut self.lead {
+            Some(lead) => lead.group(cx.now, busy, &self.shard, ticket, request),
+            None => cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
+        }
+    }
+
+    pub fn finished(&mut self, now: Moment, finished: Finished) {
+        match finished {
+            Finished::Entries(id, entries) => self.replica.read_done(now, id, entries),
+            Finished::ReadBack { term, to, contents } => {
+                if let Err(ReadBackError::Log(weir_log::ReadError::Damaged)) = contents {
+                    self.replica.report_damage(now);
+                }
+                if let Some(lead) = self.lead_of(term) {
+                    lead.tail.read_back(now, to, contents.ok());
+                }
+            }
+            Finished::Slab(term, slab) => {
+                if let Some(lead) = self.lead_of(term) {
+                    lead.tail.add_slab(slab);
+                }
+            }
+            Finished::Uploaded { term, to, seal } => {
+                if let Some(lead) = self.lead_of(term) {
+                    lead.uploaded(now, to, seal);
+                }
+            }
+            Finished::CatalogEncoded(..) | Finished::SeedDownloaded(_) => {}
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        self.apply_committed(cx);
+        self.step_down_if_outdated(cx);
+        if let Some(lead) = &mut self.lead {
+            // Before any batch, so that a partition exists by the time that its first one applies.
+            lead.poll(cx, self.id, self.incarnation, self.quota, &self.shard, &mut self.replica);
+            self.propose_batches(cx);
+            self.apply_committed(cx);
+        }
+        self.refuse_the_overdue(cx);
+    }
+
+    pub fn next_wake(&self, now: Moment) -> Moment {
+        let lead = self.lead.as_ref().map_or(Moment::NEVER, |lead| lead.next_wake(&self.replica));
+        let entry = self.next_entry_at.max(self.intake.slowed_until());
+        let entry = if self.intake.is_empty() || entry <= now { Moment::NEVER } else { entry };
+        self.replica.next_wake().min(lead).min(entry)
+    }
+
+    /// What to announce, if this broker leads.
+    pub fn report(&self, now: Moment, config: &NodeConfig) -> Option<LogReport> {
+        let lead = self.lead.as_ref()?;
+        Some(LogReport {
+            unsealed_bytes: self.unsealed_bytes(),
+            unsealed_ms: lead.unsealed_for(now).as_millis() as u64,
+            traffic: lead.gauge.traffic.clone(),
+            ..LogReport::of(now, config.me, lead.term, &self.replica)
+        })
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        if self.outdated_in.is_some() && self.outdated_in == self.replica.leading() {
+            let why = "its log ends before what the bucket holds, so its disks are old copies";
+            return Some(format!("{why}; put the newer ones back, or revive the shard"));
+        }
+        let own = self.replica.trouble().map(|trouble| trouble.to_string());
+        own.or_else(|| self.lead.as_ref()?.trouble(self.replica.fullness()))
+    }
+
+    /// This broker no longer holds the replica.
+    pub fn close(mut self, cx: &mut Context) {
+        self.step_down(cx);
+        self.in_flight.lose_track(cx);
+        cx.produces.refuse(self.intake.expire(cx.now, Duration::ZERO), Refusal::NotLeader, cx.out);
+        cx.out.disown_writes(self.log());
+    }
+
+    /// A true leader has applied every cut that was recorded. One that has not was deposed, or was
+    /// elected by disks that all went back in time, and would hand out sealed offsets again (P3).
+    fn step_down_if_outdated(&mut self, cx: &mut Context) {
+        if self.lead.is_some() && cx.catalog.recorded_end(self.id) > self.shard.last_cut() {
+            self.outdated_in = self.replica.leading();
+            self.step_down(cx);
+        }
+    }
+
+    fn step_down(&mut self, cx: &mut Context) {
+        let Some(lead) = self.lead.take() else { return };
+        tracing::info!(log = %self.log(), term = %lead.term, "no longer leading");
+        lead.abdicate(cx, self.id);
+        (self.stepped_down_at, self.has_news) = (cx.now, true);
+    }
+
+    fn lead_of(&mut self, term: Term) -> Option<&mut Lead> {
+        self.lead.as_mut().filter(|lead| lead.term == term)
+    }
+
+    fn is_busy(&self, now: Moment) -> bool {
+        now - self.next_entry_at < Duration::from_millis(2)
+    }
+
+    /// Counts what is in flight too, so that the news travels ahead of the acknowledgement.
+    fn unsealed_bytes(&self) -> u64 {
+        self.shard.unsealed_bytes() + self.in_flight.bytes()
+    }
+}
