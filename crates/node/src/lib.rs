@@ -43,7 +43,7 @@ pub use config::NodeConfig;
 pub use event::Event;
 pub use job::{BlockingJob, BucketJob, Done};
 pub use message::PeerMessage;
-pub use meters::{Histogram, Meters, Reason};
+pub use meters::{Histogram, Meters};
 pub use node::Node;
 pub use outbox::{Flush, FlushId, Outbox};
 pub use planner::PlanRules;

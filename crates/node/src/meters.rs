@@ -3,6 +3,7 @@
 //! Invariant: no batch that is accepted is counted or timed by itself. Times are taken once for an
 //! entry, from the `now` that the node was given anyway, and weighted by the entry's batches.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -27,27 +28,8 @@ pub struct Meters {
     pub tail_bytes: u64,
     /// The terms in which this broker came to lead a shard.
     pub elections: u64,
-    /// By reason: batches, partitions of a fetch, and requests of other kinds.
-    pub refusals: BTreeMap<Reason, u64>,
-}
-
-/// A refusal without its details, so that there are few of them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Reason {
-    NotLeader,
-    NoMajority,
-    LogFull,
-    QueueFull,
-    TooLarge,
-    ReadOnly,
-    FateUnknown,
-    CatchingUp,
-    UnknownPartition,
-    OutOfRange,
-    OutOfOrder,
-    UnknownProducer,
-    StaleProducerEpoch,
+    /// By [`Refusal::name`]: batches, partitions of a fetch, and requests of other kinds.
+    pub refusals: BTreeMap<Cow<'static, str>, u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -74,45 +56,7 @@ impl Meters {
 
     #[cold]
     pub(crate) fn refused(&mut self, refusal: Refusal) {
-        *self.refusals.entry(refusal.into()).or_default() += 1;
-    }
-}
-
-impl Reason {
-    pub const ALL: [Self; 13] = [
-        Self::NotLeader,
-        Self::NoMajority,
-        Self::LogFull,
-        Self::QueueFull,
-        Self::TooLarge,
-        Self::ReadOnly,
-        Self::FateUnknown,
-        Self::CatchingUp,
-        Self::UnknownPartition,
-        Self::OutOfRange,
-        Self::OutOfOrder,
-        Self::UnknownProducer,
-        Self::StaleProducerEpoch,
-    ];
-}
-
-impl From<Refusal> for Reason {
-    fn from(refusal: Refusal) -> Self {
-        match refusal {
-            Refusal::NotLeader => Self::NotLeader,
-            Refusal::NoMajority => Self::NoMajority,
-            Refusal::LogFull => Self::LogFull,
-            Refusal::QueueFull => Self::QueueFull,
-            Refusal::TooLarge => Self::TooLarge,
-            Refusal::ReadOnly => Self::ReadOnly,
-            Refusal::FateUnknown => Self::FateUnknown,
-            Refusal::CatchingUp => Self::CatchingUp,
-            Refusal::UnknownPartition => Self::UnknownPartition,
-            Refusal::OutOfRange => Self::OutOfRange,
-            Refusal::OutOfOrder | Refusal::Overtaking | Refusal::StaleSequence => Self::OutOfOrder,
-            Refusal::UnknownProducer { .. } => Self::UnknownProducer,
-            Refusal::StaleProducerEpoch => Self::StaleProducerEpoch,
-        }
+        *self.refusals.entry(refusal.name().into()).or_default() += 1;
     }
 }
 

@@ -75,3 +75,41 @@ pub enum Refusal {
     },
     StaleProducerEpoch,
 }
+
+impl Refusal {
+    /// One refusal of each name, for whoever must list the names before any has occurred.
+    pub const OF_EACH_NAME: [Self; 13] = [
+        Self::NotLeader,
+        Self::NoMajority,
+        Self::LogFull,
+        Self::QueueFull,
+        Self::TooLarge,
+        Self::ReadOnly,
+        Self::FateUnknown,
+        Self::CatchingUp,
+        Self::UnknownPartition,
+        Self::OutOfRange,
+        Self::OutOfOrder,
+        Self::UnknownProducer { start: Offset(0) },
+        Self::StaleProducerEpoch,
+    ];
+
+    /// What the operator sees it counted as. Those that differ only for a client share a name.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::NotLeader => "not_leader",
+            Self::NoMajority => "no_majority",
+            Self::LogFull => "log_full",
+            Self::QueueFull => "queue_full",
+            Self::TooLarge => "too_large",
+            Self::ReadOnly => "read_only",
+            Self::FateUnknown => "fate_unknown",
+            Self::CatchingUp => "catching_up",
+            Self::UnknownPartition => "unknown_partition",
+            Self::OutOfRange => "out_of_range",
+            Self::OutOfOrder | Self::Overtaking | Self::StaleSequence => "out_of_order",
+            Self::UnknownProducer { .. } => "unknown_producer",
+            Self::StaleProducerEpoch => "stale_producer_epoch",
+        }
+    }
+}

@@ -2,8 +2,7 @@
 //!
 //! Invariant: the number of series is bounded. No label names a topic, a partition or a client.
 
-use serde_json::json;
-use weir_node::{Reason, View};
+use weir_node::{Refusal, View};
 use weir_records::BrokerId;
 use weir_tier::BucketCounts;
 
@@ -60,10 +59,8 @@ fn requests(out: &mut Exposition, own: &Reading) {
     out.family("weir_fetched_bytes_total", "Batches served, from the log or from the bucket.")
         .by("source", [("tail", meters.tail_bytes), ("cold", own.totals.cold_bytes)]);
     // Every reason is there from the start, or Prometheus would miss its first increase.
-    let refusals = Reason::ALL.map(|reason| {
-        let name = json!(reason).as_str().unwrap_or_default().to_owned();
-        (name, meters.refusals.get(&reason).unwrap_or(&0))
-    });
+    let names = Refusal::OF_EACH_NAME.map(Refusal::name);
+    let refusals = names.map(|name| (name, meters.refusals.get(name).unwrap_or(&0)));
     out.family("weir_refusals_total", "Batches, fetched partitions and other requests refused.")
         .by("reason", refusals);
 }
