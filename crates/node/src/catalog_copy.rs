@@ -18,7 +18,10 @@ use crate::{BlockingJob, LogReport, NodeConfig, Refusal};
 
 /// The catalog's log is dropped behind a checkpoint as often as this much has been added.
 const CHECKPOINT_EVERY: u64 = 16 << 20;
+/// A share of the quota. The rest is left for changes of membership and of leader.
+const TAKES_COMMANDS_BELOW: f64 = 0.9;
 
+/// Why a proposal was made, and what came of it: the catalog's answer, or why there is none.
 pub(crate) type Settled = (Purpose, Result<Result<Outcome, Rejection>, Refusal>);
 
 pub(crate) struct CatalogCopy {
@@ -81,7 +84,9 @@ impl CatalogCopy {
 
         let leading = self.replica.leading().filter(|&term| term == self.applied.term);
         if leading != self.leading {
-            (self.leading, self.taken, self.has_news) = (leading, Taken::default(), true);
+            self.leading = leading;
+            self.taken = Taken::default();
+            self.has_news = true;
         }
         if self.since_checkpoint >= self.checkpoint_every {
             self.since_checkpoint = 0;
@@ -98,9 +103,10 @@ impl CatalogCopy {
         let due: Vec<_> = self.proposals.due(now, reported).collect();
         let taken_here = leader == self.me && !due.is_empty();
         for forwarded in due {
-            match leader == self.me {
-                true => self.take(forwarded),
-                false => out.send(leader, Body::Propose(forwarded)),
+            if leader == self.me {
+                self.take(forwarded);
+            } else {
+                out.send(leader, Body::Propose(forwarded));
             }
         }
         taken_here
@@ -113,8 +119,14 @@ impl CatalogCopy {
         let leads = self.leading == Some(term) && self.replica.leading() == Some(term);
         // An entry that could not be decoded would stop every broker, again at each restart.
         let is_sound = || encoding::decode::<Proposal>(&entry).is_ok();
-        if leads && self.replica.fullness() < 0.9 && is_new && is_sound() {
-            self.replica.propose(entry).into_iter().for_each(|at| self.taken.insert(at.index, id));
+        let has_room = self.replica.fullness() < TAKES_COMMANDS_BELOW;
+        if leads
+            && has_room
+            && is_new
+            && is_sound()
+            && let Ok(at) = self.replica.propose(entry)
+        {
+            self.taken.insert(at.index, id);
         }
     }
 
@@ -134,7 +146,9 @@ impl CatalogCopy {
             .unwrap_or_else(|error| panic!("the catalog's checkpoint is {error}"));
         self.replica.expect_peers(usize::from(catalog.founding().brokers).saturating_sub(1));
         self.catalog = Arc::new(catalog);
-        (self.applied, self.since_checkpoint, self.has_news) = (checkpoint.position, 0, true);
+        self.applied = checkpoint.position;
+        self.since_checkpoint = 0;
+        self.has_news = true;
         self.proposals.lose_track();
         self.proposals.reached(checkpoint.position);
     }
@@ -150,6 +164,7 @@ impl CatalogCopy {
             .unwrap_or_else(|error| panic!("catalog entry {} is {error}", entry.position.index));
         let outcome = Arc::make_mut(&mut self.catalog).apply(command);
         self.has_news = true;
-        Some((self.proposals.applied(id)?, Ok(outcome)))
+        let purpose = self.proposals.applied(id)?;
+        Some((purpose, Ok(outcome)))
     }
 }

@@ -31,7 +31,7 @@ impl NodeConfig {
         (quota_pool(self.log_capacity) / 10).min(256 << 20)
     }
 
-    /// Shard replicas share evenly what the catalog's leaves.
+    /// The shards' replicas share evenly what the catalog's replica leaves.
     pub(crate) fn shard_quota(&self, replicas: usize) -> u64 {
         (quota_pool(self.log_capacity) - self.catalog_quota()) / replicas.max(1) as u64
     }

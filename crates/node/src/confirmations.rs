@@ -25,7 +25,8 @@ impl<T> Confirmations<T> {
     /// A reader `may_wait` if the shard is likely to propose an entry soon, or if it is in no hurry
     /// and can share its round with those who come next.
     pub fn wait(&mut self, now: Moment, may_wait: bool, reader: T) {
-        self.ask_at = self.ask_at.min(if may_wait { now + WAIT_FOR_AN_ENTRY } else { now });
+        let ask_by = if may_wait { now + WAIT_FOR_AN_ENTRY } else { now };
+        self.ask_at = self.ask_at.min(ask_by);
         self.unasked.push(reader);
     }
 

@@ -29,7 +29,7 @@ pub(crate) struct Directory {
     pub logs: BTreeMap<LogId, LogReport>,
     pub brokers: BTreeMap<BrokerId, BrokerReport>,
     pub lingering: BTreeSet<BrokerId>,
-    /// Something changed that a client should not have to wait for.
+    /// Something changed, so a new view should be published at once.
     pub has_news: bool,
     last_heard: BTreeMap<BrokerId, Moment>,
     awaited_by: BTreeMap<BrokerId, Vec<(LogId, BrokerId)>>,
@@ -72,7 +72,9 @@ impl Directory {
     pub fn lose_the_silent(&mut self, now: Moment) {
         let is_silent = |broker: &BrokerId| now - self.last_heard[broker] >= DOWN_AFTER;
         let silent: Vec<_> = self.brokers.keys().copied().filter(is_silent).collect();
-        silent.into_iter().for_each(|broker| self.lose(broker));
+        for broker in silent {
+            self.lose(broker);
+        }
 
         let before = self.lingering.len();
         self.lingering.retain(|broker| now - self.last_heard[broker] < LINGERS_FOR);
@@ -92,9 +94,10 @@ impl Directory {
         self.awaited_by.values().any(|awaited| awaited.contains(&(log, broker)))
     }
 
-    fn unseat(&mut self, broker: BrokerId, from: impl Fn(LogId) -> bool) {
+    /// Forgets that the broker leads the logs that it `has_left`.
+    fn unseat(&mut self, broker: BrokerId, has_left: impl Fn(LogId) -> bool) {
         for (&log, report) in &mut self.logs {
-            if report.leader == Some(broker) && from(log) {
+            if report.leader == Some(broker) && has_left(log) {
                 report.leader = None;
                 report.in_sync.clear();
                 self.has_news = true;

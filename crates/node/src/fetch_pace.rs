@@ -14,19 +14,21 @@ use std::time::Duration;
 use rustc_hash::FxBuildHasher;
 use weir_records::{Moment, PartitionId};
 
-/// About half a core's worth.
+/// The pace stretches to keep to this rate, which takes about half a core.
 const FETCHES_PER_S: u32 = 25_000;
 /// With the default pace, this keeps a record's whole way to its consumer under 50 ms.
 const LONGEST: u32 = 4;
-/// In the configured pace. With fewer, each would keep the node from its produces for longer.
+/// How many ticks the configured pace has. With fewer, each would keep the node from its produces
+/// for longer.
 const TICKS: u32 = 4;
 const WINDOW: Duration = Duration::from_millis(100);
 const LONGEST_IDLE_TICK: Duration = Duration::from_millis(64);
 
 pub(crate) struct FetchPace {
     tick: Duration,
-    /// The pace.
+    /// The length of the pace, in ticks.
     ticks: f64,
+    /// When the present window began, and how many fetches have been held in it.
     since: Moment,
     held: u32,
 }
@@ -47,8 +49,8 @@ impl FetchPace {
     }
 
     pub fn next(&self, beat: Beat, after: Moment) -> Moment {
-        let pace = self.tick * self.ticks.round() as u32;
-        next_multiple(after, pace, self.tick * (beat.0 % self.ticks.round() as u32))
+        let ticks = self.ticks.round() as u32;
+        next_multiple(after, self.tick * ticks, self.tick * (beat.0 % ticks))
     }
 
     /// Counts a fetch that was made to wait. Pacing would not make the others any fewer.

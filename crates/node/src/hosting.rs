@@ -19,11 +19,13 @@ use crate::NodeConfig;
 use crate::context::Context;
 use crate::host::Host;
 use crate::outbox::Output;
-use crate::seeds::Seeds;
+use crate::seeds::{Claim, Seeds};
 use crate::tombstones::Tombstones;
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
 const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
+/// Each new leader reads a range back from its disk, so shards are handed back one at a time.
+const BETWEEN_HAND_OVERS: Duration = Duration::from_secs(1);
 
 pub(crate) type Hosts = BTreeMap<ShardId, Host>;
 
@@ -68,31 +70,18 @@ impl Hosting {
 
     /// Call only with a catalog that has caught up. `may_seed` says that it is safely replicated.
     pub fn reconcile(&mut self, cx: &mut Context, may_seed: bool) {
-        self.seeds.drop_replaced(cx.catalog).into_iter().for_each(|log| cx.out.remove(log));
+        self.seeds.drop_replaced(cx.catalog, cx.out);
         self.tombstones.drop_replaced(cx.catalog, cx.out);
         let has_room = self.make_room(cx);
         for (&id, info) in cx.catalog.shards() {
-            if self.hosts.get(&id).is_some_and(|host| is_dismissed(cx, host, info)) {
-                let host = self.hosts.remove(&id).expect("just found");
-                let (log, dismissed_at) = (host.log(), host.replica.dismissed_at());
-                host.close(cx);
-                self.tombstones.bury(log, dismissed_at, cx.out);
-            }
+            self.drop_if_dismissed(cx, id, info);
             let log = LogId::Shard(id, info.incarnation);
             if self.hosts.contains_key(&id) {
                 self.steer(cx, id, info);
             } else if info.unseeded.contains(&cx.config.me) {
                 self.seeds.advance(cx, log, info, may_seed && has_room);
             } else if has_room && !self.seeds.is_claiming(log) {
-                let seed = self.seeds.take_claimed(log, cx.out);
-                if seed.is_some() || info.replicas.contains(&cx.config.me) || is_awaited(cx, log) {
-                    let tombstone = self.tombstones.take(log).filter(|_| seed.is_none());
-                    self.start(cx.config, id, info.incarnation, |config| match tombstone {
-                        Some(at) => Replica::after_dismissal(config, at, cx.now),
-                        None => Replica::open(config, seed, cx.now),
-                    });
-                    self.steer(cx, id, info);
-                }
+                self.start_mute_if_needed(cx, id, info);
             }
         }
     }
@@ -104,6 +93,7 @@ impl Hosting {
             if let Some(preferred) = ready_preferred_leader(cx, host) {
                 host.replica.hand_over(Some(preferred));
             }
+            // This does nothing if the hand-over above has begun.
             host.replica.hand_over(None);
         }
     }
@@ -117,12 +107,12 @@ impl Hosting {
         self.hosts.values().flat_map(awaited).collect()
     }
 
-    /// The catalog has answered a claim, or (`None`) never will.
-    pub fn claimed(&mut self, cx: &mut Context, log: LogId, is_granted: Option<bool>) {
+    /// Starts the replica with a vote, if the catalog has granted it its seed.
+    pub fn claimed(&mut self, cx: &mut Context, log: LogId, claim: Claim) {
         let LogId::Shard(id, incarnation) = log else { return };
         let info = cx.catalog.shards().get(&id).filter(|info| info.incarnation == incarnation);
-        let Some(info) = info.filter(|_| is_granted == Some(true)) else {
-            return self.seeds.not_granted(cx.now, log, is_granted.is_some());
+        let (Claim::Granted, Some(info)) = (claim, info) else {
+            return self.seeds.not_granted(cx.now, log, claim);
         };
         let Some(Recovered { checkpoint, .. }) = self.seeds.take(log) else { return };
         let host = self.start(cx.config, id, incarnation, |c| Replica::seed(c, checkpoint, cx.now));
@@ -136,6 +126,32 @@ impl Hosting {
         let room = "a new replica waits for sealing to make room in the log";
         let room = self.awaits_room.then(|| room.to_owned());
         self.hosts.values().filter_map(trouble).chain(self.seeds.troubles()).chain(room)
+    }
+
+    fn drop_if_dismissed(&mut self, cx: &mut Context, id: ShardId, info: &ShardInfo) {
+        if self.hosts.get(&id).is_some_and(|host| is_dismissed(cx, host, info)) {
+            let host = self.hosts.remove(&id).expect("just found");
+            let (log, dismissed_at) = (host.log(), host.replica.dismissed_at());
+            host.close(cx);
+            self.tombstones.bury(log, dismissed_at, cx.out);
+        }
+    }
+
+    /// For a shard that has no replica here, and no seed left for this broker to claim.
+    fn start_mute_if_needed(&mut self, cx: &mut Context, id: ShardId, info: &ShardInfo) {
+        let log = LogId::Shard(id, info.incarnation);
+        let seed = self.seeds.take_claimed(log, cx.out);
+        let is_needed =
+            seed.is_some() || info.replicas.contains(&cx.config.me) || is_awaited(cx, log);
+        if !is_needed {
+            return;
+        }
+        let tombstone = self.tombstones.take(log);
+        self.start(cx.config, id, info.incarnation, |config| match (seed, tombstone) {
+            (None, Some(dismissed_at)) => Replica::after_dismissal(config, dismissed_at, cx.now),
+            (seed, _) => Replica::open(config, seed, cx.now),
+        });
+        self.steer(cx, id, info);
     }
 
     /// Returns whether the replicas that the catalog wants here may start.
@@ -168,8 +184,7 @@ impl Hosting {
             && let Some(preferred) = ready_preferred_leader(cx, host)
         {
             host.replica.hand_over(Some(preferred));
-            // Each new leader reads a range back from its disk, so go one at a time.
-            self.next_hand_over = cx.now + Duration::from_secs(1);
+            self.next_hand_over = cx.now + BETWEEN_HAND_OVERS;
         }
     }
 
@@ -218,8 +233,8 @@ fn is_awaited(cx: &Context, log: LogId) -> bool {
 fn is_dismissed(cx: &Context, host: &Host, info: &ShardInfo) -> bool {
     let me = cx.config.me;
     let report = cx.directory.logs.get(&host.log()).filter(|report| report.leader.is_some());
-    let is_removed = host.replica.is_dismissed()
-        && report.is_some_and(|r| r.term >= host.replica.term() && !r.members.contains(&me));
-    host.incarnation < info.incarnation
-        || (host.incarnation == info.incarnation && !info.replicas.contains(&me) && is_removed)
+    let leader_agrees = report
+        .is_some_and(|report| report.term >= host.replica.term() && !report.members.contains(&me));
+    let is_removed = host.replica.is_dismissed() && leader_agrees && !info.replicas.contains(&me);
+    host.incarnation < info.incarnation || (host.incarnation == info.incarnation && is_removed)
 }

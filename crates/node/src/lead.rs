@@ -33,8 +33,9 @@ pub(crate) struct Lead {
     pub gauge: TrafficGauge,
     pub takeover: Takeover,
     sealer: Sealer,
+    /// How many uploads it has begun, which names the next attempt.
     uploads: u64,
-    /// With the cut of the range that failed.
+    /// Why the last upload failed, and the cut that ends its range.
     upload_error: Option<(LogIndex, BucketError)>,
     brief_proposed: CatalogVersion,
     coordination: Coordination,
@@ -208,8 +209,9 @@ impl Lead {
         let brief = cx.catalog.brief(id);
         self.takeover.follow(cx.now, &brief);
         let frees_room = shard.unsealed().front().is_some_and(|r| r.to.index <= brief.sealed);
-        let (version, is_welcome) = (brief.version, Room::Topics.left(replica.fullness()) > 0.0);
-        if (frees_room || is_welcome) && replica.propose(Command::Adopt(brief).encode()).is_ok() {
+        let has_room = Room::Topics.left(replica.fullness()) > 0.0;
+        let version = brief.version;
+        if (frees_room || has_room) && replica.propose(Command::Adopt(brief).encode()).is_ok() {
             self.brief_proposed = version;
         }
     }
@@ -225,9 +227,13 @@ impl Lead {
                     // A term has one leader, so no one else can ever use this attempt's names.
                     self.uploads += 1;
                     let attempt = Attempt(self.term.0 << 32 | self.uploads);
-                    let (generation, from, to) =
-                        (cx.catalog.generation(), range.from, range.to.index);
-                    let name = RangeName { generation, shard: id, incarnation, from, to };
+                    let name = RangeName {
+                        generation: cx.catalog.generation(),
+                        shard: id,
+                        incarnation,
+                        from: range.from,
+                        to: range.to.index,
+                    };
                     let checkpoint = range.after.clone();
                     let upload =
                         Transfer::Upload { term: self.term, name, attempt, runs, checkpoint, pace };

@@ -3,6 +3,21 @@
 //! A node follows the catalog, hosts the shard replicas that the catalog places on it, and answers
 //! for the shards that it leads. The broker runs it on one thread between real sockets and disks.
 //! The simulator runs the very same code between fake ones.
+//!
+//! Start with `node`, which routes each [`Event`] and polls the parts. A produce then runs through
+//! `produces`, `host::proposing`, `in_flight` and `host::applying`, in that order.
+//!
+//! | subject | modules |
+//! |---|---|
+//! | what goes in and out | `config`, `event`, `request`, `message`, `outbox`, `job` |
+//! | one shard's replica | `host`, `context` |
+//! | a produce | `produces`, `in_flight`, `takeover`, `producer_ids` |
+//! | a fetch or a lookup | `reads`, `confirmations`, `query`, `fetch_pace` |
+//! | what only a shard's leader does | `lead`, `coordination`, `mover`, `traffic` |
+//! | which replicas run here | `hosting`, `seeds`, `tombstones` |
+//! | the catalog | `catalog_copy`, `proposals`, `planner` |
+//! | who is up, and who leads | `directory`, `view` |
+//! | figures for the operator | `meters`, `sample` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

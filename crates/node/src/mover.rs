@@ -27,15 +27,26 @@ const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Mover {
     stage: Stage,
+    /// When the catalog may be told of each partition again.
     tell_at: BTreeMap<PartitionId, Moment>,
-    held: Vec<(Moment, PartitionId, Asker)>,
+    held: Vec<HeldRefusal>,
+}
+
+struct HeldRefusal {
+    until: Moment,
+    partition: PartitionId,
+    asker: Asker,
 }
 
 #[derive(Clone, Copy)]
 enum Stage {
+    /// No departure is begun before `until`.
     Idle { until: Moment },
+    /// All up to `cut` is being sealed, while the partitions still take records.
     Clearing { cut: LogIndex },
+    /// That is done, which shows that the bucket works.
     Cleared,
+    /// The partitions take no records, and their last range, up to `cut`, is being sealed.
     Frozen { cut: LogIndex, thaw_at: Moment },
 }
 
@@ -51,11 +62,11 @@ impl Mover {
 
     /// The batch was refused because its partition is leaving, or has left.
     pub fn hold(&mut self, now: Moment, partition: PartitionId, asker: Asker) {
-        self.held.push((now + HOLD_REFUSALS_FOR, partition, asker));
+        self.held.push(HeldRefusal { until: now + HOLD_REFUSALS_FOR, partition, asker });
     }
 
     pub fn abdicate(self) -> impl Iterator<Item = Asker> {
-        self.held.into_iter().map(|(_, _, asker)| asker)
+        self.held.into_iter().map(|held| held.asker)
     }
 
     pub fn sealed(&mut self, now: Moment, through: LogIndex) {
@@ -78,11 +89,11 @@ impl Mover {
         self.tell_the_catalog(cx, id, term, shard);
 
         let (now, catalog) = (cx.now, cx.catalog);
-        let is_over = |&mut (until, partition, _): &mut (Moment, PartitionId, Asker)| {
-            let is_here = catalog.shard_of(partition) == Some(id);
-            now >= until || !is_here || shard.takes_records_of(partition)
+        let is_over = |held: &mut HeldRefusal| {
+            let is_here = catalog.shard_of(held.partition) == Some(id);
+            now >= held.until || !is_here || shard.takes_records_of(held.partition)
         };
-        let askers = self.held.extract_if(.., is_over).map(|(_, _, asker)| asker);
+        let askers = self.held.extract_if(.., is_over).map(|held| held.asker);
         cx.produces.refuse(askers, Refusal::NotLeader, cx.out);
     }
 
@@ -119,7 +130,8 @@ impl Mover {
             if (from != here && to != here) || self.tell_at.contains_key(&partition) {
                 continue;
             }
-            let command = match shard.departures().get(partition).filter(|it| it.0 == id) {
+            let departure = shard.departures().get(partition).filter(|&(known, _)| known == id);
+            let command = match departure {
                 Some((_, Departure::Released)) => {
                     shard.to_hand_over(partition).map(|(end, producers)| {
                         CatalogCommand::HandOver(HandOver { partition, id, end, term, producers })
@@ -129,9 +141,10 @@ impl Mover {
                     tracing::warn!(%partition, "cannot move a partition with so many producers");
                     Some(CatalogCommand::CancelMove { partition, id })
                 }
-                Some(_) => None,
-                None => (is_handed_over && shard.tenure(partition) == catalog.tenure(partition))
-                    .then_some(CatalogCommand::Arrived { partition, id }),
+                None if is_handed_over && shard.tenure(partition) == catalog.tenure(partition) => {
+                    Some(CatalogCommand::Arrived { partition, id })
+                }
+                Some(_) | None => None,
             };
             if let Some(command) = command {
                 self.tell_at.insert(partition, now + TELL_AGAIN_AFTER);

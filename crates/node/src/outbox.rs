@@ -39,8 +39,17 @@ pub(crate) struct Output {
     pub meters: Meters,
     last_flush: FlushId,
     flushed: FlushId,
-    unflushed: VecDeque<(FlushId, LogId, WriteId, Moment)>,
+    unflushed: VecDeque<Unflushed>,
+    /// Empty between polls, and kept only for its memory.
     effects: Vec<Effect>,
+}
+
+/// A replica's write that is not yet durable.
+struct Unflushed {
+    flush: FlushId,
+    log: LogId,
+    write: WriteId,
+    asked: Moment,
 }
 
 /// What a replica hands to its state machine.
@@ -78,7 +87,7 @@ impl Output {
                 Effect::Send(to, message) => self.send(to, Body::Replica(log, message)),
                 Effect::Write(write, change) => {
                     let flush = self.write(log, change);
-                    self.unflushed.push_back((flush, log, write, now));
+                    self.unflushed.push_back(Unflushed { flush, log, write, asked: now });
                 }
                 Effect::Read { id, from, through, max_bytes } => {
                     let read = Work::Entries { log, id, from, through, max_bytes };
@@ -94,7 +103,7 @@ impl Output {
 
     /// A later replica of the same log must not take this one's writes for its own.
     pub fn disown_writes(&mut self, log: LogId) {
-        self.unflushed.retain(|&(_, writer, ..)| writer != log);
+        self.unflushed.retain(|write| write.log != log);
     }
 
     pub fn remove(&mut self, log: LogId) {
@@ -105,8 +114,8 @@ impl Output {
     /// The next write that `through` has made durable.
     pub fn next_flushed(&mut self, now: Moment, through: FlushId) -> Option<(LogId, WriteId)> {
         self.flushed = through;
-        let (_, log, write, asked) =
-            self.unflushed.pop_front_if(|(flush, ..)| *flush <= through)?;
+        let Unflushed { log, write, asked, .. } =
+            self.unflushed.pop_front_if(|write| write.flush <= through)?;
         self.meters.log_write.record(now - asked, 1);
         Some((log, write))
     }

@@ -39,12 +39,17 @@ impl ProducerIds {
 
     /// `None` if the catalog did not answer, or had no room. Either way the client should retry.
     pub fn reserved(&mut self, now: Moment, block: Option<Range<u64>>, out: &mut Output) {
-        self.reserve_at = if block.is_some() { now } else { now + RESERVE_AGAIN_AFTER };
         match block {
-            Some(block) => self.blocks.push_back(block),
-            None => self.refuse(out),
+            Some(block) => {
+                self.reserve_at = now;
+                self.blocks.push_back(block);
+                self.hand_out(out);
+            }
+            None => {
+                self.reserve_at = now + RESERVE_AGAIN_AFTER;
+                self.refuse(out);
+            }
         }
-        self.hand_out(out);
     }
 
     pub fn refuse(&mut self, out: &mut Output) {
@@ -55,12 +60,11 @@ impl ProducerIds {
 
     fn hand_out(&mut self, out: &mut Output) {
         while let (Some(&ticket), Some(block)) = (self.waiting.front(), self.blocks.front_mut()) {
-            match block.next() {
-                Some(id) => {
-                    self.waiting.pop_front();
-                    out.reply(ticket, Reply::ProducerId(Ok(ProducerId(id))));
-                }
-                None => drop(self.blocks.pop_front()),
+            if let Some(id) = block.next() {
+                self.waiting.pop_front();
+                out.reply(ticket, Reply::ProducerId(Ok(ProducerId(id))));
+            } else {
+                self.blocks.pop_front();
             }
         }
     }

@@ -114,14 +114,15 @@ impl Proposals {
                 return None;
             }
             let offered = *pending.offered_to.get_or_insert(leader);
-            (offered.term == leader.term).then(|| {
-                pending.send_at = now + RESEND_AFTER;
-                Forwarded {
-                    term: leader.term,
-                    id: ProposalId { origin, number },
-                    absent_through: offered.index.max(reached.index),
-                    entry: pending.entry.clone(),
-                }
+            if offered.term != leader.term {
+                return None;
+            }
+            pending.send_at = now + RESEND_AFTER;
+            Some(Forwarded {
+                term: leader.term,
+                id: ProposalId { origin, number },
+                absent_through: offered.index.max(reached.index),
+                entry: pending.entry.clone(),
             })
         })
     }
@@ -136,9 +137,12 @@ impl Proposals {
         }
     }
 
+    /// Says who was waiting for it, if it is one of ours.
     pub fn applied(&mut self, id: ProposalId) -> Option<Purpose> {
-        let own = (id.origin == self.life).then(|| self.pending.remove(&id.number))?;
-        own.map(|pending| pending.purpose)
+        if id.origin != self.life {
+            return None;
+        }
+        self.pending.remove(&id.number).map(|pending| pending.purpose)
     }
 
     /// A checkpoint took the place of entries that may have held our proposals.
@@ -151,7 +155,8 @@ impl Proposals {
     pub fn expire(&mut self, now: Moment) -> impl Iterator<Item = (Purpose, Refusal)> {
         let is_over = move |_: &u64, it: &mut Pending| it.is_lost_track_of || now >= it.deadline;
         self.pending.extract_if(.., is_over).map(|(_, pending)| {
-            let refusal = pending.offered_to.map_or(Refusal::NoMajority, |_| Refusal::FateUnknown);
+            let was_offered = pending.offered_to.is_some();
+            let refusal = if was_offered { Refusal::FateUnknown } else { Refusal::NoMajority };
             (pending.purpose, refusal)
         })
     }

@@ -40,7 +40,7 @@ struct Read {
     arrived: Moment,
     beat: Beat,
     paced_until: Moment,
-    /// No sooner than its confirmations.
+    /// When to look first, if its shards have been confirmed by then.
     first_look: Moment,
     unconfirmed: usize,
     confirmed: SmallVec<[ShardId; 4]>,
@@ -124,8 +124,11 @@ impl Reads {
     /// Sends the fetches that wait on `shard` to look for its new leader.
     pub fn lead_lost(&mut self, now: Moment, shard: ShardId) {
         let waits = |read: &Read| read.unconfirmed == 0 && read.confirmed.contains(&shard);
-        let keys: Vec<_> = self.reads.iter().filter(|(_, r)| waits(r)).map(|(k, _)| k).collect();
-        keys.into_iter().for_each(|key| self.look_by(ReadKey(key), now));
+        let waiting = self.reads.iter().filter(|(_, read)| waits(read));
+        let keys: Vec<_> = waiting.map(|(key, _)| ReadKey(key)).collect();
+        for key in keys {
+            self.look_by(key, now);
+        }
     }
 
     pub fn next_wake(&self) -> Moment {
@@ -137,20 +140,22 @@ impl Reads {
             let Some(&(_, key)) = self.due.first().filter(|(due, _)| *due <= now) else { break };
             self.due.pop_first();
             let read = &mut self.reads[key.0];
-            (read.due, read.last_look) = (Moment::NEVER, now);
-            let (waited, paced) = (now - read.arrived, read.paced_until);
-            let (arrived, max_wait) = (read.arrived, read.query.max_wait());
+            read.due = Moment::NEVER;
+            read.last_look = now;
+            let Read { arrived, paced_until, .. } = *read;
+            let max_wait = read.query.max_wait();
             let deadline = arrived + max_wait;
 
             let (confirmed, meters) = (&read.confirmed, &mut out.meters);
             let mut source = Source { now, catalog, hosts, confirmed, meters };
-            match read.query.answer(&mut source, waited, now < paced) {
+            let is_paced = now < paced_until;
+            match read.query.answer(&mut source, now - arrived, is_paced) {
                 Ok(reply) => out.reply(self.finish(key), reply),
                 Err(Wait::Loading) => self.look_by(key, deadline.min(now + LOOK_WHILE_LOADING)),
                 // On a busy partition the second look finds records, and nothing is ever watched.
-                Err(Wait::Records) if now < paced => {
+                Err(Wait::Records) if is_paced => {
                     self.pace.count_held(now);
-                    self.look_by(key, deadline.min(paced));
+                    self.look_by(key, deadline.min(paced_until));
                 }
                 Err(Wait::Records) => {
                     self.watch(key);
@@ -160,6 +165,7 @@ impl Reads {
         }
     }
 
+    /// Brings the read's next look forward to `due`, and never puts it off.
     fn look_by(&mut self, key: ReadKey, due: Moment) {
         let read = &mut self.reads[key.0];
         if due < read.due {
@@ -182,7 +188,10 @@ impl Reads {
 
     fn finish(&mut self, key: ReadKey) -> Ticket {
         let read = self.reads.remove(key.0);
-        for partition in read.query.partitions().take_while(|_| read.is_watching) {
+        if !read.is_watching {
+            return read.ticket;
+        }
+        for partition in read.query.partitions() {
             if let Some(watchers) = self.watchers.get_mut(&partition) {
                 watchers.retain(|watcher| *watcher != key);
                 if watchers.is_empty() {

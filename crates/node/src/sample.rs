@@ -31,9 +31,12 @@ impl Sample {
             let room = Room::Records.left(host.replica.fullness()) * host.quota() as f64;
             let Some((shard, _)) = host.led() else { continue };
             for topic in catalog.topics() {
-                let here = (0..).zip(&topic.shards).filter(|&(_, &on)| on == id);
-                let here = here.map(|(index, _)| PartitionId::new(topic.id, index));
-                ends.extend(here.filter_map(|it| Some((it, shard.bounds(it)?.end))));
+                for (index, _) in (0..).zip(&topic.shards).filter(|&(_, &on)| on == id) {
+                    let partition = PartitionId::new(topic.id, index);
+                    if let Some(bounds) = shard.bounds(partition) {
+                        ends.push((partition, bounds.end));
+                    }
+                }
             }
             led.push(LedShard { id, room: room as u64, groups: shard.groups().clone() });
         }

@@ -33,6 +33,14 @@ pub(crate) struct Seeds {
     perhaps_granted: BTreeSet<LogId>,
 }
 
+/// What came of asking the catalog for a seed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Claim {
+    Granted,
+    Rejected,
+    FateUnknown,
+}
+
 enum Step {
     Downloading,
     DownloadFailed(ReadFailure, Moment),
@@ -80,8 +88,10 @@ impl Seeds {
 
     pub fn downloaded(&mut self, now: Moment, log: LogId, state: Result<Bytes, ReadFailure>) {
         if let Some(step @ Step::Downloading) = self.steps.get_mut(&log) {
-            let failed = |failure| Step::DownloadFailed(failure, now + TRY_AGAIN_AFTER);
-            *step = state.map_or_else(failed, Step::Downloaded);
+            *step = match state {
+                Ok(state) => Step::Downloaded(state),
+                Err(failure) => Step::DownloadFailed(failure, now + TRY_AGAIN_AFTER),
+            };
         }
     }
 
@@ -89,9 +99,11 @@ impl Seeds {
         matches!(self.steps.get(&log), Some(Step::Claiming(_)))
     }
 
-    /// The claim was rejected, or its fate is unknown.
-    pub fn not_granted(&mut self, now: Moment, log: LogId, is_certain: bool) {
-        self.perhaps_granted.extend((!is_certain).then_some(log));
+    /// The claim gave this process no seed that it can use, so it may be made again.
+    pub fn not_granted(&mut self, now: Moment, log: LogId, claim: Claim) {
+        if claim == Claim::FateUnknown {
+            self.perhaps_granted.insert(log);
+        }
         if let Some(&Step::Claiming(flush)) = self.steps.get(&log) {
             self.steps.insert(log, Step::Written { flush, claim_at: now + TRY_AGAIN_AFTER });
         }
@@ -111,16 +123,19 @@ impl Seeds {
         let seed = self.take(log)?;
         if !is_ours {
             out.remove(log);
+            return None;
         }
-        is_ours.then_some(seed)
+        Some(seed)
     }
 
-    /// Forgets the incarnations that have been replaced, and names those that are on disk.
-    pub fn drop_replaced(&mut self, catalog: &Catalog) -> Vec<LogId> {
+    /// Forgets the incarnations that have been replaced, and removes them from the disk.
+    pub fn drop_replaced(&mut self, catalog: &Catalog, out: &mut Output) {
         let is_replaced = |log: &LogId| is_replaced(catalog, log);
         self.perhaps_granted.retain(|log| !is_replaced(log));
         self.steps.retain(|log, _| !is_replaced(log));
-        self.on_disk.extract_if(.., |log, _| is_replaced(log)).map(|(log, _)| log).collect()
+        for (log, _) in self.on_disk.extract_if(.., |log, _| is_replaced(log)) {
+            out.remove(log);
+        }
     }
 
     pub fn troubles(&self) -> impl Iterator<Item = String> {

@@ -57,10 +57,13 @@ impl Takeover {
         producer: ProducerId,
         refusal: Refusal,
     ) -> Refusal {
-        let may_overtake = self.since.get(&partition).is_some_and(|&(since, _)| match refusal {
-            Refusal::UnknownProducer { .. } => now - since < DOUBTS_FORGETTING_FOR,
-            _ => refusal == Refusal::OutOfOrder,
-        });
+        let may_overtake = match (self.since.get(&partition), refusal) {
+            (Some(_), Refusal::OutOfOrder) => true,
+            (Some(&(since, _)), Refusal::UnknownProducer { .. }) => {
+                now - since < DOUBTS_FORGETTING_FOR
+            }
+            _ => false,
+        };
         if self.excused.len() >= MOST_EXCUSED {
             self.excused.clear();
         }

@@ -4,6 +4,7 @@
 //! its committed entry.
 
 use weir_log::{Entry, EntryKind};
+use weir_records::{PartitionId, Stripped, Term};
 use weir_shard::{Applied, Shard, Verdict};
 
 use super::Host;
@@ -11,6 +12,7 @@ use crate::Refusal;
 use crate::context::Context;
 use crate::lead::Lead;
 use crate::outbox::Committed;
+use crate::produces::Asker;
 
 impl Host {
     pub(super) fn apply_committed(&mut self, cx: &mut Context) {
@@ -44,25 +46,7 @@ impl Host {
                 cx.reads.wake_watchers(partition);
             }
             if let Some(asker) = askers.next() {
-                let result = match (verdict, &mut self.lead) {
-                    (Verdict::Appended(at, _) | Verdict::Duplicate(at), _) => Ok(at),
-                    (Verdict::Refused(Refusal::NotLeader), Some(lead)) => {
-                        return lead.mover.hold(cx.now, partition, asker);
-                    }
-                    (Verdict::Refused(refusal), Some(lead)) if let Some(by) = batch.sequence() => {
-                        Err(lead.takeover.excuse(cx.now, partition, by.producer, refusal))
-                    }
-                    (Verdict::Gap(fifth_last), Some(lead))
-                        if let Some(by) = batch.sequence()
-                            && lead.takeover.is_inherited(partition, fifth_last) =>
-                    {
-                        let refusal = Refusal::OutOfOrder;
-                        Err(lead.takeover.excuse(cx.now, partition, by.producer, refusal))
-                    }
-                    (Verdict::Gap(_), _) => Err(Refusal::OutOfOrder),
-                    (Verdict::Refused(refusal), _) => Err(refusal),
-                };
-                cx.produces.settle(asker, result, cx.out);
+                answer(cx, self.lead.as_mut(), asker, partition, batch, verdict);
             }
         });
         let applied =
@@ -76,10 +60,50 @@ impl Host {
         if let Some(lead) = &mut self.lead {
             lead.applied(cx.now, &self.shard, applied);
         } else if opens_a_term && self.replica.leading() == Some(position.term) {
-            tracing::info!(%log, term = %position.term, "leading");
-            cx.out.meters.elections += 1;
-            self.lead = Some(Lead::new(cx, self.id, position.term, &self.shard));
-            self.has_news = true;
+            self.begin_lead(cx, position.term);
         }
     }
+
+    /// Only now has this broker applied all that earlier leaders committed.
+    fn begin_lead(&mut self, cx: &mut Context, term: Term) {
+        tracing::info!(log = %self.log(), %term, "leading");
+        cx.out.meters.elections += 1;
+        self.lead = Some(Lead::new(cx, self.id, term, &self.shard));
+        self.has_news = true;
+    }
+}
+
+/// Tells a producer what became of its batch. There is no `lead` if this broker has been deposed
+/// since it proposed the batch.
+#[inline]
+fn answer(
+    cx: &mut Context,
+    lead: Option<&mut Lead>,
+    asker: Asker,
+    partition: PartitionId,
+    batch: &Stripped,
+    verdict: Verdict,
+) {
+    let mut refusal = match verdict {
+        Verdict::Appended(at, _) | Verdict::Duplicate(at) => {
+            return cx.produces.settle(asker, Ok(at), cx.out);
+        }
+        Verdict::Gap(_) => Refusal::OutOfOrder,
+        Verdict::Refused(refusal) => refusal,
+    };
+    if let Some(lead) = lead {
+        // The ledger says this only of a partition that is moving.
+        if refusal == Refusal::NotLeader {
+            return lead.mover.hold(cx.now, partition, asker);
+        }
+        // A producer that has sent this leader five batches has none left with the old one.
+        let may_be_excused = match verdict {
+            Verdict::Gap(fifth_last) => lead.takeover.is_inherited(partition, fifth_last),
+            _ => true,
+        };
+        if may_be_excused && let Some(sequence) = batch.sequence() {
+            refusal = lead.takeover.excuse(cx.now, partition, sequence.producer, refusal);
+        }
+    }
+    cx.produces.settle(asker, Err(refusal), cx.out);
 }

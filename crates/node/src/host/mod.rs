@@ -21,6 +21,9 @@ use crate::produces::Asker;
 use crate::reads::ReadKey;
 use crate::{LogReport, NodeConfig, Refusal, Reply};
 
+/// A shard is busy for this long after its pace has allowed the next entry.
+const BUSY_FOR: Duration = Duration::from_millis(2);
+
 pub(crate) struct Host {
     pub id: ShardId,
     pub incarnation: Incarnation,
@@ -69,6 +72,7 @@ impl Host {
         self.replica.set_quota(quota);
     }
 
+    /// The shard's state and its lead, if this broker leads it.
     pub fn led(&mut self) -> Option<(&Shard, &mut Lead)> {
         Some((&self.shard, self.lead.as_mut()?))
     }
@@ -80,7 +84,9 @@ impl Host {
     /// False if this broker does not lead, so that no confirmation will come.
     pub fn confirm_read(&mut self, now: Moment, is_patient: bool, key: ReadKey) -> bool {
         let may_wait = is_patient || self.is_busy(now);
-        self.lead.as_mut().map(|lead| lead.confirm_read(now, may_wait, key)).is_some()
+        let Some(lead) = &mut self.lead else { return false };
+        lead.confirm_read(now, may_wait, key);
+        true
     }
 
     pub fn group(&mut self, cx: &mut Context, ticket: Ticket, request: GroupRequest) {
@@ -130,9 +136,7 @@ impl Host {
 
     pub fn next_wake(&self, now: Moment) -> Moment {
         let lead = self.lead.as_ref().map_or(Moment::NEVER, |lead| lead.next_wake(&self.replica));
-        let entry = self.next_entry_at.max(self.intake.slowed_until());
-        let entry = if self.intake.is_empty() || entry <= now { Moment::NEVER } else { entry };
-        self.replica.next_wake().min(lead).min(entry)
+        self.replica.next_wake().min(lead).min(self.next_entry_wake(now))
     }
 
     /// What to announce, if this broker leads.
@@ -151,8 +155,10 @@ impl Host {
             let why = "its log ends before what the bucket holds, so its disks are old copies";
             return Some(format!("{why}; put the newer ones back, or revive the shard"));
         }
-        let own = self.replica.trouble().map(|trouble| trouble.to_string());
-        own.or_else(|| self.lead.as_ref()?.trouble(self.replica.fullness()))
+        match self.replica.trouble() {
+            Some(trouble) => Some(trouble.to_string()),
+            None => self.lead.as_ref()?.trouble(self.replica.fullness()),
+        }
     }
 
     /// This broker no longer holds the replica.
@@ -176,15 +182,17 @@ impl Host {
         let Some(lead) = self.lead.take() else { return };
         tracing::info!(log = %self.log(), term = %lead.term, "no longer leading");
         lead.abdicate(cx, self.id);
-        (self.stepped_down_at, self.has_news) = (cx.now, true);
+        self.stepped_down_at = cx.now;
+        self.has_news = true;
     }
 
     fn lead_of(&mut self, term: Term) -> Option<&mut Lead> {
         self.lead.as_mut().filter(|lead| lead.term == term)
     }
 
+    /// Whether another entry is likely soon, whose commit would confirm a read at no cost.
     fn is_busy(&self, now: Moment) -> bool {
-        now - self.next_entry_at < Duration::from_millis(2)
+        now - self.next_entry_at < BUSY_FOR
     }
 
     /// Counts what is in flight too, so that the news travels ahead of the acknowledgement.

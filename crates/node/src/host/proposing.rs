@@ -26,6 +26,7 @@ const ENTRIES_IN_FLIGHT: usize = 32;
 const BYTES_IN_FLIGHT: u64 = 4 << 20;
 
 impl Host {
+    /// Gives the asker back if the intake is full.
     #[inline]
     pub fn produce(
         &mut self,
@@ -47,11 +48,12 @@ impl Host {
             }
             let fullness = self.replica.fullness();
             let Some(packed) = self.intake.pack(cx.now, fullness, self.quota) else { break };
+            // The commit of this entry will confirm the leader to the readers who are waiting.
             lead.confirmations.ask(&mut self.replica);
             self.has_news |= self.unsealed_bytes() == 0;
             // A producer that waits for each acknowledgement has nobody to share an entry with.
             let is_shared = packed.askers.len() > 1;
-            self.next_entry_at = cx.now + cx.config.entry_pace * u32::from(is_shared);
+            self.next_entry_at = if is_shared { cx.now + cx.config.entry_pace } else { cx.now };
 
             let (bytes, askers) = (packed.data.len() as u64, packed.askers);
             let proposed = Proposed { since: packed.since, at: cx.now };
@@ -60,9 +62,19 @@ impl Host {
                 Err(_) => cx.produces.refuse(askers, Refusal::NotLeader, cx.out),
             }
         }
-        if let Some(lead) = self.lead.as_mut().filter(|l| l.confirmations.ask_at() <= cx.now) {
+        // Those for whom no entry came in time get a round of heartbeats.
+        if let Some(lead) = &mut self.lead
+            && lead.confirmations.ask_at() <= cx.now
+        {
             lead.confirmations.ask(&mut self.replica);
         }
+    }
+
+    /// When the pace next lets the intake's batches go. If it already does, they wait for something
+    /// else, and that will come as an event.
+    pub(super) fn next_entry_wake(&self, now: Moment) -> Moment {
+        let at = self.next_entry_at.max(self.intake.slowed_until());
+        if self.intake.is_empty() || at <= now { Moment::NEVER } else { at }
     }
 
     fn may_propose(&self, now: Moment) -> bool {
@@ -81,13 +93,13 @@ impl Host {
         if self.intake.is_empty() {
             return;
         }
-        let successor = cx.directory.leader(self.log());
-        let successor =
-            successor.filter(|l| l.broker != cx.config.me && l.term >= self.replica.term());
+        let has_successor = cx.directory.leader(self.log()).is_some_and(|leader| {
+            leader.broker != cx.config.me && leader.term >= self.replica.term()
+        });
         let (patience, refusal) = match &self.lead {
             Some(_) if self.shard.is_writable() => (WAIT_FOR_ROOM, Refusal::LogFull),
             Some(_) => (WAIT_FOR_ROOM, Refusal::ReadOnly),
-            None if successor.is_some() => (Duration::ZERO, Refusal::NotLeader),
+            None if has_successor => (Duration::ZERO, Refusal::NotLeader),
             None => (WAIT_FOR_A_LEADER, Refusal::NoMajority),
         };
         cx.produces.refuse(self.intake.expire(cx.now, patience), refusal, cx.out);

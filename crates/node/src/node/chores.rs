@@ -16,7 +16,14 @@ impl Node {
     pub(super) fn chores(&mut self, now: Moment) {
         self.chores_at = now + CHORES_EVERY;
         self.directory.lose_the_silent(now);
+        self.register(now);
+        self.reserve_producer_ids(now);
+        self.follow_placement(now);
+        self.plan(now);
+        self.hand_over_if_unfit(now);
+    }
 
+    fn register(&mut self, now: Moment) {
         let (me, info) = (self.config.me, &self.config.info);
         let is_known = self.copy.catalog.brokers().get(&me) == Some(info) || self.is_retired();
         if !is_known && now >= self.register_at {
@@ -24,11 +31,18 @@ impl Node {
             let register = Command::Register { broker: me, info: info.clone() };
             self.copy.proposals.propose(now, register, Purpose::Unwatched);
         }
+    }
+
+    fn reserve_producer_ids(&mut self, now: Moment) {
         if self.is_retired() {
             self.producer_ids.refuse(&mut self.out);
         } else if self.producer_ids.start_reserving(now) {
             self.copy.proposals.propose(now, Command::ReserveProducerIds, Purpose::ProducerIds);
         }
+    }
+
+    /// Steers the catalog's own log, and the shards' replicas here, to where the catalog wants them.
+    fn follow_placement(&mut self, now: Moment) {
         let wanted = self.copy.wanted_members();
         let is_replicated = self.copy.replica.membership().voters.len() >= wanted.voters.len();
         if !wanted.voters.is_empty() {
@@ -38,12 +52,19 @@ impl Node {
             let (hosting, mut cx) = self.hosting_and_context(now);
             hosting.reconcile(&mut cx, is_replicated);
         }
+    }
+
+    fn plan(&mut self, now: Moment) {
         if self.planner.is_due(now) && !self.copy.proposals.has(Purpose::Plan) {
             for step in self.planner.plan(now, &self.view()) {
                 tracing::info!(?step, "planned");
                 self.copy.proposals.propose(now, step, Purpose::Plan);
             }
         }
+    }
+
+    /// A broker that is stopping, or cannot answer clients yet, should lead no shard.
+    fn hand_over_if_unfit(&mut self, now: Moment) {
         if self.leaving {
             self.replicas().for_each(|(_, replica)| replica.leave());
             self.copy.replica.hand_over(None);

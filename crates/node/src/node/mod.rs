@@ -23,6 +23,7 @@ use crate::produces::Produces;
 use crate::proposals::Purpose;
 use crate::query::Query;
 use crate::reads::Reads;
+use crate::seeds::Claim;
 use crate::{Done, Event, LogReport, NodeConfig, Outbox, Refusal, Reply, Request, Sample};
 
 pub struct Node {
@@ -85,17 +86,30 @@ impl Node {
             }
             Event::Flushed(through) => {
                 while let Some((log, write)) = self.out.next_flushed(now, through) {
-                    self.replica(log).into_iter().for_each(|replica| replica.written(now, write));
+                    if let Some(replica) = self.replica(log) {
+                        replica.written(now, write);
+                    }
                 }
             }
             Event::Done(done) => self.finished(now, done),
-            Event::Alarm(source, Some(trouble)) => drop(self.alarms.insert(source, trouble)),
-            Event::Alarm(source, None) => drop(self.alarms.remove(source)),
-            Event::Vouch(only) => self
-                .replicas()
-                .filter(|(log, _)| only.is_none_or(|only| only == *log))
-                .for_each(|(_, replica)| replica.vouch()),
-            Event::Leave => (self.leaving, self.chores_at, self.announce_at) = (true, now, now),
+            Event::Alarm(source, Some(trouble)) => {
+                self.alarms.insert(source, trouble);
+            }
+            Event::Alarm(source, None) => {
+                self.alarms.remove(source);
+            }
+            Event::Vouch(only) => {
+                for (log, replica) in self.replicas() {
+                    if only.is_none_or(|only| only == log) {
+                        replica.vouch();
+                    }
+                }
+            }
+            Event::Leave => {
+                self.leaving = true;
+                self.chores_at = now;
+                self.announce_at = now;
+            }
         }
     }
 
@@ -129,44 +143,49 @@ impl Node {
     }
 
     fn request(&mut self, now: Moment, ticket: Ticket, request: Request) {
-        let query = match request {
-            Request::Produce(batches) => return self.produce(now, ticket, batches),
-            Request::Fetch(fetch) => Query::Fetch(fetch),
-            Request::Lookup(lookups) => Query::lookup(lookups),
+        match request {
+            Request::Produce(batches) => self.produce(now, ticket, batches),
+            Request::Fetch(fetch) => self.read(now, ticket, Query::Fetch(fetch)),
+            Request::Lookup(lookups) => self.read(now, ticket, Query::lookup(lookups)),
             Request::Group(shard, request) => {
                 let (hosting, mut cx) = self.hosting_and_context(now);
-                return match hosting.hosts.get_mut(&shard) {
+                match hosting.hosts.get_mut(&shard) {
                     Some(host) => host.group(&mut cx, ticket, request),
                     None => cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
-                };
+                }
             }
             Request::Catalog(_) if self.copy.proposals.is_full() => {
-                return self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
+                self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
             }
             Request::Catalog(command) => {
-                return self.copy.proposals.propose(now, command, Purpose::Client(ticket));
+                self.copy.proposals.propose(now, command, Purpose::Client(ticket));
             }
-            Request::ProducerId => return self.producer_ids.ask(ticket, &mut self.out),
-        };
+            Request::ProducerId => self.producer_ids.ask(ticket, &mut self.out),
+        }
+    }
+
+    fn read(&mut self, now: Moment, ticket: Ticket, query: Query) {
         self.reads.arrive(now, ticket, query, &self.copy.catalog, &mut self.hosting.hosts);
     }
 
+    /// Puts each batch in the intake of its shard. The reply goes out when the last is settled.
     fn produce(&mut self, now: Moment, ticket: Ticket, batches: Vec<(PartitionId, Batch)>) {
         if batches.is_empty() {
             return self.out.reply(ticket, Reply::Produced(Vec::new()));
         }
-        for (asker, (partition, batch)) in self.produces.open(ticket, batches.len()).zip(batches) {
-            let host =
-                self.copy.catalog.shard_of(partition).map(|id| self.hosting.hosts.get_mut(&id));
-            let (asker, refusal) = match host {
-                None => (asker, Refusal::UnknownPartition),
-                Some(None) => (asker, Refusal::NotLeader),
-                Some(Some(host)) => match host.produce(now, partition, batch, asker) {
-                    Ok(()) => continue,
-                    Err(asker) => (asker, Refusal::QueueFull),
-                },
+        let askers = self.produces.open(ticket, batches.len());
+        for (asker, (partition, batch)) in askers.zip(batches) {
+            let Some(shard) = self.copy.catalog.shard_of(partition) else {
+                self.produces.settle(asker, Err(Refusal::UnknownPartition), &mut self.out);
+                continue;
             };
-            self.produces.settle(asker, Err(refusal), &mut self.out);
+            let Some(host) = self.hosting.hosts.get_mut(&shard) else {
+                self.produces.settle(asker, Err(Refusal::NotLeader), &mut self.out);
+                continue;
+            };
+            if let Err(asker) = host.produce(now, partition, batch, asker) {
+                self.produces.settle(asker, Err(Refusal::QueueFull), &mut self.out);
+            }
         }
     }
 
@@ -203,7 +222,9 @@ impl Node {
         }
         let is_placed = !self.copy.catalog.shards().is_empty();
         if !self.caught_up && is_placed && self.copy.replica.caught_up() {
-            (self.caught_up, self.copy.has_news, self.announce_at) = (true, true, now);
+            self.caught_up = true;
+            self.copy.has_news = true;
+            self.announce_at = now;
         }
     }
 
@@ -218,8 +239,13 @@ impl Node {
                 self.producer_ids.reserved(now, block, &mut self.out);
             }
             Purpose::Seed(log) => {
+                let claim = match outcome {
+                    Ok(Ok(_)) => Claim::Granted,
+                    Ok(Err(_)) => Claim::Rejected,
+                    Err(_) => Claim::FateUnknown,
+                };
                 let (hosting, mut cx) = self.hosting_and_context(now);
-                hosting.claimed(&mut cx, log, outcome.ok().map(|answer| answer.is_ok()));
+                hosting.claimed(&mut cx, log, claim);
             }
             Purpose::Plan | Purpose::Unwatched => {}
         }

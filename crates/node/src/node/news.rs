@@ -1,5 +1,6 @@
 //! What a node tells the other brokers, in announcements, and its own threads, in views.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_records::{LogId, Moment};
@@ -11,17 +12,18 @@ use crate::{BrokerReport, LogReport, View};
 
 impl Node {
     pub(super) fn spread_news(&mut self, now: Moment) {
-        let was_leading =
-            self.directory.leader(LogId::Catalog).filter(|l| l.broker == self.config.me);
-        let mut is_due =
-            now >= self.announce_at || was_leading.map(|l| l.term) != self.copy.leading;
+        let leader = self.directory.leader(LogId::Catalog);
+        let announced = leader.filter(|it| it.broker == self.config.me).map(|it| it.term);
+        let mut is_due = now >= self.announce_at || announced != self.copy.leading;
         for host in self.hosting.hosts.values_mut() {
             is_due |= std::mem::take(&mut host.has_news);
         }
         if is_due {
             self.announce(now);
         }
-        if std::mem::take(&mut self.directory.has_news) | std::mem::take(&mut self.copy.has_news) {
+        let directory_changed = std::mem::take(&mut self.directory.has_news);
+        let catalog_changed = std::mem::take(&mut self.copy.has_news);
+        if directory_changed || catalog_changed {
             self.out.outbox.view = Some(Arc::new(self.view()));
         }
     }
@@ -37,25 +39,42 @@ impl Node {
     }
 
     fn announce(&mut self, now: Moment) {
-        let me = self.config.me;
-        let catalog =
-            self.copy.leading.map(|term| LogReport::of(now, me, term, &self.copy.replica));
-        let shards = self.hosting.hosts.values();
-        let shards = shards.filter_map(|host| Some((host.log(), host.report(now, &self.config)?)));
-        let leading = shards.chain(catalog.map(|report| (LogId::Catalog, report))).collect();
-
-        let catalog = self.copy.replica.trouble().map(|trouble| format!("catalog: {trouble}"));
-        let alarms = self.alarms.iter().map(|(source, trouble)| format!("{source}: {trouble}"));
-        let troubles = catalog.into_iter().chain(self.hosting.troubles()).chain(alarms).collect();
         let ready = self.caught_up && !self.leaving && !self.is_retired();
-        let broker = BrokerReport { ready, troubles };
-
-        let announcement = Announcement { broker, leading, awaited: self.hosting.awaited() };
+        let announcement = Announcement {
+            broker: BrokerReport { ready, troubles: self.troubles() },
+            leading: self.reports(now),
+            awaited: self.hosting.awaited(),
+        };
         for &peer in &self.peers {
             self.out.send(peer, Body::Announce(announcement.clone()));
         }
-        self.directory.hear(now, me, announcement);
+        self.directory.hear(now, self.config.me, announcement);
         self.directory.has_news = true;
         self.announce_at = now + ANNOUNCE_EVERY;
+    }
+
+    /// One for each log that this broker leads.
+    fn reports(&self, now: Moment) -> BTreeMap<LogId, LogReport> {
+        let mut reports = BTreeMap::new();
+        for host in self.hosting.hosts.values() {
+            if let Some(report) = host.report(now, &self.config) {
+                reports.insert(host.log(), report);
+            }
+        }
+        if let Some(term) = self.copy.leading {
+            let report = LogReport::of(now, self.config.me, term, &self.copy.replica);
+            reports.insert(LogId::Catalog, report);
+        }
+        reports
+    }
+
+    fn troubles(&self) -> Vec<String> {
+        let mut troubles = Vec::new();
+        if let Some(trouble) = self.copy.replica.trouble() {
+            troubles.push(format!("catalog: {trouble}"));
+        }
+        troubles.extend(self.hosting.troubles());
+        troubles.extend(self.alarms.iter().map(|(source, trouble)| format!("{source}: {trouble}")));
+        troubles
     }
 }

@@ -27,7 +27,8 @@ fn chain_from(
     leads: &BTreeMap<BrokerId, Vec<ShardId>>,
     giver: BrokerId,
 ) -> Option<Vec<Command>> {
-    let (mut reached, mut queue) = (BTreeSet::from([giver]), VecDeque::from([(giver, Vec::new())]));
+    let mut reached = BTreeSet::from([giver]);
+    let mut queue = VecDeque::from([(giver, Vec::new())]);
     while let Some((broker, chain)) = queue.pop_front() {
         if leads[&broker].len() + 1 < leads[&giver].len() {
             return Some(chain);

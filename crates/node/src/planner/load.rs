@@ -55,23 +55,34 @@ impl Balancer {
             return None;
         };
         let mean = loads.values().map(|load| load.rate).sum::<u64>() / loads.len().max(1) as u64;
-        let has_lasted = |since: &Moment| now - *since >= rules.balance_after;
-        let overloaded = loads.iter().filter_map(|(&broker, load)| {
-            let since = self.overloaded.get(&broker).copied();
-            let limit =
-                if since.as_ref().is_some_and(has_lasted) { STOP_BELOW } else { START_ABOVE };
-            let is_over = load.rate > rules.balance_above.max(mean * limit / 100);
-            is_over.then_some((broker, since.unwrap_or(now)))
-        });
-        self.overloaded = overloaded.collect();
+        self.note_overloads(now, &loads, mean, rules);
 
-        let lasting = self.overloaded.iter().filter(|(_, since)| has_lasted(since));
+        let lasting =
+            self.overloaded.iter().filter(|&(_, &since)| now - since >= rules.balance_after);
         let mut sources: Vec<_> = lasting.map(|(broker, _)| &loads[broker]).collect();
         sources.sort_by_key(|load| load.rate);
         let target = loads.values().min_by_key(|load| load.rate)?;
         let step = sources.iter().rev().find_map(|source| shed(view, source, target, mean))?;
         self.look_at = now + REST;
         Some(step)
+    }
+
+    fn note_overloads(
+        &mut self,
+        now: Moment,
+        loads: &BTreeMap<BrokerId, Load>,
+        mean: u64,
+        rules: &PlanRules,
+    ) {
+        let before = std::mem::take(&mut self.overloaded);
+        for (&broker, load) in loads {
+            let since = before.get(&broker).copied();
+            let is_shedding = since.is_some_and(|since| now - since >= rules.balance_after);
+            let limit = if is_shedding { STOP_BELOW } else { START_ABOVE };
+            if load.rate > rules.balance_above.max(mean * limit / 100) {
+                self.overloaded.insert(broker, since.unwrap_or(now));
+            }
+        }
     }
 }
 
@@ -80,8 +91,8 @@ fn loads(view: &View) -> Option<BTreeMap<BrokerId, Load<'_>>> {
     let mut loads = BTreeMap::<_, Load>::new();
     for (&shard, info) in view.catalog.shards() {
         let report = view.shard(shard).filter(|report| report.leader == Some(info.replicas[0]))?;
-        let (load, traffic) =
-            (loads.entry(info.replicas[0]).or_default(), report.traffic.as_ref()?);
+        let traffic = report.traffic.as_ref()?;
+        let load = loads.entry(info.replicas[0]).or_default();
         load.rate += traffic.rate;
         load.shards.push((shard, traffic));
     }
@@ -91,18 +102,25 @@ fn loads(view: &View) -> Option<BTreeMap<BrokerId, Load<'_>>> {
 /// Moves the busiest partitions that fit in the gap between the two brokers.
 fn shed(view: &View, source: &Load, target: &Load, mean: u64) -> Option<Command> {
     let &(to, _) = target.shards.iter().min_by_key(|(_, traffic)| traffic.rate)?;
-    let is_on = |shard| move |it: &&(PartitionId, u64)| view.catalog.shard_of(it.0) == Some(shard);
-    let busiest = source.shards.iter().flat_map(|(id, it)| it.busiest.iter().filter(is_on(*id)));
-    let mut candidates: Vec<_> = busiest.copied().collect();
+    let mut candidates = Vec::new();
+    for &(shard, traffic) in &source.shards {
+        // A report may still name a partition that has moved away since.
+        let is_still_there =
+            |&(id, _): &(PartitionId, u64)| view.catalog.shard_of(id) == Some(shard);
+        candidates.extend(traffic.busiest.iter().copied().filter(is_still_there));
+    }
     candidates.sort_by_key(|&(_, rate)| std::cmp::Reverse(rate));
 
-    let (mut left, mut right, mut partitions) = (source.rate, target.rate, Vec::new());
+    let (mut at_source, mut at_target) = (source.rate, target.rate);
+    let mut partitions = Vec::new();
     for (partition, rate) in candidates {
-        let is_worth_it = rate * SMALLEST_SHARE >= source.rate && left > mean;
+        let is_worth_it = rate * SMALLEST_SHARE >= source.rate && at_source > mean;
         // With a margin, or noise would make the way back look like a gain too.
-        let is_a_gain = right + rate + rate / 2 <= left && right + rate <= mean * START_ABOVE / 100;
-        if is_worth_it && is_a_gain && partitions.len() < weir_catalog::MAX_MOVES {
-            (left, right) = (left.saturating_sub(rate), right + rate);
+        let is_a_gain = at_target + rate + rate / 2 <= at_source;
+        let fits = at_target + rate <= mean * START_ABOVE / 100;
+        if is_worth_it && is_a_gain && fits && partitions.len() < weir_catalog::MAX_MOVES {
+            at_source = at_source.saturating_sub(rate);
+            at_target += rate;
             partitions.push(partition);
         }
     }

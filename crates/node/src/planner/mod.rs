@@ -74,8 +74,14 @@ struct Health {
 
 impl Planner {
     pub fn new(me: BrokerId, rules: PlanRules) -> Self {
-        let (readiness, balancer) = Default::default();
-        Self { me, rules, plan_at: Moment::START, leading_since: None, readiness, balancer }
+        Self {
+            me,
+            rules,
+            plan_at: Moment::START,
+            leading_since: None,
+            readiness: BTreeMap::new(),
+            balancer: Balancer::default(),
+        }
     }
 
     pub fn is_due(&self, now: Moment) -> bool {
@@ -110,17 +116,21 @@ impl Planner {
     }
 
     fn health(&mut self, now: Moment, view: &View) -> Health {
-        let (catalog, mut health) = (&view.catalog, Health::default());
+        let catalog = &view.catalog;
+        let mut health = Health::default();
         self.readiness.retain(|broker, _| catalog.brokers().contains_key(broker));
         for &broker in catalog.brokers().keys() {
             let is_ready = view.brokers.get(&broker).is_some_and(|report| report.ready);
-            let known = self.readiness.entry(broker).or_insert((is_ready, now));
-            if known.0 != is_ready {
-                *known = (is_ready, now);
+            let (was_ready, since) = self.readiness.entry(broker).or_insert((is_ready, now));
+            if *was_ready != is_ready {
+                *was_ready = is_ready;
+                *since = now;
             }
-            let age = now - known.1;
+            let age = now - *since;
             if is_ready {
-                health.fit.extend((!catalog.is_draining(broker)).then_some(broker));
+                if !catalog.is_draining(broker) {
+                    health.fit.insert(broker);
+                }
                 health.is_unsteady |= age < STEADY_AFTER;
             } else if age >= self.rules.repair_after {
                 health.gone.insert(broker);

@@ -72,12 +72,7 @@ impl<'a> Layout<'a> {
             if self.copies_under_way() >= REPAIRS_AT_ONCE && !self.is_copying(log) {
                 continue;
             }
-            // The log's own leader must miss the broker too: only our link to it may be broken.
-            let is_lost =
-                |it: &_| self.health.gone.contains(it) && !log.report.in_sync.contains(it);
-            let mut members = log.wanted.iter().copied();
-            let draining = || members.find(|&it| self.view.catalog.is_draining(it));
-            let out = log.wanted.iter().copied().find(is_lost).or_else(draining);
+            let out = self.must_leave(log);
             if out.is_some() && log.wanted.len() > log.size {
                 self.replace(at, out, None);
             } else if (out.is_some() || log.wanted.len() < log.size)
@@ -110,6 +105,16 @@ impl<'a> Layout<'a> {
         self.steps.is_empty() && self.copies_under_way() == 0
     }
 
+    /// One of the log's brokers that is gone, or else one that is draining.
+    fn must_leave(&self, log: &Log) -> Option<BrokerId> {
+        // The log's own leader must miss the broker too: only our link to it may be broken.
+        let is_lost =
+            |it: &BrokerId| self.health.gone.contains(it) && !log.report.in_sync.contains(it);
+        let is_draining = |it: &BrokerId| self.view.catalog.is_draining(*it);
+        let members = || log.wanted.iter().copied();
+        members().find(is_lost).or_else(|| members().find(is_draining))
+    }
+
     /// How much less crowded the racks get, and then how much more even the brokers.
     fn gain(&self, log: &Log, out: BrokerId, spare: BrokerId) -> Option<(usize, usize)> {
         let rack_mates = |of| self.rack_mates(log, Some(out), of);
@@ -139,7 +144,8 @@ impl<'a> Layout<'a> {
         self.held.get(&broker).copied().unwrap_or(0)
     }
 
-    /// Not if the newcomer is down, or a broker that died as one would hold up every other repair.
+    /// Whether a newcomer is fetching the log. One that is down does not count, or it would hold up
+    /// every other repair.
     fn is_copying(&self, log: &Log) -> bool {
         let LogReport { members, in_sync, .. } = log.report;
         let is_changing = !members.iter().eq(BTreeSet::from_iter(&log.wanted));
@@ -160,8 +166,12 @@ impl<'a> Layout<'a> {
             return self.steps.push(Command::ChooseVoters(log.wanted.iter().copied().collect()));
         };
         self.steps.push(Command::Place { shard, replicas: log.wanted.clone() });
-        out.into_iter().for_each(|out| *self.held.entry(out).or_default() -= 1);
-        spare.into_iter().for_each(|spare| *self.held.entry(spare).or_default() += 1);
+        if let Some(out) = out {
+            *self.held.entry(out).or_default() -= 1;
+        }
+        if let Some(spare) = spare {
+            *self.held.entry(spare).or_default() += 1;
+        }
     }
 
     /// The operator will switch a retired broker off, so every log must be heard to do without it.
@@ -171,13 +181,15 @@ impl<'a> Layout<'a> {
             LogId::Catalog => log.is_whole(),
             LogId::Shard(..) => !log.report.members.contains(broker),
         };
-        let is_drained = |broker: &&BrokerId| {
-            catalog.is_draining(**broker)
-                && !catalog.relies_on(**broker)
-                && self.logs.len() > catalog.shards().len()
-                && self.logs.iter().all(|log| does_without(log, broker))
-        };
-        let drained: Vec<_> = catalog.brokers().keys().filter(is_drained).collect();
-        self.steps.extend(drained.into_iter().map(|&broker| Command::Retire(broker)));
+        let every_log_has_a_leader = self.logs.len() > catalog.shards().len();
+        for &broker in catalog.brokers().keys() {
+            if catalog.is_draining(broker)
+                && !catalog.relies_on(broker)
+                && every_log_has_a_leader
+                && self.logs.iter().all(|log| does_without(log, &broker))
+            {
+                self.steps.push(Command::Retire(broker));
+            }
+        }
     }
 }
