@@ -19,7 +19,8 @@ pub enum Verdict {
     Appended(Appended, EpochShift),
     /// An earlier copy was appended, there.
     Duplicate(Appended),
-    /// It is out of order, and its producer's last five batches lie at this offset or after it.
+    /// It is out of order. The offset is that of its producer's fifth last batch, which tells the
+    /// leader whether the missing one may have gone to an earlier leader.
     Gap(Offset),
     Refused(Refusal),
 }
@@ -40,7 +41,7 @@ pub enum Records {
     Cold,
 }
 
-/// A reader that keeps up nearly always gets one.
+/// A reader that keeps up nearly always gets a single slice, which then needs no allocation.
 pub type Slices = SmallVec<[Bytes; 1]>;
 
 /// Invariant (I2): a write that is refused with anything but `FateUnknown` can never commit.

@@ -37,7 +37,7 @@ impl Departures {
     }
 
     #[inline]
-    pub fn is_frozen(&self, partition: PartitionId) -> bool {
+    pub(crate) fn is_frozen(&self, partition: PartitionId) -> bool {
         self.get(partition).is_some_and(|(_, stage)| stage != Departure::Open)
     }
 

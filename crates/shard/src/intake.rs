@@ -18,6 +18,10 @@ const ENTRY_BYTES: usize = 1 << 20;
 
 /// A log that is all sealed still holds a few small entries.
 const NEARLY_EMPTY: f64 = 0.03;
+/// Allowed for what an entry adds to its first batch: a tag, and the size of its table.
+const ENTRY_OVERHEAD: usize = 16;
+/// An entry of several batches takes at most this share of the room that is left.
+const SHARE_OF_ROOM: f64 = 1.0 / 16.0;
 
 /// A slowed producer may use up the room that is left at a rate that would take this long. The
 /// log then settles where that rate equals the rate of sealing.
@@ -58,6 +62,12 @@ struct Waiting<T> {
     batch: Batch,
     asker: T,
     since: Moment,
+}
+
+impl<T> Waiting<T> {
+    fn size(&self) -> usize {
+        self.batch.bytes().len()
+    }
 }
 
 /// One entry, and who asked for each of its batches.
@@ -102,17 +112,18 @@ impl<T> Intake<T> {
     /// Packs the oldest batches into one entry, as far as the log's room allows.
     pub fn pack(&mut self, now: Moment, fullness: f64, quota: u64) -> Option<Packed<T>> {
         let room = Room::Records.left(fullness) * quota as f64;
-        let (first, since) = self.queue.front().map(|w| (w.batch.bytes().len(), w.since))?;
-        if now < self.slowed_until || footprint(first + 16) as f64 > room {
+        let oldest = self.queue.front()?;
+        let (first_size, since) = (oldest.size(), oldest.since);
+        if now < self.slowed_until || footprint(first_size + ENTRY_OVERHEAD) as f64 > room {
             return None;
         }
-        let most = ENTRY_BYTES.min((room / 16.0) as usize).max(first);
+        let most = ENTRY_BYTES.min((room * SHARE_OF_ROOM) as usize).max(first_size);
         let mut packer = Packer::new(BATCHES, most.min(self.bytes));
-        let mut askers = Vec::with_capacity(self.queue.len().min(most / first));
+        let mut askers = Vec::with_capacity(self.queue.len().min(most / first_size));
         let mut size = 0;
-        while let Some(next) = self.queue.pop_front_if(|w| size + w.batch.bytes().len() <= most) {
+        while let Some(next) = self.queue.pop_front_if(|next| size + next.size() <= most) {
             packer.push(next.partition, &next.batch);
-            size += next.batch.bytes().len();
+            size += next.size();
             askers.push(next.asker);
         }
         self.bytes -= size;
@@ -126,9 +137,8 @@ impl<T> Intake<T> {
     /// Gives up on the oldest batch if no amount of sealing would make room for it.
     pub fn drop_too_large(&mut self, quota: u64) -> Option<T> {
         let most = Room::Records.left(NEARLY_EMPTY) * quota as f64;
-        let dropped =
-            self.queue.pop_front_if(|w| footprint(w.batch.bytes().len()) as f64 > most)?;
-        self.bytes -= dropped.batch.bytes().len();
+        let dropped = self.queue.pop_front_if(|oldest| footprint(oldest.size()) as f64 > most)?;
+        self.bytes -= dropped.size();
         Some(dropped.asker)
     }
 
@@ -136,7 +146,7 @@ impl<T> Intake<T> {
     pub fn expire(&mut self, now: Moment, patience: Duration) -> impl Iterator<Item = T> {
         std::iter::from_fn(move || {
             let expired = self.queue.pop_front_if(|waiting| now - waiting.since >= patience)?;
-            self.bytes -= expired.batch.bytes().len();
+            self.bytes -= expired.size();
             Some(expired.asker)
         })
     }

@@ -28,6 +28,7 @@ const PRODUCER_LIFETIME: Uptime = Uptime(24 * 60 * 60);
 pub(crate) const PRODUCERS_KEPT: usize = 100_000;
 /// A partition's producers move with it, through the catalog. This many are under 1 MB.
 const PRODUCERS_MOVED: usize = 8192;
+/// How many batches [`Ledger::warm_up`] takes at a time.
 pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -53,8 +54,9 @@ impl Ledger {
         ledger.count_producers();
         let at_cuts = ledger.records_at_cuts.iter().map(|&(_, records)| records);
         let counts = [ledger.records_sealed].into_iter().chain(at_cuts);
+        // The counts only rise, and must leave room to go on rising.
         let is_sound = counts.chain([ledger.records, u64::MAX / 2]).is_sorted();
-        (is_sound && ledger.groups.adds_up()).then_some(ledger).ok_or(Undecodable::Malformed)
+        if is_sound && ledger.groups.adds_up() { Ok(ledger) } else { Err(Undecodable::Malformed) }
     }
 
     pub fn bounds(&self, id: PartitionId) -> Option<Bounds> {
@@ -94,10 +96,11 @@ impl Ledger {
         if self.departures.is_frozen(id) {
             return Verdict::Refused(Refusal::NotLeader);
         }
-        let (start, base, count) = (partition.start, partition.open.end, batch.record_count());
         if !self.writable {
             return Verdict::Refused(Refusal::ReadOnly);
         }
+        let (start, base) = (partition.start, partition.open.end);
+        let count = batch.record_count();
         // A restore skips this many offsets. To hand out more would let it reuse some.
         if self.records - self.records_sealed + u64::from(count) > UNSEALED_OFFSET_LIMIT {
             return Verdict::Refused(Refusal::LogFull);
@@ -108,8 +111,10 @@ impl Ledger {
                 Admission::New => self.producer_count += partition.producers.len() - known,
                 Admission::Duplicate(base) => return Verdict::Duplicate(Appended { base, start }),
                 Admission::OutOfOrder => {
-                    let fifth_last = partition.producers.fifth_last(sequence.producer);
-                    return fifth_last.map_or(Verdict::Refused(Refusal::OutOfOrder), Verdict::Gap);
+                    return match partition.producers.fifth_last(sequence.producer) {
+                        Some(offset) => Verdict::Gap(offset),
+                        None => Verdict::Refused(Refusal::OutOfOrder),
+                    };
                 }
                 Admission::StaleSequence => return Verdict::Refused(Refusal::StaleSequence),
                 Admission::Forgotten => {
@@ -161,12 +166,14 @@ impl Ledger {
     }
 
     fn forget_old_producers(&mut self) {
-        let mut oldest = (Uptime(self.uptime.0.saturating_sub(PRODUCER_LIFETIME.0)), ProducerId(0));
+        let expired_before = Uptime(self.uptime.0.saturating_sub(PRODUCER_LIFETIME.0));
+        let mut oldest = (expired_before, ProducerId(0));
         if self.producer_count > PRODUCERS_KEPT {
             let mut ages: Vec<_> =
                 self.partitions.values().flat_map(|p| p.producers.ages()).collect();
             let excess = ages.len() - PRODUCERS_KEPT;
-            oldest = oldest.max(*ages.select_nth_unstable(excess).1);
+            let (_, &mut oldest_that_fits, _) = ages.select_nth_unstable(excess);
+            oldest = oldest.max(oldest_that_fits);
         }
         for partition in self.partitions.values_mut() {
             partition.producers.forget_before(oldest);
@@ -186,7 +193,8 @@ impl Ledger {
         self.adopted = brief.version;
         self.writable = brief.writable;
 
-        while let Some((_, records)) = self.records_at_cuts.pop_front_if(|c| c.0 <= brief.sealed) {
+        let is_sealed = |(cut, _): &mut (LogIndex, u64)| *cut <= brief.sealed;
+        while let Some((_, records)) = self.records_at_cuts.pop_front_if(is_sealed) {
             self.records_sealed = records;
         }
 
@@ -206,6 +214,7 @@ impl Ledger {
         for told in brief.partitions {
             let new = || Partition::new(&told, brief.passages.get(&told.id), self.uptime);
             let partition = self.partitions.entry(told.id).or_insert_with(new);
+            // A hole: a log that was lost may have used the offsets up to the floor.
             if told.floor > partition.open.end {
                 partition.open = Span::empty(told.floor);
                 partition.producers.forget_all();

@@ -3,6 +3,16 @@
 //! Every replica keeps a [`Shard`], which is a pure function of the committed entries (I1). The
 //! leader also keeps an [`Intake`] of batches that wait to be proposed, a [`Tail`] of records to
 //! serve, and a [`Sealer`] that sees each range into the bucket. None of them knows about Raft.
+//!
+//! A batch goes through `intake`, `packing`, `shard`, `ledger` and `tail`, in that order.
+//!
+//! | subject | modules |
+//! |---|---|
+//! | making an entry | `intake`, `packing`, `command` |
+//! | applying it, on every replica | `shard`, `ledger`, `partition`, `producers`, `departures` |
+//! | what a client is told | `answer` |
+//! | the leader's records in memory | `tail`, `contents`, `run`, `stock`, `read_back` |
+//! | the way to the bucket | `sealer` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

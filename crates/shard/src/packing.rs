@@ -63,9 +63,12 @@ impl<'a> Unpacker<'a> {
     #[inline]
     pub fn next(&mut self) -> Option<(PartitionId, Stripped<'a>)> {
         let mut number = || u32::try_from(varint::take(&mut self.table)?).ok();
-        let (partition, size) = (PartitionId::new(TopicId(number()?), number()?), number()?);
+        let topic = TopicId(number()?);
+        let partition = PartitionId::new(topic, number()?);
+        let size = number()? as usize;
         let header = Header::decode(self.last_time, &mut self.table)?;
         self.last_time = header.max_timestamp;
-        Some((partition, Stripped { header, records: self.records.split_off(..size as usize)? }))
+        let records = self.records.split_off(..size)?;
+        Some((partition, Stripped { header, records }))
     }
 }

@@ -81,9 +81,9 @@ impl Run {
     pub fn bytes_from(&self, offset: Offset, enough: usize) -> usize {
         let mut size = self.growing_from(offset).len();
         for chunk in self.full.iter().rev().take_while(|chunk| chunk.end > offset) {
+            let records = chunk.end.0 - chunk.base.0;
             let wanted = chunk.end.0 - chunk.base.max(offset).0;
-            size +=
-                (chunk.bytes.len() as u64 * wanted).div_ceil(chunk.end.0 - chunk.base.0) as usize;
+            size += (chunk.bytes.len() as u64 * wanted).div_ceil(records) as usize;
             if size >= enough {
                 break;
             }
@@ -97,7 +97,9 @@ impl Run {
         for chunk in self.full_from(offset) {
             let from = self.place_in(chunk, offset);
             let to = from + limit.take(&chunk.bytes[from..]);
-            slices.extend((to > from).then(|| chunk.bytes.slice(from..to)));
+            if to > from {
+                slices.push(chunk.bytes.slice(from..to));
+            }
             if to < chunk.bytes.len() {
                 return slices;
             }
@@ -133,9 +135,8 @@ impl Run {
     /// The highest timestamp at or after `from`.
     pub fn newest(&self, from: Offset) -> Timestamp {
         let in_batches = |bytes: &[u8]| batches(bytes).filter_map(|b| b.newest_from(from)).max();
-        let in_chunk = |chunk: &Chunk| match chunk.base < from {
-            true => in_batches(&chunk.bytes),
-            false => Some(chunk.max_timestamp),
+        let in_chunk = |chunk: &Chunk| {
+            if chunk.base < from { in_batches(&chunk.bytes) } else { Some(chunk.max_timestamp) }
         };
         let full = self.full_from(from).iter().filter_map(in_chunk).max();
         full.max(in_batches(self.growing_from(from))).unwrap_or(Timestamp::MIN)

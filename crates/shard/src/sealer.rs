@@ -47,12 +47,12 @@ pub struct Sealer {
     rules: SealRules,
     /// When the open range took its first record.
     dirty_since: Option<Moment>,
-    cut_proposed: bool,
     /// Likewise for each closed range, by its cut, as far as this leader knows.
     unsealed_since: BTreeMap<LogIndex, Moment>,
-    /// By the cut that ends the range.
+    cut_proposed: bool,
+    /// How far each range has come, by the cut that ends it.
     stages: BTreeMap<LogIndex, Stage>,
-    /// Of the newest range. Each earlier one has been hurried.
+    /// The pace of the newest range's upload. Each earlier one has been hurried.
     pace: Pace,
 }
 
@@ -70,8 +70,14 @@ pub enum SealStep<'a> {
 impl Sealer {
     pub fn new(now: Moment, rules: SealRules, shard: &Shard) -> Self {
         let unsealed_since = shard.unsealed().iter().map(|range| (range.to.index, now)).collect();
-        let (stages, pace) = (BTreeMap::new(), Pace::none());
-        Self { rules, dirty_since: None, cut_proposed: false, unsealed_since, stages, pace }
+        Self {
+            rules,
+            dirty_since: None,
+            unsealed_since,
+            cut_proposed: false,
+            stages: BTreeMap::new(),
+            pace: Pace::none(),
+        }
     }
 
     /// A cut, if one is due. The caller must propose it.

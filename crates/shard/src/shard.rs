@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use weir_catalog::Tenure;
+use weir_catalog::{Brief, Tenure};
 use weir_group::{GroupOutcome, Groups};
 use weir_log::{Entry, EntryKind, footprint};
 use weir_records::encoding::{self, Undecodable};
@@ -99,21 +99,12 @@ impl Shard {
                 self.append_all(Unpacker::new(body)?, &mut judged)?;
                 Applied::Nothing
             }
-            Decoded::NewLeader => {
-                // A new leader has no records in memory. Cutting here means that a range is either
-                // wholly in its memory or wholly on its disk.
-                match self.open.dirty {
-                    true => self.cut(entry.position, Duration::ZERO),
-                    false => Applied::Nothing,
-                }
-            }
+            // A new leader has no records in memory. Cutting here means that a range is either
+            // wholly in its memory or wholly on its disk.
+            Decoded::NewLeader if self.open.dirty => self.cut(entry.position, Duration::ZERO),
+            Decoded::NewLeader => Applied::Nothing,
             Decoded::Command(Command::Cut { age }) => self.cut(entry.position, age),
-            Decoded::Command(Command::Adopt(brief)) => {
-                let sealed = brief.sealed;
-                self.ledger.adopt(brief);
-                let next_sealed = || self.unsealed.pop_front_if(|range| range.to.index <= sealed);
-                std::iter::from_fn(next_sealed).last().map_or(Applied::Nothing, Applied::Sealed)
-            }
+            Decoded::Command(Command::Adopt(brief)) => self.adopt(brief),
             Decoded::Command(Command::Group(change)) => {
                 self.open.dirty = true;
                 Applied::Group(self.ledger.groups.apply(&change))
@@ -151,6 +142,16 @@ impl Shard {
             batches.clear();
         }
         Ok(())
+    }
+
+    fn adopt(&mut self, brief: Brief) -> Applied {
+        let sealed = brief.sealed;
+        self.ledger.adopt(brief);
+        let mut applied = Applied::Nothing;
+        while let Some(range) = self.unsealed.pop_front_if(|range| range.to.index <= sealed) {
+            applied = Applied::Sealed(range);
+        }
+        applied
     }
 
     fn cut(&mut self, to: Position, age: Duration) -> Applied {

@@ -9,7 +9,7 @@
 use bytes::BytesMut;
 
 const SLAB_BYTES: usize = 4 << 20;
-/// Enough for a quarter of a second at Quillmark's peak.
+/// Enough for a quarter of a second, when a leader's tail grows by 60 MB in each.
 const MOST_SPARE: usize = 4;
 const SMALLEST_PAGE: usize = 4096;
 
@@ -47,12 +47,14 @@ impl Stock {
         std::mem::replace(&mut self.carving, rest)
     }
 
-    /// True if a slab should be made now. A tail keeps about as much spare as it has `in_use`, so
+    /// True if a slab should be made now. The more a tail has `in_use`, the more it keeps spare, so
     /// a quiet one keeps none.
     pub fn order(&mut self, in_use: u64) -> bool {
+        // One slab for each quarter of a slab that is in use.
         let wanted = MOST_SPARE.min((in_use / (SLAB_BYTES as u64 / 4)) as usize);
         if in_use == 0 {
-            (self.carving, self.spare) = Default::default();
+            self.carving = BytesMut::new();
+            self.spare = Vec::new();
         }
         let orders = !self.has_ordered && self.spare.len() < wanted;
         self.has_ordered |= orders;
