@@ -54,6 +54,12 @@ pub struct Membership {
     pub learners: BTreeSet<BrokerId>,
 }
 
+impl Membership {
+    pub fn includes(&self, broker: BrokerId) -> bool {
+        self.voters.contains(&broker) || self.learners.contains(&broker)
+    }
+}
+
 /// Stands in for every entry up to and including `position`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {

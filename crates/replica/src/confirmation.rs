@@ -34,6 +34,7 @@ impl Confirmation {
         self.started
     }
 
+    /// If a round is wanted, starts one that ends when this new entry is applied.
     pub fn ride_on(&mut self, index: LogIndex) {
         if self.wanted.take().is_some() {
             self.started.0 += 1;
@@ -89,8 +90,9 @@ impl Replica {
         let Some(round) = self.confirmation.by_heartbeat else { return };
         let voters = &self.store().membership().voters;
         let followers = voters.iter().filter_map(|&voter| self.follower(voter));
-        let has_quorum =
-            followers.filter(|follower| follower.round >= round).count() >= voters.len() / 2;
+        let answered = followers.filter(|follower| follower.round >= round).count();
+        // The leader's own voice completes the majority.
+        let has_quorum = answered >= voters.len() / 2;
         let state = &mut self.confirmation;
         if has_quorum || state.confirmed >= round {
             state.confirmed = state.confirmed.max(round);

@@ -45,7 +45,8 @@ impl Copying {
     fn reach(&mut self, position: Position, now: Moment) {
         self.heard_at = now;
         if position.index >= self.reached.index {
-            (self.reached, self.ask_at) = (position, now);
+            self.reached = position;
+            self.ask_at = now;
         }
     }
 }
@@ -79,9 +80,12 @@ impl Replica {
     }
 
     pub(crate) fn on_copied_checkpoint(&mut self, nonce: Nonce, checkpoint: Checkpoint) {
-        let (now, advances) = (self.now, self.is_advanced_by(&checkpoint));
-        let Some(copying) = self.copying(nonce).filter(|_| advances) else { return };
-        (copying.reached, copying.ask_at, copying.heard_at) = (checkpoint.position, now, now);
+        if !self.is_advanced_by(&checkpoint) {
+            return;
+        }
+        let now = self.now;
+        let Some(copying) = self.copying(nonce) else { return };
+        *copying = Copying::new(copying.source, copying.target, checkpoint.position, now);
         self.take_checkpoint(checkpoint);
     }
 

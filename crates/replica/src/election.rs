@@ -140,7 +140,9 @@ impl Replica {
         if self.now >= self.election.greet_at && voters.contains(&self.config.me) {
             let is_stranger = |v: &BrokerId| *v != self.config.me && self.lives.of(*v).is_none();
             let strangers: Vec<_> = voters.iter().copied().filter(is_stranger).collect();
-            strangers.into_iter().for_each(|voter| self.greet(voter));
+            for voter in strangers {
+                self.greet(voter);
+            }
             self.election.greet_at = self.now + self.config.timing.heartbeat * 2;
         }
     }
@@ -231,16 +233,19 @@ impl Replica {
         let kind =
             if is_trial { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
         let mut canvass = message(kind, from, term);
-        (canvass.log_term, canvass.index) = (last.term.0, last.index.0);
+        canvass.log_term = last.term.0;
+        canvass.index = last.index.0;
         if ballot == Ballot::HandOver {
             canvass.context = raft::CAMPAIGN_TRANSFER.into();
         }
+        // The library has no clock. It ignores a candidate if it is told that no time has passed.
         self.raft.election_elapsed = if self.is_loyal() { 0 } else { self.raft.election_timeout() };
-        let (before, is_worthy) = (self.writes.vote, last >= self.store().last);
+        let vote_before = self.writes.vote;
+        let is_worthy = last >= self.store().last;
         self.step(canvass, Vec::new());
 
         let timing = self.config.timing;
-        if self.writes.vote != before && self.writes.vote.voted_for == Some(from) {
+        if self.writes.vote != vote_before && self.writes.vote.voted_for == Some(from) {
             self.election.wait(&timing, self.now);
         } else if is_trial && is_worthy && term > self.term() && from < self.config.me {
             // Of two that stand at once, one must give way.

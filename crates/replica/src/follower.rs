@@ -4,8 +4,8 @@
 //! those again.
 
 use raft::eraftpb::MessageType;
-use weir_log::{Checkpoint, Standing};
-use weir_records::{BrokerId, LogIndex, Term};
+use weir_log::{Checkpoint, Entry, Standing};
+use weir_records::{BrokerId, LogIndex, Position, Term};
 
 use crate::Replica;
 use crate::config::FOLLOWER_BACKLOG_BYTES;
@@ -38,33 +38,43 @@ impl Replica {
 
     pub(crate) fn on_append(&mut self, from: BrokerId, append: Append) {
         let Append { term, base, commit, stretch: Stretch { after, mut entries }, .. } = append;
-        let (store, committed) = (self.store(), self.store().committed());
-        // No leader sends these, and the library would panic on them.
-        if (after.index >= committed.index && after.term < committed.term && term >= self.term())
-            || (after.index > store.last.index && after.term == Term(0))
-        {
+        if self.is_impossible(term, after) {
             return;
         }
-        if term >= self.term() && store.holds(after) && !entries.is_empty() {
-            // A follower may have to lead, so it keeps room for that. And it does not fill up on
-            // entries that its leader has already dropped: the leader's checkpoint will free it.
-            let spare =
-                if store.base() < base { self.config.quota / 8 } else { store.space.reserve() / 2 };
-            let (held, fitting) = store.fit(&entries, spare);
-            self.is_full = fitting < entries.len();
-            entries.truncate(if self.writes.backlog < FOLLOWER_BACKLOG_BYTES {
-                fitting
-            } else {
-                held
-            });
+        if term >= self.term() && self.store().holds(after) && !entries.is_empty() {
+            self.drop_what_does_not_fit(&mut entries, base);
         }
         let mut append = message(MessageType::MsgAppend, from, term);
-        (append.log_term, append.index, append.commit) = (after.term.0, after.index.0, commit.0);
+        append.log_term = after.term.0;
+        append.index = after.index.0;
+        append.commit = commit.0;
         append.entries = entries.iter().map(|entry| stub(entry.position)).collect();
         self.step(append, entries);
         if self.follows(from, term) {
             self.heard_from_leader(from);
         }
+    }
+
+    /// No leader sends such an append, and the library would panic on it.
+    fn is_impossible(&self, term: Term, after: Position) -> bool {
+        let (store, committed) = (self.store(), self.store().committed());
+        let denies_a_commit =
+            term >= self.term() && after.index >= committed.index && after.term < committed.term;
+        let follows_no_term = after.index > store.last.index && after.term == Term(0);
+        denies_a_commit || follows_no_term
+    }
+
+    fn drop_what_does_not_fit(&mut self, entries: &mut Vec<Entry>, leaders_base: LogIndex) {
+        let store = self.store();
+        // A follower may have to lead, so it keeps room for that. And it does not fill up on
+        // entries that its leader has already dropped: the leader's checkpoint will free it.
+        let lags_in_truncating = store.base() < leaders_base;
+        let spare =
+            if lags_in_truncating { self.config.quota / 8 } else { store.space.reserve() / 2 };
+        let (held, fitting) = store.fit(entries, spare);
+        self.is_full = fitting < entries.len();
+        let is_swamped = self.writes.backlog >= FOLLOWER_BACKLOG_BYTES;
+        entries.truncate(if is_swamped { held } else { fitting });
     }
 
     /// Not left to the library, which refuses a checkpoint from before its receiver was a member,

@@ -29,7 +29,8 @@ pub(crate) struct Leadership {
     /// What was committed at the last heartbeat. A follower that holds this much is keeping up.
     pub recent_commit: LogIndex,
     /// The end of the log as of the last poll, and when it last grew.
-    grown: (LogIndex, Moment),
+    last_index: LogIndex,
+    grew_at: Moment,
     /// When to tell followers of a commit, unless an append has done so by then.
     tell_commit_at: Moment,
     successor: Option<Successor>,
@@ -66,8 +67,11 @@ impl Replica {
         if !self.takes_proposals() || bytes > self.store().space.room_for_proposals() {
             return Err(NotLeader);
         }
-        let followers = self.leadership.iter_mut().flat_map(|it| it.followers.values_mut());
-        followers.for_each(|follower| follower.window.log_grew(bytes));
+        if let Some(leadership) = &mut self.leadership {
+            for follower in leadership.followers.values_mut() {
+                follower.window.log_grew(bytes);
+            }
+        }
         let position = self.originate(kind, data);
         self.confirmation.ride_on(position.index);
         self.is_stirred = true;
@@ -114,7 +118,8 @@ impl Replica {
             followers: BTreeMap::new(),
             heartbeat_at: self.now,
             recent_commit: self.store().commit,
-            grown: (first, Moment::START),
+            last_index: first,
+            grew_at: Moment::START,
             tell_commit_at: self.now,
             successor: None,
             petitions: BTreeMap::new(),
@@ -122,7 +127,8 @@ impl Replica {
         self.enrol_followers();
         self.confirmation.begin_term(first);
         self.goal = self.goal.or(Some(first));
-        (self.is_dismissed, self.is_full) = (false, false);
+        self.is_dismissed = false;
+        self.is_full = false;
     }
 
     pub(crate) fn stop_leading(&mut self) {
@@ -198,8 +204,10 @@ impl Replica {
     fn hand_over_if_full(&mut self) {
         let scant = self.config.quota / 128;
         if self.store().space.room_for_proposals() < scant {
-            let rooms = self.heirs().filter_map(|v| Some((self.follower(v)?.room, v)));
-            if let Some((_, voter)) = rooms.max().filter(|(room, _)| *room > scant * 2) {
+            let rooms = self.heirs().filter_map(|voter| Some((self.follower(voter)?.room, voter)));
+            if let Some((room, voter)) = rooms.max()
+                && room > scant * 2
+            {
                 self.hand_over(Some(voter));
             }
         }
@@ -225,11 +233,12 @@ impl Replica {
         let install_again_at = now + self.config.timing.election_max;
         let keeps_up = self.keeps_up(from);
         let Some(follower) = self.follower_mut(from) else { return };
-        follower.heard_at = Some(now);
-        follower.kept_up_at = keeps_up.then_some(now).or(follower.kept_up_at);
+        follower.heard(now, keeps_up);
         follower.round = follower.round.max(alive.round);
-        (follower.quota, follower.room) = (alive.quota, alive.room);
-        (follower.may_vote, follower.disk_lag) = (alive.may_vote, alive.disk_lag);
+        follower.quota = alive.quota;
+        follower.room = alive.room;
+        follower.may_vote = alive.may_vote;
+        follower.disk_lag = alive.disk_lag;
         follower.is_leaving = alive.is_leaving;
         // The entry that would let a full follower truncate may be one that it has no room for.
         if alive.full_since.is_some_and(|theirs| theirs < base) && now >= follower.install_at {
@@ -245,10 +254,11 @@ impl Replica {
         let (now, lull) = (self.now, self.config.timing.round_trip());
         let (last, commit) = (self.store().last.index, self.store().commit);
         let Some(leadership) = &mut self.leadership else { return Moment::NEVER };
-        if last != leadership.grown.0 {
-            let is_busy = now - leadership.grown.1 < lull;
+        if last != leadership.last_index {
+            let is_busy = now - leadership.grew_at < lull;
             leadership.tell_commit_at = if is_busy { now + lull } else { now };
-            leadership.grown = (last, now);
+            leadership.last_index = last;
+            leadership.grew_at = now;
         }
         if now < leadership.tell_commit_at {
             return leadership.tell_commit_at;

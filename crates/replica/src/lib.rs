@@ -2,17 +2,20 @@
 //! clock or randomness here, so the same inputs always give the same outputs.
 //!
 //! raft-rs decides terms, votes, log matching and commitment, and sees only positions. The rest is
-//! here, one file each:
+//! here. Start with `replica`, whose `receive` and `poll` lead to all the others. An entry goes from
+//! `leader` through `writes` and `replication` to a `follower`, and comes out through `reads`.
 //!
-//! | | |
+//! | subject | modules |
 //! |---|---|
-//! | `replica`, `effect`, `config`, `trouble` | what the node sees |
-//! | `message`, `lives` | what peers see, and the fence between their lives |
-//! | `store`, `cache`, `space`, `writes`, `reads` | the log: its outline, its cache, its quota, its disk |
-//! | `library` | the border with raft-rs |
-//! | `election`, `follower`, `leader`, `replication` | the roles |
-//! | `confirmation`, `membership` | I4, and changing the members |
-//! | `rejoin`, `census`, `copy` | coming back (I12) |
+//! | what the node sees | `replica`, `effect`, `config`, `trouble` |
+//! | what peers see, and the fence between their lives | `message`, `lives` |
+//! | the log: its outline, its cache, its quota, its disk | `store`, `cache`, `space`, `writes`, `reads` |
+//! | the border with raft-rs, which the comments call "the library" | `library` |
+//! | the roles | `election`, `follower`, `leader` |
+//! | sending entries, and pacing a laggard | `replication`, `window` |
+//! | confirming a leader for a read (I4) | `confirmation` |
+//! | changing the members | `membership` |
+//! | coming back (I12) | `rejoin`, `census`, `copy` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

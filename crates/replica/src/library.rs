@@ -67,15 +67,13 @@ impl Storage for Store {
         _: impl Into<Option<u64>>,
         context: GetEntriesContext,
     ) -> raft::Result<Vec<pb::Entry>> {
-        match self.on_offer {
-            _ if !context.can_async() => Ok(Vec::new()),
-            Some(last) => (low..high.min(last.0 + 1))
-                .map(|index| {
-                    Ok(stub(Position { term: Term(self.term(index)?), index: LogIndex(index) }))
-                })
-                .collect(),
-            None => Err(StorageError::LogTemporarilyUnavailable.into()),
+        if !context.can_async() {
+            return Ok(Vec::new());
         }
+        let last = self.on_offer.ok_or(StorageError::LogTemporarilyUnavailable)?;
+        let stub_at =
+            |index| Ok(stub(Position { term: Term(self.term(index)?), index: LogIndex(index) }));
+        (low..high.min(last.0 + 1)).map(stub_at).collect()
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
@@ -171,27 +169,9 @@ impl Replica {
         self.enforce_membership();
     }
 
-    /// Makes the last membership in the log the library's. New voters come first, since it takes
-    /// one change at a time and refuses to be left without any.
+    /// Makes the last membership in the log the library's.
     pub(crate) fn enforce_membership(&mut self) {
-        let wanted = self.store().membership();
-        let present = self.raft.prs().conf();
-        let voters = wanted.voters.iter().map(|&voter| id_of(voter));
-        let learners = wanted.learners.difference(&wanted.voters).map(|&learner| id_of(learner));
-        let is_member = |b| wanted.voters.contains(&b) || wanted.learners.contains(&b);
-        let known = self.raft.prs().iter().map(|(&id, _)| id);
-        let changes: Vec<_> = (voters.filter(|&id| !present.voters().contains(id)))
-            .map(|id| (id, ConfChangeType::AddNode))
-            .chain(
-                (learners.filter(|id| !present.learners().contains(id)))
-                    .map(|id| (id, ConfChangeType::AddLearnerNode)),
-            )
-            .chain(
-                (known.filter(|&id| !broker_of(id).is_some_and(is_member)))
-                    .map(|id| (id, ConfChangeType::RemoveNode)),
-            )
-            .collect();
-        for (node_id, change_type) in changes {
+        for (node_id, change_type) in self.changes_of_membership() {
             let mut change = pb::ConfChangeV2::default();
             change.changes.push(pb::ConfChangeSingle {
                 node_id,
@@ -203,8 +183,32 @@ impl Replica {
         self.enrol_followers();
     }
 
+    /// New voters come first, since the library takes one change at a time and refuses to be left
+    /// without any.
+    fn changes_of_membership(&self) -> Vec<(u64, ConfChangeType)> {
+        let wanted = self.store().membership();
+        let present = self.raft.prs().conf();
+        let mut changes = Vec::new();
+        for id in wanted.voters.iter().copied().map(id_of) {
+            if !present.voters().contains(id) {
+                changes.push((id, ConfChangeType::AddNode));
+            }
+        }
+        for id in wanted.learners.difference(&wanted.voters).copied().map(id_of) {
+            if !present.learners().contains(&id) {
+                changes.push((id, ConfChangeType::AddLearnerNode));
+            }
+        }
+        for (&id, _) in self.raft.prs().iter() {
+            if !broker_of(id).is_some_and(|broker| wanted.includes(broker)) {
+                changes.push((id, ConfChangeType::RemoveNode));
+            }
+        }
+        changes
+    }
+
     /// Carries out what the library has decided: first the vote, then entries, then messages.
-    pub(crate) fn obey_library(&mut self, mut entries: Vec<Entry>) {
+    fn obey_library(&mut self, mut entries: Vec<Entry>) {
         let vote = Vote { term: self.term(), voted_for: broker_of(self.raft.vote) };
         if vote != self.writes.vote && !self.is_mute() {
             self.write(Change::Vote(vote));
@@ -215,9 +219,10 @@ impl Replica {
         }
         let unstable = self.raft.raft_log.unstable_entries();
         if let (Some(first), Some(last)) = (unstable.first(), unstable.last()) {
-            let (first, last) =
-                (first.index, Position { term: Term(last.term), index: LogIndex(last.index) });
+            let first = first.index;
+            let last = Position { term: Term(last.term), index: LogIndex(last.index) };
             self.raft.raft_log.stable_entries(last.index.0, last.term.0);
+            // It has just won, and the library has added the empty entry that opens a term.
             if is_leader && self.leadership.is_none() {
                 entries =
                     vec![Entry { position: last, kind: EntryKind::Command, data: Bytes::new() }];

@@ -42,12 +42,15 @@ impl Replica {
         }
         if next != *present && self.takes_proposals() {
             // The library would commit at once whatever the leader shares with the new voter.
-            ready.into_iter().for_each(|ready| self.start_over_with(ready));
+            if let Some(ready) = ready {
+                self.start_over_with(ready);
+            }
             // If this is refused, a later poll tries again.
             let _ = self.propose_as(EntryKind::Membership, encoding::encode(&next));
         }
     }
 
+    /// It leads, and has committed both an entry of its own term and the latest membership.
     fn is_settled(&self) -> bool {
         let store = self.store();
         store.pending_membership().is_none()
@@ -108,13 +111,18 @@ impl Replica {
         let is_new = self.leadership.as_ref().is_some_and(|l| !l.petitions.contains_key(&peer));
         if is_new && !self.store().membership().voters.contains(&peer) {
             let round = self.confirm();
-            self.leadership.as_mut().map(|leadership| leadership.petitions.insert(peer, round));
+            if let Some(leadership) = &mut self.leadership {
+                leadership.petitions.insert(peer, round);
+            }
         }
     }
 
     pub(crate) fn grant_releases(&mut self) {
-        let (confirmed, is_settled) = (self.confirmed(), self.is_settled());
-        let Some(leadership) = self.leadership.as_mut().filter(|_| is_settled) else { return };
+        if !self.is_settled() {
+            return;
+        }
+        let confirmed = self.confirmed();
+        let Some(leadership) = &mut self.leadership else { return };
         let due: Vec<_> =
             leadership.petitions.extract_if(.., |_, round| *round <= confirmed).collect();
         for (peer, _) in due {

@@ -52,7 +52,9 @@ impl Replica {
     /// The operator says that this mute replica's disk is current. It starts without the answers
     /// that are missing, but still takes a better log from a voter that does answer.
     pub fn vouch(&mut self) {
-        if let Some(rejoin) = self.rejoin.as_mut().filter(|_| self.raft.store().exists()) {
+        if self.store().exists()
+            && let Some(rejoin) = &mut self.rejoin
+        {
             rejoin.is_vouched = true;
             self.is_stirred = true;
         }
@@ -61,7 +63,8 @@ impl Replica {
     /// The log is meant to grow to this many more brokers. So a disk that says that this replica
     /// is the only voter is not believed until as many have been asked, and know no better.
     pub fn expect_peers(&mut self, peers: usize) {
-        (self.expected_peers, self.is_stirred) = (peers, true);
+        self.expected_peers = peers;
+        self.is_stirred = true;
     }
 
     /// The voters without whose answers this replica cannot rejoin, or whose votes a log that has
@@ -70,8 +73,7 @@ impl Replica {
         if !self.is_mute() && self.is_leaderless() {
             return self.store().membership().voters.iter().copied().collect();
         }
-        let asking = self.rejoin.as_ref().filter(|rejoin| rejoin.conditions.is_none());
-        asking.map_or(Vec::new(), |rejoin| rejoin.census.missing())
+        self.asking().map_or(Vec::new(), |rejoin| rejoin.census.missing())
     }
 
     /// Some entry on the disk is damaged. The replica disowns all of them, starts a new life as a
@@ -95,12 +97,15 @@ impl Replica {
         self.realign_library();
         self.write(Change::Doubt);
         self.begin_round();
-        self.rejoin.iter_mut().for_each(|rejoin| rejoin.has_damage = true);
+        if let Some(rejoin) = &mut self.rejoin {
+            rejoin.has_damage = true;
+        }
     }
 
     pub(crate) fn go_mute(&mut self, standing: Standing) {
         self.standing = standing;
-        (self.goal, self.probation) = (None, None);
+        self.goal = None;
+        self.probation = None;
         self.rejoin = Some(Rejoin { began: self.now, ..Rejoin::default() });
         self.begin_round();
     }
@@ -115,15 +120,18 @@ impl Replica {
         rejoin.census.record(self.config.me, own);
     }
 
+    /// The rejoin, while it is still asking and has not begun to copy.
+    fn asking(&self) -> Option<&Rejoin> {
+        self.rejoin.as_ref().filter(|rejoin| rejoin.conditions.is_none())
+    }
+
     fn testimony(&self) -> Testimony {
         Testimony::of(self.store(), self.term(), self.standing, self.dismissed_at)
     }
 
     /// Returns when to look again.
     pub(crate) fn run_rejoin(&mut self) -> Moment {
-        if self.rejoin.as_ref().is_some_and(|rejoin| rejoin.conditions.is_none()) {
-            self.weigh_answers();
-        }
+        self.weigh_answers();
         if self.run_copy() {
             self.finish_rejoin();
         }
@@ -136,9 +144,15 @@ impl Replica {
             let nonce = rejoin.nonce;
             // Those who have answered are asked again: one may have become a leader that can
             // release us, or have learned that a silent voter was removed.
-            self.whom_to_ask().into_iter().for_each(|peer| self.send(peer, Body::Ask(nonce)));
+            self.ask_all(nonce);
         }
         self.rejoin.as_ref().map_or(Moment::NEVER, |rejoin| rejoin.ask_at)
+    }
+
+    fn ask_all(&mut self, nonce: Nonce) {
+        for peer in self.whom_to_ask() {
+            self.send(peer, Body::Ask(nonce));
+        }
     }
 
     fn whom_to_ask(&self) -> BTreeSet<BrokerId> {
@@ -158,28 +172,24 @@ impl Replica {
         self.rejoin.as_ref().is_some_and(|rejoin| rejoin.census.answers() <= self.expected_peers)
     }
 
+    /// Ends the asking if the answers allow it, or begins the next round.
     fn weigh_answers(&mut self) {
-        let Some(rejoin) = &self.rejoin else { return };
-        let (census, me) = (&rejoin.census, self.config.me);
-        let voters = census.voters();
-        let has_waited = self.now - rejoin.began >= self.config.timing.election_min;
-        // A sole voter's disk may be a copy from before the log grew, which only others can tell.
-        let is_alone = voters.len() == 1 && voters.contains(&me);
-        let may_yet_hear =
-            || !has_waited && self.whom_to_ask().iter().any(|&peer| !census.has_answered(peer));
-        let is_hasty = is_alone && (may_yet_hear() || (self.lacks_peers() && !rejoin.is_vouched));
-        let is_excused = |voter| rejoin.is_vouched && has_waited && !rejoin.fenced.contains(voter);
-        let is_overdue =
-            rejoin.is_vouched && self.now - rejoin.began >= self.config.timing.election_min * 2;
-        if is_hasty || !(is_overdue || census.missing().iter().all(is_excused)) {
+        let Some(rejoin) = self.asking() else { return };
+        if self.may_wrongly_seem_alone(rejoin) || !self.has_all_answers(rejoin) {
             return;
         }
+        let (census, me) = (&rejoin.census, self.config.me);
         let Some((best, source)) = census.best_log() else { return };
-        let is_fenced =
-            |v: &BrokerId| *v == me || rejoin.fenced.contains(v) || !census.has_answered(*v);
-        if !voters.iter().all(is_fenced) {
+
+        // A voter's first answer only shows that it is fenced. It takes another round to count.
+        let is_first_answer = |voter: &BrokerId| {
+            *voter != me && census.has_answered(*voter) && !rejoin.fenced.contains(voter)
+        };
+        if census.voters().iter().any(is_first_answer) {
             self.begin_round();
-            self.rejoin.iter_mut().for_each(|rejoin| rejoin.began = self.now);
+            if let Some(rejoin) = &mut self.rejoin {
+                rejoin.began = self.now;
+            }
             return;
         }
         // A copy would bring it the entry that a leader withholds.
@@ -191,6 +201,29 @@ impl Replica {
         if (has_every_commit || rejoin.is_vouched) && best.index >= self.applied {
             self.be_admitted(census.highest_term(), None, source, best);
         }
+    }
+
+    /// A sole voter's disk may be a copy from before the log grew, which only others can tell.
+    fn may_wrongly_seem_alone(&self, rejoin: &Rejoin) -> bool {
+        let voters = rejoin.census.voters();
+        if voters.len() != 1 || !voters.contains(&self.config.me) {
+            return false;
+        }
+        let has_waited = self.now - rejoin.began >= self.config.timing.election_min;
+        let is_silent = |&peer: &BrokerId| !rejoin.census.has_answered(peer);
+        let may_yet_hear = !has_waited && self.whom_to_ask().iter().any(is_silent);
+        may_yet_hear || (self.lacks_peers() && !rejoin.is_vouched)
+    }
+
+    /// Only the operator's word excuses a voter: after one timeout if it has never answered, and
+    /// after two if it has.
+    fn has_all_answers(&self, rejoin: &Rejoin) -> bool {
+        let timeout = self.config.timing.election_min;
+        let is_excused = |voter: &BrokerId| {
+            let patience = if rejoin.fenced.contains(voter) { timeout * 2 } else { timeout };
+            rejoin.is_vouched && self.now - rejoin.began >= patience
+        };
+        rejoin.census.missing().iter().all(is_excused)
     }
 
     fn be_admitted(
@@ -256,7 +289,7 @@ impl Replica {
             let committed = Position { term: release.term, index: release.commit };
             self.dismissed_at = self.dismissed_at.max(committed);
         }
-        if self.rejoin.as_ref().is_some_and(|rejoin| rejoin.conditions.is_none()) {
+        if self.asking().is_some() {
             // Raft will bring the entries. It only needs some log to add them to.
             let store = self.store();
             let target = if store.exists() { store.last } else { release.checkpoint };
@@ -271,22 +304,22 @@ impl Replica {
     }
 
     pub(crate) fn overhear(&mut self, peer: BrokerId) {
-        if self.rejoin.as_mut().is_some_and(|rejoin| rejoin.overheard.insert(peer)) {
+        if let Some(rejoin) = &mut self.rejoin
+            && rejoin.overheard.insert(peer)
+        {
             self.ask_if_awaited(peer);
         }
     }
 
     pub(crate) fn ask_if_awaited(&mut self, peer: BrokerId) {
-        if let Some(rejoin) = self.rejoin.as_ref().filter(|rejoin| rejoin.conditions.is_none()) {
+        if let Some(rejoin) = self.asking() {
             self.send(peer, Body::Ask(rejoin.nonce));
         }
     }
 
     /// For a replica that hears from no leader and cannot stand.
     pub(crate) fn ask_whether_dismissed(&mut self) {
-        self.whom_to_ask()
-            .into_iter()
-            .for_each(|peer| self.send(peer, Body::Ask(Nonce::default())));
+        self.ask_all(Nonce::default());
     }
 
     pub(crate) fn rejoin_trouble(&self) -> Option<Trouble> {

@@ -50,11 +50,19 @@ impl Follower {
             window: Window::new(now),
         }
     }
+
+    pub fn heard(&mut self, now: Moment, keeps_up: bool) {
+        self.heard_at = Some(now);
+        if keeps_up {
+            self.kept_up_at = Some(now);
+        }
+    }
 }
 
 impl Replica {
     pub(crate) fn followers(&self) -> Vec<BrokerId> {
-        self.leadership.iter().flat_map(|leadership| leadership.followers.keys().copied()).collect()
+        let Some(leadership) = &self.leadership else { return Vec::new() };
+        leadership.followers.keys().copied().collect()
     }
 
     pub(crate) fn follower(&self, peer: BrokerId) -> Option<&Follower> {
@@ -83,17 +91,17 @@ impl Replica {
 
     /// How far every live follower has the log.
     pub(crate) fn replicated_everywhere(&self) -> LogIndex {
-        let followers = self.leadership.iter().flat_map(|leadership| leadership.followers.keys());
-        let live = followers.filter(|&&peer| self.is_live(peer));
-        live.map(|&peer| self.matched(peer)).min().unwrap_or(self.store().last.index)
+        let last = self.store().last.index;
+        let Some(leadership) = &self.leadership else { return last };
+        let live = leadership.followers.keys().filter(|&&peer| self.is_live(peer));
+        live.map(|&peer| self.matched(peer)).min().unwrap_or(last)
     }
 
     pub(crate) fn enrol_followers(&mut self) {
         let Some(leadership) = &mut self.leadership else { return };
         let members = self.raft.store().membership();
         let followers = &mut leadership.followers;
-        followers
-            .retain(|peer, _| members.voters.contains(peer) || members.learners.contains(peer));
+        followers.retain(|&peer, _| members.includes(peer));
         for &peer in members.voters.union(&members.learners).filter(|&&m| m != self.config.me) {
             followers.entry(peer).or_insert_with(|| Follower::new(self.now));
         }
@@ -114,7 +122,9 @@ impl Replica {
     /// Takes it that the peer holds nothing, until it says otherwise.
     pub(crate) fn start_over_with(&mut self, peer: BrokerId) {
         self.reset_progress(peer);
-        self.follower_mut(peer).into_iter().for_each(|follower| follower.window.write_off());
+        if let Some(follower) = self.follower_mut(peer) {
+            follower.window.write_off();
+        }
     }
 
     /// Sends every live follower as much as its window allows.
@@ -122,6 +132,7 @@ impl Replica {
         let last = self.store().last.index;
         for peer in self.followers() {
             while let Some(next) = self.next_to_send(peer).filter(|&next| next <= last) {
+                // Those entries are gone, so the library will send the checkpoint.
                 if next <= self.store().base() {
                     self.offer(peer, Vec::new());
                     break;
@@ -167,7 +178,9 @@ impl Replica {
             self.live_voters().partition(|&voter| self.follower(voter).is_some_and(is_prompt));
         if prompt.len() < self.store().membership().voters.len() / 2 {
             for voter in others {
-                self.follower_mut(voter).into_iter().for_each(|it| it.window.hurry());
+                if let Some(follower) = self.follower_mut(voter) {
+                    follower.window.hurry();
+                }
             }
         }
     }
@@ -189,8 +202,8 @@ impl Replica {
         let (now, timing) = (self.now, self.config.timing);
         match &mut body {
             Body::Append(Append { commit, stretch, is_late, .. }) => {
-                let (last, lane) =
-                    (stretch.last().index, self.lane_for(stretch.after.index.next()));
+                let last = stretch.last().index;
+                let lane = self.lane_for(stretch.after.index.next());
                 let Some(follower) = self.follower_mut(peer) else { return };
                 follower.told_commit = follower.told_commit.max(last.min(*commit));
                 if !stretch.entries.is_empty() {
@@ -234,8 +247,10 @@ impl Replica {
             return;
         }
         let mut mismatch = message(MessageType::MsgAppendResponse, from, term);
-        (mismatch.reject, mismatch.index) = (true, after.0);
-        (mismatch.log_term, mismatch.reject_hint) = (hint.term.0, hint.index.0);
+        mismatch.reject = true;
+        mismatch.index = after.0;
+        mismatch.log_term = hint.term.0;
+        mismatch.reject_hint = hint.index.0;
         let before = self.progress(from).map(|progress| (progress.state, progress.next_idx));
         self.step(mismatch, Vec::new());
         let has_gone_back = before != self.progress(from).map(|it| (it.state, it.next_idx));
@@ -257,8 +272,7 @@ impl Replica {
         // A delayed mismatch can send the library back over what has been acknowledged since.
         progress.next_idx = progress.next_idx.max(progress.matched + 1);
         let Some(follower) = self.follower_mut(peer) else { return };
-        follower.heard_at = Some(now);
-        follower.kept_up_at = keeps_up.then_some(now).or(follower.kept_up_at);
+        follower.heard(now, keeps_up);
         follower.window.land(now, matched);
     }
 
@@ -267,8 +281,10 @@ impl Replica {
     pub(crate) fn query_if_stuck(&mut self, peer: BrokerId) {
         let (now, patience) = (self.now, self.config.timing.heartbeat);
         let is_installing = self.state_of(peer) == Some(ProgressState::Snapshot);
-        let is_live = self.is_live(peer);
-        let Some(follower) = self.follower_mut(peer).filter(|_| is_live) else { return };
+        if !self.is_live(peer) {
+            return;
+        }
+        let Some(follower) = self.follower_mut(peer) else { return };
         if is_installing && now >= follower.install_at {
             return self.resend(peer);
         }

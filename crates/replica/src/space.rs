@@ -1,7 +1,9 @@
 //! How much of its quota a log uses (I11), with no row for each entry (I5).
 //!
-//! Invariant: `used` is never below the truth. A tally that is cut in two counts in full until
-//! the rest of it goes.
+//! A *tally* sums the footprints of a few consecutive entries.
+//!
+//! Invariant: `used` is never below the truth. A tally that is cut in two counts in full until the
+//! rest of it goes.
 
 use std::collections::VecDeque;
 
@@ -51,8 +53,8 @@ impl Space {
 
     /// The room there would be with the log cut after `index`.
     pub fn room_after(&self, index: LogIndex) -> u64 {
-        let freed: u64 =
-            self.tallies.iter().rev().take(self.wholly_after(index)).map(|s| s.1).sum();
+        let dropped = self.tallies.iter().rev().take(self.wholly_after(index));
+        let freed: u64 = dropped.map(|(_, bytes)| bytes).sum();
         self.limit.saturating_sub(self.used - freed)
     }
 
@@ -66,7 +68,10 @@ impl Space {
     pub fn push(&mut self, index: LogIndex, bytes: u64) {
         self.used += bytes;
         match self.tallies.back_mut() {
-            Some(last) if last.1 < self.quota / TALLIES => *last = (index, last.1 + bytes),
+            Some((last, sum)) if *sum < self.quota / TALLIES => {
+                *last = index;
+                *sum += bytes;
+            }
             _ => self.tallies.push_back((index, bytes)),
         }
     }

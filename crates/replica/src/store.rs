@@ -118,7 +118,8 @@ impl Store {
         let mut bytes = 0;
         let fitting = entries[held..].iter().take_while(|entry| {
             bytes += cost(entry);
-            bytes + if entry.data.is_empty() { 0 } else { spare } <= room
+            let left_free = if entry.data.is_empty() { 0 } else { spare };
+            bytes + left_free <= room
         });
         (held, held + fitting.count())
     }
@@ -128,7 +129,9 @@ impl Store {
             self.term_starts.push(entry.position);
         }
         self.last = entry.position;
-        self.memberships.extend(membership_in(&entry).map(|new| (self.last.index, new)));
+        if let Some(membership) = membership_in(&entry) {
+            self.memberships.push((self.last.index, membership));
+        }
         self.space.push(self.last.index, cost(&entry));
         self.cache.push(entry);
     }
@@ -163,5 +166,8 @@ impl Store {
 }
 
 pub(crate) fn membership_in(entry: &Entry) -> Option<Membership> {
-    (entry.kind == EntryKind::Membership).then(|| encoding::decode(&entry.data).ok())?
+    match entry.kind {
+        EntryKind::Membership => encoding::decode(&entry.data).ok(),
+        EntryKind::Command => None,
+    }
 }

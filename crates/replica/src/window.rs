@@ -36,8 +36,14 @@ pub(crate) struct Window {
 
 impl Window {
     pub fn new(now: Moment) -> Self {
-        let (appends, bytes, allowance) = Default::default();
-        Self { appends, bytes, allowance, lane: Lane::Data, owing_since: now, is_queried: false }
+        Self {
+            appends: VecDeque::new(),
+            bytes: 0,
+            lane: Lane::Data,
+            allowance: 0,
+            owing_since: now,
+            is_queried: false,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -71,15 +77,19 @@ impl Window {
         self.allowance = most.min(self.allowance + bytes);
     }
 
+    /// An append has been sent.
     pub fn book(&mut self, now: Moment, lane: Lane, last: LogIndex, bytes: u64) {
         if self.is_empty() {
-            (self.lane, self.owing_since, self.is_queried) = (lane, now, false);
+            self.lane = lane;
+            self.owing_since = now;
+            self.is_queried = false;
         }
         self.appends.push_back((last, bytes));
         self.bytes += bytes;
         self.allowance = self.allowance.saturating_sub(bytes);
     }
 
+    /// The follower has acknowledged this far.
     pub fn land(&mut self, now: Moment, through: LogIndex) {
         while let Some((_, bytes)) = self.appends.pop_front_if(|(last, _)| *last <= through) {
             self.bytes -= bytes;
@@ -89,7 +99,10 @@ impl Window {
 
     /// The entry to ask about, if the follower has acknowledged nothing for so long.
     pub fn query(&mut self, now: Moment, patience: Duration) -> Option<LogIndex> {
-        let furthest = self.furthest().filter(|_| now - self.owing_since >= patience)?;
+        if now - self.owing_since < patience {
+            return None;
+        }
+        let furthest = self.furthest()?;
         self.is_queried = true;
         Some(furthest)
     }

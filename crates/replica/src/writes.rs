@@ -16,7 +16,7 @@ use crate::{Effect, Replica, WriteId};
 
 /// Behind a stalled disk, further messages are dropped. Peers ask again.
 const MAX_HELD: usize = 8192;
-/// Or one slow write would be held against the replica of an idle log for ever.
+/// Without a limit, one slow write would be held against the replica of an idle log for ever.
 const LAG_IS_REMEMBERED_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -33,9 +33,17 @@ pub(crate) struct Writes {
     pub vote: Vote,
     /// The latest write without which this replica may say nothing.
     gate: WriteId,
-    held: Vec<(WriteId, BrokerId, Message)>,
+    held: Vec<Held>,
+    /// The last commit index that was written as a hint, and when a hint was last due.
     hinted: LogIndex,
     hinted_at: Moment,
+}
+
+/// A message that waits for a write to be durable.
+struct Held {
+    awaited: WriteId,
+    to: BrokerId,
+    message: Message,
 }
 
 struct Pending {
@@ -59,7 +67,7 @@ impl Writes {
     /// How long a write takes these days.
     pub fn lag(&self, now: Moment) -> Duration {
         let is_recent = now - self.last_ended < LAG_IS_REMEMBERED_FOR;
-        self.delay(now).max(self.last_took * u32::from(is_recent))
+        if is_recent { self.delay(now).max(self.last_took) } else { self.delay(now) }
     }
 
     pub fn is_vote_durable(&self) -> bool {
@@ -87,12 +95,15 @@ impl Replica {
             writes.durable = write.id;
             writes.backlog -= write.bytes;
             writes.persisted = write.reaches;
-            (writes.last_took, writes.last_ended) = (now - write.since, now);
+            writes.last_took = now - write.since;
+            writes.last_ended = now;
             if write.id == writes.gate {
                 self.election.allow_for_slow_disks(&self.config.timing, now, writes.last_took);
             }
         }
-        for (_, to, message) in writes.held.extract_if(.., |held| held.0 <= writes.durable) {
+        let durable = writes.durable;
+        for Held { to, message, .. } in writes.held.extract_if(.., |held| held.awaited <= durable) {
+            // One write often covers several appends, and the last acknowledgement says it all.
             if let Some(Effect::Send(earlier_to, earlier)) = self.effects.last()
                 && *earlier_to == to
                 && supersedes(&message.body, &earlier.body)
@@ -114,6 +125,7 @@ impl Replica {
         }
     }
 
+    /// Sends the message now, or once the writes that it speaks for are durable.
     pub(crate) fn send(&mut self, to: BrokerId, body: Body) {
         let Some(life) = self.lives.of(to) else { return self.greet(to) };
         let awaited = match body {
@@ -125,7 +137,7 @@ impl Replica {
         if awaited <= self.writes.durable {
             self.effects.push(Effect::Send(to, message));
         } else if self.writes.held.len() < MAX_HELD {
-            self.writes.held.push((awaited, to, message));
+            self.writes.held.push(Held { awaited, to, message });
         }
     }
 
@@ -136,7 +148,10 @@ impl Replica {
         let mut bytes = 0;
         match &change {
             Change::Append(entries) => bytes = entries.iter().map(cost).sum(),
-            Change::Vote(vote) => (writes.vote, writes.gate) = (*vote, id),
+            Change::Vote(vote) => {
+                writes.vote = *vote;
+                writes.gate = id;
+            }
             Change::Prove | Change::Doubt => writes.gate = id,
             _ => {}
         }
