@@ -11,6 +11,7 @@ use crate::frame::StreamId;
 use crate::manifest::Stretch;
 use crate::{Checkpoint, Entry, EntryKind, entry};
 
+/// A checkpoint that has not all been written yet.
 pub struct PendingCheckpoint {
     pub log: LogId,
     pub position: Position,
@@ -43,8 +44,9 @@ impl PendingCheckpoint {
         if part.len() > most {
             self.parts.push_front(part.split_off(most));
         }
+        let offset = self.offset;
         self.offset += part.len() as u64;
-        (self.offset - part.len() as u64, part)
+        (offset, part)
     }
 }
 

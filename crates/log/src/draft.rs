@@ -47,8 +47,15 @@ impl Draft {
             }
             _ => {
                 self.pad_to(ALIGNMENT);
-                let (at, write, len) = (self.len, WriteNumber::default(), bytes.len() as u32);
-                self.frames.push(Frame { at, write, stream, offset, len });
+                // It gets its write's number when the draft is closed.
+                let write = WriteNumber::default();
+                self.frames.push(Frame {
+                    at: self.len,
+                    write,
+                    stream,
+                    offset,
+                    len: bytes.len() as u32,
+                });
                 self.len += HEADER;
             }
         }
@@ -69,7 +76,8 @@ impl Draft {
         self.push(StreamId::MANIFEST, (at + manifest.len()) as u64, &[0; CHECKSUM]);
         for frame in &mut self.frames {
             let place = frame.at..frame.at + HEADER;
-            (frame.at, frame.write) = (frame.at + at, write);
+            frame.at += at;
+            frame.write = write;
             self.memory[place].copy_from_slice(&framing.header(frame));
         }
         let (covered, rest) = self.memory[..self.len].split_at_mut(self.len - CHECKSUM);

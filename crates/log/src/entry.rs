@@ -9,7 +9,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use weir_records::{LogIndex, Position, Term, crc32c};
 
 use crate::frame::StreamId;
-use crate::{Entry, EntryKind, ReadError};
+use crate::{Entry, EntryKind, ReadError, envelope};
 
 pub const HEADER: usize = 21;
 
@@ -38,10 +38,7 @@ impl Header {
         out.put_u32_le(self.data_checksum);
         out.put_u64_le(stream.bits());
         out.put_u64_le(index.0);
-        let mut header = [0; HEADER];
-        header[..HEADER - 4].copy_from_slice(&covered[..HEADER - 4]);
-        header[HEADER - 4..].copy_from_slice(&crc32c(&covered).to_le_bytes());
-        header
+        envelope::checked_header(&covered)
     }
 
     fn decode(bytes: &[u8], stream: StreamId, index: LogIndex) -> Option<Self> {

@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
-use weir_records::crc32c;
+
+use crate::envelope;
 
 pub const HEADER: usize = 40;
 pub const ALIGNMENT: usize = 8;
@@ -32,7 +33,8 @@ impl SegmentId {
     }
 }
 
-/// Never used twice on one disk. Zero stands for the manifest.
+/// Which start of the log made the stream, and how many that start had made by then. So it is never
+/// used twice on one disk. Zero stands for the manifest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StreamId {
     pub start: u32,
@@ -104,10 +106,7 @@ impl Framing {
         out.put_u64_le(self.secret);
         out.put_u16_le(self.segment.0);
         out.put_u64_le(frame.at as u64);
-        let mut header = [0; HEADER];
-        header[..HEADER - 4].copy_from_slice(&covered[..HEADER - 4]);
-        header[HEADER - 4..].copy_from_slice(&crc32c(&covered).to_le_bytes());
-        header
+        envelope::checked_header(&covered)
     }
 
     /// The frame whose header opens `bytes`, which were read from `at`.

@@ -45,8 +45,10 @@ impl Identity {
                 Self { broker: config.broker, segment_size, secret: config.life.0 }
             }
         };
-        for (name, _) in FILES.into_iter().zip(copies).filter(|(_, copy)| *copy != Some(identity)) {
-            identity.write(disk, name)?;
+        for (name, copy) in FILES.into_iter().zip(copies) {
+            if copy != Some(identity) {
+                identity.write(disk, name)?;
+            }
         }
         Ok(identity)
     }

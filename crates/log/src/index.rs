@@ -15,7 +15,7 @@ use crate::entry::Landmark;
 use crate::frame::{Frame, SegmentId, StreamId};
 use crate::manifest::Head;
 
-/// At about 55 bytes each. Beyond this many, a stream gets about one for each MiB of the log.
+/// A piece takes about 55 bytes. Beyond this many, a stream gets about one for each MiB of the log.
 const MANY_PIECES: usize = 750_000;
 /// Reading over a gap this small is cheaper than a second read.
 const SMALL_GAP: u32 = 8 << 10;
@@ -71,6 +71,7 @@ impl Piece {
         Some((start, Self { skipped: self.skipped + (start - offset) as u32, len, ..self }))
     }
 
+    /// Grows to cover the piece that follows it in the stream, if that lies close enough on disk.
     fn absorb(&mut self, next: Self, crowded: bool) -> bool {
         let Some(gap) = next.at.checked_sub(self.at + self.span) else { return false };
         let span = self.span + gap + next.span;
@@ -216,11 +217,17 @@ impl Index {
         }
     }
 
-    /// The last landmark at or before an entry, and the first one after it.
-    pub fn landmarks_around(&self, id: StreamId, index: LogIndex) -> [Option<Landmark>; 2] {
-        let Some(Stream { landmarks, .. }) = self.streams.get(&id) else { return [None; 2] };
+    /// The last landmark at or before an entry.
+    pub fn landmark_before(&self, id: StreamId, index: LogIndex) -> Option<Landmark> {
+        let landmarks = &self.streams.get(&id)?.landmarks;
         let after = landmarks.partition_point(|landmark| landmark.index <= index);
-        [after.checked_sub(1), Some(after)].map(|place| landmarks.get(place?).copied())
+        landmarks.get(after.checked_sub(1)?).copied()
+    }
+
+    /// The first landmark after an entry.
+    pub fn landmark_after(&self, id: StreamId, index: LogIndex) -> Option<Landmark> {
+        let landmarks = &self.streams.get(&id)?.landmarks;
+        landmarks.get(landmarks.partition_point(|landmark| landmark.index <= index)).copied()
     }
 }
 

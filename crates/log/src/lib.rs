@@ -9,6 +9,18 @@
 //!
 //! Recovery replays nothing. The newest whole write says what there should be; a replica that then
 //! misses some of it is damaged, and no other is.
+//!
+//! Start with `change` and `log`. An append then goes through `entry`, `writer` and `draft`.
+//!
+//! | subject | modules |
+//! |---|---|
+//! | what a replica asks for | `change`, `log`, `error` |
+//! | how it lies on disk | `entry`, `checkpoint`, `frame`, `manifest`, `identity`, `envelope` |
+//! | writing | `writer`, `draft`, `mark` |
+//! | reading | `reader`, `index` |
+//! | keeping room | `space`, `relocation` |
+//! | starting | `recovery`, `scan`, `survey` |
+//! | the disk, real or simulated | `disk`, `file_disk`, `memory_disk` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

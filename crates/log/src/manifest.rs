@@ -38,23 +38,23 @@ pub struct WriteName {
     pub checksum: u32,
 }
 
-/// One replica.
+/// What the manifest says of one replica.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Head {
     pub vote: Vote,
     pub commit: LogIndex,
     /// It has had a `Prove`, and since then neither a `Doubt` nor damage.
     pub whole: bool,
-    /// It belongs in the mark. That is not for the disk to say.
+    /// The mark vouches for it. A disk cannot say that of itself, so this is not stored.
     #[serde(skip)]
     pub proven: bool,
-    /// Of the checkpoint.
+    /// The position of the checkpoint.
     pub base: Position,
     /// A replica may vote before it has a log. It is then not recovered.
     pub checkpoint: Option<Stretch>,
     /// The entries, in order and with no gap. Each start and each overwrite begins a new stretch.
     pub stretches: Vec<Stretch>,
-    /// Of the entry appended last. It serves only to compare the head with its mark.
+    /// The position of the entry appended last. It serves only to compare the head with its mark.
     pub newest: Position,
     /// It outlasts a `Reset`, since the log that is copied next may begin before it.
     pub dismissed_at: Position,

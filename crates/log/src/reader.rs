@@ -10,7 +10,7 @@ use crate::disk::{self, LARGEST_READ};
 use crate::entry::{Landmark, Parser};
 use crate::frame::{self, Framing, SegmentId, StreamId};
 use crate::identity::Identity;
-use crate::index::{Index, Piece};
+use crate::index::{Index, Piece, Segment};
 use crate::manifest::Stretch;
 use crate::{DiskFile, Entry, ReadError, footprint, space};
 
@@ -73,8 +73,8 @@ impl LogReader {
             index.heads.get(&log).filter(|head| head.base.index < from && from <= through)?;
         let stretch = head.stretches.iter().find(|stretch| stretch.last >= from)?;
         let (stream, last) = (stretch.stream, through.min(stretch.last));
-        let start = index.landmarks_around(stream, from)[0].unwrap_or(stretch.start());
-        let beyond = index.landmarks_around(stream, last)[1];
+        let start = index.landmark_before(stream, from).unwrap_or(stretch.start());
+        let beyond = index.landmark_after(stream, last);
         let end = beyond.map_or(stretch.offsets.end, |landmark| landmark.offset);
         Some(Route { stream, start, last, end })
     }
@@ -102,7 +102,10 @@ impl LogReader {
 
     /// The offset of an entry in its stretch. If damage hides it: an offset not far beyond.
     pub(crate) fn offset_of(&self, stretch: &Stretch, entry: LogIndex) -> u64 {
-        let [before, after] = self.index().landmarks_around(stretch.stream, entry);
+        let index = self.index();
+        let before = index.landmark_before(stretch.stream, entry);
+        let after = index.landmark_after(stretch.stream, entry);
+        drop(index);
         let bound = after.map_or(u64::MAX, |after| after.offset).min(stretch.offsets.end);
         let before_entry = LogIndex(entry.0 - 1);
         let mut parser =
@@ -140,15 +143,15 @@ impl LogReader {
     ) -> io::Result<Option<Bytes>> {
         loop {
             let index = self.index();
-            let Some((_, piece)) = index.pieces(id, from..u64::MAX).next().filter(|p| p.0 == from)
+            let piece = match index.pieces(id, from..u64::MAX).next() {
+                Some((offset, piece)) if offset == from => piece,
+                _ => return Ok(None),
+            };
+            let Some(Segment { file: Some(file), reuses, .. }) = index.segment(piece.segment)
             else {
                 return Ok(None);
             };
-            let Some((Some(file), reuses)) =
-                index.segment(piece.segment).map(|segment| (segment.file.clone(), segment.reuses))
-            else {
-                return Ok(None);
-            };
+            let (file, reuses) = (file.clone(), *reuses);
             drop(index);
             let bytes = if piece.several_frames {
                 self.gather(&*file, id, from, piece)?
@@ -157,6 +160,7 @@ impl LogReader {
                 let len = wanted.clamp(1, LARGEST_READ).min(piece.len as usize);
                 disk::read(&*file, self.block, at..at + len)?
             };
+            // If the segment was written over during the read, look the bytes up again.
             if self.index().segment(piece.segment).is_some_and(|now| now.reuses == reuses) {
                 return Ok(Some(bytes));
             }
@@ -178,9 +182,10 @@ impl LogReader {
             let start = frame.offset.max(from);
             let end = frame.offsets().end.min(from + u64::from(piece.len));
             if frame.stream == id && start < end {
-                let (at, len) = (frame.payload().start - base, (end - start) as usize);
-                gathered[(start - from) as usize..][..len]
-                    .copy_from_slice(&span[at + (start - frame.offset) as usize..][..len]);
+                let payload = &span[frame.payload().start - base..];
+                let len = (end - start) as usize;
+                let wanted = &payload[(start - frame.offset) as usize..][..len];
+                gathered[(start - from) as usize..][..len].copy_from_slice(wanted);
             }
         }
         Ok(gathered.into())

@@ -38,12 +38,11 @@ pub fn recover(
     };
 
     match Mark::load(disk, config.broker).map_err(unreadable)? {
+        // The disk is level with the mark, or one write ahead of it: the process merely ended.
         Some(mark) if [newest.name, newest.manifest.previous].contains(&mark.write) => {
-            newest
-                .manifest
-                .heads
-                .iter_mut()
-                .for_each(|(&log, head)| head.proven = mark.proves(log));
+            for (&log, head) in &mut newest.manifest.heads {
+                head.proven = mark.proves(log);
+            }
             // Or one more crash could leave the disk two writes ahead of the mark.
             Mark::of(newest.name, &newest.manifest).store(disk, config.broker)?;
         }
@@ -63,14 +62,17 @@ pub fn recover(
     let mut surveys = survey(&reader, &written, &newest).map_err(unreadable)?;
     let mut recovered = BTreeMap::new();
     newest.manifest.heads.retain(|&log, head| {
-        let found = keep_what_is_intact(&reader, log, head, &mut surveys);
-        found.map(|found| recovered.insert(log, found)).is_some()
+        let Some(found) = keep_what_is_intact(&reader, log, head, &mut surveys) else {
+            return false;
+        };
+        recovered.insert(log, found);
+        true
     });
     let manifest = Manifest { life: config.life, previous: newest.name, ..newest.manifest };
     Ok((reader, Resume { manifest, number, end: Some((newest.segment, newest.end)) }, recovered))
 }
 
-/// Returns those that are not short.
+/// Gives the index a place for every segment up to the last. Returns those that have their full size.
 fn open_segments(
     disk: &dyn Disk,
     broker: BrokerId,
@@ -81,17 +83,20 @@ fn open_segments(
     let present: BTreeSet<_> =
         names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
     let mut full_size = BTreeSet::new();
-    for id in present.last().into_iter().flat_map(|last| 0..=last.0).map(SegmentId) {
+    let Some(&last) = present.last() else { return Ok(full_size) };
+    for id in (0..=last.0).map(SegmentId) {
         let file = present.contains(&id).then(|| disk.open(&id.file_name()));
         let file = file.transpose().map_err(failed)?;
         if let Some(file) = &file {
             // The last process may have died with a write in the page cache only.
             file.sync().map_err(|source| mark::sync_failed(disk, broker, source))?;
-            match file.size().map_err(failed)? {
-                // It was being made. Mending it would need space that the disk may not have.
-                0 if present.last() == Some(&id) => break,
-                size if size >= reader.segment_size() as u64 => drop(full_size.insert(id)),
-                _ => {}
+            let size = file.size().map_err(failed)?;
+            // It was being made. Mending it would need space that the disk may not have.
+            if size == 0 && id == last {
+                break;
+            }
+            if size >= reader.segment_size() as u64 {
+                full_size.insert(id);
             }
         }
         reader.index().add_segment(file);
@@ -169,14 +174,16 @@ fn keep_what_is_intact(
     let (mut term_starts, mut membership_entries, mut footprints) = (vec![], vec![], vec![]);
     let mut intact = true;
     head.stretches.retain_mut(|stretch| {
+        // Nothing after the first damage is kept, since a log has no gaps.
         let survey = surveys.remove(&stretch.stream).filter(|_| intact);
         intact = survey.as_ref().is_some_and(Survey::is_intact);
-        let Some(((position, end), survey)) = survey.and_then(|found| Some((found.last?, found)))
-        else {
+        let Some(survey @ Survey { last: Some((position, end)), .. }) = survey else {
             reader.index().keep_only(stretch.stream, 0..0);
             return false;
         };
-        (last, stretch.last, stretch.offsets.end) = (position, position.index, end);
+        last = position;
+        stretch.last = position.index;
+        stretch.offsets.end = end;
         reader.index().keep_only(stretch.stream, stretch.offsets.clone());
         term_starts.extend(survey.term_starts);
         membership_entries.extend(survey.entries);

@@ -31,6 +31,7 @@ pub struct Relocation {
     under_way: Option<Evacuation>,
 }
 
+/// The emptying of one segment.
 struct Evacuation {
     segment: SegmentId,
     reuses: u64,
@@ -77,40 +78,33 @@ impl Relocation {
     pub fn step(&mut self, writer: &mut Writer) -> Result<bool, LogError> {
         let (size, free) = (writer.reader.segment_size(), writer.free_bytes());
         if self.under_way.is_none() {
-            self.under_way = if let Some(excess) = writer.excess_segment()
+            if let Some(excess) = writer.excess_segment()
                 && free >= SWEEP_BELOW * size
             {
                 if writer.is_in_line(excess) {
-                    return writer.write_filler(STEP_BYTES.min(size / 4)).map(|()| true);
-                } else if writer.shrink()? {
+                    writer.write_filler(STEP_BYTES.min(size / 4))?;
                     return Ok(true);
                 }
-                writer.reader.index().segment(excess).map(|segment| Evacuation::of(excess, segment))
+                if writer.shrink()? {
+                    return Ok(true);
+                }
+                let index = writer.reader.index();
+                self.under_way = index.segment(excess).map(|it| Evacuation::of(excess, it));
             } else if free + writer.unmade_bytes() < SHORT_BELOW * size {
-                Evacuation::sparsest(writer, size / 4 * 3)
+                self.under_way = Evacuation::sparsest(writer, size / 4 * 3);
             } else if free < SWEEP_BELOW * size {
-                Evacuation::sparsest(writer, size / 32)
-            } else {
-                None
-            };
+                self.under_way = Evacuation::sparsest(writer, size / 32);
+            }
         }
         let Some(under_way) = &mut self.under_way else {
             return Ok(free < GROW_BELOW * size && writer.grow()?);
         };
-        let mut read = 0;
-        for _ in 0..STEP_READS {
-            let Some(bytes) = under_way.copy_piece(writer)? else {
-                self.under_way = None;
-                writer.flush()?;
-                break;
-            };
-            read += bytes;
-            if read >= STEP_BYTES {
-                break;
-            }
+        let is_done = under_way.copy_a_little(writer)?;
+        if is_done {
+            self.under_way = None;
         }
         // Less than this rides along with the next write.
-        if writer.unwritten() >= STEP_BYTES {
+        if is_done || writer.unwritten() >= STEP_BYTES {
             writer.flush()?;
         }
         Ok(true)
@@ -129,6 +123,19 @@ impl Evacuation {
 
     fn of(id: SegmentId, segment: &Segment) -> Self {
         Self { segment: id, reuses: segment.reuses, left: segment.contents.clone() }
+    }
+
+    /// Copies one step's worth. True if it found that nothing is left.
+    fn copy_a_little(&mut self, writer: &mut Writer) -> Result<bool, LogError> {
+        let mut read = 0;
+        for _ in 0..STEP_READS {
+            let Some(bytes) = self.copy_piece(writer)? else { return Ok(true) };
+            read += bytes;
+            if read >= STEP_BYTES {
+                break;
+            }
+        }
+        Ok(false)
     }
 
     /// Copies the next piece as it is, damage and all. Says how much it read; `None` at the end.

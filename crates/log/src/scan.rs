@@ -51,7 +51,9 @@ impl WrittenSegment {
                 let bytes = disk::read(&*file, block, 0..reader.segment_size())?;
                 first = framing.frames(&bytes, 0).next();
             }
-            written.extend(first.map(|first| Self { id, first_write: first.write, file }));
+            if let Some(first) = first {
+                written.push(Self { id, first_write: first.write, file });
+            }
         }
         written.sort_by_key(|segment| segment.first_write);
         Ok(written)
@@ -82,10 +84,11 @@ impl WrittenSegment {
 fn checked(segment: &[u8], manifest: &Frame) -> Option<u32> {
     let write = segment.get(usize::try_from(manifest.offset).ok()?..manifest.payload().end)?;
     let (covered, stored) = write.split_last_chunk::<CHECKSUM>()?;
-    Some(crc32c(covered)).filter(|checksum| checksum.to_le_bytes() == *stored)
+    let checksum = crc32c(covered);
+    (checksum.to_le_bytes() == *stored).then_some(checksum)
 }
 
-/// Also returns the numbers of the writes that came after it, and are torn or damaged.
+/// The newest whole write, and the numbers of the torn or damaged ones that came after it.
 pub fn newest(
     reader: &LogReader,
     written: &[WrittenSegment],

@@ -93,8 +93,14 @@ impl Survey {
             reader.index().add_landmark(self.stretch.stream, Landmark { index, offset });
             self.last_landmark = offset;
         }
-        let so_far = self.footprints.pop_if(|_| !is_landmark).map_or(0, |(_, sum)| sum);
-        self.footprints.push((index, so_far + footprint(entry.data.len())));
+        let bytes = footprint(entry.data.len());
+        match self.footprints.last_mut() {
+            Some((last, sum)) if !is_landmark => {
+                *last = index;
+                *sum += bytes;
+            }
+            _ => self.footprints.push((index, bytes)),
+        }
         if self.last.is_none_or(|(last, _)| last.term != term) {
             self.term_starts.push(entry.position);
         }

@@ -34,7 +34,7 @@ pub struct LogConfig {
 pub struct Log {
     writer: Writer,
     relocation: Relocation,
-    /// Of `Truncate`s that have yet to take effect: at most one for each replica, oldest first.
+    /// Those of the `Truncate`s that have yet to take effect: at most one for each replica.
     checkpoints: Vec<PendingCheckpoint>,
     /// The streams that may be appended to. One from an earlier start may not: a torn write can
     /// have left other bytes under its next offsets.
@@ -73,6 +73,7 @@ impl Log {
             for (id, change) in changes {
                 log.apply(*id, change)?;
             }
+            // A hint is not worth a write of its own. It goes with the next.
             if changes.iter().all(|(_, change)| matches!(change, Change::Commit(_))) {
                 return Ok(());
             }
@@ -123,11 +124,13 @@ impl Log {
                 // The replica may count as whole only because it has truncated its damage away.
                 self.finish_checkpoint(log)?;
                 let head = self.writer.head(log);
-                (head.whole, head.proven) = (true, true);
+                head.whole = true;
+                head.proven = true;
             }
             Change::Doubt => {
                 let head = self.writer.head(log);
-                (head.whole, head.proven) = (false, false);
+                head.whole = false;
+                head.proven = false;
             }
             Change::Dismiss(position) => {
                 let head = self.writer.head(log);
@@ -178,16 +181,7 @@ impl Log {
             None => GrowingStream { stream: self.writer.new_stream(), end: 0, last_landmark: 0 },
         };
         self.writer.put(stream, offset, &entry::header(stream, entry))?;
-        let mut end = offset + entry::HEADER as u64;
-        let mut slices = entry.data.chunks(self.slice_bytes());
-        loop {
-            if !self.relocation.make_room(&mut self.writer)? {
-                return Err(self.writer.out_of_space());
-            }
-            let Some(slice) = slices.next() else { break };
-            self.writer.put(stream, end, slice)?;
-            end += slice.len() as u64;
-        }
+        let end = self.put_data(stream, offset + entry::HEADER as u64, &entry.data)?;
 
         if offset - last_landmark >= self.writer.reader.landmark_spacing() {
             self.writer.reader.index().add_landmark(stream, Landmark { index, offset });
@@ -197,12 +191,37 @@ impl Log {
         let head = self.writer.head(log);
         head.newest = entry.position;
         match head.stretches.last_mut() {
-            Some(last) if last.stream == stream => (last.offsets.end, last.last) = (end, index),
+            Some(stretch) if stretch.stream == stream => {
+                stretch.offsets.end = end;
+                stretch.last = index;
+            }
             _ => {
                 head.stretches.push(Stretch { stream, offsets: 0..end, first: index, last: index })
             }
         }
         Ok(())
+    }
+
+    /// Puts an entry's data a slice at a time, so that even the largest leaves the reserve whole.
+    /// Returns the offset at which it ends.
+    fn put_data(
+        &mut self,
+        stream: StreamId,
+        mut offset: u64,
+        data: &[u8],
+    ) -> Result<u64, LogError> {
+        self.require_reserve()?;
+        for slice in data.chunks(self.slice_bytes()) {
+            self.writer.put(stream, offset, slice)?;
+            offset += slice.len() as u64;
+            self.require_reserve()?;
+        }
+        Ok(offset)
+    }
+
+    fn require_reserve(&mut self) -> Result<(), LogError> {
+        let has_reserve = self.relocation.make_room(&mut self.writer)?;
+        if has_reserve { Ok(()) } else { Err(self.writer.out_of_space()) }
     }
 
     /// Drops the entries from `from` on, which is after the checkpoint.
@@ -213,7 +232,8 @@ impl Log {
         let last_kept = LogIndex(from.0 - 1);
         let head = self.writer.head(log);
         head.commit = head.commit.min(last_kept);
-        let (base, stretches) = (head.base.index, std::mem::take(&mut head.stretches));
+        let base = head.base.index;
+        let stretches = std::mem::take(&mut head.stretches);
         for mut stretch in stretches {
             if stretch.first >= from || last_kept == base {
                 self.writer.release(&stretch);

@@ -105,21 +105,23 @@ impl Log {
     ) -> Result<(), LogError> {
         self.writer.prepare()?;
         let head = self.writer.head(log);
-        (head.base, head.commit) = (position, head.commit.max(position.index));
+        head.base = position;
+        head.commit = head.commit.max(position.index);
         let covered = head.stretches.partition_point(|stretch| stretch.last <= position.index);
         let old = head.checkpoint.replace(stretch);
         let dropped: Vec<_> = head.stretches.drain(..covered).chain(old).collect();
-        match head.stretches.first().map(|first| first.stream) {
-            Some(stream) => {
-                let around =
-                    self.writer.reader.index().landmarks_around(stream, position.index.next());
+        if let Some(stream) = head.stretches.first().map(|first| first.stream) {
+            // Only at a landmark is it known, without a read, where an entry begins.
+            let landmark =
+                self.writer.reader.index().landmark_before(stream, position.index.next());
+            if let Some(Landmark { index, offset }) = landmark {
                 let first = &mut self.writer.head(log).stretches[0];
-                if let Some(Landmark { index, offset }) = around[0] {
-                    (first.first, first.offsets.start) = (index, offset);
-                    self.writer.keep_only(stream, offset..u64::MAX);
-                }
+                first.first = index;
+                first.offsets.start = offset;
+                self.writer.keep_only(stream, offset..u64::MAX);
             }
-            None => drop(self.growing.remove(&log)),
+        } else {
+            self.growing.remove(&log);
         }
         dropped.iter().for_each(|stretch| self.writer.release(stretch));
         Ok(())

@@ -20,7 +20,7 @@ use crate::mark::{self, Mark};
 use crate::{Disk, LogError, LogReader};
 
 const LARGEST_WRITE: usize = 4 << 20;
-/// More than one change can add to the manifest.
+/// No single change adds this much to the manifest.
 const MANIFEST_GROWTH: usize = 192;
 /// A write with less room than this for bytes is not worth its manifest.
 const SMALLEST_FRAME: usize = 64;
@@ -146,7 +146,8 @@ impl Writer {
                 return Err(self.out_of_space());
             }
             self.draft.push(id, offset, now);
-            (offset, bytes) = (offset + now.len() as u64, later);
+            offset += now.len() as u64;
+            bytes = later;
         }
         Ok(())
     }
@@ -170,9 +171,11 @@ impl Writer {
             }
         }
         let active = self.active.expect("there is room, so there is a segment");
-        let (file, broker) = (self.file(active)?, self.reader.identity.broker);
+        let file = self.file(active)?;
+        let broker = self.reader.identity.broker;
         self.describe_segments(active);
-        let (framing, manifest) = (self.reader.framing(active), encode(&self.manifest));
+        let framing = self.reader.framing(active);
+        let manifest = encode(&self.manifest);
         let (blocks, checksum) = self.draft.close(framing, self.position, self.number, &manifest);
         file.write_at(self.position as u64, blocks)
             .map_err(|source| mark::sync_failed(&*self.disk, broker, source))?;
@@ -180,7 +183,9 @@ impl Writer {
 
         let name = WriteName { life: self.manifest.life, number: self.number, checksum };
         Mark::of(name, &self.manifest).store(&*self.disk, broker)?;
-        (self.manifest.previous, self.number, self.changed) = (name, self.number.next(), false);
+        self.manifest.previous = name;
+        self.number = self.number.next();
+        self.changed = false;
 
         let mut index = self.reader.index();
         self.draft.drain().for_each(|frame| index.place(active, &frame));

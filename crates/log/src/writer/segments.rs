@@ -41,7 +41,8 @@ impl Writer {
         }
         let next = self.manifest.spare.take().ok_or_else(|| self.out_of_space())?;
         self.reader.index().reuse(next);
-        (self.active, self.position) = (Some(next), 0);
+        self.active = Some(next);
+        self.position = 0;
         Ok(())
     }
 
@@ -140,6 +141,7 @@ impl Writer {
         let Some(last) = self.excess_segment().filter(is_free) else { return Ok(false) };
         self.reader.index().drop_last_segment();
         let removed = self.disk.remove(&last.file_name());
-        removed.map(|()| true).map_err(|source| self.io_error("remove a segment", source))
+        removed.map_err(|source| self.io_error("remove a segment", source))?;
+        Ok(true)
     }
 }
