@@ -9,7 +9,7 @@
 use bytes::BytesMut;
 
 const SLAB_BYTES: usize = 4 << 20;
-/// Enough for a quarter of a second, when a leader's tail grows by 60 MB in each.
+/// Enough for a quarter of a second, if the tail grows by 60 MB a second.
 const MOST_SPARE: usize = 4;
 const SMALLEST_PAGE: usize = 4096;
 
