@@ -69,7 +69,8 @@ impl MemoryDisk {
     /// A new process on the same machine: it sees the mark, and writes that were never synced.
     pub fn restart(&self) {
         let mut state = self.state();
-        (state.changes_until_crash, state.crashed) = (None, false);
+        state.changes_until_crash = None;
+        state.crashed = false;
     }
 
     /// Each unsynced sector is kept, lost or garbled, and the mark is gone.
@@ -134,7 +135,8 @@ impl MemoryDisk {
     /// Calls off a crash or a failed sync that has not happened yet.
     pub fn disarm(&self) {
         let mut state = self.state();
-        (state.changes_until_crash, state.fail_next_sync) = (None, false);
+        state.changes_until_crash = None;
+        state.fail_next_sync = false;
     }
 
     /// While someone else has filled the disk, no file can be made or lengthened.

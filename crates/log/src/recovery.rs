@@ -72,7 +72,7 @@ pub fn recover(
     Ok((reader, Resume { manifest, number, end: Some((newest.segment, newest.end)) }, recovered))
 }
 
-/// Gives the index a place for every segment up to the last. Returns those that have their full size.
+/// Gives the index a place for every segment up to the last. Returns those that are not short.
 fn open_segments(
     disk: &dyn Disk,
     broker: BrokerId,

@@ -60,7 +60,8 @@ impl FetchPace {
         if window >= WINDOW {
             let excess = f64::from(self.held) / window.as_secs_f64() / f64::from(FETCHES_PER_S);
             self.ticks = (self.ticks * excess).clamp(TICKS.into(), (TICKS * LONGEST).into());
-            (self.since, self.held) = (now, 0);
+            self.since = now;
+            self.held = 0;
         }
     }
 }

@@ -50,6 +50,8 @@ impl Produces {
         why: Refusal,
         out: &mut Output,
     ) {
-        askers.into_iter().for_each(|asker| self.settle(asker, Err(why), out));
+        for asker in askers {
+            self.settle(asker, Err(why), out);
+        }
     }
 }

@@ -2,8 +2,8 @@
 //! clock or randomness here, so the same inputs always give the same outputs.
 //!
 //! raft-rs decides terms, votes, log matching and commitment, and sees only positions. The rest is
-//! here. Start with `replica`, whose `receive` and `poll` lead to all the others. An entry goes from
-//! `leader` through `writes` and `replication` to a `follower`, and comes out through `reads`.
+//! here. Start with `replica`, whose `receive` and `poll` lead to all the others. An entry goes
+//! from `leader` through `writes` and `replication` to a `follower`, and comes out through `reads`.
 //!
 //! | subject | modules |
 //! |---|---|

@@ -48,7 +48,11 @@ impl Replica {
         let held = entries.iter().take_while(|entry| self.store().holds(entry.position)).count();
         entries.truncate(held);
         match reader {
-            Reader::StateMachine => entries.into_iter().for_each(|entry| self.apply(entry)),
+            Reader::StateMachine => {
+                for entry in entries {
+                    self.apply(entry);
+                }
+            }
             Reader::Follower(peer) => self.send_entries(peer, entries),
             Reader::Copier(peer) => self.serve_entries(peer, entries),
         }

@@ -122,6 +122,7 @@ impl Host {
         }
     }
 
+    /// Applies twice, because polling the replica is also what sends the entries just proposed.
     pub fn poll(&mut self, cx: &mut Context) {
         self.apply_committed(cx);
         self.step_down_if_outdated(cx);

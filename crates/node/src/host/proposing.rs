@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use weir_records::{Batch, Moment, PartitionId};
+use weir_shard::Packed;
 
 use super::Host;
 use crate::Refusal;
@@ -19,8 +20,8 @@ const WAIT_FOR_ROOM: Duration = Duration::from_secs(3);
 const WAIT_FOR_A_LEADER: Duration = Duration::from_millis(700);
 /// How long a deposed leader watches the log for the fate of what it had proposed.
 const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
-/// At the usual pace this is 30 ms, so that a batch does not wait out one slow write or round trip
-/// before its own can begin.
+/// At the usual pace these span 30 ms, so that a batch does not wait out one slow write or round
+/// trip before its own can begin.
 const ENTRIES_IN_FLIGHT: usize = 32;
 /// This keeps an overload in the intake, and out of the disks' queues, where votes wait too.
 const BYTES_IN_FLIGHT: u64 = 4 << 20;
@@ -50,14 +51,16 @@ impl Host {
             let Some(packed) = self.intake.pack(cx.now, fullness, self.quota) else { break };
             // The commit of this entry will confirm the leader to the readers who are waiting.
             lead.confirmations.ask(&mut self.replica);
+            // If everything was sealed until now, the other brokers must hear that it is not.
             self.has_news |= self.unsealed_bytes() == 0;
             // A producer that waits for each acknowledgement has nobody to share an entry with.
             let is_shared = packed.askers.len() > 1;
             self.next_entry_at = if is_shared { cx.now + cx.config.entry_pace } else { cx.now };
 
-            let (bytes, askers) = (packed.data.len() as u64, packed.askers);
-            let proposed = Proposed { since: packed.since, at: cx.now };
-            match self.replica.propose(packed.data) {
+            let Packed { data, askers, since } = packed;
+            let bytes = data.len() as u64;
+            let proposed = Proposed { since, at: cx.now };
+            match self.replica.propose(data) {
                 Ok(position) => self.in_flight.push(OwnEntry { position, bytes, askers, proposed }),
                 Err(_) => cx.produces.refuse(askers, Refusal::NotLeader, cx.out),
             }

@@ -41,7 +41,7 @@ impl Node {
         }
     }
 
-    /// Steers the catalog's own log, and the shards' replicas here, to where the catalog wants them.
+    /// Steers the catalog's log, and the shards' replicas here, to where the catalog wants them.
     fn follow_placement(&mut self, now: Moment) {
         let wanted = self.copy.wanted_members();
         let is_replicated = self.copy.replica.membership().voters.len() >= wanted.voters.len();
