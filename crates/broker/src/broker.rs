@@ -22,7 +22,8 @@ use crate::nap::Nap;
 use crate::node_thread::{NodeHandle, NodeThread, Outlets};
 use crate::peers::{Peers, Trust};
 use crate::security::{self, ClientTls};
-use crate::{Settings, admin, clients, founding, keeper, log_thread, observe, threads, troubles};
+use crate::status::troubles;
+use crate::{Settings, accepting, admin, founding, keeper, log_thread, observe, threads};
 
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(1);
 /// After handing over, so that clients are told where to go instead of finding a closed socket.
@@ -105,7 +106,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     tracing::info!(broker = %me, "started");
 
     let outcome = background.block_on(async {
-        let accepting = tokio::spawn(clients::accept(kafka, handle.clone(), client_threads));
+        let accepting = tokio::spawn(accepting::accept(kafka, handle.clone(), client_threads));
         tokio::select! {
             failed = accepting => failed?.context("cannot serve Kafka clients; check kafka.listen"),
             stopped = leave_when_told(me, &handle) => stopped,

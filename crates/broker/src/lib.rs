@@ -10,12 +10,10 @@
 //! Nothing here decides anything that a promise depends on. It only carries events to the node and
 //! does what the node's outbox says.
 
+mod accepting;
 mod admin;
 mod broker;
-mod bundles;
-mod changes;
 mod client_threads;
-mod clients;
 mod clock;
 mod desk;
 mod founding;
@@ -25,23 +23,16 @@ mod mailbox;
 mod nap;
 mod node_thread;
 mod observe;
-mod overrides;
 mod peers;
-mod places;
-mod reference;
 mod security;
 mod settings;
 mod status;
 mod stealing;
 mod threads;
-mod troubles;
 
 pub use admin::{AddShards, Drain, MovePartition, Revive, Vouch};
 pub use broker::run;
-pub use changes::MoveStatus;
 pub use founding::{found, holds_log, restore};
-pub use overrides::Overrides;
-pub use reference::settings_reference;
 pub use security::{answer_challenge, read_secret};
-pub use settings::Settings;
-pub use status::{BrokerStatus, LogStatus, ShardStatus, Status};
+pub use settings::{Overrides, Settings, settings_reference};
+pub use status::{BrokerStatus, LogStatus, MoveStatus, ShardStatus, Status};

@@ -2,14 +2,13 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::str::FromStr;
 use std::time::Duration;
 
 use anstream::{print, println};
-use anyhow::{Context, Result, bail, ensure};
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, Result, ensure};
 
 use crate::client::security::SecurityArgs;
+use crate::part::Part;
 use crate::report::{Outcome, Report};
 use crate::workload::Workload;
 
@@ -156,30 +155,4 @@ impl Args {
 /// A bare number is seconds.
 fn span(text: &str) -> Result<Duration, humantime::DurationError> {
     text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
-}
-
-/// One process's share of a run.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Part {
-    pub index: usize,
-    pub of: usize,
-}
-
-impl Part {
-    pub const WHOLE: Part = Part { index: 0, of: 1 };
-
-    pub fn share<T>(self, all: impl IntoIterator<Item = T>) -> impl Iterator<Item = T> {
-        all.into_iter().skip(self.index).step_by(self.of)
-    }
-}
-
-impl FromStr for Part {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Part> {
-        match text.split_once('/').map(|(index, of)| (index.parse(), of.parse())) {
-            Some((Ok(index), Ok(of))) if index < of => Ok(Part { index, of }),
-            _ => bail!("write it as I/N with I below N, such as 0/2"),
-        }
-    }
 }

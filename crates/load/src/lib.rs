@@ -17,12 +17,14 @@ mod consume;
 mod layout;
 pub mod null_broker;
 mod observe;
+mod part;
+mod primitives;
 mod produce;
 mod record;
 mod report;
 mod run;
 mod tally;
-mod wire;
+mod topic_names;
 mod workload;
 
 pub use args::{Args, run};

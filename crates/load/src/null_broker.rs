@@ -30,7 +30,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::batch::HEADER_BYTES;
-use crate::wire::{Input, put_frame};
+use crate::primitives::{Input, put_frame};
 
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 const MAX_PARTITIONS: i32 = 100_000;

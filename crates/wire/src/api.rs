@@ -1,20 +1,18 @@
-//! Which requests Weir serves, at which versions and up to which size, and how each one begins.
+//! Which requests Weir serves, at which versions and up to which size.
 //!
 //! Clients choose features by the advertised ranges, so a change here changes what they send.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
-use bytes::{BufMut, Bytes};
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
 
 use crate::Closed;
-use crate::codec::{Malformed, Reader, Writer};
+use crate::codec::Reader;
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const SHORTEST_HEADER: usize = 10;
-const LONGEST_CLIENT_ID: usize = 255;
 
 macro_rules! apis {
     ($($name:ident: $versions:expr, $flexible_from:expr, $max_bytes:expr;)*) => {
@@ -33,7 +31,7 @@ macro_rules! apis {
                 match self { $(Self::$name => $versions),* }
             }
 
-            fn flexible_from(self) -> i16 {
+            pub fn flexible_from(self) -> i16 {
                 match self { $(Self::$name => $flexible_from),* }
             }
 
@@ -120,55 +118,5 @@ impl Api {
         };
         let offered = Self::ALL.iter().take_while(|&&api| is_secured || api != Self::SaslHandshake);
         ApiVersionsResponse::default().with_api_keys(offered.map(range).collect())
-    }
-}
-
-/// One whole request, of which only the header has been read.
-pub struct Frame {
-    pub api: Api,
-    pub version: i16,
-    pub bytes: Bytes,
-    correlation: i32,
-    client_id: Range<usize>,
-    body: usize,
-}
-
-impl Frame {
-    pub fn parse(api: Api, bytes: Bytes) -> Result<Self, Malformed> {
-        // The client id keeps its old encoding even at flexible versions.
-        let mut header = Reader::new(&bytes, 6, false);
-        let (version, correlation) = (header.i16()?, header.i32()?);
-        let client_id = header.string()?.unwrap_or_default();
-        let flexible = api.serves(version) && version >= api.flexible_from();
-        let mut header = Reader::new(&bytes, header.position(), flexible);
-        header.end_struct()?;
-        let body = header.position();
-        Ok(Self { api, version, bytes, correlation, client_id, body })
-    }
-
-    pub fn is_flexible(&self) -> bool {
-        self.version >= self.api.flexible_from()
-    }
-
-    /// Cut short if need be: it is kept with a group's member, and shown to other clients.
-    pub fn client_id(&self) -> String {
-        let id = &self.bytes[self.client_id.clone()];
-        String::from_utf8_lossy(&id[..id.len().min(LONGEST_CLIENT_ID)]).into_owned()
-    }
-
-    pub fn body(&self) -> Reader<'_> {
-        Reader::new(&self.bytes, self.body, self.is_flexible())
-    }
-
-    /// Writes the response's header, after a size field that the caller has yet to fill in.
-    pub fn begin_response<'a>(&self, out: &'a mut Vec<u8>) -> Writer<'a> {
-        out.put_i32(0);
-        out.put_i32(self.correlation);
-        let mut writer = Writer::new(out, self.is_flexible());
-        // A client must be able to read this one before it knows which versions we speak.
-        if self.api != Api::ApiVersions {
-            writer.end_struct();
-        }
-        writer
     }
 }

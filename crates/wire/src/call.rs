@@ -13,10 +13,10 @@ use weir_group::{GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_records::{PartitionId, ProducerId, ShardId};
 
-use crate::api::Frame;
 use crate::codec::{self, put_size};
 use crate::codes::Code;
 use crate::fetch::Session;
+use crate::frame::Frame;
 use crate::security::Pass;
 use crate::{Backend, Closed, ConnectionId, Wire};
 

@@ -9,7 +9,7 @@ use crate::admin::{acls, configs, records, topics, users};
 use crate::api::Api;
 use crate::call::{Call, Response};
 use crate::codes::Code;
-use crate::groups::{commits, directory, membership};
+use crate::groups::{commits, directory, membership, offset_fetch};
 use crate::{Backend, Closed, fetch, metadata, offsets, producer_id, security};
 
 pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
@@ -39,7 +39,7 @@ fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::Heartbeat => run(call, membership::heartbeat),
         Api::LeaveGroup => run(call, membership::leave),
         Api::OffsetCommit => run(call, commits::commit),
-        Api::OffsetFetch => commits::fetch(call).boxed_local(),
+        Api::OffsetFetch => offset_fetch::fetch(call).boxed_local(),
         Api::OffsetDelete => run(call, commits::delete),
 
         Api::CreateTopics => run(call, topics::create),

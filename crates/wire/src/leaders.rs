@@ -1,35 +1,12 @@
-//! Turns a client's name for a partition into ours, and tells it who leads.
+//! Tells a client who leads.
 
-use weir_catalog::{BrokerInfo, Topic};
+use weir_catalog::BrokerInfo;
 use weir_node::{Leader, View};
-use weir_records::{BrokerId, LeaderEpoch, PartitionId, ShardId};
+use weir_records::{BrokerId, LeaderEpoch, ShardId};
 
 use crate::codec::Writer;
 use crate::codes::Code;
-
-/// The partition of a topic, if this view knows both.
-pub fn locate(topic: Option<&Topic>, index: i32) -> Option<(PartitionId, ShardId)> {
-    let (topic, index) = (topic?, u32::try_from(index).ok()?);
-    Some((PartitionId::new(topic.id, index), *topic.shards.get(index as usize)?))
-}
-
-/// Like [`locate`], for a request that says which leader epoch its client believes in.
-pub fn locate_at(
-    view: &View,
-    topic: Option<&Topic>,
-    index: i32,
-    believed: i32,
-) -> Result<PartitionId, Code> {
-    let (partition, _) = locate(topic, index).ok_or(Code::UnknownTopicOrPartition)?;
-    if believed < 0 {
-        return Ok(partition);
-    }
-    match believed.cmp(&epoch(view.epoch(partition).unwrap_or_default())) {
-        std::cmp::Ordering::Less => Err(Code::FencedLeaderEpoch),
-        std::cmp::Ordering::Equal => Ok(partition),
-        std::cmp::Ordering::Greater => Err(Code::UnknownLeaderEpoch),
-    }
-}
+use crate::names::locate;
 
 /// A leader epoch must never go back, so it stops at the top rather than wrap.
 pub fn epoch(epoch: LeaderEpoch) -> i32 {

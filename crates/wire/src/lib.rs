@@ -10,15 +10,17 @@ mod admin;
 mod api;
 mod backend;
 mod call;
+mod closed;
 mod codec;
 mod codes;
 mod connection;
 mod dispatch;
 mod fetch;
-mod gaps;
+mod frame;
 mod groups;
 mod leaders;
 mod metadata;
+mod names;
 mod offsets;
 mod produce;
 mod producer_id;
@@ -32,13 +34,14 @@ use std::time::Duration;
 use weir_records::BrokerId;
 
 pub use backend::{Backend, ConnectionId};
-pub use connection::{Closed, Consumer, Turnstile, serve, serve_unless_consumer};
+pub use closed::Closed;
+pub use connection::{Consumer, Turnstile, serve, serve_unless_consumer};
 pub use groups::hang_ups::HangUps;
 pub use security::Security;
 
 use connection::{Budget, ReadBuffer};
 use fetch::Sessions;
-use gaps::Gaps;
+use produce::Gaps;
 
 #[derive(Clone, Debug)]
 pub struct WireConfig {

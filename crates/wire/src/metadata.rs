@@ -14,11 +14,12 @@ use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Topic};
 use weir_node::View;
-use weir_records::{BrokerId, ShardId, Term, TopicId};
+use weir_records::{BrokerId, ShardId, Term};
 
 use crate::call::{Call, Response, distinct, finish};
 use crate::codec::Writer;
 use crate::codes::{self, Code};
+use crate::names::{topic_by_uuid, topic_uuid};
 use crate::{Backend, Closed, leaders};
 
 /// Clients need Metadata to fail over, so it does not wait long for a catalog that is down.
@@ -66,41 +67,30 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
     let may_see = |name: &str| call.client.may(&view, Operation::Describe, Resource::Topic(name));
     let mut out = Vec::with_capacity(1 << 10);
     let writer = call.frame.begin_response(&mut out);
-    let mut page = Page { writer, version, view: &view, shards: BTreeMap::new() };
-    page.cluster(me);
+    let mut answer = Answer { writer, version, view: &view, shards: BTreeMap::new() };
+    answer.cluster(me);
     match asked {
         None => {
             let seen: Vec<_> = view.catalog.topics().filter(|t| may_see(&t.name).is_ok()).collect();
-            page.writer.count(seen.len());
-            seen.into_iter().for_each(|topic| page.topic(topic));
+            answer.writer.count(seen.len());
+            seen.into_iter().for_each(|topic| answer.topic(topic));
         }
         Some(asked) => {
-            page.writer.count(asked.len());
+            answer.writer.count(asked.len());
             for asked in &asked {
                 let topic = find(&view, asked);
                 // Whether a topic exists is itself not for everybody to know.
                 let name = topic.map(|topic| &*topic.name).or(name_of(asked));
                 match (name.map_or(Ok(()), may_see), topic) {
-                    (Err(forbidden), _) => page.missing(asked, forbidden),
-                    (Ok(()), Some(topic)) => page.topic(topic),
-                    (Ok(()), None) => page.missing(asked, why_missing(asked)),
+                    (Err(forbidden), _) => answer.missing(asked, forbidden),
+                    (Ok(()), Some(topic)) => answer.topic(topic),
+                    (Ok(()), None) => answer.missing(asked, why_missing(asked)),
                 }
             }
         }
     }
-    page.end();
+    answer.end();
     Ok(finish(out))
-}
-
-/// Differs between clusters, and between a topic and a later one of the same name.
-pub fn topic_uuid(view: &View, topic: TopicId) -> Uuid {
-    // The top bit keeps it clear of the small ids that Kafka reserves.
-    Uuid::from_u64_pair(view.catalog.cluster().0, 1 << 63 | u64::from(topic.0))
-}
-
-pub fn topic_by_uuid(view: &View, uuid: Uuid) -> Option<&Topic> {
-    let id = TopicId(uuid.as_u64_pair().1 as u32);
-    view.catalog.topic_by_id(id).filter(|_| topic_uuid(view, id) == uuid)
 }
 
 fn is_large(view: &View, asked: Option<&[MetadataRequestTopic]>) -> bool {
@@ -144,7 +134,7 @@ async fn create_missing<B: Backend>(
 }
 
 /// The response as it is written.
-struct Page<'a> {
+struct Answer<'a> {
     writer: Writer<'a>,
     version: i16,
     view: &'a View,
@@ -159,7 +149,7 @@ struct EncodedShard {
     rest: Vec<u8>,
 }
 
-impl Page<'_> {
+impl Answer<'_> {
     fn cluster(&mut self, me: BrokerId) {
         let Self { writer, version, view, .. } = self;
         if *version >= 3 {

@@ -24,7 +24,8 @@ use weir_records::{PartitionId, RecordTime, Timestamp};
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::{self, Code};
-use crate::leaders::{epoch, locate_at};
+use crate::leaders::epoch;
+use crate::names::locate_at;
 
 /// Times that stand for something else.
 const LATEST: i64 = -1;

@@ -10,8 +10,8 @@ use super::{BlockSize, Offset, Stretch, Violation, Wrong};
 use crate::batch::{self, Batch};
 use crate::clock::Time;
 use crate::layout::{GroupNo, Partition, ProducerNo};
+use crate::primitives::Input;
 use crate::record::{Payloads, Stamp};
-use crate::wire::Input;
 
 pub struct Reading {
     pub stretch: Stretch,

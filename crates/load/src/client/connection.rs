@@ -16,7 +16,7 @@ use tokio_rustls::TlsConnector;
 
 use super::CLIENT_ID;
 use super::security::{Security, is_welcome};
-use crate::wire::put_frame;
+use crate::primitives::put_frame;
 
 /// Large responses share this many bytes. Replay has 1,800 fetches of 10 MB out at once; those
 /// that do not fit wait in their sockets.

@@ -14,8 +14,9 @@ use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Connection;
-use crate::layout::{Partition, TopicNames};
+use crate::layout::Partition;
 use crate::run::Bench;
+use crate::topic_names::TopicNames;
 
 const REFRESH_GAP: Duration = Duration::from_millis(40);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);

@@ -14,7 +14,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
 
-use crate::wire::put_frame;
+use crate::primitives::put_frame;
 
 static SECURITY: OnceLock<Security> = OnceLock::new();
 

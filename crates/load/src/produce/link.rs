@@ -21,7 +21,7 @@ use crate::client::BrokerId;
 use crate::client::security::{Security, is_welcome};
 use crate::clock::Time;
 use crate::layout::Partition;
-use crate::wire::Input;
+use crate::primitives::Input;
 
 /// Far above any honest answer to five requests.
 const MAX_RECEIVED_BYTES: usize = 16 << 20;

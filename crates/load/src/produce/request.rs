@@ -3,8 +3,9 @@
 use kafka_protocol::messages::ApiKey;
 
 use crate::client::{BrokerId, CLIENT_ID, Leader, REQUEST_TIMEOUT};
-use crate::layout::{Partition, TopicNames};
-use crate::wire::{Input, put_frame, put_varint};
+use crate::layout::Partition;
+use crate::primitives::{Input, put_frame, put_varint};
+use crate::topic_names::TopicNames;
 
 const ACKS_ALL: i16 = -1;
 const CURRENT_LEADER_TAG: u64 = 0;

@@ -18,13 +18,14 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, timeout};
 
-use crate::args::{Args, Part};
+use crate::args::Args;
 use crate::check::{BlockSize, Evidence, Offset, Reading, Violation};
 use crate::client::{Leaders, admin};
 use crate::clock::{Schedule, Time};
 use crate::consume::{self, Findings, Orders, Progress, Seat};
 use crate::layout::{Group, GroupNo, Layout, Partition};
 use crate::observe::{ClusterFile, Observer};
+use crate::part::Part;
 use crate::produce::Sender;
 use crate::record::Payloads;
 use crate::report::{Monitor, Outcome, Report};

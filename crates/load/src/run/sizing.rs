@@ -6,8 +6,8 @@ use anyhow::{Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::Bench;
-use crate::args::Part;
 use crate::layout::Group;
+use crate::part::Part;
 
 /// About 0.4 of a core. A thread that needs more than half is late whenever it shares one.
 const REQUESTS_A_SENDER: f64 = 30_000.0;

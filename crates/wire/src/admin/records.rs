@@ -18,7 +18,7 @@ use super::{RETRY_PAUSE, deadline, submit};
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::{self, Code};
-use crate::leaders::locate_at;
+use crate::names::locate_at;
 use crate::offsets::{Question, look_up};
 
 /// Stands for the partition's end.

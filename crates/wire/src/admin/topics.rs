@@ -19,7 +19,7 @@ use super::{Failure, authorize, deadline, each, submit, verdict};
 use crate::Backend;
 use crate::call::{Call, distinct, text};
 use crate::codes::Code;
-use crate::metadata::topic_uuid;
+use crate::names::topic_uuid;
 
 pub async fn create<B: Backend>(
     call: &Call<'_, B>,

@@ -8,12 +8,12 @@ use std::rc::Rc;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use super::Connection;
 use super::inbox::Inbox;
-use super::{Closed, Connection};
 use crate::api::Api;
 use crate::call::Client;
 use crate::security::Pass;
-use crate::{Backend, ConnectionId, Wire};
+use crate::{Backend, Closed, ConnectionId, Wire};
 
 /// Nothing of it is in flight. Its next request is in `inbox`.
 pub struct Consumer<S> {

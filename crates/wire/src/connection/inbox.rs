@@ -12,7 +12,8 @@ use bytes::BytesMut;
 use tokio::io::{AsyncRead, ReadBuf};
 
 use crate::Closed;
-use crate::api::{Api, Frame};
+use crate::api::Api;
+use crate::frame::Frame;
 
 /// Every connection of a thread reads into this, and copies out exactly what it got. Frames cut
 /// from a shared buffer would save that copy, but one slow produce would pin all of it.

@@ -29,15 +29,16 @@ pub use consumer::Consumer;
 pub use inbox::ReadBuffer;
 pub use turnstile::Turnstile;
 
-use crate::api::{Api, Frame};
+use crate::api::Api;
 use crate::call::{Call, Client};
 use crate::dispatch::{Running, dispatch};
+use crate::frame::Frame;
 use crate::produce::{Checking, Producing};
-use crate::{Backend, ConnectionId, Wire, security};
+use crate::{Backend, Closed, ConnectionId, Wire, security};
 use budget::Share;
 use inbox::Inbox;
 use outbox::Outbox;
-use turnstile::Lane;
+use turnstile::Passage;
 
 /// How long a connection may keep the thread before the others get a turn.
 const TURN: Duration = Duration::from_micros(300);
@@ -47,39 +48,6 @@ const REQUEST_OVERHEAD: usize = 512;
 
 /// The next response is not built while this much is unsent.
 const UNSENT_LIMIT: usize = 64 << 10;
-
-/// Why the broker closed a connection.
-#[derive(Debug, thiserror::Error)]
-pub enum Closed {
-    #[error("the socket failed: {0}")]
-    Io(#[from] std::io::Error),
-    #[error(
-        "the client announced a frame of {size} bytes; is it speaking TLS or HTTP to this port?"
-    )]
-    ImpossibleSize { size: i32 },
-    #[error("the client asked for API {key}, which Weir does not serve")]
-    UnknownApi { key: i16 },
-    #[error("the client sent {api:?} v{version}, which Weir does not serve; upgrade the client")]
-    UnsupportedVersion { api: ApiKey, version: i16 },
-    #[error("the client sent {size} bytes of {api:?}; the limit is {limit}")]
-    TooLarge { api: ApiKey, size: usize, limit: usize },
-    #[error("the client sent a malformed request, or one with too many elements: {api:?}")]
-    Malformed { api: ApiKey },
-    #[error("a produce with acks=0 failed, and closing is the only way to tell the client")]
-    UnacknowledgedProduceFailed,
-    #[error("a group's coordinator has moved, and closing makes its member ask the new one")]
-    CoordinatorMoved,
-    #[error("the client neither finished its request nor read its responses, and memory ran short")]
-    Stalled,
-    #[error("the client sent {api:?} without having logged in; give it a user and SASL")]
-    NotLoggedIn { api: ApiKey },
-    #[error("the client failed to log in: {0}")]
-    LoginFailed(&'static str),
-    #[error("the client's user has been deleted")]
-    UserDeleted,
-    #[error("the response to {api:?} could not be encoded, which is a bug in Weir: {reason}")]
-    Unencodable { api: ApiKey, reason: String },
-}
 
 /// Serves one client until it hangs up (`Ok`) or has to be cut off.
 pub async fn serve<B: Backend>(
@@ -129,9 +97,9 @@ struct Connection<'a, B: Backend, S> {
     stream: S,
     share: Share<'a>,
     inbox: Inbox,
-    /// A produce that takes more than one turn to validate, or waits in `lane`. Nothing overtakes it.
+    /// A produce that takes more than one turn to validate, or waits in `passage`. Nothing overtakes it.
     checking: Option<Box<Checking>>,
-    lane: Lane<'a>,
+    passage: Passage<'a>,
     /// Each with what it counts toward `queued_bytes`.
     queue: VecDeque<(Queued<'a, B>, usize)>,
     queued_bytes: usize,
@@ -156,7 +124,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             share: wire.budget.share(client.connection, wire.config.patience),
             inbox: Inbox::default(),
             checking: None,
-            lane: wire.config.turnstile.lane(client.connection),
+            passage: wire.config.turnstile.passage(client.connection),
             queue: VecDeque::new(),
             queued_bytes: 0,
             outbox: Outbox::default(),
@@ -189,7 +157,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
             let mut busy = self.accept(&turn_is_over)?;
             busy |= self.answer(cx, &turn_is_over)?;
-            busy |= self.lane.poll(cx, self.queued_bytes);
+            busy |= self.passage.poll(cx, self.queued_bytes);
             busy |= self.outbox.send(cx, Pin::new(&mut self.stream))?;
             match self.receive(cx)? {
                 Poll::Ready(0) => return Poll::Ready(Ok(Pause::HungUp)),
@@ -213,7 +181,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     /// Moves whole requests from the inbox to the queue. True if it did any work.
     fn accept(&mut self, turn_is_over: &impl Fn() -> bool) -> Result<bool, Closed> {
         let mut busy = false;
-        if let Some(checking) = self.checking.take_if(|_| !self.lane.waits()) {
+        if let Some(checking) = self.checking.take_if(|_| !self.passage.waits()) {
             self.check(*checking, turn_is_over);
             busy = true;
         }
@@ -249,7 +217,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
         let backend = &self.wire.backend;
         if checking.advance(backend, self.client, turn_is_over)
-            && self.lane.admits(self.queued_bytes, checking.bytes())
+            && self.passage.admits(self.queued_bytes, checking.bytes())
         {
             let bytes = checking.bytes();
             self.enqueue(Queued::Produce(checking.submit(backend)), bytes);

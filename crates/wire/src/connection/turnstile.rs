@@ -60,8 +60,8 @@ impl Default for Turnstile {
 }
 
 impl Turnstile {
-    pub(super) fn lane(&self, connection: ConnectionId) -> Lane<'_> {
-        Lane { shared: &self.0, connection, heavy: None }
+    pub(super) fn passage(&self, connection: ConnectionId) -> Passage<'_> {
+        Passage { shared: &self.0, connection, heavy: None }
     }
 }
 
@@ -79,7 +79,7 @@ impl Shared {
 }
 
 /// One connection's way through the turnstile.
-pub(super) struct Lane<'a> {
+pub(super) struct Passage<'a> {
     shared: &'a Shared,
     connection: ConnectionId,
     heavy: Option<Box<Heavy<'a>>>,
@@ -100,8 +100,8 @@ enum Next<'a> {
     Granted(SemaphorePermit<'a>),
 }
 
-impl<'a> Lane<'a> {
-    /// Whether a produce of `bytes` may go to the node. If not, ask again once the lane no longer
+impl<'a> Passage<'a> {
+    /// Whether a produce of `bytes` may go to the node. If not, ask again once the passage no longer
     /// [`waits`](Self::waits).
     #[inline]
     pub fn admits(&mut self, unanswered: usize, bytes: usize) -> bool {

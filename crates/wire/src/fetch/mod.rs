@@ -22,7 +22,7 @@ pub use session::{Session, Sessions};
 
 use crate::call::{Call, Client, Response};
 use crate::codes::{self, Code};
-use crate::leaders::locate_at;
+use crate::names::locate_at;
 use crate::{Backend, Closed};
 use request::{FetchRequest, TopicKey, Wanted};
 

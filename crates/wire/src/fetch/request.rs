@@ -7,10 +7,10 @@ use uuid::Uuid;
 use weir_catalog::Topic;
 use weir_node::View;
 
-use crate::api::Frame;
 use crate::call::millis;
 use crate::codec::{Malformed, Reader};
-use crate::metadata::topic_by_uuid;
+use crate::frame::Frame;
+use crate::names::topic_by_uuid;
 
 pub struct FetchRequest {
     pub max_wait: Duration,

@@ -6,10 +6,10 @@ use bytes::Bytes;
 
 use super::Part;
 use super::request::TopicKey;
-use crate::api::Frame;
 use crate::call::{Call, Response, finish};
 use crate::codec::{Writer, put_size};
 use crate::codes::Code;
+use crate::frame::Frame;
 use crate::{Backend, leaders};
 
 /// Below this, a copy is cheaper than one more piece in a vectored write.

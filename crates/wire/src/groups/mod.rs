@@ -5,6 +5,7 @@ pub mod commits;
 pub mod directory;
 pub mod hang_ups;
 pub mod membership;
+pub mod offset_fetch;
 
 use weir_access::{Operation, Resource};
 use weir_group::{GroupReply, GroupRequest};

@@ -14,10 +14,11 @@ use tokio::time::{sleep, timeout};
 use weir_access::{Denied, Hello, Identity, Mechanism, Verifier};
 
 use super::{Pass, Security};
-use crate::api::{Api, Frame};
+use crate::api::Api;
 use crate::call::{Call, Client, Response, finish, text};
 use crate::codes::Code;
 use crate::dispatch::api_versions;
+use crate::frame::Frame;
 use crate::{Backend, Closed, Wire};
 
 const LARGEST_FRAME: usize = 4 << 10;

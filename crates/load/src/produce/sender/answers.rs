@@ -10,11 +10,11 @@ use super::Sender;
 use crate::check::{Offset, Violation, Wrong};
 use crate::client::BACK_OFF;
 use crate::clock::Time;
+use crate::primitives::Input;
 use crate::produce::request::Answer;
 use crate::produce::routes::RouteNo;
 use crate::record::Stamp;
 use crate::tally::cause;
-use crate::wire::Input;
 
 /// Java's `delivery.timeout.ms`. A record that takes longer counts as an error, but is still
 /// retried, so that the checker learns where it went.
@@ -40,13 +40,13 @@ impl Sender<'_> {
         let written = if event.is_writable() { link.resume_writing() } else { Ok(()) };
         let mut is_lost = written.is_err() || event.is_read_closed() || event.is_error();
         if event.is_readable() {
-            let mut received = std::mem::take(&mut self.answers.received);
-            is_lost |= link.read(&mut self.answers.socket, &mut received).is_err();
+            let mut received = std::mem::take(&mut self.receiving.received);
+            is_lost |= link.read(&mut self.receiving.socket, &mut received).is_err();
             if self.on_received(index, &received, Time::now()).is_none() {
                 self.tally.error("produce: malformed response", 1);
                 is_lost = true;
             }
-            self.answers.received = received;
+            self.receiving.received = received;
         }
         if is_lost {
             self.fail(index, "produce: connection lost", Time::now());
@@ -68,7 +68,7 @@ impl Sender<'_> {
 
     /// `None` unless the response answers exactly the batches of the oldest request.
     fn on_response(&mut self, index: usize, frame: &[u8], now: Time) -> Option<()> {
-        let mut answers = std::mem::take(&mut self.answers.answers);
+        let mut answers = std::mem::take(&mut self.receiving.answers);
         let response = self.codec.read(frame, &self.bench.layout.topics, &mut answers)?;
         answers.sort_unstable_by_key(|answer| answer.partition);
         let link = &mut self.links[index];
@@ -94,7 +94,7 @@ impl Sender<'_> {
             }
         }
         self.links[index].batches.drain(..batches);
-        self.answers.answers = answers;
+        self.receiving.answers = answers;
         Some(())
     }
 

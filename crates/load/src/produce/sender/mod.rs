@@ -51,8 +51,8 @@ pub struct Sender<'a> {
     tally: Tally,
     /// By partition.
     acked: Vec<Acked>,
-    requests: requests::Scratch,
-    answers: answers::Scratch,
+    sending: requests::Scratch,
+    receiving: answers::Scratch,
 }
 
 struct Producer<'a> {
@@ -111,8 +111,8 @@ impl<'a> Sender<'a> {
             timers: BinaryHeap::new(),
             tally: Tally::default(),
             acked: vec![Acked::default(); bench.layout.shares.len()],
-            requests: requests::Scratch::new(bench.payloads),
-            answers: answers::Scratch::default(),
+            sending: requests::Scratch::new(bench.payloads),
+            receiving: answers::Scratch::default(),
         })
     }
 

@@ -55,7 +55,7 @@ impl Sender<'_> {
     }
 
     fn build_request(&mut self, index: usize, now: Time) -> io::Result<()> {
-        let (link, scratch) = (&mut self.links[index], &mut self.requests);
+        let (link, scratch) = (&mut self.links[index], &mut self.sending);
         scratch.batches.clear();
         scratch.batch_bytes.clear();
 
@@ -95,7 +95,7 @@ impl Sender<'_> {
         if !self.links[index].is_open() {
             self.open(index)?;
         }
-        self.links[index].write(&self.requests.request)
+        self.links[index].write(&self.sending.request)
     }
 
     pub(super) fn open(&mut self, index: usize) -> io::Result<()> {

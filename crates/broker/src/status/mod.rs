@@ -1,11 +1,14 @@
 //! The whole cluster as one broker sees it: the body of `/v1/status`. Scripts rely on its names.
 
+mod changes;
+pub(crate) mod troubles;
+
 use serde::{Deserialize, Serialize};
 use weir_catalog::Rejection;
 use weir_node::{LogReport, View};
 use weir_records::{BrokerId, Generation, Incarnation, LogId, ShardId, Term};
 
-use crate::changes::{self, MoveStatus};
+pub use changes::MoveStatus;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -114,7 +117,7 @@ impl Status {
     }
 
     /// Those that are not any one broker's to report.
-    pub(crate) fn general_troubles(&self, view: &View) -> Vec<String> {
+    fn general_troubles(&self, view: &View) -> Vec<String> {
         let mut troubles = Vec::new();
         let (joined, wanted) = (self.brokers.len(), view.catalog.founding().brokers.into());
         if self.shards.is_empty() && (1..wanted).contains(&joined) {

@@ -24,7 +24,7 @@ impl fmt::Display for MoveStatus {
     }
 }
 
-pub(crate) fn moves(view: &View) -> Vec<MoveStatus> {
+pub(super) fn moves(view: &View) -> Vec<MoveStatus> {
     let moves = view.catalog.moves().iter().filter_map(|(partition, it)| {
         Some(MoveStatus {
             topic: view.catalog.topic_by_id(partition.topic)?.name.clone(),
@@ -38,7 +38,7 @@ pub(crate) fn moves(view: &View) -> Vec<MoveStatus> {
 }
 
 /// All of them, in plain words.
-pub(crate) fn in_words(view: &View) -> Vec<String> {
+pub(super) fn in_words(view: &View) -> Vec<String> {
     let catalog = &view.catalog;
     let draining = catalog.brokers().keys().filter(|&&broker| catalog.is_draining(broker));
     let mut changes: Vec<_> =

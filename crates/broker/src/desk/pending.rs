@@ -8,10 +8,10 @@ use std::task::{Poll, Waker};
 use slab::Slab;
 use weir_node::{Refusal, Reply};
 
-use crate::bundles::{Origin, Results};
+use super::bundles::{Origin, Results};
 
 #[derive(Default)]
-pub(crate) struct Places(Slab<Place>);
+pub(super) struct Pending(Slab<Place>);
 
 enum Place {
     Request(Awaited),
@@ -27,7 +27,7 @@ struct Awaited {
     is_abandoned: bool,
 }
 
-impl Places {
+impl Pending {
     /// The key of the next place to be taken.
     pub fn vacant_key(&self) -> usize {
         self.0.vacant_key()

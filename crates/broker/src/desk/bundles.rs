@@ -10,17 +10,17 @@ use weir_records::{Batch, PartitionId, ShardId};
 /// Under a full log a bundle is answered only with its last batch, so it should not be large.
 const MOST_BYTES: usize = 256 << 10;
 
-pub(crate) type Results = Vec<Result<Appended, Refusal>>;
+pub(super) type Results = Vec<Result<Appended, Refusal>>;
 
 /// Where the result of one batch belongs.
 #[derive(Clone, Copy)]
-pub(crate) struct Origin {
+pub(super) struct Origin {
     pub produce: u32,
     pub batch: u32,
 }
 
 #[derive(Default)]
-pub(crate) struct Bundle {
+pub(super) struct Bundle {
     pub batches: Vec<(PartitionId, Batch)>,
     pub origins: Vec<Origin>,
     shard: Option<ShardId>,
@@ -29,7 +29,7 @@ pub(crate) struct Bundle {
 
 /// Oldest first, so that each partition's batches stay in order.
 #[derive(Default)]
-pub(crate) struct Bundles(Vec<Bundle>);
+pub(super) struct Bundles(Vec<Bundle>);
 
 impl Bundles {
     pub fn push(&mut self, shard: Option<ShardId>, batch: (PartitionId, Batch), origin: Origin) {

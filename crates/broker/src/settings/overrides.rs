@@ -90,7 +90,7 @@ impl Overrides {
     }
 }
 
-pub(crate) fn known_keys() -> Vec<String> {
+pub(super) fn known_keys() -> Vec<String> {
     // JSON, unlike TOML, keeps the keys whose default is "none".
     let Ok(serde_json::Value::Object(defaults)) = serde_json::to_value(Settings::default()) else {
         unreachable!("the settings are a plain structure");

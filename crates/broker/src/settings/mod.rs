@@ -1,5 +1,8 @@
 //! Everything that an operator can set, with its default.
 
+mod overrides;
+mod reference;
+
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -11,6 +14,9 @@ use weir_catalog::{Address, BrokerInfo};
 use weir_node::{NodeConfig, PlanRules, SealRules, Timing};
 use weir_records::{BrokerId, Life};
 use weir_tier::BucketConfig;
+
+pub use overrides::Overrides;
+pub use reference::settings_reference;
 
 use crate::security::{Auth, Tls};
 

@@ -3,6 +3,9 @@
 //! A wake-up across threads costs more than all the work on a small produce. So a desk gathers the
 //! requests of all its connections and posts them together, and replies come back the same way.
 
+mod bundles;
+mod pending;
+
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::pin::Pin;
@@ -19,10 +22,10 @@ use weir_records::{Batch, Offset, PartitionId, RecordTime, Ticket, Timestamp};
 use weir_tier::History;
 use weir_wire::{Backend, ConnectionId};
 
-use crate::bundles::{Bundle, Bundles, Origin};
+use self::bundles::{Bundle, Bundles, Origin};
+use self::pending::Pending;
 use crate::mailbox::Mailbox;
 use crate::node_thread::{Input, NodeHandle};
-use crate::places::Places;
 use crate::{clock, nap};
 
 pub(crate) type Replies = Mailbox<(Ticket, Reply)>;
@@ -50,7 +53,7 @@ struct Shared {
     has_unposted: Notify,
     /// `has_unposted` has been notified since the last post.
     is_due: Cell<bool>,
-    places: RefCell<Places>,
+    pending: RefCell<Pending>,
 }
 
 pub(crate) struct Answer {
@@ -86,9 +89,10 @@ impl Desk {
 async fn post_requests(desk: usize, shared: Rc<Shared>, node: NodeHandle) {
     loop {
         shared.has_unposted.notified().await;
-        let (mut unposted, mut places) = (shared.unposted.borrow_mut(), shared.places.borrow_mut());
+        let (mut unposted, mut pending) =
+            (shared.unposted.borrow_mut(), shared.pending.borrow_mut());
         for Bundle { batches, origins, .. } in shared.bundles.borrow_mut().drain() {
-            let ticket = ticket(desk, places.await_bundle(origins));
+            let ticket = ticket(desk, pending.await_bundle(origins));
             unposted.push(Input::Event(Event::Request(ticket, Request::Produce(batches))));
         }
         node.inbox.post(unposted.drain(..));
@@ -101,10 +105,10 @@ async fn deliver_replies(shared: Rc<Shared>, mailbox: Arc<Replies>) {
     loop {
         mailbox.arrival().await;
         mailbox.take(&mut replies);
-        let mut places = shared.places.borrow_mut();
+        let mut pending = shared.pending.borrow_mut();
         for (ticket, reply) in replies.drain(..) {
             let (_, key) = locate(ticket);
-            places.deliver(key, reply);
+            pending.deliver(key, reply);
         }
     }
 }
@@ -123,15 +127,15 @@ impl Backend for Desk {
 
     fn ask(&self, request: Request) -> Answer {
         nap::count_request();
-        let mut places = self.shared.places.borrow_mut();
-        let key = places.vacant_key();
+        let mut pending = self.shared.pending.borrow_mut();
+        let key = pending.vacant_key();
         match request {
             Request::Produce(batches) => {
-                places.await_produce(batches.len());
+                pending.await_produce(batches.len());
                 self.bundle(key, batches);
             }
             request => {
-                places.await_reply();
+                pending.await_reply();
                 let event = Event::Request(ticket(self.number, key), request);
                 self.shared.unposted.borrow_mut().push(Input::Event(event));
             }
@@ -183,7 +187,7 @@ impl Future for Answer {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Reply> {
         let key = self.key.expect("not polled after it was ready");
-        let reply = ready!(self.shared.places.borrow_mut().poll(key, context.waker()));
+        let reply = ready!(self.shared.pending.borrow_mut().poll(key, context.waker()));
         self.key = None;
         Poll::Ready(reply)
     }
@@ -192,7 +196,7 @@ impl Future for Answer {
 impl Drop for Answer {
     fn drop(&mut self) {
         if let Some(key) = self.key {
-            self.shared.places.borrow_mut().abandon(key);
+            self.shared.pending.borrow_mut().abandon(key);
         }
     }
 }

@@ -9,9 +9,9 @@ use crate::Settings;
 
 /// Every file that defines a part of the settings.
 const SOURCES: [&str; 3] = [
-    include_str!("settings.rs"),
-    include_str!("security/mod.rs"),
-    include_str!("../../tier/src/bucket/s3.rs"),
+    include_str!("mod.rs"),
+    include_str!("../security/mod.rs"),
+    include_str!("../../../tier/src/bucket/s3.rs"),
 ];
 
 const INTRODUCTION: &str = "\
@@ -92,7 +92,7 @@ fn fields(structure: &str) -> Vec<Field> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::overrides::known_keys;
+    use crate::settings::overrides::known_keys;
 
     #[test]
     fn every_setting_is_explained() {
@@ -106,6 +106,6 @@ mod tests {
     #[test]
     fn the_document_is_current() {
         let advice = "run `cargo run -p weir settings > docs/settings.md`";
-        assert!(include_str!("../../../docs/settings.md") == settings_reference(), "{advice}");
+        assert!(include_str!("../../../../docs/settings.md") == settings_reference(), "{advice}");
     }
 }

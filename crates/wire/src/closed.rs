@@ -1,0 +1,36 @@
+//! The reasons for which a connection is cut off, in words for the operator.
+
+use kafka_protocol::messages::ApiKey;
+
+/// Why the broker closed a connection.
+#[derive(Debug, thiserror::Error)]
+pub enum Closed {
+    #[error("the socket failed: {0}")]
+    Io(#[from] std::io::Error),
+    #[error(
+        "the client announced a frame of {size} bytes; is it speaking TLS or HTTP to this port?"
+    )]
+    ImpossibleSize { size: i32 },
+    #[error("the client asked for API {key}, which Weir does not serve")]
+    UnknownApi { key: i16 },
+    #[error("the client sent {api:?} v{version}, which Weir does not serve; upgrade the client")]
+    UnsupportedVersion { api: ApiKey, version: i16 },
+    #[error("the client sent {size} bytes of {api:?}; the limit is {limit}")]
+    TooLarge { api: ApiKey, size: usize, limit: usize },
+    #[error("the client sent a malformed request, or one with too many elements: {api:?}")]
+    Malformed { api: ApiKey },
+    #[error("a produce with acks=0 failed, and closing is the only way to tell the client")]
+    UnacknowledgedProduceFailed,
+    #[error("a group's coordinator has moved, and closing makes its member ask the new one")]
+    CoordinatorMoved,
+    #[error("the client neither finished its request nor read its responses, and memory ran short")]
+    Stalled,
+    #[error("the client sent {api:?} without having logged in; give it a user and SASL")]
+    NotLoggedIn { api: ApiKey },
+    #[error("the client failed to log in: {0}")]
+    LoginFailed(&'static str),
+    #[error("the client's user has been deleted")]
+    UserDeleted,
+    #[error("the response to {api:?} could not be encoded, which is a bug in Weir: {reason}")]
+    Unencodable { api: ApiKey, reason: String },
+}

@@ -1,0 +1,60 @@
+//! The header of a request, and of its response.
+
+use std::ops::Range;
+
+use bytes::{BufMut, Bytes};
+
+use crate::api::Api;
+use crate::codec::{Malformed, Reader, Writer};
+
+const LONGEST_CLIENT_ID: usize = 255;
+
+/// One whole request, of which only the header has been read.
+pub struct Frame {
+    pub api: Api,
+    pub version: i16,
+    pub bytes: Bytes,
+    correlation: i32,
+    client_id: Range<usize>,
+    body: usize,
+}
+
+impl Frame {
+    pub fn parse(api: Api, bytes: Bytes) -> Result<Self, Malformed> {
+        // The client id keeps its old encoding even at flexible versions.
+        let mut header = Reader::new(&bytes, 6, false);
+        let (version, correlation) = (header.i16()?, header.i32()?);
+        let client_id = header.string()?.unwrap_or_default();
+        let flexible = api.serves(version) && version >= api.flexible_from();
+        let mut header = Reader::new(&bytes, header.position(), flexible);
+        header.end_struct()?;
+        let body = header.position();
+        Ok(Self { api, version, bytes, correlation, client_id, body })
+    }
+
+    pub fn is_flexible(&self) -> bool {
+        self.version >= self.api.flexible_from()
+    }
+
+    /// Cut short if need be: it is kept with a group's member, and shown to other clients.
+    pub fn client_id(&self) -> String {
+        let id = &self.bytes[self.client_id.clone()];
+        String::from_utf8_lossy(&id[..id.len().min(LONGEST_CLIENT_ID)]).into_owned()
+    }
+
+    pub fn body(&self) -> Reader<'_> {
+        Reader::new(&self.bytes, self.body, self.is_flexible())
+    }
+
+    /// Writes the response's header, after a size field that the caller has yet to fill in.
+    pub fn begin_response<'a>(&self, out: &'a mut Vec<u8>) -> Writer<'a> {
+        out.put_i32(0);
+        out.put_i32(self.correlation);
+        let mut writer = Writer::new(out, self.is_flexible());
+        // A client must be able to read this one before it knows which versions we speak.
+        if self.api != Api::ApiVersions {
+            writer.end_struct();
+        }
+        writer
+    }
+}
