@@ -38,9 +38,11 @@ pub(crate) async fn accept(
             continue;
         };
         let seat = seats.clone().try_acquire_owned();
-        if std::mem::replace(&mut was_full, seat.is_err()) != was_full {
+        let is_full = seat.is_err();
+        if is_full != was_full {
+            was_full = is_full;
             let advice = || format!("refusing more than {limit}; raise the limit on open files");
-            node.tell(Event::Alarm("connections", was_full.then(advice)));
+            node.tell(Event::Alarm("connections", is_full.then(advice)));
         }
         if let (Ok(seat), Ok(stream)) = (seat, prepare(stream)) {
             let _ = thread.send(Accepted { stream, from, id, seat }).await;

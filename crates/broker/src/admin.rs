@@ -109,24 +109,29 @@ async fn move_partition(
     Json(asked): Json<MovePartition>,
 ) -> Answer {
     let catalog = node.view().catalog.clone();
-    let partition = catalog.topic(&asked.topic).map(|it| PartitionId::new(it.id, asked.partition));
-    let Some(partition) = partition.filter(|&it| catalog.shard_of(it).is_some()) else {
+    let topic = catalog.topic(&asked.topic);
+    let partition = topic.map(|topic| PartitionId::new(topic.id, asked.partition));
+    let Some(partition) = partition.filter(|&id| catalog.shard_of(id).is_some()) else {
         let missing = format!("there is no partition {}/{}", asked.topic, asked.partition);
         return (StatusCode::NOT_FOUND, missing);
     };
     match (asked.to, catalog.moves().get(&partition)) {
         (Some(to), _) => propose(&node, Command::Move { partitions: vec![partition], to }).await,
-        (None, Some(it)) => propose(&node, Command::CancelMove { partition, id: it.id }).await,
+        (None, Some(under_way)) => {
+            propose(&node, Command::CancelMove { partition, id: under_way.id }).await
+        }
         (None, None) => (StatusCode::OK, String::new()),
     }
 }
 
-/// By partition.
+/// The shard of each of the topic's partitions, in order.
 async fn shards_of(
     State(node): State<NodeHandle>,
     Path(topic): Path<String>,
 ) -> Result<Json<Vec<ShardId>>, StatusCode> {
-    node.view().catalog.topic(&topic).map(|it| Json(it.shards.clone())).ok_or(StatusCode::NOT_FOUND)
+    let view = node.view();
+    let topic = view.catalog.topic(&topic).ok_or(StatusCode::NOT_FOUND)?;
+    Ok(Json(topic.shards.clone()))
 }
 
 async fn propose(node: &NodeHandle, command: Command) -> Answer {

@@ -5,19 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use axum::Router;
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 use weir_catalog::KeeperConfig;
 use weir_cold::{ColdConfig, ColdReader};
-use weir_node::{Event, Node, SealRules, View};
+use weir_log::{Log, LogReader};
+use weir_node::{Event, LogReport, Node, NodeConfig, SealRules, View};
 use weir_records::{BrokerId, Life};
 use weir_tier::S3Bucket;
 use weir_wire::WireConfig;
 
-use crate::client_threads::ClientThreads;
+use crate::client_threads::{Accepted, ClientThreads};
 use crate::clock::Clock;
+use crate::desk::Replies;
 use crate::nap::Nap;
 use crate::node_thread::{NodeHandle, NodeThread, Outlets};
 use crate::peers::{Peers, Trust};
@@ -25,97 +29,208 @@ use crate::security::{self, ClientTls};
 use crate::status::troubles;
 use crate::{Settings, accepting, admin, founding, keeper, log_thread, observe, threads};
 
+const POOL_WORKERS: usize = 2;
+const A_LITTLE_NICER: i32 = 3;
+const MUCH_NICER: i32 = 10;
+
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(1);
 /// After handing over, so that clients are told where to go instead of finding a closed socket.
 const REDIRECT_FOR: Duration = Duration::from_millis(300);
 /// Downloads give way once an unsealed record is this much older than a cut and a paced upload
 /// would have made it.
 const SEALING_IS_BEHIND_AFTER: Duration = Duration::from_secs(5);
+/// Or once a log has used this share of its quota.
+const SEALING_IS_BEHIND_ABOVE: f32 = 0.5;
 /// A search lists the whole bucket, and an orphan costs only its storage.
 const CHORES_PER_SEARCH_FOR_ORPHANS: u32 = 6;
 
 /// Runs a broker until it is told to stop by SIGTERM or Ctrl-C.
 pub fn run(settings: &Settings) -> Result<()> {
-    let background = threads::pool("background", 2, 3)?;
-    let cold_threads = threads::pool("cold", 2, 10)?;
-    let login_threads = threads::pool("logins", 2, 3)?;
-    let entered = background.enter();
+    let pools = Pools::start()?;
+    let entered = pools.background.enter();
 
-    let (me, life) = (BrokerId(settings.id), Life(rand::random()));
+    let life = Life(rand::random());
     let (log, recovered) = founding::open_log(settings, life)?;
-    let kafka = bind(settings.kafka_address(), "kafka")?;
-    let peer_listener = bind(settings.peer_address(), "peer")?.listen(1024)?.into_std()?;
-    let admin_listener = bind(settings.admin_address(), "admin")?.listen(128)?;
+    let ports = Ports::bind(settings)?;
 
-    // Each has its own connections, so that no upload waits behind a download (I10).
-    let bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
-    let cold_bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
-    let cold =
-        ColdReader::new(cold_bucket.clone(), cold_threads.handle().clone(), cold_config(settings));
-
-    let (clock, config) = (Clock::start(), settings.node(life)?);
-    let seal_rules = config.seal;
-    let own_address = config.info.peer.clone();
-    let mut node = Node::new(clock.now(), config, recovered);
+    let clock = Clock::start();
+    let config = settings.node(life)?;
+    let mut node = Node::new(clock.now(), config.clone(), recovered);
     let first_view = node.poll(clock.now()).view.clone().expect("a new node has news");
-    let (views, view_receiver) = watch::channel(first_view);
-    let handle = NodeHandle { inbox: Arc::default(), views: view_receiver };
+    let views = watch::Sender::new(first_view);
+    let broker = Broker::new(settings, &pools, config, views.subscribe())?;
 
-    let tls = ClientTls::start(&settings.tls, login_threads.handle(), handle.clone())?;
-    let wire =
-        WireConfig { security: settings.logins(login_threads.handle())?, ..wire_config(settings) };
-    let trust = Trust::new(settings.secret()?, settings.auth.encrypt_peers);
-
-    let nap = Nap(settings.tuning.client_nap);
-    let pairs = ClientThreads { node: handle.clone(), cold: cold.clone(), wire, tls, nap };
     let mut desks = Vec::new();
-    let count = usize::from(settings.tuning.client_threads);
-    let client_threads = match settings.tuning.work_stealing {
-        true => vec![crate::stealing::spawn(&pairs, 2 * count)?],
-        false => (0..count).map(|_| pairs.spawn_pair(&mut desks)).collect::<Result<_, _>>()?,
-    };
-    let observed = observe::routes(observe::Parts {
-        me,
-        node: handle.clone(),
-        log: log.reader(),
-        log_capacity: settings.log.capacity.0,
-        bucket: bucket.clone(),
-        cold_bucket,
-        cold: cold.clone(),
-    })?;
-    let outlets = Outlets {
-        views,
-        desks,
-        reader: log.reader(),
-        log: log_thread::spawn(log, handle.clone())?,
-        bucket: bucket.clone(),
-        background: background.handle().clone(),
-    };
-    let (join, to_node) = (settings.join.clone(), handle.clone());
-    threads::dedicated("node".into(), None, move || async move {
-        let listener = TcpListener::from_std(peer_listener).expect("this thread has a reactor");
-        let peers = Peers::start(me, own_address, listener, join, trust, to_node.clone());
-        NodeThread::new(to_node, outlets, peers).run(node, clock).await;
-    })?;
+    let client_threads = broker.start_client_threads(&mut desks)?;
+    let routes = broker.admin_routes(log.reader())?;
+    let outlets = broker.outlets(views, desks, log)?;
+    broker.start_node_thread(node, clock, outlets, ports.peer)?;
+    broker.start_background(ports.admin, routes);
+    tracing::info!(broker = %broker.config.me, "started");
 
-    background.spawn(keeper::run(me, handle.clone(), bucket, keeper_config(settings)));
-    background.spawn(troubles::log(me, handle.clone()));
-    background.spawn(watch_cold_reads(me, handle.clone(), cold, seal_rules));
-    let routes = security::guard(admin::routes(handle.clone()).merge(observed), settings.secret()?);
-    background.spawn(axum::serve(admin_listener, routes).into_future());
-    tracing::info!(broker = %me, "started");
+    let outcome = pools.background.block_on(broker.serve_clients(ports.kafka, client_threads));
+    drop(entered);
+    // The other threads still use the pools, and end with the process.
+    std::mem::forget(pools);
+    outcome
+}
 
-    let outcome = background.block_on(async {
-        let accepting = tokio::spawn(accepting::accept(kafka, handle.clone(), client_threads));
+/// The threads that are not on the way to an acknowledgement.
+struct Pools {
+    background: Runtime,
+    cold: Runtime,
+    logins: Runtime,
+}
+
+impl Pools {
+    fn start() -> Result<Self> {
+        Ok(Self {
+            background: threads::pool("background", POOL_WORKERS, A_LITTLE_NICER)?,
+            cold: threads::pool("cold", POOL_WORKERS, MUCH_NICER)?,
+            logins: threads::pool("logins", POOL_WORKERS, A_LITTLE_NICER)?,
+        })
+    }
+}
+
+struct Ports {
+    /// Bound, but it does not listen until the broker has caught up.
+    kafka: TcpSocket,
+    /// In the standard form, because it belongs to the node's thread and not to this runtime.
+    peer: std::net::TcpListener,
+    admin: TcpListener,
+}
+
+impl Ports {
+    fn bind(settings: &Settings) -> Result<Self> {
+        Ok(Self {
+            kafka: bind(settings.kafka_address(), "kafka")?,
+            peer: bind(settings.peer_address(), "peer")?.listen(1024)?.into_std()?,
+            admin: bind(settings.admin_address(), "admin")?.listen(128)?,
+        })
+    }
+}
+
+/// What the threads are given as they start.
+struct Broker<'a> {
+    settings: &'a Settings,
+    config: NodeConfig,
+    pools: &'a Pools,
+    node: NodeHandle,
+    bucket: Arc<S3Bucket>,
+    /// It has its own connections, so that no upload waits behind a download (I10).
+    cold_bucket: Arc<S3Bucket>,
+    cold: ColdReader,
+}
+
+impl<'a> Broker<'a> {
+    fn new(
+        settings: &'a Settings,
+        pools: &'a Pools,
+        config: NodeConfig,
+        views: watch::Receiver<Arc<View>>,
+    ) -> Result<Self> {
+        let node = NodeHandle { inbox: Arc::default(), views };
+        let bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
+        let cold_bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
+        let cold_threads = pools.cold.handle().clone();
+        let cold = ColdReader::new(cold_bucket.clone(), cold_threads, cold_config(settings));
+        Ok(Self { settings, config, pools, node, bucket, cold_bucket, cold })
+    }
+
+    /// Returns where to send new connections, and adds each thread's desk to `desks`.
+    fn start_client_threads(
+        &self,
+        desks: &mut Vec<Arc<Replies>>,
+    ) -> Result<Vec<mpsc::Sender<Accepted>>> {
+        let settings = self.settings;
+        let logins = self.pools.logins.handle();
+        let pairs = ClientThreads {
+            node: self.node.clone(),
+            cold: self.cold.clone(),
+            tls: ClientTls::start(&settings.tls, logins, self.node.clone())?,
+            wire: WireConfig { security: settings.logins(logins)?, ..wire_config(settings) },
+            nap: Nap(settings.tuning.client_nap),
+        };
+        let count = usize::from(settings.tuning.client_threads);
+        if settings.tuning.work_stealing {
+            return Ok(vec![crate::stealing::spawn(&pairs, 2 * count)?]);
+        }
+        (0..count).map(|_| Ok(pairs.spawn_pair(desks)?)).collect()
+    }
+
+    fn admin_routes(&self, log: LogReader) -> Result<Router> {
+        let observed = observe::routes(observe::Parts {
+            me: self.config.me,
+            node: self.node.clone(),
+            log,
+            log_capacity: self.config.log_capacity,
+            bucket: self.bucket.clone(),
+            cold_bucket: self.cold_bucket.clone(),
+            cold: self.cold.clone(),
+        })?;
+        let routes = admin::routes(self.node.clone()).merge(observed);
+        Ok(security::guard(routes, self.settings.secret()?))
+    }
+
+    /// Starts the log's thread, which is one of them.
+    fn outlets(
+        &self,
+        views: watch::Sender<Arc<View>>,
+        desks: Vec<Arc<Replies>>,
+        log: Log,
+    ) -> Result<Outlets> {
+        Ok(Outlets {
+            views,
+            desks,
+            reader: log.reader(),
+            log: log_thread::spawn(log, self.node.clone())?,
+            bucket: self.bucket.clone(),
+            background: self.pools.background.handle().clone(),
+        })
+    }
+
+    fn start_node_thread(
+        &self,
+        node: Node,
+        clock: Clock,
+        outlets: Outlets,
+        listener: std::net::TcpListener,
+    ) -> Result<()> {
+        let me = self.config.me;
+        let address = self.config.info.peer.clone();
+        let join = self.settings.join.clone();
+        let trust = Trust::new(self.settings.secret()?, self.settings.auth.encrypt_peers);
+        let handle = self.node.clone();
+        threads::dedicated("node".into(), None, move || async move {
+            let listener = TcpListener::from_std(listener).expect("this thread has a reactor");
+            let peers = Peers::start(me, address, listener, join, trust, handle.clone());
+            NodeThread::new(handle, outlets, peers).run(node, clock).await;
+        })?;
+        Ok(())
+    }
+
+    fn start_background(&self, admin: TcpListener, routes: Router) {
+        let NodeConfig { me, seal, .. } = self.config;
+        let background = &self.pools.background;
+        let chores = keeper_config(self.settings);
+        background.spawn(keeper::run(me, self.node.clone(), self.bucket.clone(), chores));
+        background.spawn(troubles::log(me, self.node.clone()));
+        background.spawn(watch_cold_reads(me, self.node.clone(), self.cold.clone(), seal));
+        background.spawn(axum::serve(admin, routes).into_future());
+    }
+
+    /// Returns once the broker has been told to stop, and has handed over.
+    async fn serve_clients(
+        &self,
+        kafka: TcpSocket,
+        client_threads: Vec<mpsc::Sender<Accepted>>,
+    ) -> Result<()> {
+        let accepting = tokio::spawn(accepting::accept(kafka, self.node.clone(), client_threads));
         tokio::select! {
             failed = accepting => failed?.context("cannot serve Kafka clients; check kafka.listen"),
-            stopped = leave_when_told(me, &handle) => stopped,
+            stopped = leave_when_told(self.config.me, &self.node) => stopped,
         }
-    });
-    // The other threads still use these, and end with the process.
-    drop(entered);
-    std::mem::forget((background, cold_threads, login_threads));
-    outcome
+    }
 }
 
 async fn leave_when_told(me: BrokerId, node: &NodeHandle) -> Result<()> {
@@ -133,13 +248,16 @@ async fn leave_when_told(me: BrokerId, node: &NodeHandle) -> Result<()> {
     Ok(())
 }
 
+/// Tells the cold reader when to give way to sealing, and the node what is wrong with cold reads.
 async fn watch_cold_reads(me: BrokerId, node: NodeHandle, cold: ColdReader, rules: SealRules) {
     let behind_ms =
         (rules.interval + rules.longest_pace() + SEALING_IS_BEHIND_AFTER).as_millis() as u64;
+    let is_behind =
+        |log: &LogReport| log.unsealed_ms > behind_ms || log.fullness > SEALING_IS_BEHIND_ABOVE;
     loop {
         let view = node.view();
         let mut led = view.logs.values().filter(|log| log.leader == Some(me));
-        cold.set_sealing_behind(led.any(|log| log.unsealed_ms > behind_ms || log.fullness > 0.5));
+        cold.set_sealing_behind(led.any(is_behind));
         node.tell(Event::Alarm("cold reads", cold.alarm()));
         sleep(Duration::from_millis(500)).await;
     }

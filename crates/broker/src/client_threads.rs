@@ -40,6 +40,7 @@ pub(crate) struct Accepted {
     pub stream: std::net::TcpStream,
     pub from: SocketAddr,
     pub id: ConnectionId,
+    /// Counts toward the limit on connections until it is dropped.
     pub seat: OwnedSemaphorePermit,
 }
 
@@ -49,7 +50,11 @@ enum Moving {
     Encrypted(Consumer<Box<TlsStream<TcpStream>>>),
 }
 
-type Moved = (Moving, SocketAddr, OwnedSemaphorePermit);
+struct Moved {
+    moving: Moving,
+    from: SocketAddr,
+    seat: OwnedSemaphorePermit,
+}
 
 impl ClientThreads {
     /// Adds a desk for each of the two threads to `desks`.
@@ -77,7 +82,8 @@ impl ClientThreads {
         desks: &mut Vec<Arc<Replies>>,
         main: impl AsyncFnOnce(Rc<Wire<Desk>>) + Send + 'static,
     ) -> io::Result<()> {
-        let (number, replies) = (desks.len(), Arc::<Replies>::default());
+        let number = desks.len();
+        let replies = Arc::<Replies>::default();
         desks.push(replies.clone());
         let Self { node, cold, wire, nap, .. } = self.clone();
         threads::dedicated(format!("{name}-{}", number / 2), Some(nap), move || {
@@ -86,6 +92,7 @@ impl ClientThreads {
     }
 }
 
+/// Serves a new connection until it ends, or turns out to be a consumer's and is sent on.
 async fn begin(
     wire: Rc<Wire<Desk>>,
     tls: Option<ClientTls>,
@@ -98,17 +105,19 @@ async fn begin(
             let consumer = serve_unless_consumer(wire, tls.accept(stream).await?, id, from).await?;
             return Ok(consumer.map(Moving::Encrypted));
         }
-        let consumer = serve_unless_consumer(wire, stream, id, from).await?;
-        Ok(consumer.map(|it| it.map_stream(TcpStream::into_std)).transpose()?.map(Moving::Plain))
+        match serve_unless_consumer(wire, stream, id, from).await? {
+            Some(consumer) => Ok(Some(Moving::Plain(consumer.map_stream(TcpStream::into_std)?))),
+            None => Ok(None),
+        }
     };
     match served.await {
-        Ok(Some(moving)) => drop(consumers.send((moving, from, seat)).await),
+        Ok(Some(moving)) => drop(consumers.send(Moved { moving, from, seat }).await),
         Ok(None) => {}
         Err(why) => report(from, why),
     }
 }
 
-async fn carry_on(wire: Rc<Wire<Desk>>, (moving, from, _seat): Moved) {
+async fn carry_on(wire: Rc<Wire<Desk>>, Moved { moving, from, seat: _seat }: Moved) {
     let served = async {
         match moving {
             Moving::Plain(consumer) => consumer.map_stream(TcpStream::from_std)?.serve(wire).await,

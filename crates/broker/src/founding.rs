@@ -39,7 +39,11 @@ pub async fn restore(settings: &Settings, brokers: u16) -> Result<Catalog> {
 /// Whether the broker's `data_dir` holds any replica. Files alone do not say so: a founding that was
 /// refused leaves some, and so does a broker that started and found no cluster.
 pub fn holds_log(settings: &Settings) -> Result<bool> {
-    Ok(settings.data_dir.exists() && !open_log(settings, Life(rand::random()))?.1.is_empty())
+    if !settings.data_dir.exists() {
+        return Ok(false);
+    }
+    let (_, recovered) = open_log(settings, Life(rand::random()))?;
+    Ok(!recovered.is_empty())
 }
 
 pub(crate) fn open_log(

@@ -7,6 +7,17 @@
 //!    └► logins
 //! ```
 //!
+//! Start with [`run`], which starts every thread, and then `node_thread`.
+//!
+//! | subject | modules |
+//! |---|---|
+//! | before it runs | `settings`, `founding` |
+//! | a client's way to the node | `accepting`, `client_threads`, `desk` |
+//! | the node, and where its outbox goes | `node_thread`, `peers`, `log_thread`, `keeper` |
+//! | the admin port | `admin`, `status`, `observe` |
+//! | who gets in | `security` |
+//! | what threads are made of | `threads`, `mailbox`, `nap`, `clock` |
+//!
 //! Nothing here decides anything that a promise depends on. It only carries events to the node and
 //! does what the node's outbox says.
 

@@ -27,8 +27,10 @@ pub(crate) fn spawn(log: Log, node: NodeHandle) -> io::Result<Sender<Flush>> {
 
 fn run(mut log: Log, flushes: &Receiver<Flush>, node: &NodeHandle) -> Result<(), LogError> {
     loop {
+        // Tidying goes a step at a time, so that a flush never waits long behind it.
+        let has_more_to_tidy = log.tidy()?;
         let first =
-            if log.tidy()? { flushes.try_recv() } else { flushes.recv().map_err(From::from) };
+            if has_more_to_tidy { flushes.try_recv() } else { flushes.recv().map_err(From::from) };
         let mut all = match first {
             Ok(flush) => flush,
             Err(TryRecvError::Empty) => continue,

@@ -73,48 +73,51 @@ pub(crate) struct NodeThread {
     handle: NodeHandle,
     outlets: Outlets,
     peers: Peers,
+    /// Those who wait for the reply to an [`Input::Ask`].
     askers: Slab<oneshot::Sender<Reply>>,
-    /// The replies of this turn, by desk.
-    sorted: Vec<Vec<(Ticket, Reply)>>,
+    /// Those of this turn, gathered so that each desk is posted to once.
+    replies_by_desk: Vec<Vec<(Ticket, Reply)>>,
 }
 
 impl NodeThread {
     pub fn new(handle: NodeHandle, outlets: Outlets, peers: Peers) -> Self {
-        let sorted = outlets.desks.iter().map(|_| Vec::new()).collect();
-        Self { handle, outlets, peers, askers: Slab::new(), sorted }
+        let replies_by_desk = outlets.desks.iter().map(|_| Vec::new()).collect();
+        Self { handle, outlets, peers, askers: Slab::new(), replies_by_desk }
     }
 
     pub async fn run(mut self, mut node: Node, clock: Clock) {
         threads::ask_for_short_turns();
         let mut inputs = Vec::new();
-        let mut alarm = std::pin::pin!(sleep_until(clock.instant(clock.now()).into()));
+        let mut timer = std::pin::pin!(sleep_until(clock.instant(clock.now()).into()));
         loop {
             self.handle.inbox.take(&mut inputs);
             let now = clock.now();
             for input in inputs.drain(..) {
-                self.hand(&mut node, now, input);
+                self.hand_in(&mut node, now, input);
             }
-            self.empty(node.poll(now));
+            self.carry_out(node.poll(now));
 
             let wake = node.next_wake(now);
             if wake <= now {
                 tokio::task::yield_now().await;
                 continue;
             }
-            alarm.as_mut().reset(clock.instant(wake).into());
+            timer.as_mut().reset(clock.instant(wake).into());
             tokio::select! {
                 biased;
                 () = self.handle.inbox.arrival() => {}
-                () = &mut alarm => {}
+                () = &mut timer => {}
             }
         }
     }
 
-    fn hand(&mut self, node: &mut Node, now: Moment, input: Input) {
+    fn hand_in(&mut self, node: &mut Node, now: Moment, input: Input) {
         let event = match input {
             Input::Event(event) => event,
             Input::Ask(request, asker) => {
-                Event::Request(desk::ticket(self.sorted.len(), self.askers.insert(asker)), request)
+                // Its ticket names the desk after the last, which is how the reply finds `askers`.
+                let no_desk = self.replies_by_desk.len();
+                Event::Request(desk::ticket(no_desk, self.askers.insert(asker)), request)
             }
             Input::Sample(asker) => return drop(asker.send(node.sample())),
         };
@@ -122,7 +125,7 @@ impl NodeThread {
     }
 
     /// The disk comes first, because it is the slowest step of an acknowledgement.
-    fn empty(&mut self, outbox: &mut Outbox) {
+    fn carry_out(&mut self, outbox: &mut Outbox) {
         let Outlets { views, desks, log, reader, bucket, background } = &self.outlets;
         if let Some(flush) = outbox.flush.take() {
             log.send(flush).expect("the log's thread ends only with the process");
@@ -136,13 +139,15 @@ impl NodeThread {
         }
         for (ticket, reply) in outbox.replies.drain(..) {
             let (desk, key) = desk::locate(ticket);
-            match self.sorted.get_mut(desk) {
+            match self.replies_by_desk.get_mut(desk) {
                 Some(replies) => replies.push((ticket, reply)),
                 None => drop(self.askers.remove(key).send(reply)),
             }
         }
-        for (desk, replies) in desks.iter().zip(&mut self.sorted).filter(|(_, r)| !r.is_empty()) {
-            desk.post(replies.drain(..));
+        for (desk, replies) in desks.iter().zip(&mut self.replies_by_desk) {
+            if !replies.is_empty() {
+                desk.post(replies.drain(..));
+            }
         }
         for job in outbox.blocking_jobs.drain(..) {
             let (node, reader) = (self.handle.clone(), reader.clone());

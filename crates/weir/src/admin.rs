@@ -33,7 +33,7 @@ pub struct Admin {
 }
 
 impl AdminArgs {
-    /// The first broker that answers, and what it says.
+    /// The first broker that has caught up, or else the last that was tried, and what it says.
     pub async fn reach(&self) -> Result<(Admin, Status)> {
         let urls = match (&self.admin, ClusterFile::read(&self.dir)) {
             (Some(url), _) => vec![url.clone()],
@@ -70,7 +70,7 @@ impl Admin {
         self.get("status").await
     }
 
-    /// By partition.
+    /// The shard of each of the topic's partitions, in order.
     pub async fn shards_of(&self, topic: &str) -> Result<Vec<ShardId>> {
         self.get(&format!("topics/{topic}/shards")).await
     }

@@ -18,8 +18,10 @@ pub struct ConfigArgs {
 
 impl ConfigArgs {
     pub fn settings(&self) -> Result<Settings> {
-        let mut overrides =
-            self.config.as_deref().map(Overrides::read).transpose()?.unwrap_or_default();
+        let mut overrides = match &self.config {
+            Some(file) => Overrides::read(file)?,
+            None => Overrides::default(),
+        };
         if self.set.iter().any(|set| set.trim_start().starts_with("bucket.secret_key")) {
             eprintln!("weir: anybody on this machine can read --set; use WEIR_BUCKET_SECRET_KEY");
         }

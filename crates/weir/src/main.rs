@@ -1,4 +1,15 @@
-//! The `weir` command. Each subcommand lives in the module of its name.
+//! The `weir` command.
+//!
+//! | subcommands | where they live |
+//! |---|---|
+//! | `dev`, `status`, `verify` | the modules of those names |
+//! | `found`, `restore` | `begin` |
+//! | `drain`, `add-shards`, `move` | `reshape` |
+//! | `resume`, `revive`, `vouch` | `recover` |
+//! | `broker`, `settings`, `bucket`, `bench`, `null-broker` | other crates |
+//!
+//! They share `config`, which reads a broker's settings; `admin`, which calls its admin port; and
+//! `logging`.
 //!
 //! All printing uses `anstream`'s macros, which ignore a closed pipe where the standard ones panic.
 //! So a command whose reader has gone still does its work, and its exit status still tells how.

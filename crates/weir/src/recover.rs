@@ -52,8 +52,7 @@ pub async fn revive(args: ReviveArgs) -> Result<()> {
         "this loses whatever shard {shard} acknowledged but had not sealed; if its brokers cannot \
          be brought back, add --lose-unsealed-records"
     );
-    let among =
-        status.brokers.iter().filter(|it| it.ready && !it.draining).map(|it| it.id).collect();
+    let among = status.brokers_in_service().map(|broker| broker.id).collect();
     admin.post("revive", &Revive { shard, incarnation: before.incarnation, among }).await?;
     let is_led = |status: &Status| status.shard(shard).is_some_and(|s| s.log.leader.is_some());
     wait_until(&admin, is_led).await?;
@@ -64,14 +63,15 @@ pub async fn revive(args: ReviveArgs) -> Result<()> {
 pub async fn vouch(args: VouchArgs) -> Result<()> {
     let (mut admin, status) = args.admin.reach().await?;
     if let Some(id) = args.broker.map(BrokerId) {
-        let broker = status.brokers.iter().find(|broker| broker.id == id);
-        admin = admin.at(&broker.with_context(|| format!("there is no broker {id}"))?.admin)?;
+        let broker = status.broker(id).with_context(|| format!("there is no broker {id}"))?;
+        admin = admin.at(&broker.admin)?;
     }
-    let log_of = |id| {
+    let mut log = None;
+    if let Some(id) = args.shard.map(ShardId) {
         let shard = status.shard(id).with_context(|| format!("there is no shard {id}"))?;
-        anyhow::Ok(LogId::Shard(id, shard.incarnation))
-    };
-    admin.post("vouch", &Vouch { log: args.shard.map(ShardId).map(log_of).transpose()? }).await?;
+        log = Some(LogId::Shard(id, shard.incarnation));
+    }
+    admin.post("vouch", &Vouch { log }).await?;
     println!("Vouched. `weir status` shows whether the broker still waits for anyone.");
     Ok(())
 }

@@ -14,7 +14,7 @@ use crate::admin::{Admin, AdminArgs};
 #[derive(clap::Args)]
 pub struct DrainArgs {
     #[command(flatten)]
-    common: Watch,
+    watch: Watch,
     #[arg(long)]
     broker: u16,
     /// Take the broker back, even if it has been retired
@@ -25,7 +25,7 @@ pub struct DrainArgs {
 #[derive(clap::Args)]
 pub struct AddShardsArgs {
     #[command(flatten)]
-    common: Watch,
+    watch: Watch,
     /// How many shards the cluster should have in all
     #[arg(long)]
     total: u16,
@@ -34,7 +34,7 @@ pub struct AddShardsArgs {
 #[derive(clap::Args)]
 pub struct MoveArgs {
     #[command(flatten)]
-    common: Watch,
+    watch: Watch,
     #[arg(long)]
     topic: String,
     #[arg(long)]
@@ -56,13 +56,11 @@ struct Watch {
     no_wait: bool,
 }
 
-pub async fn drain(DrainArgs { common, broker, undo }: DrainArgs) -> Result<()> {
+pub async fn drain(DrainArgs { watch, broker, undo }: DrainArgs) -> Result<()> {
     let broker = BrokerId(broker);
-    let (mut admin, status) = common.admin.reach().await?;
+    let (mut admin, status) = watch.admin.reach().await?;
     // A retired broker no longer follows the catalog, so it is not the one to ask.
-    if let Some(other) =
-        status.brokers.iter().find(|it| it.ready && !it.draining && it.id != broker)
-    {
+    if let Some(other) = status.brokers_in_service().find(|other| other.id != broker) {
         admin = admin.at(&other.admin)?;
     }
     admin.post("drain", &Drain { broker, undo }).await?;
@@ -71,41 +69,42 @@ pub async fn drain(DrainArgs { common, broker, undo }: DrainArgs) -> Result<()> 
         return Ok(());
     }
     let left = |status: &Status| {
-        status.brokers.iter().find(|it| it.id == broker)?;
+        // Once it is retired it is no longer listed, and nothing is left.
+        status.broker(broker)?;
         let held = status.shards.iter().filter(|shard| shard.members.contains(&broker)).count();
         Some(format!("broker {broker} still holds {held} replicas"))
     };
-    if common.watch(&admin, left).await?.is_some() {
+    if watch.until_done(&admin, left).await? {
         println!("Broker {broker} holds nothing, and is retired. It can be switched off.");
     }
     Ok(())
 }
 
-pub async fn add_shards(AddShardsArgs { common, total }: AddShardsArgs) -> Result<()> {
-    let (admin, status) = common.admin.reach().await?;
+pub async fn add_shards(AddShardsArgs { watch, total }: AddShardsArgs) -> Result<()> {
+    let (admin, status) = watch.admin.reach().await?;
     let has = status.shards.len();
     ensure!(has <= total.into(), "the cluster has {has} shards, and cannot lose any");
-    let fit = status.brokers.iter().filter(|broker| broker.ready && !broker.draining);
-    admin.post("shards", &AddShards { total, among: fit.map(|it| it.id).collect() }).await?;
+    let among = status.brokers_in_service().map(|broker| broker.id).collect();
+    admin.post("shards", &AddShards { total, among }).await?;
     let left = |status: &Status| {
         let leaderless = status.shards.iter().filter(|shard| shard.log.leader.is_none()).count();
         (leaderless > 0).then(|| format!("{leaderless} shards have no leader yet"))
     };
-    if common.watch(&admin, left).await?.is_some() {
+    if watch.until_done(&admin, left).await? {
         println!("The cluster has {total} shards. New partitions and moved ones will fill them.");
     }
     Ok(())
 }
 
-pub async fn move_partition(MoveArgs { common, topic, partition, to, .. }: MoveArgs) -> Result<()> {
-    let (admin, _) = common.admin.reach().await?;
+pub async fn move_partition(MoveArgs { watch, topic, partition, to, .. }: MoveArgs) -> Result<()> {
+    let (admin, _) = watch.admin.reach().await?;
     let to = to.map(ShardId);
     admin.post("move", &MovePartition { topic: topic.clone(), partition, to }).await?;
     let left = |status: &Status| {
         let own = status.moves.iter().find(|it| it.topic == topic && it.partition == partition)?;
         Some(own.to_string())
     };
-    if common.watch(&admin, left).await?.is_some() {
+    if watch.until_done(&admin, left).await? {
         let on = admin.shards_of(&topic).await?.get(partition as usize).copied();
         let Some(on) = on.filter(|&on| to.is_none_or(|to| to == on)) else {
             anyhow::bail!("the move was called off; if not by you, its shard's leader logged why");
@@ -116,15 +115,15 @@ pub async fn move_partition(MoveArgs { common, topic, partition, to, .. }: MoveA
 }
 
 impl Watch {
-    /// Shows what is `left` until nothing is. `None` if the operator does not want to wait.
-    async fn watch(
+    /// Shows what is `left` until nothing is. False if the operator does not want to wait.
+    async fn until_done(
         &self,
         admin: &Admin,
         left: impl Fn(&Status) -> Option<String>,
-    ) -> Result<Option<()>> {
+    ) -> Result<bool> {
         if self.no_wait {
             println!("Accepted. `weir status` shows how far it has come.");
-            return Ok(None);
+            return Ok(false);
         }
         let progress = indicatif::ProgressBar::new_spinner();
         loop {
@@ -135,6 +134,6 @@ impl Watch {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         progress.finish_and_clear();
-        Ok(Some(()))
+        Ok(true)
     }
 }

@@ -1,4 +1,4 @@
-//! `weir status`.
+//! `weir status`: a broker's `/v1/status`, as tables.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

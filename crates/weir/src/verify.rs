@@ -1,4 +1,4 @@
-//! `weir verify`.
+//! `weir verify`: audits a bucket, and prints what it holds and what is wrong with it.
 
 use std::path::PathBuf;
 

@@ -15,7 +15,9 @@ pub(super) type Results = Vec<Result<Appended, Refusal>>;
 /// Where the result of one batch belongs.
 #[derive(Clone, Copy)]
 pub(super) struct Origin {
+    /// The key of the produce that it came in.
     pub produce: u32,
+    /// Its place among that produce's batches.
     pub batch: u32,
 }
 
@@ -32,17 +34,30 @@ pub(super) struct Bundle {
 pub(super) struct Bundles(Vec<Bundle>);
 
 impl Bundles {
-    pub fn push(&mut self, shard: Option<ShardId>, batch: (PartitionId, Batch), origin: Origin) {
-        let newest = self.0.iter().rposition(|bundle| bundle.shard == shard);
-        let at = newest.filter(|&at| self.0[at].bytes < MOST_BYTES).unwrap_or_else(|| {
-            let (batches, origins) = (Vec::with_capacity(128), Vec::with_capacity(128));
-            self.0.push(Bundle { batches, origins, shard, bytes: 0 });
-            self.0.len() - 1
-        });
-        let bundle = &mut self.0[at];
-        bundle.bytes += batch.1.bytes().len();
-        bundle.batches.push(batch);
+    /// Batches with no `shard`, because theirs is unknown or changing, are bundled by themselves.
+    pub fn push(
+        &mut self,
+        shard: Option<ShardId>,
+        partition: PartitionId,
+        batch: Batch,
+        origin: Origin,
+    ) {
+        let bundle = self.with_room(shard);
+        bundle.bytes += batch.bytes().len();
+        bundle.batches.push((partition, batch));
         bundle.origins.push(origin);
+    }
+
+    /// The shard's newest bundle, or a new one if that is full.
+    fn with_room(&mut self, shard: Option<ShardId>) -> &mut Bundle {
+        if let Some(newest) = self.0.iter().rposition(|bundle| bundle.shard == shard)
+            && self.0[newest].bytes < MOST_BYTES
+        {
+            return &mut self.0[newest];
+        }
+        let (batches, origins) = (Vec::with_capacity(128), Vec::with_capacity(128));
+        self.0.push(Bundle { batches, origins, shard, bytes: 0 });
+        self.0.last_mut().expect("one was just pushed")
     }
 
     /// Later batches go into new bundles. Call when partitions may have changed shards.

@@ -30,20 +30,31 @@ use crate::{clock, nap};
 
 pub(crate) type Replies = Mailbox<(Ticket, Reply)>;
 
+/// A ticket holds the number of a desk, above this many bits for the key of a request there.
+const KEY_BITS: u32 = 48;
+
 pub(crate) fn ticket(desk: usize, key: usize) -> Ticket {
-    Ticket((desk as u64) << 48 | key as u64)
+    Ticket((desk as u64) << KEY_BITS | key as u64)
 }
 
+/// The desk and the key that [`ticket`] was given.
 pub(crate) fn locate(ticket: Ticket) -> (usize, usize) {
-    ((ticket.0 >> 48) as usize, (ticket.0 & ((1 << 48) - 1)) as usize)
+    let desk = ticket.0 >> KEY_BITS;
+    let key = ticket.0 & ((1 << KEY_BITS) - 1);
+    (desk as usize, key as usize)
 }
 
 pub(crate) struct Desk {
     number: usize,
     shared: Rc<Shared>,
-    /// A copy for this thread alone, so that threads do not fight over one reference count.
-    view: RefCell<(watch::Receiver<Arc<View>>, Arc<View>)>,
+    view: RefCell<OwnView>,
     cold: ColdReader,
+}
+
+/// A copy for this thread alone, so that threads do not fight over one reference count.
+struct OwnView {
+    published: watch::Receiver<Arc<View>>,
+    copy: Arc<View>,
 }
 
 #[derive(Default)]
@@ -58,25 +69,28 @@ struct Shared {
 
 pub(crate) struct Answer {
     shared: Rc<Shared>,
+    /// `None` once the reply has been taken.
     key: Option<usize>,
 }
 
 impl Desk {
     pub fn open(number: usize, node: NodeHandle, replies: Arc<Replies>, cold: ColdReader) -> Self {
         let shared = Rc::<Shared>::default();
-        let view = RefCell::new((node.views.clone(), node.view()));
+        let view = RefCell::new(OwnView { published: node.views.clone(), copy: node.view() });
         spawn_local(post_requests(number, shared.clone(), node));
         spawn_local(deliver_replies(shared.clone(), replies));
         Self { number, shared, view, cold }
     }
 
     fn bundle(&self, key: usize, batches: Vec<(PartitionId, Batch)>) {
-        let (view, mut bundles) = (&self.view.borrow().1, self.shared.bundles.borrow_mut());
-        for (place, batch) in batches.into_iter().enumerate() {
+        let catalog = &self.view.borrow().copy.catalog;
+        let mut bundles = self.shared.bundles.borrow_mut();
+        for (place, (partition, batch)) in batches.into_iter().enumerate() {
             let origin = Origin { produce: key as u32, batch: place as u32 };
             // The node may hold a moving partition's batches, and no others should wait with them.
-            let stays = !view.catalog.moves().contains_key(&batch.0);
-            bundles.push(view.catalog.shard_of(batch.0).filter(|_| stays), batch, origin);
+            let is_moving = catalog.moves().contains_key(&partition);
+            let shard = if is_moving { None } else { catalog.shard_of(partition) };
+            bundles.push(shard, partition, batch, origin);
         }
     }
 
@@ -89,8 +103,8 @@ impl Desk {
 async fn post_requests(desk: usize, shared: Rc<Shared>, node: NodeHandle) {
     loop {
         shared.has_unposted.notified().await;
-        let (mut unposted, mut pending) =
-            (shared.unposted.borrow_mut(), shared.pending.borrow_mut());
+        let mut unposted = shared.unposted.borrow_mut();
+        let mut pending = shared.pending.borrow_mut();
         for Bundle { batches, origins, .. } in shared.bundles.borrow_mut().drain() {
             let ticket = ticket(desk, pending.await_bundle(origins));
             unposted.push(Input::Event(Event::Request(ticket, Request::Produce(batches))));
@@ -117,9 +131,9 @@ impl Backend for Desk {
     type Answer = Answer;
 
     fn view(&self) -> Arc<View> {
-        let (views, copy) = &mut *self.view.borrow_mut();
-        if views.has_changed().unwrap_or(false) {
-            *copy = Arc::new(View::clone(&views.borrow_and_update()));
+        let OwnView { published, copy } = &mut *self.view.borrow_mut();
+        if published.has_changed().unwrap_or(false) {
+            *copy = Arc::new(View::clone(&published.borrow_and_update()));
             self.shared.bundles.borrow_mut().close();
         }
         copy.clone()

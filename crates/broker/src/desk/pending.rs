@@ -22,6 +22,7 @@ enum Place {
 struct Awaited {
     /// A produce's is here from the start, and is filled in as its bundles come back.
     reply: Option<Reply>,
+    /// The parts that have yet to come: one for each batch of a produce, or else the whole reply.
     missing: usize,
     waker: Option<Waker>,
     is_abandoned: bool,
@@ -93,9 +94,12 @@ impl Pending {
         let awaited = self.awaited(key);
         add(&mut awaited.reply);
         awaited.missing -= 1;
-        if awaited.missing == 0 && awaited.is_abandoned {
+        if awaited.missing > 0 {
+            return;
+        }
+        if awaited.is_abandoned {
             self.0.remove(key);
-        } else if let Some(waker) = awaited.waker.take_if(|_| awaited.missing == 0) {
+        } else if let Some(waker) = awaited.waker.take() {
             waker.wake();
         }
     }

@@ -18,10 +18,12 @@ impl Exposition {
         self.begin(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help)
     }
 
+    /// Gives the metric its only sample.
     pub fn is(&mut self, value: impl Display) {
         self.text += &format!("{} {value}\n", self.family);
     }
 
+    /// Gives the metric a sample for each value of `label`.
     pub fn by<L: Display, V: Display>(
         &mut self,
         label: &str,

@@ -44,15 +44,20 @@ impl<'a> Ends<'a> {
         groups: impl IntoIterator<Item = &'g (String, Offsets)>,
         most: usize,
     ) -> Vec<Lag> {
-        let sum = |offsets: &Offsets| {
-            offsets.iter().map(|&(id, offset)| self.after(id, offset)).fold(0, u64::saturating_add)
-        };
-        let mut groups: Vec<_> = groups.into_iter().map(|it| (Reverse(sum(&it.1)), it)).collect();
-        groups.sort_unstable_by_key(|&(lag, (name, _))| (lag, name));
-        let lags = groups.into_iter().take(most).map(|(Reverse(lag), (group, offsets))| {
+        let mut ranked = Vec::new();
+        for (group, offsets) in groups {
+            ranked.push((self.after_all(offsets), group, offsets));
+        }
+        ranked.sort_unstable_by_key(|&(lag, group, _)| (Reverse(lag), group));
+        let lags = ranked.into_iter().take(most).map(|(lag, group, offsets)| {
             let topics = offsets.iter().filter_map(|(id, _)| self.catalog.topic_by_id(id.topic));
-            Lag { group: group.clone(), topics: topics.map(|it| it.name.clone()).collect(), lag }
+            let topics = topics.map(|topic| topic.name.clone()).collect();
+            Lag { group: group.clone(), topics, lag }
         });
         lags.collect()
+    }
+
+    fn after_all(&self, offsets: &Offsets) -> u64 {
+        offsets.iter().map(|&(id, offset)| self.after(id, offset)).fold(0, u64::saturating_add)
     }
 }

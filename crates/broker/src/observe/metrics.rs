@@ -16,7 +16,8 @@ use crate::{LogStatus, Status};
 const MOST_GROUPS: usize = 1000;
 
 pub(super) fn render(parts: &Parts, own: &Reading, others: &[Reading]) -> String {
-    let (view, mut out) = (parts.node.view(), Exposition::default());
+    let view = parts.node.view();
+    let mut out = Exposition::default();
     let status = Status::of(&view);
     health(&mut out, parts.me, &view, &status);
     requests(&mut out, own);
@@ -33,11 +34,8 @@ fn health(out: &mut Exposition, me: BrokerId, view: &View, status: &Status) {
         .is(u8::from(status.caught_up));
     out.family("weir_writable", "0 after a restore, until it is resumed.")
         .is(u8::from(status.writable));
-    out.family("weir_brokers_down", "Brokers that this one does not hear from.").is(status
-        .brokers
-        .iter()
-        .filter(|broker| !broker.up)
-        .count());
+    let down = status.brokers.iter().filter(|broker| !broker.up).count();
+    out.family("weir_brokers_down", "Brokers that this one does not hear from.").is(down);
     out.family("weir_troubles", "What is wrong on this broker; `weir status` has the words.")
         .is(view.brokers.get(&me).map_or(0, |report| report.troubles.len()));
 }

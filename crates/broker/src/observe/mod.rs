@@ -100,7 +100,8 @@ impl Observer {
         }
         let sample = self.parts.node.sample().await;
         let reading = Arc::new(Reading::of(&self.parts, self.started.elapsed(), sample));
-        latest.insert((Instant::now(), reading)).1.clone()
+        *latest = Some((Instant::now(), reading.clone()));
+        reading
     }
 
     /// From those that are up and answer in time.

@@ -55,15 +55,18 @@ impl Detail {
 impl Reading {
     pub fn of(parts: &Parts, uptime: Duration, Sample { meters, led, ends }: Sample) -> Self {
         let view = parts.node.view();
-        let full_in =
-            led.iter().filter_map(|it| Some((it.id, full_in(it.room, view.shard(it.id)?)?)));
+        let full_in = led.iter().filter_map(|shard| {
+            let seconds = full_in(shard.room, view.shard(shard.id)?)?;
+            Some((shard.id, seconds))
+        });
         let groups = led.iter().flat_map(|shard| {
             shard.groups.names().map(|name| {
                 let offsets = shard.groups.offsets(name).map(|(id, it)| (id, it.offset));
                 (name.to_owned(), offsets.collect())
             })
         });
-        let (uptime, cold_bytes) = (uptime.as_secs_f64(), parts.cold.stats().served_bytes);
+        let uptime = uptime.as_secs_f64();
+        let cold_bytes = parts.cold.stats().served_bytes;
         Self {
             totals: Totals { broker: parts.me, uptime, meters, cold_bytes },
             full_in: full_in.collect(),
@@ -80,9 +83,12 @@ impl Reading {
         detail: Detail,
     ) -> Option<Self> {
         let response = client.get(format!("http://{admin}{}", detail.path())).send().await.ok()?;
-        response.content_length().filter(|&size| size <= LARGEST_READING)?;
+        if response.content_length()? > LARGEST_READING {
+            return None;
+        }
+        let reading: Self = response.json().await.ok()?;
         // A broker that advertises its loopback address sends us to our own port.
-        response.json().await.ok().filter(|it: &Self| it.totals.broker == broker)
+        (reading.totals.broker == broker).then_some(reading)
     }
 }
 

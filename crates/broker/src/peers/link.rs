@@ -49,6 +49,7 @@ impl Link {
         self.has_queued.notify_one();
     }
 
+    /// Ends the wait before the next dial.
     pub fn hurry(&self) {
         self.hurried.notify_one();
     }
@@ -59,22 +60,24 @@ impl Link {
             while lane != Lane::Control && self.queued_bytes.get() == 0 {
                 self.has_queued.notified().await;
             }
-            let address = peers.0.known.borrow()[&to].address.clone();
+            let address = peers.shared.known.borrow()[&to].address.clone();
             if !peers.is_switched_off(to)
                 && let Ok((answered, stream)) = peers.dial(&address).await
                 && answered == to
             {
-                peers.0.node.tell(Event::PeerUp(to));
+                peers.shared.node.tell(Event::PeerUp(to));
                 let why = self.carry(stream).await;
                 tracing::debug!(peer = %to, ?lane, "lost a connection: {why}");
-                peers.0.node.tell(Event::PeerClosed(to));
+                peers.shared.node.tell(Event::PeerClosed(to));
             }
+            // What waited for this socket is stale by now, and the node sends it again.
             self.queue.take();
             self.queued_bytes.set(0);
             let _ = timeout(REDIAL_AFTER, self.hurried.notified()).await;
         }
     }
 
+    /// Writes the queue to `stream` until that breaks, and returns why it did.
     async fn carry(&self, stream: Socket) -> io::Error {
         let (mut reader, mut writer) = tokio::io::split(stream);
         let write = async {
@@ -110,6 +113,8 @@ impl Link {
         while let Some(part) = parts.pop_front_if(|part| part.len() <= written) {
             written -= part.len();
         }
-        parts.front_mut().into_iter().for_each(|part| part.advance(written));
+        if let Some(part) = parts.front_mut() {
+            part.advance(written);
+        }
     }
 }

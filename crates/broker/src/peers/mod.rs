@@ -3,6 +3,9 @@
 //! Each broker dials every other once for each lane, and sends only on what it dialled. Heartbeats
 //! and votes therefore never wait behind entries. A message that cannot be sent is dropped: the
 //! node expects that, and sends again.
+//!
+//! A connection opens with `trust` and perhaps `encryption`, then a `greeting` that shows the peer's
+//! `lineage`. After that the dialler's `link` writes `frame`s to it.
 
 mod encryption;
 mod frame;
@@ -39,7 +42,9 @@ const ASK_AROUND_EVERY: Duration = Duration::from_millis(200);
 const ALARM_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
-pub(crate) struct Peers(Rc<Shared>);
+pub(crate) struct Peers {
+    shared: Rc<Shared>,
+}
 
 struct Shared {
     me: BrokerId,
@@ -58,6 +63,7 @@ struct Peer {
     address: String,
     /// The peer has given its address itself, which counts for more than hearsay.
     is_first_hand: bool,
+    /// One for each lane.
     links: [Rc<Link>; 3],
     /// Each connection that the peer has dialled holds a clone.
     callers: Rc<()>,
@@ -73,26 +79,34 @@ impl Peers {
         trust: Trust,
         node: NodeHandle,
     ) -> Self {
-        let lineage = Cell::new(Lineage::of(&node.view().catalog));
-        let (refused_at, catalog_seen, known) = Default::default();
-        let shared = Shared { me, address, lineage, refused_at, catalog_seen, known, trust, node };
-        let peers = Self(Rc::new(shared));
+        let shared = Shared {
+            me,
+            address,
+            lineage: Cell::new(Lineage::of(&node.view().catalog)),
+            refused_at: Cell::default(),
+            catalog_seen: Cell::default(),
+            known: RefCell::default(),
+            trust,
+            node,
+        };
+        let peers = Self { shared: Rc::new(shared) };
         spawn_local(peers.clone().accept(listener));
-        for address in join.into_iter().filter(|address| *address != peers.0.address) {
+        for address in join.into_iter().filter(|address| *address != peers.shared.address) {
             spawn_local(peers.clone().ask_around(address));
         }
         peers
     }
 
     pub fn send(&self, to: BrokerId, message: PeerMessage) {
-        if let Some(peer) = self.0.known.borrow().get(&to) {
+        if let Some(peer) = self.shared.known.borrow().get(&to) {
             peer.links[message.lane() as usize].send(message);
         }
     }
 
+    /// Takes the lineage, and the addresses of brokers, from a new catalog.
     pub fn learn(&self, catalog: &Catalog) {
-        self.0.lineage.update(|met| Lineage::of(catalog).or(met));
-        if self.0.catalog_seen.replace(catalog.version()) != catalog.version() {
+        self.shared.lineage.update(|met| Lineage::of(catalog).or(met));
+        if self.shared.catalog_seen.replace(catalog.version()) != catalog.version() {
             for (&broker, info) in catalog.brokers() {
                 self.meet(broker, &info.peer, false);
             }
@@ -100,10 +114,10 @@ impl Peers {
     }
 
     fn meet(&self, broker: BrokerId, address: &str, is_first_hand: bool) {
-        if broker == self.0.me {
+        if broker == self.shared.me {
             return;
         }
-        let mut known = self.0.known.borrow_mut();
+        let mut known = self.shared.known.borrow_mut();
         let peer = known.entry(broker).or_insert_with(|| {
             let lanes = [Lane::Control, Lane::Data, Lane::Bulk];
             let links = lanes.map(|lane| Link::spawn(self.clone(), broker, lane));
@@ -118,13 +132,14 @@ impl Peers {
     /// A retired broker is dialled only while it dials us. It may be back, and our catalog too old
     /// to say so, or it may hold a tombstone that a replica needs to hear of.
     fn is_switched_off(&self, broker: BrokerId) -> bool {
-        self.0.node.view().catalog.is_retired(broker)
-            && Rc::strong_count(&self.0.known.borrow()[&broker].callers) == 1
+        let is_calling = || Rc::strong_count(&self.shared.known.borrow()[&broker].callers) > 1;
+        self.shared.node.view().catalog.is_retired(broker) && !is_calling()
     }
 
+    /// Dials an address from `join` until it answers. Its greeting names the other brokers.
     async fn ask_around(self, address: String) {
         let is_retired =
-            || self.0.node.view().catalog.retired().values().any(|it| it.peer == address);
+            || self.shared.node.view().catalog.retired().values().any(|info| info.peer == address);
         while !is_retired() && self.dial(&address).await.is_err() {
             sleep(ASK_AROUND_EVERY).await;
         }
@@ -132,12 +147,12 @@ impl Peers {
 
     async fn dial(&self, address: &str) -> io::Result<(BrokerId, Socket)> {
         let stream = greeting::connect(address).await?;
-        let mut stream = self.0.trust.establish(stream, Side::Dialling).await?;
+        let mut stream = self.shared.trust.establish(stream, Side::Dialling).await?;
         Ok((self.greet(&mut stream, Side::Dialling).await?, stream))
     }
 
     async fn greet(&self, stream: &mut Socket, side: Side) -> io::Result<BrokerId> {
-        let Shared { me, address, lineage, known, .. } = &*self.0;
+        let Shared { me, address, lineage, known, .. } = &*self.shared;
         let others = known.borrow().iter().map(|(&id, peer)| (id, peer.address.clone())).collect();
         let ours =
             Greeting { lineage: lineage.get(), broker: *me, address: address.clone(), others };
@@ -151,30 +166,39 @@ impl Peers {
         Ok(theirs.broker)
     }
 
+    /// Turns away a broker of another lineage, or one that has this broker's id.
     fn admit(&self, theirs: &Greeting) -> io::Result<()> {
-        let ours = self.0.lineage.get().or(theirs.lineage);
-        let stranger = ours.zip(theirs.lineage).and_then(|(ours, theirs)| ours.complaint(theirs));
-        let twin = "has this broker's id; give each broker its own";
-        let Some(complaint) = stranger.or((theirs.broker == self.0.me).then_some(twin)) else {
-            self.0.lineage.set(ours);
+        let lineage = self.shared.lineage.get().or(theirs.lineage);
+        let Some(complaint) = self.complaint(lineage, theirs) else {
+            self.shared.lineage.set(lineage);
             return Ok(());
         };
-        if self.0.refused_at.replace(Some(Instant::now())).is_none() {
-            spawn_local(
-                self.clone().alarm(format!("the broker at {} {complaint}", theirs.address)),
-            );
+        let is_raised = self.shared.refused_at.replace(Some(Instant::now())).is_some();
+        if !is_raised {
+            let trouble = format!("the broker at {} {complaint}", theirs.address);
+            spawn_local(self.clone().alarm(trouble));
         }
         Err(io::Error::other(complaint))
     }
 
+    fn complaint(&self, lineage: Option<Lineage>, peer: &Greeting) -> Option<&'static str> {
+        if let (Some(ours), Some(theirs)) = (lineage, peer.lineage)
+            && let Some(complaint) = ours.complaint(theirs)
+        {
+            return Some(complaint);
+        }
+        let is_twin = peer.broker == self.shared.me;
+        is_twin.then_some("has this broker's id; give each broker its own")
+    }
+
     /// A refused peer dials again several times a second, so one alarm stands until that stops.
     async fn alarm(self, trouble: String) {
-        self.0.node.tell(Event::Alarm("peers", Some(trouble)));
-        while self.0.refused_at.get().is_some_and(|at| at.elapsed() < ALARM_LASTS) {
+        self.shared.node.tell(Event::Alarm("peers", Some(trouble)));
+        while self.shared.refused_at.get().is_some_and(|at| at.elapsed() < ALARM_LASTS) {
             sleep(ALARM_LASTS).await;
         }
-        self.0.refused_at.set(None);
-        self.0.node.tell(Event::Alarm("peers", None));
+        self.shared.refused_at.set(None);
+        self.shared.node.tell(Event::Alarm("peers", None));
     }
 
     async fn accept(self, listener: TcpListener) {
@@ -187,16 +211,16 @@ impl Peers {
     }
 
     async fn receive(self, stream: TcpStream) -> io::Result<()> {
-        let mut stream = self.0.trust.establish(stream, Side::Answering).await?;
+        let mut stream = self.shared.trust.establish(stream, Side::Answering).await?;
         let from = self.greet(&mut stream, Side::Answering).await?;
-        let _calling = self.0.known.borrow()[&from].callers.clone();
+        let _calling = self.shared.known.borrow()[&from].callers.clone();
         // It is evidently back, so there is no need to wait before dialling it.
-        self.0.known.borrow()[&from].links.iter().for_each(|link| link.hurry());
+        self.shared.known.borrow()[&from].links.iter().for_each(|link| link.hurry());
         let mut frames = FrameReader::default();
         loop {
             let message = PeerMessage::decode(frames.next(&mut stream).await?);
             let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
-            self.0.node.tell(Event::Message(from, message.map_err(io::Error::other)?));
+            self.shared.node.tell(Event::Message(from, message.map_err(io::Error::other)?));
         }
     }
 }

@@ -31,16 +31,25 @@ pub(crate) struct ClientTls {
     pool: Handle,
 }
 
+struct Files {
+    certificate: PathBuf,
+    key: PathBuf,
+}
+
 /// What the two files hold.
 #[derive(PartialEq)]
-struct Pem([Vec<u8>; 2]);
+struct Pem {
+    certificate: Vec<u8>,
+    key: Vec<u8>,
+}
 
 impl ClientTls {
     /// `None` if the settings ask for no TLS.
     pub fn start(settings: &Tls, pool: &Handle, node: NodeHandle) -> Result<Option<Self>> {
-        let Some(files) = settings.certificate.clone().zip(settings.key.clone()) else {
+        let Tls { certificate: Some(certificate), key: Some(key) } = settings.clone() else {
             return Ok(None);
         };
+        let files = Files { certificate, key };
         let pem = Pem::read(&files)?;
         let (sender, acceptor) = watch::channel(pem.acceptor()?);
         pool.spawn(follow(files, pem, sender, node));
@@ -58,7 +67,7 @@ impl ClientTls {
 }
 
 async fn follow(
-    files: (PathBuf, PathBuf),
+    files: Files,
     mut in_use: Pem,
     acceptor: watch::Sender<TlsAcceptor>,
     node: NodeHandle,
@@ -68,7 +77,7 @@ async fn follow(
         if pem != in_use {
             acceptor.send_replace(pem.acceptor()?);
             in_use = pem;
-            tracing::info!("serving the new certificate in {}", files.0.display());
+            tracing::info!("serving the new certificate in {}", files.certificate.display());
         }
         anyhow::Ok(())
     };
@@ -84,18 +93,18 @@ async fn follow(
 }
 
 impl Pem {
-    fn read((certificate, key): &(PathBuf, PathBuf)) -> Result<Self> {
+    fn read(files: &Files) -> Result<Self> {
         let read = |file: &Path| {
             std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))
         };
-        Ok(Self([read(certificate)?, read(key)?]))
+        Ok(Self { certificate: read(&files.certificate)?, key: read(&files.key)? })
     }
 
     fn acceptor(&self) -> Result<TlsAcceptor> {
         // The parser's errors quote the file, so they are dropped.
-        let chain = CertificateDer::pem_slice_iter(&self.0[0]).collect::<Result<_, _>>();
+        let chain = CertificateDer::pem_slice_iter(&self.certificate).collect::<Result<_, _>>();
         let chain = chain.ok().context("give tls.certificate a PEM file of certificates")?;
-        let key = PrivateKeyDer::from_pem_slice(&self.0[1]).ok();
+        let key = PrivateKeyDer::from_pem_slice(&self.key).ok();
         let key = key.context("give tls.key a PEM file with a private key and no passphrase")?;
         let config = ServerConfig::builder_with_provider(cryptography())
             .with_safe_default_protocol_versions()?

@@ -82,11 +82,16 @@ impl Overrides {
         self.0.to_string()
     }
 
-    /// Text needs no quotes, and a list needs only commas.
+    /// Tries `text` as TOML, then as a list, then as it is. So a list needs only commas, and text
+    /// needs no quotes.
     fn set_text(&mut self, key: &str, text: &str) -> Result<()> {
-        let words: Vec<_> = text.split(',').map(str::trim).collect();
-        let as_toml = text.parse::<Value>().is_ok_and(|value| self.set(key, value).is_ok());
-        if as_toml || self.set(key, words).is_ok() { Ok(()) } else { self.set(key, text) }
+        if let Ok(toml) = text.parse::<Value>()
+            && self.set(key, toml).is_ok()
+        {
+            return Ok(());
+        }
+        let list: Vec<_> = text.split(',').map(str::trim).collect();
+        self.set(key, list).or_else(|_| self.set(key, text))
     }
 }
 

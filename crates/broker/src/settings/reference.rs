@@ -74,7 +74,8 @@ fn round_size(text: &str) -> String {
 /// Relies on rustfmt, which gives each field a line of its own.
 fn fields(structure: &str) -> Vec<Field> {
     let opening = format!("pub struct {structure} {{\n");
-    let body = SOURCES.iter().find_map(|source| source.split_once(&opening)).unwrap_or_default().1;
+    let (_, body) =
+        SOURCES.iter().find_map(|source| source.split_once(&opening)).unwrap_or_default();
     let (mut fields, mut comment) = (Vec::new(), Vec::new());
     for line in body.lines().take_while(|&line| line != "}").map(str::trim) {
         if let Some(words) = line.strip_prefix("/// ") {

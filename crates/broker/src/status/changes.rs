@@ -25,13 +25,13 @@ impl fmt::Display for MoveStatus {
 }
 
 pub(super) fn moves(view: &View) -> Vec<MoveStatus> {
-    let moves = view.catalog.moves().iter().filter_map(|(partition, it)| {
+    let moves = view.catalog.moves().iter().filter_map(|(partition, under_way)| {
         Some(MoveStatus {
             topic: view.catalog.topic_by_id(partition.topic)?.name.clone(),
             partition: partition.index,
-            from: it.from,
-            to: it.to,
-            handed_over: it.producers.is_some(),
+            from: under_way.from,
+            to: under_way.to,
+            handed_over: under_way.producers.is_some(),
         })
     });
     moves.collect()
@@ -52,10 +52,12 @@ pub(super) fn in_words(view: &View) -> Vec<String> {
         };
         let leaving = outside(&report.members, &info.replicas).join(", ");
         let coming = outside(&info.replicas, &report.in_sync).join(", ");
-        changes.extend(match (leaving.is_empty(), coming.is_empty()) {
-            (false, false) => Some(format!("shard {id} moves from broker {leaving} to {coming}")),
-            (false, true) => Some(format!("shard {id} leaves broker {leaving}")),
-            (true, _) => None,
+        if leaving.is_empty() {
+            continue;
+        }
+        changes.push(match coming.is_empty() {
+            true => format!("shard {id} leaves broker {leaving}"),
+            false => format!("shard {id} moves from broker {leaving} to {coming}"),
         });
     }
     changes.extend(moves(view).iter().map(MoveStatus::to_string));

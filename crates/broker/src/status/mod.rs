@@ -109,6 +109,15 @@ impl Status {
         self.shards.iter().find(|shard| shard.id == id)
     }
 
+    pub fn broker(&self, id: BrokerId) -> Option<&BrokerStatus> {
+        self.brokers.iter().find(|broker| broker.id == id)
+    }
+
+    /// Those that answer clients, and are not on their way out.
+    pub fn brokers_in_service(&self) -> impl Iterator<Item = &BrokerStatus> {
+        self.brokers.iter().filter(|broker| broker.ready && !broker.draining)
+    }
+
     /// Every log has a leader, and all its replicas in sync.
     pub fn is_whole(&self) -> bool {
         let mut logs = self.shards.iter().map(|shard| &shard.log).chain([&self.catalog]);
@@ -119,7 +128,8 @@ impl Status {
     /// Those that are not any one broker's to report.
     fn general_troubles(&self, view: &View) -> Vec<String> {
         let mut troubles = Vec::new();
-        let (joined, wanted) = (self.brokers.len(), view.catalog.founding().brokers.into());
+        let joined = self.brokers.len();
+        let wanted = view.catalog.founding().brokers.into();
         if self.shards.is_empty() && (1..wanted).contains(&joined) {
             troubles.push(format!(
                 "the cluster is waiting: {joined} of its {wanted} brokers have joined"

@@ -18,17 +18,19 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 type Troubles = BTreeMap<String, String>;
 
 pub(crate) async fn log(me: BrokerId, node: NodeHandle) {
-    let (mut logged, mut general_before) = (Troubles::new(), Vec::new());
+    let mut logged = Troubles::new();
+    let mut general_before = Vec::new();
     loop {
         sleep(LOOK_EVERY).await;
         let view = node.view();
         let general = Status::of(&view).general_troubles(&view);
         // An election or a start is over by the next look, and is no trouble.
-        let lasting = general.iter().filter(|&it| general_before.contains(it));
+        let lasting = general.iter().filter(|&trouble| general_before.contains(trouble));
         let own = view.brokers.get(&me).into_iter().flat_map(|report| &report.troubles);
-        let present: Troubles = own.chain(lasting).map(|it| (subject(it), it.clone())).collect();
+        let present: Troubles =
+            own.chain(lasting).map(|trouble| (subject(trouble), trouble.clone())).collect();
 
-        for (_, trouble) in logged.iter().filter(|(it, _)| !present.contains_key(*it)) {
+        for (_, trouble) in logged.iter().filter(|(subject, _)| !present.contains_key(*subject)) {
             tracing::info!("no longer so: {trouble}");
         }
         for (subject, trouble) in &present {
@@ -36,7 +38,8 @@ pub(crate) async fn log(me: BrokerId, node: NodeHandle) {
                 tracing::warn!("{trouble}");
             }
         }
-        (logged, general_before) = (present, general);
+        logged = present;
+        general_before = general;
     }
 }
 

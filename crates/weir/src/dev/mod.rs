@@ -25,6 +25,8 @@ use self::cluster_file::{BrokerEntry, BucketEntry};
 use crate::admin::Admin;
 
 const LOOK_EVERY: Duration = Duration::from_millis(25);
+/// Ten seconds.
+const LOOKS_PER_REPORT: u32 = 400;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,27 +69,11 @@ async fn serve(args: &Args, layout: &Layout, children: &mut Children) -> Result<
     ClusterFile::remove(&layout.dir)?;
     let settings = layout.write_configs(&args.set)?;
 
-    let command = layout.bucket_command()?;
-    let pid = children.start("the bucket", &command, &layout.log("bucket"))?;
-    let bucket = BucketEntry { pid, url: layout.bucket_url(), dir: layout.bucket_dir(), command };
-    while TcpStream::connect(layout.bucket_address()).await.is_err() {
-        children.expect_alive()?;
-        sleep(LOOK_EVERY).await;
-    }
+    let bucket = start_bucket(layout, children).await?;
     begin(args, layout, &settings).await?;
-
     let mut brokers = Vec::new();
-    for Settings { id, data_dir, .. } in settings.iter().cloned() {
-        let command = layout.broker_command(id)?;
-        let pid = children.start(
-            &format!("broker {id}"),
-            &command,
-            &layout.log(&format!("broker-{id}")),
-        )?;
-        let settings = &settings[usize::from(id)];
-        let (kafka, admin) =
-            (settings.kafka_address(), format!("http://{}", settings.admin_address()));
-        brokers.push(BrokerEntry { id, pid, kafka: kafka.to_string(), admin, data_dir, command });
+    for settings in &settings {
+        brokers.push(start_broker(layout, settings, children)?);
     }
     let status = wait_until_ready(&brokers, children).await?;
 
@@ -104,6 +90,35 @@ async fn serve(args: &Args, layout: &Layout, children: &mut Children) -> Result<
         }
         sleep(LOOK_EVERY).await;
     }
+}
+
+/// Returns once it listens.
+async fn start_bucket(layout: &Layout, children: &mut Children) -> Result<BucketEntry> {
+    let command = layout.bucket_command()?;
+    let pid = children.start("the bucket", &command, &layout.log("bucket"))?;
+    while TcpStream::connect(layout.bucket_address()).await.is_err() {
+        children.expect_alive()?;
+        sleep(LOOK_EVERY).await;
+    }
+    Ok(BucketEntry { pid, url: layout.bucket_url(), dir: layout.bucket_dir(), command })
+}
+
+fn start_broker(
+    layout: &Layout,
+    settings: &Settings,
+    children: &mut Children,
+) -> Result<BrokerEntry> {
+    let id = settings.id;
+    let command = layout.broker_command(id)?;
+    let log = layout.log(&format!("broker-{id}"));
+    Ok(BrokerEntry {
+        id,
+        pid: children.start(&format!("broker {id}"), &command, &log)?,
+        kafka: settings.kafka_address().to_string(),
+        admin: format!("http://{}", settings.admin_address()),
+        data_dir: settings.data_dir.clone(),
+        command,
+    })
 }
 
 /// Founds or restores the cluster, unless some broker already has a log.
@@ -141,7 +156,9 @@ async fn wait_until_ready(brokers: &[BrokerEntry], children: &mut Children) -> R
             {
                 break;
             }
-            if let Some(status) = last.as_ref().filter(|_| look % 400 == 0) {
+            if look % LOOKS_PER_REPORT == 0
+                && let Some(status) = &last
+            {
                 eprintln!("Still waiting: {}", status.troubles.join("; "));
             }
             sleep(LOOK_EVERY).await;
@@ -152,7 +169,8 @@ async fn wait_until_ready(brokers: &[BrokerEntry], children: &mut Children) -> R
 
 fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout) {
     let ClusterFile { bootstrap, brokers, .. } = cluster;
-    let (first, dir) = (&brokers[0], layout.dir.display());
+    let first = &brokers[0];
+    let dir = layout.dir.display();
     println!(
         "Weir is ready: {} brokers and {} shards, in {dir}.\n",
         brokers.len(),
