@@ -28,7 +28,8 @@ pub struct Client {
     pub connection: ConnectionId,
     pub peer: SocketAddr,
     pub session: RefCell<Option<Session>>,
-    /// The sum of the partitions' ends in its last fetch.
+    /// The sum of the partitions' ends in its last fetch. If the next asks for offsets with the same
+    /// sum, the client keeps up.
     pub ends_told: Cell<Option<u64>>,
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,

@@ -5,6 +5,15 @@
 //!
 //! Start at [`serve`]. A produce goes from there to `produce`; any other request goes through
 //! `dispatch` to the module that answers it.
+//!
+//! | subject | modules |
+//! |---|---|
+//! | one client's socket | `connection`, `security`, `closed` |
+//! | one request | `api`, `frame`, `codec`, `call`, `dispatch` |
+//! | records | `produce`, `producer_id`, `fetch`, `offsets` |
+//! | the other requests | `metadata`, `groups`, `admin` |
+//! | Kafka's words for Weir's | `names`, `leaders`, `codes` |
+//! | the rest of the broker | `backend` |
 
 mod admin;
 mod api;

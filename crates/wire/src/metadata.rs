@@ -35,16 +35,9 @@ const LARGE: usize = 256;
 const NO_OPERATIONS: i32 = i32::MIN;
 
 pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
-    let (request, version): (MetadataRequest, _) = (call.decode()?, call.version());
-    // v0 has no null, and asks for every topic with an empty list.
-    let asked = request.topics.filter(|topics| version > 0 || !topics.is_empty());
-    let asked = asked.map(|asked| {
-        distinct(asked, |topic| match topic.topic_id.is_nil() {
-            true => Ok(topic.name.clone()),
-            false => Err(topic.topic_id),
-        })
-    });
+    let request: MetadataRequest = call.decode()?;
     let may_create = request.allow_auto_topic_creation && call.wire.config.auto_create_topics;
+    let asked = topics_asked(request, call.version());
     let rejected = match &asked {
         Some(asked) if may_create => create_missing(call, asked).await,
         _ => BTreeMap::new(),
@@ -56,7 +49,8 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         tokio::task::yield_now().await;
     }
 
-    let (view, me) = (call.view(), call.wire.config.me);
+    let view = call.view();
+    let me = call.wire.config.me;
     let caught_up = view.brokers.get(&me).is_some_and(|me| me.ready);
     let why_missing = |asked: &MetadataRequestTopic| match name_of(asked) {
         None => Code::UnknownTopicId,
@@ -67,7 +61,8 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
     let may_see = |name: &str| call.client.may(&view, Operation::Describe, Resource::Topic(name));
     let mut out = Vec::with_capacity(1 << 10);
     let writer = call.frame.begin_response(&mut out);
-    let mut answer = Answer { writer, version, view: &view, shards: BTreeMap::new() };
+    let mut answer =
+        Answer { writer, version: call.version(), view: &view, shards: BTreeMap::new() };
     answer.cluster(me);
     match asked {
         None => {
@@ -91,6 +86,18 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
     }
     answer.end();
     Ok(finish(out))
+}
+
+/// Each topic once, or `None` for all of them.
+fn topics_asked(request: MetadataRequest, version: i16) -> Option<Vec<MetadataRequestTopic>> {
+    let asked = request.topics?;
+    // v0 has no null, and asks for every topic with an empty list.
+    if version == 0 && asked.is_empty() {
+        return None;
+    }
+    Some(distinct(asked, |topic| {
+        (topic.topic_id, topic.name.clone().filter(|_| topic.topic_id.is_nil()))
+    }))
 }
 
 fn is_large(view: &View, asked: Option<&[MetadataRequestTopic]>) -> bool {
@@ -126,9 +133,11 @@ async fn create_missing<B: Backend>(
             settings: Vec::new(),
             validate_only: false,
         };
-        let rejection =
-            timeout(CREATION_WAIT, call.ask_catalog(command)).await.ok()?.ok()?.err()?;
-        Some((name.to_owned(), codes::auto_creation(&rejection)))
+        match timeout(CREATION_WAIT, call.ask_catalog(command)).await {
+            Ok(Ok(Err(rejection))) => Some((name.to_owned(), codes::auto_creation(&rejection))),
+            // It was created, or the catalog did not answer.
+            _ => None,
+        }
     });
     join_all(creations).await.into_iter().flatten().collect()
 }
@@ -138,14 +147,15 @@ struct Answer<'a> {
     writer: Writer<'a>,
     version: i16,
     view: &'a View,
-    /// The error code of each shard's partitions, and their bytes from the leader on.
     shards: BTreeMap<ShardId, EncodedShard>,
 }
 
+/// What is the same for all the partitions of one shard.
 struct EncodedShard {
     code: i16,
     leader: i32,
     term: Term,
+    /// The lists of replicas, with which a partition ends.
     rest: Vec<u8>,
 }
 
@@ -167,7 +177,8 @@ impl Answer<'_> {
         if *version >= 1 {
             // Any broker serves admin calls. This choice only has to be up, and to change rarely.
             let is_ready = |id: &BrokerId| view.brokers.get(id).is_some_and(|broker| broker.ready);
-            writer.i32(listed().map(|(&id, _)| id).find(is_ready).unwrap_or(me).0.into());
+            let controller = listed().map(|(&id, _)| id).find(is_ready).unwrap_or(me);
+            writer.i32(controller.0.into());
         }
     }
 
@@ -200,7 +211,11 @@ impl Answer<'_> {
 
     fn begin_topic(&mut self, code: i16, name: Option<&str>, id: Uuid) {
         self.writer.i16(code);
-        self.writer.nullable_string(name.or((self.version < 12).then_some("")));
+        match name {
+            // The name may be null only from v12 on.
+            None if self.version < 12 => self.writer.string(""),
+            name => self.writer.nullable_string(name),
+        }
         if self.version >= 10 {
             self.writer.raw(id.as_bytes());
         }

@@ -40,6 +40,7 @@ const SEARCH_TIME: Duration = Duration::from_secs(15);
 /// One question about one partition, unless it has been refused already.
 pub type Question = Result<(PartitionId, Lookup), Code>;
 
+/// Puts the questions that are not refused to the node, and returns an answer for each of all.
 pub async fn look_up<B: Backend>(
     call: &Call<'_, B>,
     questions: &[Question],
@@ -79,7 +80,8 @@ pub async fn list<B: Backend>(
     let searches = questions.into_iter().zip(in_tail).map(async |(question, found)| {
         let ((partition, lookup), found) = (question?, found?);
         let search = timeout_at(deadline, search(&call.wire.backend, partition, lookup, found));
-        Ok(Found { record: search.await.ok().flatten().ok_or(codes::COLD_SEARCH_FAILED)?, ..found })
+        let Ok(Some(record)) = search.await else { return Err(codes::COLD_SEARCH_FAILED) };
+        Ok(Found { record, ..found })
     });
     let answers: Vec<Result<Found, Code>> =
         stream::iter(searches).buffered(SEARCHES_AT_ONCE).collect().await;
@@ -108,8 +110,8 @@ async fn search(
     let catalog = backend.view().catalog.clone();
     let recorded = catalog.history().sealed_end(partition);
     let ends_in_a_hole = catalog.past_holes(partition, recorded) >= found.sealed_end;
-    let sealed =
-        found.start..if ends_in_a_hole { recorded.min(found.sealed_end) } else { found.sealed_end };
+    let end = if ends_in_a_hole { recorded.min(found.sealed_end) } else { found.sealed_end };
+    let sealed = found.start..end;
     Some(match lookup {
         Lookup::Bounds => None,
         _ if sealed.is_empty() => found.record,
@@ -153,10 +155,8 @@ pub async fn for_leader_epoch<B: Backend>(
         let allowed = call.may(Operation::Describe, Resource::Topic(&topic.topic));
         questions.extend(topic.partitions.iter().map(|asked| {
             allowed?;
-            Ok((
-                locate_at(&view, known, asked.partition, asked.current_leader_epoch)?,
-                Lookup::Bounds,
-            ))
+            let partition = locate_at(&view, known, asked.partition, asked.current_leader_epoch)?;
+            Ok((partition, Lookup::Bounds))
         }));
     }
     let mut answers = look_up(call, &questions).await.into_iter();

@@ -26,23 +26,31 @@ use crate::Backend;
 use crate::call::{Call, mismatched, text};
 use crate::codes::Code;
 
-/// Kafka's numbers for the values of one field, and what to say of any other.
-struct Numbers<T: 'static>(&'static [(i8, T)], &'static str);
+/// Kafka's numbers for the values of one field.
+struct Numbers<T: 'static> {
+    known: &'static [(i8, T)],
+    /// What to say of any other number.
+    otherwise: &'static str,
+}
 
 /// In a filter.
 const ANY: i8 = 1;
 const COVERING: i8 = 2;
 
-const KINDS: Numbers<Kind> = Numbers(
-    &[(2, Kind::Topic), (3, Kind::Group), (4, Kind::Cluster)],
-    "Weir has ACLs on topics, groups and the cluster only",
-);
-const PATTERNS: Numbers<Pattern> =
-    Numbers(&[(3, Pattern::Literal), (4, Pattern::Prefixed)], "a pattern is literal or prefixed");
-const PERMISSIONS: Numbers<Permission> =
-    Numbers(&[(2, Permission::Deny), (3, Permission::Allow)], "an ACL allows or denies");
-const OPERATIONS: Numbers<Operation> = Numbers(
-    &[
+const KINDS: Numbers<Kind> = Numbers {
+    known: &[(2, Kind::Topic), (3, Kind::Group), (4, Kind::Cluster)],
+    otherwise: "Weir has ACLs on topics, groups and the cluster only",
+};
+const PATTERNS: Numbers<Pattern> = Numbers {
+    known: &[(3, Pattern::Literal), (4, Pattern::Prefixed)],
+    otherwise: "a pattern is literal or prefixed",
+};
+const PERMISSIONS: Numbers<Permission> = Numbers {
+    known: &[(2, Permission::Deny), (3, Permission::Allow)],
+    otherwise: "an ACL allows or denies",
+};
+const OPERATIONS: Numbers<Operation> = Numbers {
+    known: &[
         (2, Operation::All),
         (3, Operation::Read),
         (4, Operation::Write),
@@ -54,8 +62,8 @@ const OPERATIONS: Numbers<Operation> = Numbers(
         (11, Operation::AlterConfigs),
         (12, Operation::IdempotentWrite),
     ],
-    "no request to Weir needs that operation",
-);
+    otherwise: "no request to Weir needs that operation",
+};
 
 const CLUSTER_NAME: &str = "kafka-cluster";
 const USER: &str = "User:";
@@ -111,9 +119,13 @@ pub async fn describe<B: Backend>(
         .with_host_filter(request.host_filter)
         .with_operation(request.operation)
         .with_permission_type(request.permission_type);
-    let (view, filter) = (call.view(), secured(call, Operation::Describe).and(filter(asked)));
+    let view = call.view();
+    let filter = secured(call, Operation::Describe).and(filter(asked));
     let (code, message) = verdict(&filter);
-    let mut acls: Vec<_> = filter.iter().flat_map(|f| view.catalog.access().acls(f)).collect();
+    let mut acls: Vec<_> = match &filter {
+        Ok(filter) => view.catalog.access().acls(filter).collect(),
+        Err(_) => Vec::new(),
+    };
     acls.sort();
     let resources =
         acls.chunk_by(|a, b| (a.kind, a.pattern, &a.name) == (b.kind, b.pattern, &b.name));
@@ -187,8 +199,11 @@ fn user(principal: StrBytes) -> Result<String, Failure> {
 }
 
 fn host(host: StrBytes) -> Result<Option<IpAddr>, Failure> {
-    let address = (host.as_str() != "*").then(|| host.parse().map(|ip: IpAddr| ip.to_canonical()));
-    address.transpose().map_err(|_| invalid("a host is one IP address, or *"))
+    if host.as_str() == "*" {
+        return Ok(None);
+    }
+    let address: IpAddr = host.parse().map_err(|_| invalid("a host is one IP address, or *"))?;
+    Ok(Some(address.to_canonical()))
 }
 
 fn invalid(message: impl ToString) -> Failure {
@@ -197,18 +212,17 @@ fn invalid(message: impl ToString) -> Failure {
 
 impl<T: Copy + PartialEq> Numbers<T> {
     fn value(&self, number: i8) -> Result<T, Failure> {
-        self.0
-            .iter()
-            .find(|pair| pair.0 == number)
-            .map(|pair| pair.1)
-            .ok_or_else(|| invalid(self.1))
+        match self.known.iter().find(|(known, _)| *known == number) {
+            Some(&(_, value)) => Ok(value),
+            None => Err(invalid(self.otherwise)),
+        }
     }
 
     fn value_or_any(&self, number: i8) -> Result<Option<T>, Failure> {
-        (number != ANY).then(|| self.value(number)).transpose()
+        if number == ANY { Ok(None) } else { self.value(number).map(Some) }
     }
 
     fn number(&self, value: T) -> i8 {
-        self.0.iter().find(|pair| pair.1 == value).map_or(0, |pair| pair.0)
+        self.known.iter().find(|(_, known)| *known == value).map_or(0, |&(number, _)| number)
     }
 }

@@ -40,8 +40,8 @@ pub async fn describe<B: Backend>(
     let results = resources.into_iter().map(|resource| {
         let described = describe_one(call, &resource, request.include_documentation);
         let (code, message) = verdict(&described);
-        let (mut configs, keys) =
-            (described.unwrap_or_default(), resource.configuration_keys.unwrap_or_default());
+        let mut configs = described.unwrap_or_default();
+        let keys = resource.configuration_keys.unwrap_or_default();
         configs.retain(|config| keys.is_empty() || keys.contains(&config.name));
         if !request.include_synonyms {
             configs.iter_mut().for_each(|config| config.synonyms.clear());
@@ -61,7 +61,9 @@ fn describe_one<B: Backend>(
     resource: &DescribeConfigsResource,
     documented: bool,
 ) -> Result<Vec<DescribeConfigsResourceResult>, Failure> {
-    let (view, config, name) = (call.view(), &call.wire.config, resource.resource_name.as_str());
+    let view = call.view();
+    let config = &call.wire.config;
+    let name = resource.resource_name.as_str();
     authorize(call, Operation::DescribeConfigs, guarded_by(resource.resource_type, name))?;
     match resource.resource_type {
         TOPIC => {
@@ -151,9 +153,8 @@ pub async fn alter<B: Backend>(
                 "no setting of Weir's takes several values; set it or delete it",
             )),
         });
-        let (code, message) = verdict(
-            &how.apply(call, resource.resource_type, &resource.resource_name, changes).await,
-        );
+        let altered = how.apply(call, resource.resource_type, &resource.resource_name, changes);
+        let (code, message) = verdict(&altered.await);
         incremental_alter_configs_response::AlterConfigsResourceResponse::default()
             .with_resource_type(resource.resource_type)
             .with_resource_name(resource.resource_name)
@@ -173,9 +174,8 @@ pub async fn replace<B: Backend>(
         let changes = resource.configs.iter().map(|config| {
             Ok((config.name.to_string(), config.value.as_ref().map(StrBytes::to_string)))
         });
-        let (code, message) = verdict(
-            &how.apply(call, resource.resource_type, &resource.resource_name, changes).await,
-        );
+        let altered = how.apply(call, resource.resource_type, &resource.resource_name, changes);
+        let (code, message) = verdict(&altered.await);
         alter_configs_response::AlterConfigsResourceResponse::default()
             .with_resource_type(resource.resource_type)
             .with_resource_name(resource.resource_name)

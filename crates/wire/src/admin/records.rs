@@ -31,7 +31,8 @@ pub async fn delete<B: Backend>(
     call: &Call<'_, B>,
     request: DeleteRecordsRequest,
 ) -> DeleteRecordsResponse {
-    let (view, deadline) = (call.view(), deadline(request.timeout_ms));
+    let view = call.view();
+    let deadline = deadline(request.timeout_ms);
     let (mut questions, mut offsets) = (Vec::new(), Vec::new());
     for topic in &request.topics {
         let known = view.catalog.topic(&topic.name);
@@ -44,8 +45,10 @@ pub async fn delete<B: Backend>(
     }
     let bounds = look_up(call, &questions).await;
     let each = questions.into_iter().zip(bounds).zip(offsets);
-    let raises =
-        each.map(|((question, found), offset)| Ok((question?.0, new_start(offset, found?)?)));
+    let raises = each.map(|((question, found), offset)| {
+        let (partition, _) = question?;
+        Ok((partition, new_start(offset, found?)?))
+    });
 
     let mut starts = raise(call, raises.collect(), deadline).await.into_iter();
     let topics = request.topics.into_iter().map(|topic| {
@@ -85,11 +88,14 @@ async fn raise<B: Backend>(
             if failure.code == codes::CATALOG_DOWN { Code::RequestTimedOut } else { failure.code };
         return raises.iter().map(|raise| raise.and(Err(code))).collect();
     }
-    let questions: Vec<Question> =
-        raises.iter().map(|raise| Ok(((*raise)?.0, Lookup::Bounds))).collect();
+    let questions: Vec<Question> = raises
+        .iter()
+        .map(|raise| raise.map(|(partition, _)| (partition, Lookup::Bounds)))
+        .collect();
     loop {
         let shown = raises.iter().zip(look_up(call, &questions).await).map(|(raise, found)| {
-            let (start, (_, wanted)) = (found?.start, (*raise)?);
+            let start = found?.start;
+            let (_, wanted) = (*raise)?;
             if start >= wanted { Ok(start) } else { Err(Code::RequestTimedOut) }
         });
         let shown: Vec<_> = shown.collect();

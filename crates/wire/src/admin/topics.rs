@@ -1,5 +1,6 @@
 //! Creating, growing and deleting topics.
 
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::create_topics_response::{
@@ -60,9 +61,10 @@ async fn create_one<B: Backend>(
         -1 => call.wire.config.default_partitions,
         count => count.try_into().unwrap_or(0),
     };
-    let given =
-        topic.configs.iter().map(|c| Ok((c.name.to_string(), value_of(&c.name, &c.value)?)));
-    let settings: Vec<(String, String)> = given.collect::<Result<_, Failure>>()?;
+    let mut settings = Vec::new();
+    for config in &topic.configs {
+        settings.push((config.name.to_string(), value_of(&config.name, &config.value)?));
+    }
     // The catalog checks these too, but only if it is up.
     let parsed = TopicSettings::parse(settings.iter().map(|(name, value)| (&**name, &**value)));
     let parsed = parsed.map_err(|bad| Failure::new(Code::InvalidConfig, bad))?;
@@ -89,18 +91,19 @@ pub async fn grow<B: Backend>(
     call: &Call<'_, B>,
     request: CreatePartitionsRequest,
 ) -> CreatePartitionsResponse {
-    let (deadline, validate_only) = (deadline(request.timeout_ms), request.validate_only);
+    let deadline = deadline(request.timeout_ms);
+    let validate_only = request.validate_only;
+    let grow_one = async |topic: &CreatePartitionsTopic| {
+        authorize(call, Operation::Alter, Resource::Topic(&topic.name))?;
+        if topic.assignments.as_ref().is_some_and(|assignments| !assignments.is_empty()) {
+            return Err(no_assignments());
+        }
+        let name = topic.name.to_string();
+        let partitions = topic.count.try_into().unwrap_or(0);
+        submit(call, Command::GrowTopic { name, partitions, validate_only }, deadline).await
+    };
     let results = request.topics.into_iter().map(async |topic| {
-        let (name, partitions) = (topic.name.to_string(), topic.count.try_into().unwrap_or(0));
-        let (code, message) = verdict(&match topic.assignments {
-            _ if let Err(failure) = authorize(call, Operation::Alter, Resource::Topic(&name)) => {
-                Err(failure)
-            }
-            Some(assignments) if !assignments.is_empty() => Err(no_assignments()),
-            _ => {
-                submit(call, Command::GrowTopic { name, partitions, validate_only }, deadline).await
-            }
-        });
+        let (code, message) = verdict(&grow_one(&topic).await);
         CreatePartitionsTopicResult::default()
             .with_name(topic.name)
             .with_error_code(code)
@@ -114,13 +117,12 @@ pub async fn delete<B: Backend>(
     request: DeleteTopicsRequest,
 ) -> DeleteTopicsResponse {
     let deadline = deadline(request.timeout_ms);
+    let delete_one = async |name: &str| {
+        authorize(call, Operation::Delete, Resource::Topic(name))?;
+        submit(call, Command::DeleteTopic { name: name.to_owned() }, deadline).await
+    };
     let results = distinct(request.topic_names, TopicName::clone).into_iter().map(async |name| {
-        let command = Command::DeleteTopic { name: name.to_string() };
-        let (code, message) =
-            verdict(&match authorize(call, Operation::Delete, Resource::Topic(&name)) {
-                Ok(()) => submit(call, command, deadline).await,
-                Err(failure) => Err(failure),
-            });
+        let (code, message) = verdict(&delete_one(&name).await);
         DeletableTopicResult::default()
             .with_name(Some(name))
             .with_error_code(code)

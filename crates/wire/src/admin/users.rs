@@ -59,7 +59,8 @@ async fn alter_one<B: Backend>(
     let mut credentials = BTreeMap::new();
     for (number, new) in alterations {
         let unknown = || Failure::new(Code::UnsupportedSaslMechanism, "use SCRAM-SHA-256 or -512");
-        let &(_, mechanism) = MECHANISMS.iter().find(|m| m.0 == number).ok_or_else(unknown)?;
+        let &(_, mechanism) =
+            MECHANISMS.iter().find(|(known, _)| *known == number).ok_or_else(unknown)?;
         let verifier = new.map(|new| verifier(mechanism, &new)).transpose()?;
         let credential = verifier.map(|verifier| gate.credential(user, verifier, rand::random()));
         if credentials.insert(mechanism, credential).is_some() {
@@ -87,7 +88,8 @@ pub async fn describe<B: Backend>(
     call: &Call<'_, B>,
     request: DescribeUserScramCredentialsRequest,
 ) -> DescribeUserScramCredentialsResponse {
-    let (view, asked) = (call.view(), request.users.unwrap_or_default());
+    let view = call.view();
+    let asked = request.users.unwrap_or_default();
     let access = view.catalog.access();
     let results = secured(call, Operation::Describe).map(|_| match asked.is_empty() {
         true => access.users().map(|(name, user)| described(name, Some(user))).collect(),

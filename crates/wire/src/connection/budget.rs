@@ -75,18 +75,20 @@ enum Overdraft {
 impl Share<'_> {
     /// Reports the bytes of requests that have not yet begun, and of those that have.
     pub fn hold(&mut self, unread: usize, in_flight: usize) {
-        let (budget, held) = (self.budget, unread + in_flight);
+        let budget = self.budget;
+        let held = unread + in_flight;
         let was_full = budget.room() == 0;
         let others = budget.used.get() - self.held.saturating_sub(ALLOWANCE);
         budget.used.set(others + held.saturating_sub(ALLOWANCE));
-        (self.held, self.in_flight) = (held, in_flight);
+        self.held = held;
+        self.in_flight = in_flight;
 
         let repaid = self.overdraft == Overdraft::Answering && in_flight == 0;
         if repaid {
             self.overdraft = Overdraft::None;
             budget.overdrawn.set(false);
         }
-        if repaid || was_full && budget.room() > 0 {
+        if repaid || (was_full && budget.room() > 0) {
             budget.wake_all();
         }
     }
@@ -106,9 +108,8 @@ impl Share<'_> {
             Poll::Ready(usize::MAX)
         } else if self.held < ALLOWANCE {
             Poll::Ready(ALLOWANCE - self.held)
-        } else if self.overdraft == Overdraft::Reading
-            || self.in_flight == 0 && !budget.overdrawn.replace(true)
-        {
+        } else if self.may_overdraw() {
+            budget.overdrawn.set(true);
             self.overdraft = Overdraft::Reading;
             Poll::Ready(usize::MAX)
         } else {
@@ -117,12 +118,19 @@ impl Share<'_> {
         }
     }
 
+    /// It is overdrawing already, or nobody is and no answer of its own is going to make room.
+    fn may_overdraw(&self) -> bool {
+        self.overdraft == Overdraft::Reading
+            || (self.in_flight == 0 && !self.budget.overdrawn.get())
+    }
+
     /// Ready when the connection must be closed to free its memory.
     ///
     /// A half-read frame counts against its client even while it is we who do not read: a stalled
     /// client looks no different then, and any of them may be the one that filled the budget.
     pub fn poll_patience(&mut self, cx: &mut Context, waits_for_client: bool) -> Poll<()> {
-        if !waits_for_client || self.held <= ALLOWANCE && self.overdraft == Overdraft::None {
+        let holds_little = self.held <= ALLOWANCE && self.overdraft == Overdraft::None;
+        if !waits_for_client || holds_little {
             self.timer = None;
             return Poll::Pending;
         }

@@ -25,7 +25,8 @@ pub struct Consumer<S> {
 }
 
 impl Api {
-    pub(super) fn is_a_consumers(self) -> bool {
+    /// A connection that sends this has come to consume.
+    pub(super) fn marks_a_consumer(self) -> bool {
         use Api::*;
         matches!(
             self,

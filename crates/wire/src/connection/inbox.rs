@@ -41,7 +41,8 @@ impl Inbox {
 
     /// Of the next request, once enough of it is here.
     pub fn api(&self) -> Option<Api> {
-        Some(self.front().ok()??.0)
+        let (api, _) = self.front().ok()??;
+        Some(api)
     }
 
     pub fn has_frame(&self) -> Result<bool, Closed> {
@@ -100,6 +101,7 @@ impl Inbox {
         self.front().ok().flatten().map_or(0, |(_, size)| size)
     }
 
+    /// The first frame's API and size, once it has said.
     fn front(&self) -> Result<Option<(Api, usize)>, Closed> {
         Api::of_frame(&self.unread)
     }

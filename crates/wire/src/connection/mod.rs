@@ -71,8 +71,9 @@ pub async fn serve_unless_consumer<B: Backend, S: AsyncRead + AsyncWrite + Unpin
 ) -> Result<Option<Consumer<S>>, Closed> {
     let mut client = Client::new(connection, peer);
     if let Some(security) = &wire.config.security {
-        client.pass =
-            Some(Box::pin(security::log_in(&wire, security, &client, &mut stream)).await?);
+        // Boxed, or every connection would carry room for its login for as long as it lasts.
+        let login = Box::pin(security::log_in(&wire, security, &client, &mut stream));
+        client.pass = Some(login.await?);
     }
     let moving = Connection::new(&wire, &client, stream).run().await?;
     Ok(moving.map(|(stream, inbox)| Consumer {
@@ -97,7 +98,7 @@ struct Connection<'a, B: Backend, S> {
     stream: S,
     share: Share<'a>,
     inbox: Inbox,
-    /// A produce that takes more than one turn to validate, or waits in `passage`. Nothing overtakes it.
+    /// A produce that takes more than one turn to validate, or waits at the turnstile. Nothing overtakes it.
     checking: Option<Box<Checking>>,
     passage: Passage<'a>,
     /// Each with what it counts toward `queued_bytes`.
@@ -151,7 +152,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         loop {
             if self.may_move
                 && self.in_flight() == 0
-                && self.inbox.api().is_some_and(Api::is_a_consumers)
+                && self.inbox.api().is_some_and(Api::marks_a_consumer)
             {
                 return Poll::Ready(Ok(Pause::IsAConsumer));
             }
@@ -174,22 +175,26 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         }
         let in_flight = self.in_flight();
         self.share.hold(self.inbox.bytes(), in_flight);
-        let waits_for_client = !self.outbox.is_empty() || self.inbox.is_partial() && in_flight == 0;
+        let waits_for_client =
+            !self.outbox.is_empty() || (self.inbox.is_partial() && in_flight == 0);
         self.share.poll_patience(cx, waits_for_client).map(|()| Err(Closed::Stalled))
     }
 
     /// Moves whole requests from the inbox to the queue. True if it did any work.
     fn accept(&mut self, turn_is_over: &impl Fn() -> bool) -> Result<bool, Closed> {
         let mut busy = false;
-        if let Some(checking) = self.checking.take_if(|_| !self.passage.waits()) {
+        if !self.passage.waits()
+            && let Some(checking) = self.checking.take()
+        {
             self.check(*checking, turn_is_over);
             busy = true;
         }
-        while self.checking.is_none()
-            && self.has_room()
-            && !(busy && (self.inbox.is_empty() || turn_is_over()))
-            && let Some(frame) = self.inbox.next()?
-        {
+        while self.checking.is_none() && self.has_room() {
+            // The first request always goes through. An empty inbox spares a look at the clock.
+            if busy && (self.inbox.is_empty() || turn_is_over()) {
+                break;
+            }
+            let Some(frame) = self.inbox.next()? else { break };
             self.share.client_moved();
             self.admit(frame, turn_is_over)?;
             busy = true;
@@ -202,7 +207,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         if let Some(pass) = &self.client.pass {
             pass.check_user(&self.wire.backend.view().catalog)?;
         }
-        self.may_move &= frame.api != Api::Produce && !frame.api.is_a_consumers();
+        if frame.api == Api::Produce || frame.api.marks_a_consumer() {
+            self.may_move = false;
+        }
         if frame.api == Api::Produce {
             let malformed = |_| Closed::Malformed { api: ApiKey::Produce };
             self.check(Checking::decode(frame).map_err(malformed)?, turn_is_over);
@@ -214,6 +221,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         Ok(())
     }
 
+    /// Sends the produce to the node, or keeps it in `checking` if it cannot go yet.
     fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
         let backend = &self.wire.backend;
         if checking.advance(backend, self.client, turn_is_over)

@@ -83,7 +83,8 @@ impl Outbox {
                 return Err(io::ErrorKind::WriteZero.into());
             }
             self.forget(count);
-            (sent, self.unflushed) = (true, true);
+            sent = true;
+            self.unflushed = true;
         }
         if self.unflushed && self.is_empty() {
             self.unflushed = stream.poll_flush(cx)?.is_pending();
@@ -121,6 +122,7 @@ impl Outbox {
         stream.poll_write_vectored(cx, &pieces.collect::<SmallVec<[_; 16]>>())
     }
 
+    /// Drops the first `count` bytes, which the stream has taken.
     fn forget(&mut self, mut count: usize) {
         if self.pieces.is_empty() && count == self.open.len() {
             self.open.clear();
@@ -138,6 +140,7 @@ impl Outbox {
         }
     }
 
+    /// Makes a piece of what is in `open`, so that others can follow it.
     fn close_open(&mut self) {
         if !self.open.is_empty() {
             self.piece_bytes += self.open.len();

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::time::sleep_until;
 use weir_records::Limit;
 
-use super::{Limits, Part, take_warm, warm};
+use super::{Limits, Part, Served, take_warm, warm};
 use crate::Backend;
 use crate::call::Call;
 use crate::connection::Budget;
@@ -20,11 +20,12 @@ pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], lim
     let mut allowance = Allowance { max_bytes: limits.max_bytes, taken, budget: &call.wire.budget };
     let mut reads = Vec::new();
     for (place, part) in parts.iter_mut().enumerate().filter(|(_, part)| part.is_cold()) {
-        let Some(asked) = part.outcome.as_ref().ok().map(|served| served.asked) else { continue };
+        let Ok(Served { asked, .. }) = part.outcome else { continue };
         if allowance.taken > 0 && allowance.left() == 0 {
             break;
         }
-        let (backend, max_bytes) = (&call.wire.backend, asked.max_bytes.min(allowance.left()));
+        let backend = &call.wire.backend;
+        let max_bytes = asked.max_bytes.min(allowance.left());
         let read =
             backend.read_cold(call.client.connection, asked.partition, asked.offset, max_bytes);
         // Even if we do not wait for it, this poll starts the download for the client's next fetch.
@@ -71,6 +72,7 @@ fn poll_reads(
     if allowance.taken > 0 { Poll::Ready(()) } else { Poll::Pending }
 }
 
+/// The bytes of records that one response may still take.
 struct Allowance<'a> {
     max_bytes: usize,
     taken: usize,

@@ -60,11 +60,12 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     fill(call, &mut parts, limits).await;
     parts.iter_mut().for_each(Part::lead_out_of_a_hole);
 
-    let session = call.client.session.borrow_mut().as_mut().map_or(0, |session| {
+    let mut session_id = 0;
+    if let Some(session) = &mut *call.client.session.borrow_mut() {
         session.omit_unchanged(&mut parts);
-        session.id()
-    });
-    Ok(response::write(call, session, &parts))
+        session_id = session.id();
+    }
+    Ok(response::write(call, session_id, &parts))
 }
 
 #[derive(Clone, Copy)]
@@ -87,6 +88,7 @@ impl Limits {
     }
 }
 
+/// Turns the client's names into ids, and refuses what it may not read or this broker does not know.
 fn resolve(view: &View, client: &Client, wanted: Vec<(TopicKey, Wanted)>) -> Vec<Part> {
     let mut parts: Vec<Part> = Vec::with_capacity(wanted.len());
     let mut known = Ok(None);
@@ -120,6 +122,7 @@ fn readable<'a>(
     client.may(view, Operation::Read, Resource::Topic(name)).map(|()| topic)
 }
 
+/// Gives the parts their records: first from the node, then from the bucket.
 async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Limits) {
     if parts.iter().any(|part| part.outcome.is_err()) {
         // The client has to act on the error, and should not learn of it half a second late.
@@ -133,7 +136,8 @@ async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Li
         return;
     }
     let keeps_up = call.client.ends_told.get() == sum(parts, |served| served.asked.offset);
-    take_warm(parts, call.ask_fetch(Fetch { keeps_up, ..limits.fetch(partitions) }).await);
+    let answers = call.ask_fetch(Fetch { keeps_up, ..limits.fetch(partitions) }).await;
+    take_warm(parts, answers);
     call.client.ends_told.set(sum(parts, |served| served.end));
     if parts.iter().any(Part::is_cold) {
         // Boxed, or every fetch would carry room for its state.
@@ -141,17 +145,20 @@ async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Li
     }
 }
 
+/// The parts that have not been refused.
+fn served(parts: &[Part]) -> impl Iterator<Item = &Served> {
+    parts.iter().filter_map(|part| part.outcome.as_ref().ok())
+}
+
 /// One number that stands for an offset in each partition.
 fn sum(parts: &[Part], offset: impl Fn(&Served) -> Offset) -> Option<u64> {
-    let served = parts.iter().flat_map(|part| &part.outcome);
-    served.map(|served| offset(served).0).reduce(u64::wrapping_add)
+    served(parts).map(|served| offset(served).0).reduce(u64::wrapping_add)
 }
 
 /// The partitions that the node may be able to serve.
 fn warm(parts: &[Part]) -> Vec<FetchPartition> {
     let mut partitions = Vec::with_capacity(parts.len());
-    let served = parts.iter().flat_map(|part| &part.outcome);
-    partitions.extend(served.filter(|served| !served.is_cold).map(|served| served.asked));
+    partitions.extend(served(parts).filter(|served| !served.is_cold).map(|served| served.asked));
     partitions
 }
 
@@ -162,7 +169,8 @@ fn take_warm(parts: &mut [Part], answers: Vec<Result<Fetched, Refusal>>) {
         let Ok(served) = &mut part.outcome else { continue };
         match answers.next().unwrap_or(Err(Refusal::NotLeader)) {
             Ok(Fetched { start, end, records }) => {
-                (served.start, served.end) = (start, end);
+                served.start = start;
+                served.end = end;
                 match records {
                     Records::Tail(records) => served.records = records,
                     Records::Cold => served.is_cold = true,
@@ -174,12 +182,13 @@ fn take_warm(parts: &mut [Part], answers: Vec<Result<Fetched, Refusal>>) {
 }
 
 impl Part {
-    /// With no record after the hole yet, its consumer would stay in it: 2³² behind by any tool's
-    /// count, and never at the end.
+    /// Gives a consumer that is in a hole an empty batch that ends where the hole does. With no
+    /// record after the hole yet, it would stay there: 2³² behind by any tool's count.
     fn lead_out_of_a_hole(&mut self) {
         let Ok(served) = &mut self.outcome else { return };
         let hole_end = served.asked.offset;
-        if hole_end.0 != self.wanted.offset as u64 && served.end == hole_end {
+        let is_in_a_hole = hole_end.0 != self.wanted.offset as u64;
+        if is_in_a_hole && served.end == hole_end {
             served.records = [empty_batch_before(hole_end)].into();
         }
     }

@@ -1,16 +1,15 @@
 //! Writes the response to a Fetch. Large runs of records go to the socket from where they lie.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 
 use super::Part;
 use super::request::TopicKey;
+use crate::Backend;
 use crate::call::{Call, Response, finish};
 use crate::codec::{Writer, put_size};
 use crate::codes::Code;
 use crate::frame::Frame;
-use crate::{Backend, leaders};
+use crate::leaders::{Hints, end_partition};
 
 /// Below this, a copy is cheaper than one more piece in a vectored write.
 const COPY_BELOW: usize = 2 << 10;
@@ -18,20 +17,19 @@ const COPY_BELOW: usize = 2 << 10;
 /// More than the fields of one partition take, or of one topic besides its name.
 const FIELD_BYTES: usize = 64;
 
+/// The tagged field of a partition that says who leads it.
+const HINT_TAG: usize = 1;
+
 pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, parts: &[Part]) -> Response {
     let version = call.version();
-    let topics = || parts.chunk_by(|a, b| a.topic == b.topic);
-    let lengths = parts.iter().flat_map(Part::records).map(Bytes::len);
-    let copied: usize = lengths.filter(|&length| length < COPY_BELOW).sum();
-    let names: usize = topics().map(|parts| parts[0].topic.bytes() + FIELD_BYTES).sum();
-    let mut out = Vec::with_capacity(copied + names + (parts.len() + 1) * FIELD_BYTES);
+    let mut out = Vec::with_capacity(room_for(parts));
     // Records that are not copied, each with the place in `out` where it belongs.
     let mut large = Vec::new();
-    let mut hinted = BTreeMap::new();
+    let mut hints = Hints::default();
 
     let mut writer = begin(&call.frame, &mut out, 0, session);
-    writer.count(topics().count());
-    for parts in topics() {
+    writer.count(by_topic(parts).count());
+    for parts in by_topic(parts) {
         match &parts[0].topic {
             TopicKey::Name(name) => writer.string(&**name),
             TopicKey::Id(id) => writer.raw(id.as_bytes()),
@@ -46,29 +44,35 @@ pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, parts: &[Part]) ->
                     false => large.push((writer.out.len(), records)),
                 }
             }
-            let hint = part.outcome.as_ref().err().filter(|_| version >= 12).and_then(|&code| {
-                let (view, me) = (call.view(), call.wire.config.me);
-                let topic = &part.topic.find(&view)?.name;
-                let leader = leaders::hint(&view, me, code, topic, part.wanted.index)?;
-                hinted.insert(leader.broker, view.catalog.brokers().get(&leader.broker)?.clone());
-                Some(leader)
-            });
-            match hint {
-                Some(hint) => writer.end_struct_with(1, |w| leaders::write_hint(w, hint)),
-                None => writer.end_struct(),
-            }
+            let hint = match part.outcome {
+                Err(code) if version >= 12 => {
+                    let view = call.view();
+                    let topic = part.topic.find(&view);
+                    hints.give(&view, call.wire.config.me, code, topic, part.wanted.index)
+                }
+                _ => None,
+            };
+            end_partition(&mut writer, HINT_TAG, hint);
         }
         writer.end_struct();
     }
-    if hinted.is_empty() || version < 16 {
-        writer.end_struct();
-    } else {
-        writer.end_struct_with(0, |writer| {
-            writer.count(hinted.len());
-            hinted.iter().for_each(|(&id, info)| leaders::write_broker(writer, id, info, true));
-        });
+    match version >= 16 {
+        true => hints.end_response(&mut writer),
+        false => writer.end_struct(),
     }
     interleave(out, &large)
+}
+
+fn by_topic(parts: &[Part]) -> impl Iterator<Item = &[Part]> {
+    parts.chunk_by(|a, b| a.topic == b.topic)
+}
+
+/// Enough for all that is copied into the response, so that it is allocated once.
+fn room_for(parts: &[Part]) -> usize {
+    let lengths = parts.iter().flat_map(Part::records).map(Bytes::len);
+    let records: usize = lengths.filter(|&length| length < COPY_BELOW).sum();
+    let topics: usize = by_topic(parts).map(|parts| parts[0].topic.bytes() + FIELD_BYTES).sum();
+    records + topics + (parts.len() + 1) * FIELD_BYTES
 }
 
 /// Refuses the fetch as a whole, which only happens for the sake of its session.
@@ -108,6 +112,7 @@ fn write_fields(writer: &mut Writer, part: &Part, version: i16) {
     }
 }
 
+/// Cuts `out` at each place where large records belong, and puts them between the pieces.
 fn interleave(mut out: Vec<u8>, large: &[(usize, &Bytes)]) -> Response {
     let size = out.len() + large.iter().map(|(_, records)| records.len()).sum::<usize>();
     put_size(&mut out, size);

@@ -107,7 +107,8 @@ impl Session {
             return Some(self);
         }
 
-        let forgotten: BTreeSet<_> = request.forgotten.iter().map(|(t, i)| (t, *i)).collect();
+        let forgotten: BTreeSet<_> =
+            request.forgotten.iter().map(|(topic, index)| (topic, *index)).collect();
         self.followed.append(&mut added);
         self.followed.retain(|followed| !forgotten.contains(&followed.key()));
         self.followed.sort_by(|a, b| a.key().cmp(&b.key()));
@@ -125,6 +126,7 @@ impl Session {
         self.followed.binary_search_by(|followed| followed.key().cmp(&(topic, index))).ok()
     }
 
+    /// Every partition that it follows, beginning with the one that is first in line.
     fn in_turn(&mut self) -> Vec<(TopicKey, Wanted)> {
         self.first %= self.followed.len().max(1);
         let (last, first) = self.followed.split_at(self.first);
@@ -136,26 +138,30 @@ impl Session {
         let mut in_turn = (self.first..self.followed.len()).chain(0..self.first);
         // The client cannot rotate a list that it does not send. So the first partition that was
         // crowded out leads the next round, where it is sure to get at least one batch.
-        let first_served = parts.iter().position(|part| !part.records().is_empty());
-        let crowded_out = |part: &Part| {
-            let behind = part.outcome.as_ref().is_ok_and(|served| served.asked.offset < served.end);
-            behind && part.records().is_empty()
-        };
-        if let Some(from) = first_served {
-            self.first +=
-                parts[from..].iter().position(crowded_out).map_or(0, |place| from + place);
-        }
+        self.first += first_crowded_out(parts).unwrap_or(0);
 
         parts.retain(|part| {
             // Only the fetch that opens a session keeps the client's order, and needs a search.
             let key = (&part.topic, part.wanted.index);
             let place = in_turn.next().filter(|&place| self.followed[place].key() == key);
-            let Some(place) = place.or_else(|| self.find(key.0, key.1)) else { return true };
+            let Some(place) = place.or_else(|| self.find(&part.topic, part.wanted.index)) else {
+                return true;
+            };
             let bounds = part.outcome.as_ref().ok().map(|served| (served.start, served.end));
             let told = std::mem::replace(&mut self.followed[place].told, bounds);
             bounds.is_none() || told != bounds || !part.records().is_empty()
         });
     }
+}
+
+/// The first part that is behind and got no records, after one that did get some.
+fn first_crowded_out(parts: &[Part]) -> Option<usize> {
+    let first_served = parts.iter().position(|part| !part.records().is_empty())?;
+    let is_crowded_out = |part: &Part| {
+        let is_behind = part.outcome.as_ref().is_ok_and(|served| served.asked.offset < served.end);
+        is_behind && part.records().is_empty()
+    };
+    Some(first_served + parts[first_served..].iter().position(is_crowded_out)?)
 }
 
 impl Followed {

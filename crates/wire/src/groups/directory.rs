@@ -14,6 +14,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 use weir_access::{Operation, Resource};
 use weir_group::{Description, GroupReply, GroupRequest};
+use weir_node::View;
 
 use super::{GROUPS_AT_ONCE, ask};
 use crate::call::{Call, distinct, mismatched, text};
@@ -29,36 +30,7 @@ pub async fn find_coordinator<B: Backend>(
     request: FindCoordinatorRequest,
 ) -> FindCoordinatorResponse {
     let view = call.view();
-    let find = |key: StrBytes| {
-        let found = match request.key_type {
-            GROUP if let Err(forbidden) = call.may(Operation::Describe, Resource::Group(&key)) => {
-                Err((forbidden, "no ACL lets this user describe the group"))
-            }
-            GROUP => {
-                let shard = view.catalog.shard_of_group(&key);
-                let leader = shard.and_then(|shard| leaders::reachable(&view, shard));
-                leader.ok_or((Code::CoordinatorNotAvailable, "the group's shard has no leader yet"))
-            }
-            TRANSACTION => Err((
-                codes::transaction_coordinator(call.version()),
-                "Weir does not support transactions; remove transactional.id",
-            )),
-            _ => Err((Code::InvalidRequest, "Weir coordinates classic consumer groups only")),
-        };
-        let coordinator = Coordinator::default().with_key(key);
-        match found {
-            Ok((leader, broker)) => coordinator
-                .with_node_id(i32::from(leader.broker.0).into())
-                .with_host(text(&broker.kafka.host))
-                .with_port(broker.kafka.port.into())
-                .with_error_message(None),
-            Err((code, message)) => coordinator
-                .with_node_id((-1).into())
-                .with_port(-1)
-                .with_error_code(code.code())
-                .with_error_message(Some(text(message))),
-        }
-    };
+    let find = |key| coordinator(call, &view, request.key_type, key);
     let response = FindCoordinatorResponse::default();
     if call.version() >= 4 {
         return response
@@ -71,6 +43,37 @@ pub async fn find_coordinator<B: Backend>(
         .with_port(only.port)
         .with_error_code(only.error_code)
         .with_error_message(only.error_message)
+}
+
+fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes) -> Coordinator {
+    let found = match kind {
+        GROUP if let Err(forbidden) = call.may(Operation::Describe, Resource::Group(&key)) => {
+            Err((forbidden, "no ACL lets this user describe the group"))
+        }
+        GROUP => {
+            let shard = view.catalog.shard_of_group(&key);
+            let leader = shard.and_then(|shard| leaders::reachable(view, shard));
+            leader.ok_or((Code::CoordinatorNotAvailable, "the group's shard has no leader yet"))
+        }
+        TRANSACTION => Err((
+            codes::transaction_coordinator(call.version()),
+            "Weir does not support transactions; remove transactional.id",
+        )),
+        _ => Err((Code::InvalidRequest, "Weir coordinates classic consumer groups only")),
+    };
+    let coordinator = Coordinator::default().with_key(key);
+    match found {
+        Ok((leader, broker)) => coordinator
+            .with_node_id(i32::from(leader.broker.0).into())
+            .with_host(text(&broker.kafka.host))
+            .with_port(broker.kafka.port.into())
+            .with_error_message(None),
+        Err((code, message)) => coordinator
+            .with_node_id((-1).into())
+            .with_port(-1)
+            .with_error_code(code.code())
+            .with_error_message(Some(text(message))),
+    }
 }
 
 /// Lists the groups of the shards that this broker leads. Clients ask every broker, and merge.
@@ -100,6 +103,7 @@ pub async fn list<B: Backend>(
     let passes = |filter: &[StrBytes], value: &str| {
         filter.is_empty() || filter.iter().any(|wanted| wanted.eq_ignore_ascii_case(value))
     };
+    // A filter may be very long, so it is searched once for each state and not for each group.
     let states = distinct(listings.iter().map(|listing| listing.state.name()).collect(), |&s| s);
     let states: Vec<_> =
         states.into_iter().filter(|state| passes(&request.states_filter, state)).collect();

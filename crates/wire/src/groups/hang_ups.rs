@@ -21,7 +21,8 @@ const KEPT: usize = 4096;
 pub struct HangUps(Arc<Mutex<VecDeque<(Instant, u64)>>>);
 
 impl HangUps {
-    /// `is_member` says that the connection has been given an assignment.
+    /// Whether to hang up: always on a member, which is a connection that has been given an
+    /// assignment, and on any other for a while after that, since it may be the same client.
     pub(crate) fn is_due(&self, group: &str, is_member: bool) -> bool {
         let (now, group) = (Instant::now(), FxBuildHasher.hash_one(group));
         let mut recent = self.0.lock().unwrap_or_else(PoisonError::into_inner);

@@ -39,10 +39,10 @@ fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), C
 /// For a request that lists items: the code of each, or of the whole.
 async fn ask_each<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<Vec<i16>, Code> {
     match ask(call, request).await? {
-        GroupReply::Each(results) => Ok(results
-            .into_iter()
-            .map(|result| codes::of(result.map_err(|r| codes::group(&r))))
-            .collect()),
+        GroupReply::Each(results) => {
+            let code = |result: &Result<(), _>| codes::of(result.as_ref().map_err(codes::group));
+            Ok(results.iter().map(code).collect())
+        }
         other => mismatched(other),
     }
 }

@@ -28,6 +28,7 @@ type Asked = Option<Vec<(TopicName, Vec<i32>)>>;
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let request: OffsetFetchRequest = call.decode()?;
+    // Before v8 a request names one group, and its code is that of the whole response.
     let only_group = request.group_id.clone();
     let response = fetch_groups(call, request).await;
     let groups = response.groups.iter().map(|group| (&group.group_id, group.error_code));

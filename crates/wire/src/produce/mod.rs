@@ -1,5 +1,8 @@
 //! Produce, the hot path: decoded in place, answered straight into the connection's outbox.
 //!
+//! A request is [`Checking`] while its batches are validated, and [`Producing`] while the node has
+//! them. Then `response` writes what became of each.
+//!
 //! A request costs one list for the node. Its batches are slices of its frame, and its response
 //! takes the topics' names from there too.
 //!
@@ -15,7 +18,7 @@ use futures::FutureExt;
 use smallvec::SmallVec;
 use weir_access::{Operation, Resource};
 use weir_catalog::TimestampType;
-use weir_node::{Reply, Request};
+use weir_node::{Reply, Request, View};
 use weir_records::{BadBatch, Batch, BatchRules, PartitionId, Timestamp};
 
 pub use gaps::Gaps;
@@ -76,8 +79,8 @@ impl Checking {
         let (acks, _timeout) = (body.i16()?, body.i32()?);
         let mut parts = SmallVec::new();
         for _ in 0..body.count()? {
-            let name = body.text()?.len();
-            let topic = body.position() - name..body.position();
+            let name_bytes = body.text()?.len();
+            let topic = body.position() - name_bytes..body.position();
             for _ in 0..body.count()? {
                 let (index, batch) = (body.i32()?, body.blob()?.unwrap_or_default());
                 body.end_struct()?;
@@ -105,37 +108,46 @@ impl Checking {
         turn_is_over: &impl Fn() -> bool,
     ) -> bool {
         let view = backend.view();
-        let Produce { frame, acks, transactional, parts, wall } = &mut self.request;
-        let mut check = |part: &Part| {
-            if !matches!(acks, -1..=1) {
-                return Err(Unfit::BadAcks);
-            } else if *transactional {
-                return Err(Unfit::Batch(BadBatch::Transactional));
-            }
-            let name = part.topic_in(frame);
-            client
-                .may(&view, Operation::Write, Resource::Topic(name))
-                .map_err(|_| Unfit::Forbidden)?;
-            let topic = view.catalog.topic(name);
-            let (topic, (partition, _)) =
-                topic.zip(locate(topic, part.index)).ok_or(Unfit::UnknownPartition)?;
-            let append_time = match topic.settings.timestamp_type {
-                TimestampType::CreateTime => None,
-                TimestampType::LogAppendTime => Some(*wall.get_or_insert_with(|| backend.wall())),
-            };
-            let rules = BatchRules { max_bytes: topic.settings.max_message_bytes, append_time };
-            let batch = Batch::validate(frame.bytes.slice(part.batch.clone()), rules);
-            self.valid.push((partition, batch.map_err(Unfit::Batch)?));
-            Ok(topic.settings.timestamp_type)
-        };
-        for (done, part) in parts[self.checked..].iter_mut().enumerate() {
-            if done > 0 && turn_is_over() {
+        let first = self.checked;
+        for place in first..self.request.parts.len() {
+            if place > first && turn_is_over() {
                 return false;
             }
-            part.verdict = check(part);
+            self.request.parts[place].verdict = self.check(place, backend, client, &view);
             self.checked += 1;
         }
         true
+    }
+
+    /// Adds the batch of the part at `place` to `valid`, if it is.
+    fn check(
+        &mut self,
+        place: usize,
+        backend: &impl Backend,
+        client: &Client,
+        view: &View,
+    ) -> Result<TimestampType, Unfit> {
+        let Produce { frame, acks, transactional, parts, wall } = &mut self.request;
+        if !matches!(acks, -1..=1) {
+            return Err(Unfit::BadAcks);
+        }
+        if *transactional {
+            return Err(Unfit::Batch(BadBatch::Transactional));
+        }
+        let part = &parts[place];
+        let name = part.topic_in(frame);
+        client.may(view, Operation::Write, Resource::Topic(name)).map_err(|_| Unfit::Forbidden)?;
+        let topic = view.catalog.topic(name).ok_or(Unfit::UnknownPartition)?;
+        let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
+
+        let append_time = match topic.settings.timestamp_type {
+            TimestampType::CreateTime => None,
+            TimestampType::LogAppendTime => Some(*wall.get_or_insert_with(|| backend.wall())),
+        };
+        let rules = BatchRules { max_bytes: topic.settings.max_message_bytes, append_time };
+        let batch = Batch::validate(frame.bytes.slice(part.batch.clone()), rules);
+        self.valid.push((partition, batch.map_err(Unfit::Batch)?));
+        Ok(topic.settings.timestamp_type)
     }
 
     pub fn submit<B: Backend>(self, backend: &B) -> Producing<B> {
@@ -162,7 +174,10 @@ impl<B: Backend> Producing<B> {
         };
         if self.request.acks != 0 {
             self.request.respond(results, wire, client, out);
-        } else if results.iter().flatten().count() < self.request.parts.len() {
+            return Poll::Ready(Ok(()));
+        }
+        let appended = results.iter().filter(|result| result.is_ok()).count();
+        if appended < self.request.parts.len() {
             return Poll::Ready(Err(Closed::UnacknowledgedProduceFailed));
         }
         Poll::Ready(Ok(()))

@@ -1,17 +1,19 @@
 //! Writes the response to a Produce.
 
-use std::collections::BTreeMap;
-
 use weir_catalog::TimestampType;
 use weir_node::{Appended, Refusal};
 use weir_records::{BatchView, Offset, Timestamp};
 
 use super::gaps::{Gaps, Pipeline};
-use super::{Part, Produce};
+use super::{Part, Produce, Unfit};
 use crate::call::Client;
 use crate::codec::{Writer, put_size};
 use crate::codes::{self, Code};
-use crate::{Backend, Wire, leaders};
+use crate::leaders::{Hints, end_partition};
+use crate::{Backend, Wire};
+
+/// The tagged field of a partition that says who leads it.
+const HINT_TAG: usize = 0;
 
 impl Produce {
     pub(super) fn respond<B: Backend>(
@@ -21,9 +23,10 @@ impl Produce {
         client: &Client,
         out: &mut Vec<u8>,
     ) {
-        let (start, version) = (out.len(), self.frame.version);
+        let start = out.len();
+        let version = self.frame.version;
         let mut results = results.into_iter();
-        let mut hinted = BTreeMap::new();
+        let mut hints = Hints::default();
         let mut writer = self.frame.begin_response(out);
         let topics = || self.parts.chunk_by(|a, b| a.topic == b.topic);
         writer.count(topics().count());
@@ -33,39 +36,36 @@ impl Produce {
             for part in parts {
                 let mut outcome = self.outcome(part, &mut results);
                 if outcome.code.is_some() {
-                    self.mind_the_gap(&mut wire.gaps.borrow_mut(), client, part, &mut outcome);
+                    self.account_for_gaps(&mut wire.gaps.borrow_mut(), client, part, &mut outcome);
                 }
                 outcome.write(&mut writer, part.index, version);
-                let hint = outcome.code.filter(|_| version >= 10).and_then(|code| {
-                    let (view, topic) = (wire.backend.view(), part.topic_in(&self.frame));
-                    let leader = leaders::hint(&view, wire.config.me, code, topic, part.index)?;
-                    hinted
-                        .insert(leader.broker, view.catalog.brokers().get(&leader.broker)?.clone());
-                    Some(leader)
-                });
-                match hint {
-                    Some(hint) => writer.end_struct_with(0, |w| leaders::write_hint(w, hint)),
-                    None => writer.end_struct(),
-                }
+                let hint = match outcome.code {
+                    Some(code) if version >= 10 => {
+                        let view = wire.backend.view();
+                        let topic = view.catalog.topic(part.topic_in(&self.frame));
+                        hints.give(&view, wire.config.me, code, topic, part.index)
+                    }
+                    _ => None,
+                };
+                end_partition(&mut writer, HINT_TAG, hint);
             }
             writer.end_struct();
         }
         writer.i32(0); // Throttle time.
-        if hinted.is_empty() {
-            writer.end_struct();
-        } else {
-            writer.end_struct_with(0, |writer| {
-                writer.count(hinted.len());
-                hinted.iter().for_each(|(&id, info)| leaders::write_broker(writer, id, info, true));
-            });
-        }
+        hints.end_response(&mut writer);
         let size = out.len() - start;
         put_size(&mut out[start..], size);
     }
 
     /// Excuses a gap that an earlier refusal made, and notes the gap that this one makes.
     #[cold]
-    fn mind_the_gap(&self, gaps: &mut Gaps, client: &Client, part: &Part, outcome: &mut Outcome) {
+    fn account_for_gaps(
+        &self,
+        gaps: &mut Gaps,
+        client: &Client,
+        part: &Part,
+        outcome: &mut Outcome,
+    ) {
         let Some(batch) = BatchView::first_of(&self.frame.bytes[part.batch.clone()]) else {
             return;
         };
@@ -81,6 +81,7 @@ impl Produce {
         }
     }
 
+    /// Takes the next of `results` if the part's batch went to the node.
     fn outcome(
         &self,
         part: &Part,
@@ -88,33 +89,17 @@ impl Produce {
     ) -> Outcome {
         let timestamp_type = match part.verdict {
             Ok(timestamp_type) => timestamp_type,
-            Err(unfit) => {
-                let (code, message) = codes::unfit(unfit);
-                return Outcome { code: Some(code), message, ..Outcome::default() };
-            }
+            Err(unfit) => return Outcome::unfit(unfit),
         };
         match results.next().unwrap_or(Err(Refusal::FateUnknown)) {
             Ok(Appended { base, start }) => {
-                let append_time =
-                    self.wall.filter(|_| timestamp_type == TimestampType::LogAppendTime);
+                let append_time = match timestamp_type {
+                    TimestampType::LogAppendTime => self.wall,
+                    TimestampType::CreateTime => None,
+                };
                 Outcome { base: Some(base), start: Some(start), append_time, ..Outcome::default() }
             }
-            Err(refusal) => {
-                // The Java client starts afresh after this refusal only if it is told the start.
-                let start = if let Refusal::UnknownProducer { start } = refusal {
-                    Some(start)
-                } else {
-                    None
-                };
-                let (code, message) = codes::produce(refusal);
-                Outcome {
-                    code: Some(code),
-                    message: message.map(String::from),
-                    start,
-                    skips: matches!(refusal, Refusal::OutOfOrder | Refusal::UnknownProducer { .. }),
-                    ..Outcome::default()
-                }
-            }
+            Err(refusal) => Outcome::refused(refusal),
         }
     }
 }
@@ -132,6 +117,26 @@ struct Outcome {
 }
 
 impl Outcome {
+    fn unfit(unfit: Unfit) -> Self {
+        let (code, message) = codes::unfit(unfit);
+        Self { code: Some(code), message, ..Self::default() }
+    }
+
+    fn refused(refusal: Refusal) -> Self {
+        let (code, message) = codes::produce(refusal);
+        Self {
+            code: Some(code),
+            message: message.map(String::from),
+            start: match refusal {
+                // The Java client starts afresh after this refusal only if it is told the start.
+                Refusal::UnknownProducer { start } => Some(start),
+                _ => None,
+            },
+            skips: matches!(refusal, Refusal::OutOfOrder | Refusal::UnknownProducer { .. }),
+            ..Self::default()
+        }
+    }
+
     fn write(&self, writer: &mut Writer, index: i32, version: i16) {
         writer.i32(index);
         writer.i16(self.code.map_or(0, |code| code.code()));

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use kafka_protocol::messages::{
     SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest, SaslHandshakeResponse,
 };
+use kafka_protocol::protocol::Decodable;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use weir_access::{Denied, Hello, Identity, Mechanism, Verifier};
@@ -88,15 +89,17 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Login<'a, B, S> {
             self.send(api_versions(&call)?).await?;
             call = self.receive_call().await?;
         }
-        let request: SaslHandshakeRequest = expect(&call, Api::SaslHandshake)?.decode()?;
-        let offered = &METHODS[..METHODS.len() - usize::from(!self.security.has_tls)];
+        let request: SaslHandshakeRequest = decode_only(&call, Api::SaslHandshake)?;
+        let offered =
+            if self.security.has_tls { &METHODS[..] } else { &METHODS[..METHODS.len() - 1] };
         let chosen = offered.iter().find(|(name, _)| *name == request.mechanism.as_str());
         let response = SaslHandshakeResponse::default()
             .with_mechanisms(offered.iter().map(|&(name, _)| name.into()).collect())
             .with_error_code(chosen.map_or(Code::UnsupportedSaslMechanism.code(), |_| 0));
         self.send(call.encode(&response, call.version())?).await?;
         self.is_bare = call.version() == 0;
-        Ok(chosen.ok_or(Closed::LoginFailed("use SCRAM, or PLAIN with TLS"))?.1)
+        let &(_, method) = chosen.ok_or(Closed::LoginFailed("use SCRAM, or PLAIN with TLS"))?;
+        Ok(method)
     }
 
     /// Also returns the broker's proof of itself.
@@ -131,7 +134,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Login<'a, B, S> {
             return Ok(self.receive().await?.slice(4..));
         }
         let call = self.receive_call().await?;
-        let request: SaslAuthenticateRequest = expect(&call, Api::SaslAuthenticate)?.decode()?;
+        let request: SaslAuthenticateRequest = decode_only(&call, Api::SaslAuthenticate)?;
         self.unanswered = Some(call);
         Ok(request.auth_bytes)
     }
@@ -171,6 +174,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Login<'a, B, S> {
     }
 }
 
-fn expect<'c, 'a, B>(call: &'c Call<'a, B>, api: Api) -> Result<&'c Call<'a, B>, Closed> {
-    (call.frame.api == api).then_some(call).ok_or(Closed::NotLoggedIn { api: call.frame.api.key() })
+/// Any request but the one that the login needs next closes the connection.
+fn decode_only<B: Backend, T: Decodable>(call: &Call<B>, expected: Api) -> Result<T, Closed> {
+    if call.frame.api != expected {
+        return Err(Closed::NotLoggedIn { api: call.frame.api.key() });
+    }
+    call.decode()
 }

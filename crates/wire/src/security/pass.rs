@@ -27,8 +27,13 @@ pub struct Pass {
 
 impl Pass {
     pub(super) fn new(identity: Identity, host: IpAddr) -> Self {
-        let (as_of, user_exists, topics) = Default::default();
-        Self { identity, host, as_of, user_exists, topics }
+        Self {
+            identity,
+            host,
+            as_of: Cell::new(None),
+            user_exists: Cell::new(false),
+            topics: RefCell::default(),
+        }
     }
 
     /// Deleting a stolen van's user must stop the connections that it already has.
@@ -47,7 +52,8 @@ impl Pass {
         operation: Operation,
         on: Resource,
     ) -> Result<(), Code> {
-        self.operations(catalog, on).contains(operation).then_some(()).ok_or(codes::forbidden(on))
+        let is_allowed = self.operations(catalog, on).contains(operation);
+        if is_allowed { Ok(()) } else { Err(codes::forbidden(on)) }
     }
 
     /// Kafka's rule for who may have a producer id.
