@@ -6,6 +6,14 @@
 //! A `workload` file becomes a `layout`: who writes where, how fast, and who reads it. `run` starts
 //! the threads that `produce` and `consume`; both hand what they saw to `check`, and their timings
 //! to `report`. A `record` is a function of who sent it and when, so no payload is ever stored.
+//!
+//! | subject | modules |
+//! |---|---|
+//! | what to run | `args`, `workload`, `layout`, `part`, `topic_names` |
+//! | running it | `run`, `produce`, `consume`, `client`, `clock` |
+//! | the bytes | `record`, `batch`, `compression`, `primitives` |
+//! | what came of it | `check`, `tally`, `observe`, `report` |
+//! | the floor to measure against | [`null_broker`] |
 
 mod args;
 mod batch;

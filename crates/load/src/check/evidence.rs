@@ -70,7 +70,9 @@ impl Sums {
             Ordering::Equal => self.latest.absorb(more),
             Ordering::Greater => {
                 let ended = std::mem::replace(&mut self.latest, more);
-                self.earlier.extend((ended.records > 0).then_some(ended));
+                if ended.records > 0 {
+                    self.earlier.push(ended);
+                }
             }
             Ordering::Less => match self.place_of(more.start) {
                 Ok(at) => self.earlier[at].absorb(more),
@@ -201,8 +203,8 @@ impl Evidence {
             compare(block, stretch, acked, compared, &mut verdict);
         }
 
-        for duty in duties {
-            let sums = &self.acked.get(&duty.1).unwrap_or(&nothing).sums;
+        for duty @ (_, partition) in duties {
+            let sums = &self.acked.get(&partition).unwrap_or(&nothing).sums;
             let is_read = |sum: &Sum| compared.get(&duty).is_some_and(|c| c.contains(&sum.start));
             verdict.unread += sums.iter().filter(|s| !is_read(s)).map(|s| s.records).sum::<u64>();
         }

@@ -51,7 +51,9 @@ impl Reading {
             let mut batch = Batch::open(body, scratch).ok_or(self.violation(Wrong::Damaged))?;
             // Only the first batch may begin before the offset asked for, and it must hold it.
             let seen = (self.stretch.end.0 as i64).saturating_sub(base);
-            if base < 0 || !(seen == 0 || is_first && (0..batch.count.into()).contains(&seen)) {
+            let holds_it = is_first && (0..batch.count.into()).contains(&seen);
+            let is_in_place = base >= 0 && (seen == 0 || holds_it);
+            if !is_in_place {
                 return Err(self.violation(Wrong::NotDense(base)));
             }
             is_first = false;
@@ -75,7 +77,9 @@ impl Reading {
         if retimed || stamp.partition != self.stretch.partition {
             return Err(Wrong::Altered);
         }
-        if self.sought.take().zip(record.millis).is_some_and(|(time, at)| at < time.millis()) {
+        if let Some(sought) = self.sought.take()
+            && record.millis.is_some_and(|millis| millis < sought.millis())
+        {
             return Err(Wrong::SoughtTooEarly);
         }
         match self.latest.insert(stamp.producer, stamp.due) {

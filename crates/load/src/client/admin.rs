@@ -15,7 +15,7 @@ use kafka_protocol::messages::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{BrokerId, Connection, REQUEST_TIMEOUT};
+use super::{BrokerId, Connection, REQUEST_TIMEOUT, unless_refused};
 use crate::check::Offset;
 use crate::layout::Partition;
 use crate::run::Bench;
@@ -100,7 +100,10 @@ pub async fn create_topics(bench: &Bench) -> Result<()> {
         });
         created.await.context("creating topics")?;
     }
+    await_leaders(bench).await
+}
 
+async fn await_leaders(bench: &Bench) -> Result<()> {
     let all = bench.layout.shares.len();
     let led = persist(bench, PATIENCE, async |address| {
         let mut connection = Connection::open(address).await?;
@@ -141,7 +144,7 @@ pub async fn producer_ids(bench: &Bench, count: usize) -> Result<Vec<i64>> {
         let mut connection = Connection::open(address).await?;
         while ids.len() < count {
             let response = connection.call(&request).await?;
-            response.error_code.err().map_or(Ok(()), Err)?;
+            unless_refused(response.error_code)?;
             ids.push(response.producer_id.0);
         }
         Ok(())
@@ -181,16 +184,17 @@ pub async fn list_offsets(
             for topic in Connection::open(address).await?.call(&request).await?.topics {
                 for entry in topic.partitions {
                     let partition = topics.find(topic.name.as_bytes(), entry.partition_index);
-                    match entry.error_code.err() {
-                        Some(code) => refusal = Some(code),
-                        None => {
-                            answers.extend(partition.zip(Some(Offset::from_wire(entry.offset))))
-                        }
+                    if let Some(code) = entry.error_code.err() {
+                        refusal = Some(code);
+                    } else if let Some(partition) = partition {
+                        answers.insert(partition, Offset::from_wire(entry.offset));
                     }
                 }
             }
         }
-        refusal.map_or(Ok(()), Err)?;
+        if let Some(code) = refusal {
+            bail!(code);
+        }
         ensure!(answers.len() == partitions.len(), "the answer left partitions out");
         Ok(())
     });

@@ -50,10 +50,10 @@ impl Connection {
         };
         let socket = BufReader::with_capacity(16 << 10, socket);
         let mut connection = Connection { socket, served: vec![], correlation: 0, out: vec![] };
-        if let Some(Security { login: (requests, responses), .. }) = Security::get() {
-            connection.socket.write_all(requests).await?;
+        if let Some(Security { login, .. }) = Security::get() {
+            connection.socket.write_all(&login.requests).await?;
             connection.socket.flush().await?;
-            for _ in 0..*responses {
+            for _ in 0..login.responses {
                 let (response, _) = connection.receive().await?;
                 ensure!(is_welcome(&response), "{address} refused --user and --password-file");
             }

@@ -108,7 +108,10 @@ impl Leaders {
         for broker in &metadata.brokers {
             let host = (broker.host.as_str(), broker.port as u16);
             let found = tokio::net::lookup_host(host).await.into_iter().flatten();
-            addresses.extend(found.min_by_key(SocketAddr::is_ipv6).map(|at| (broker.node_id, at)));
+            // IPv4, if it has both.
+            if let Some(address) = found.min_by_key(SocketAddr::is_ipv6) {
+                addresses.push((broker.node_id, address));
+            }
         }
         {
             let mut known = self.known.write().expect("no holder panics");
@@ -121,7 +124,9 @@ impl Leaders {
             let name = topic.name.as_ref().map_or(&[][..], |name| name.as_bytes());
             for entry in topic.partitions.iter().filter(|entry| entry.leader_id.0 >= 0) {
                 let leader = Leader { broker: entry.leader_id, epoch: entry.leader_epoch };
-                news.extend(topics.find(name, entry.partition_index).map(|found| (found, leader)));
+                if let Some(partition) = topics.find(name, entry.partition_index) {
+                    news.push((partition, leader));
+                }
             }
         }
         let led = news.len();

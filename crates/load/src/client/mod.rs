@@ -7,6 +7,9 @@ pub mod security;
 
 use std::time::Duration;
 
+use kafka_protocol::ResponseError;
+use kafka_protocol::error::ParseResponseErrorCode;
+
 pub use connection::Connection;
 pub use leaders::{BrokerId, Leader, Leaders};
 
@@ -18,3 +21,8 @@ pub const OVERDUE: Duration = Duration::from_millis(200);
 pub const BACK_OFF: Duration = Duration::from_millis(25);
 
 pub const CLIENT_ID: &str = "weir-bench";
+
+/// Turns a response's error code into something that `?` takes.
+pub fn unless_refused(error_code: i16) -> Result<(), ResponseError> {
+    error_code.err().map_or(Ok(()), Err)
+}

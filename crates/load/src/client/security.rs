@@ -33,8 +33,15 @@ pub struct SecurityArgs {
 
 pub struct Security {
     pub tls: Arc<ClientConfig>,
-    /// The requests that log in, and how many responses they get.
-    pub login: (Vec<u8>, usize),
+    pub login: Login,
+}
+
+/// Empty if there is no password.
+#[derive(Default)]
+pub struct Login {
+    pub requests: Vec<u8>,
+    /// How many responses they get.
+    pub responses: usize,
 }
 
 impl SecurityArgs {
@@ -50,13 +57,19 @@ impl SecurityArgs {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_no_client_auth();
-        let mut login = (Vec::new(), 0);
+        let mut login = Login::default();
         if let Some(file) = &self.password_file {
             let password = std::fs::read_to_string(file).context("reading --password-file")?;
             let token = format!("\0{}\0{}", self.user, password.trim());
-            put(&mut login.0, SaslHandshakeRequest::default().with_mechanism("PLAIN".into()))?;
-            put(&mut login.0, SaslAuthenticateRequest::default().with_auth_bytes(token.into()))?;
-            login.1 = 2;
+            put(
+                &mut login.requests,
+                SaslHandshakeRequest::default().with_mechanism("PLAIN".into()),
+            )?;
+            put(
+                &mut login.requests,
+                SaslAuthenticateRequest::default().with_auth_bytes(token.into()),
+            )?;
+            login.responses = 2;
         }
         SECURITY.get_or_init(|| Security { tls: Arc::new(tls), login });
         Ok(())
@@ -73,7 +86,7 @@ impl Security {
         let session = ClientConnection::new(self.tls.clone(), address.ip().into());
         let mut session = session.map_err(std::io::Error::other)?;
         session.set_buffer_limit(None);
-        std::io::Write::write_all(&mut session.writer(), &self.login.0)?;
+        std::io::Write::write_all(&mut session.writer(), &self.login.requests)?;
         Ok(Box::new(session))
     }
 }

@@ -27,7 +27,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::timeout;
 
 use crate::check::Offset;
-use crate::client::{Connection, REQUEST_TIMEOUT};
+use crate::client::{Connection, REQUEST_TIMEOUT, unless_refused};
 use crate::layout::{Group, GroupNo, Partition};
 use crate::run::Bench;
 
@@ -85,21 +85,27 @@ impl Coordinator {
             self.member_id = response.member_id;
         };
         self.heed(joined.error_code)?;
-        (self.member_id, self.generation) = (joined.member_id, joined.generation_id);
+        self.member_id = joined.member_id;
+        self.generation = joined.generation_id;
 
         let members = joined.members.into_iter().map(|member| member.member_id).collect();
+        self.sync(assign(&bench, group, members)?).await
+    }
+
+    async fn sync(&mut self, assignments: Vec<SyncGroupRequestAssignment>) -> Result<Assignment> {
         let request = SyncGroupRequest::default()
             .with_group_id(self.group_id.clone())
             .with_generation_id(self.generation)
             .with_member_id(self.member_id.clone())
             .with_protocol_type(Some(PROTOCOL_TYPE))
             .with_protocol_name(Some(ASSIGNOR))
-            .with_assignments(assign(&bench, group, members)?);
+            .with_assignments(assignments);
         let mut synced = self.call(&request, REQUEST_TIMEOUT).await?;
         self.heed(synced.error_code)?;
 
         let version = synced.assignment.try_get_i16()?;
         let assignment = ConsumerProtocolAssignment::decode(&mut synced.assignment, version)?;
+        let topics = &self.bench.layout.topics;
         let mut partitions = Vec::new();
         for topic in &assignment.assigned_partitions {
             let found = topic.partitions.iter().map(|&i| topics.find(topic.topic.as_bytes(), i));
@@ -187,7 +193,7 @@ impl Coordinator {
         let any = *self.bench.leaders.brokers().choose(&mut rand::rng()).context("no brokers")?;
         let request = FindCoordinatorRequest::default().with_key(self.group_id.0.clone());
         let found = Connection::open(any).await?.call(&request).await?;
-        found.error_code.err().map_or(Ok(()), Err)?;
+        unless_refused(found.error_code)?;
         let address = self.bench.leaders.address(found.node_id);
         if address.is_none() {
             self.bench.leaders.doubt();
@@ -195,6 +201,7 @@ impl Coordinator {
         Connection::open(address.context("the coordinator is not in Metadata yet")?).await
     }
 
+    /// Fails if there is an error, and first forgets whatever that shows to be stale.
     fn heed(&mut self, error_code: i16) -> Result<()> {
         let Some(code) = error_code.err() else { return Ok(()) };
         match code {

@@ -12,16 +12,18 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kafka_protocol::ResponseError;
 use kafka_protocol::error::ParseResponseErrorCode;
-use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic, ForgottenTopic};
 use kafka_protocol::messages::fetch_response::PartitionData;
+use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
 
 use super::Reader;
 use super::cursor::{Cursor, Pace};
 use crate::check::{Offset, Wrong};
-use crate::client::{BACK_OFF, BrokerId, Connection, Leader, OVERDUE, REQUEST_TIMEOUT, admin};
+use crate::client::{
+    BACK_OFF, BrokerId, Connection, Leader, OVERDUE, REQUEST_TIMEOUT, admin, unless_refused,
+};
 use crate::clock::Time;
 use crate::layout::{GroupNo, Partition};
 use crate::tally::cause;
@@ -52,19 +54,9 @@ pub async fn fetch_all(
         }
         running.retain(|broker, fetcher| wanted.get(broker) == Some(&fetcher.led));
         for (broker, led) in wanted {
-            running.entry(broker).or_insert_with(|| {
-                let slots = led.iter().map(|&(partition, epoch)| Slot {
-                    partition,
-                    epoch,
-                    cursor: cursors[&partition].clone(),
-                    told: None,
-                });
-                let (reader, slots) = (reader.clone(), slots.collect());
-                let asked_at = Rc::new(Cell::new(Time::NEVER));
-                let fetcher =
-                    Fetcher { reader, group, pace, broker, slots, asked_at: asked_at.clone() };
-                Running { led, asked_at, task: spawn_local(fetcher.run()) }
-            });
+            running
+                .entry(broker)
+                .or_insert_with(|| Running::start(reader, group, pace, broker, led, cursors));
         }
 
         while timeout(PATROL_EVERY, changes.changed()).await.is_err() {
@@ -86,6 +78,34 @@ struct Running {
     led: Vec<(Partition, i32)>,
     asked_at: Rc<Cell<Time>>,
     task: JoinHandle<()>,
+}
+
+impl Running {
+    fn start(
+        reader: &Rc<Reader>,
+        group: GroupNo,
+        pace: Option<Pace>,
+        broker: BrokerId,
+        led: Vec<(Partition, i32)>,
+        cursors: &Cursors,
+    ) -> Running {
+        let slots = led.iter().map(|&(partition, epoch)| Slot {
+            partition,
+            epoch,
+            cursor: cursors[&partition].clone(),
+            told: None,
+        });
+        let asked_at = Rc::new(Cell::new(Time::NEVER));
+        let fetcher = Fetcher {
+            reader: reader.clone(),
+            group,
+            pace,
+            broker,
+            slots: slots.collect(),
+            asked_at: asked_at.clone(),
+        };
+        Running { led, asked_at, task: spawn_local(fetcher.run()) }
+    }
 }
 
 impl Drop for Running {
@@ -116,11 +136,11 @@ impl Fetcher {
     async fn run(mut self) {
         loop {
             let Err(error) = self.fetch_until_broken().await;
-            let code = error.downcast_ref().map(|code| cause("fetch", *code));
-            self.reader
-                .tally
-                .borrow_mut()
-                .retry(code.as_deref().unwrap_or("fetch: connection lost"));
+            let cause = match error.downcast_ref() {
+                Some(&code) => cause("fetch", code),
+                None => "fetch: connection lost".to_owned(),
+            };
+            self.reader.tally.borrow_mut().retry(&cause);
             self.reader.bench.leaders.doubt();
             sleep(BACK_OFF).await;
         }
@@ -150,37 +170,45 @@ impl Fetcher {
             }
             self.fill(&mut request, round, now, class.partition_max_bytes);
             let response = connection.call(&request).await?;
-            response.error_code.err().map_or(Ok(()), Err)?;
+            unless_refused(response.error_code)?;
             if sessions {
                 let next = request.session_epoch.checked_add(1).unwrap_or(1);
                 request.session_epoch = if response.session_id == 0 { 0 } else { next };
                 request.session_id = response.session_id;
             }
+            self.on_response(response).await?;
+        }
+    }
 
-            let (now, mut refusals) = (Time::now(), Vec::new());
-            self.reader.tally.borrow_mut().flow.fetch_requests += 1;
-            for topic in response.responses {
-                for data in topic.partitions {
-                    let partition =
-                        bench.layout.topics.find(topic.topic.as_bytes(), data.partition_index);
-                    let at = self.slots.binary_search_by_key(&partition, |s| Some(s.partition));
-                    let slot = &self.slots[at.ok().context("fetched a partition not asked for")?];
-                    match data.error_code.err() {
-                        None => self.take(slot, &data, now),
-                        Some(code) => refusals.push((slot, code, data.current_leader)),
-                    }
+    /// Takes all the records before it deals with any refusal, which may take a while.
+    async fn on_response(&self, response: FetchResponse) -> Result<()> {
+        let bench = &self.reader.bench;
+        let now = Time::now();
+        self.reader.tally.borrow_mut().flow.fetch_requests += 1;
+        let mut refusals = Vec::new();
+        for topic in response.responses {
+            for data in topic.partitions {
+                let partition =
+                    bench.layout.topics.find(topic.topic.as_bytes(), data.partition_index);
+                let at = self.slots.binary_search_by_key(&partition, |slot| Some(slot.partition));
+                let slot = &self.slots[at.ok().context("fetched a partition not asked for")?];
+                match data.error_code.err() {
+                    None => self.take(slot, &data, now),
+                    Some(code) => refusals.push((slot, code, data.current_leader)),
                 }
-            }
-            if !refusals.is_empty() {
-                for (slot, code, hint) in refusals {
-                    let hint = Leader { broker: hint.leader_id, epoch: hint.leader_epoch };
-                    bench.leaders.learn([(slot.partition, hint)]);
-                    self.on_refusal(slot, code).await?;
-                }
-                bench.leaders.doubt();
-                sleep(BACK_OFF).await;
             }
         }
+        if refusals.is_empty() {
+            return Ok(());
+        }
+        for (slot, code, hint) in refusals {
+            let hint = Leader { broker: hint.leader_id, epoch: hint.leader_epoch };
+            bench.leaders.learn([(slot.partition, hint)]);
+            self.on_refusal(slot, code).await?;
+        }
+        bench.leaders.doubt();
+        sleep(BACK_OFF).await;
+        Ok(())
     }
 
     /// The offset to fetch from, unless the partition is paused.
@@ -199,8 +227,8 @@ impl Fetcher {
         for at in (first..self.slots.len()).chain(0..first) {
             let wanted = self.wanted(&self.slots[at], now);
             let slot = &mut self.slots[at];
-            let told =
-                std::mem::replace(&mut slot.told, wanted).filter(|_| request.session_id != 0);
+            let told = if request.session_id == 0 { None } else { slot.told };
+            slot.told = wanted;
             let index = topics.index(slot.partition);
             match wanted {
                 _ if wanted == told => {}

@@ -40,8 +40,14 @@ pub struct Member {
 impl Member {
     pub fn new(reader: Rc<Reader>, seat: Seat) -> Member {
         let coordinator = Coordinator::new(reader.bench.clone(), seat.group);
-        let (commits, cursors) = Default::default();
-        Member { reader, seat, coordinator, commits, cursors, pace: None }
+        Member {
+            reader,
+            seat,
+            coordinator,
+            commits: Commits::default(),
+            cursors: Cursors::new(),
+            pace: None,
+        }
     }
 
     pub async fn run(mut self) {
@@ -99,6 +105,7 @@ impl Member {
         let assignment = self.coordinator.join().await?;
         let partitions = &assignment.partitions;
         let committed = self.audit(partitions).await?;
+        // A cursor stays only if its partition does, and nobody else has committed past it.
         self.release(|cursor| {
             let at = partitions.binary_search(&cursor.reading.stretch.partition);
             !at.is_ok_and(|at| committed[at] <= Some(cursor.next()))
@@ -120,21 +127,26 @@ impl Member {
             self.hold(Cursor::new(reading, fresh_from));
         }
 
-        if let Some(Pace { seek, .. }) = self.pace {
-            // The ends are asked for first: where no record is late enough, none before them is.
-            let ends =
-                admin::list_offsets(&bench, &to_seek, admin::LATEST, REQUEST_TIMEOUT).await?;
-            let found =
-                admin::list_offsets(&bench, &to_seek, seek.millis(), REQUEST_TIMEOUT).await?;
-            for (partition, end) in ends {
-                let reading = match found.get(&partition) {
-                    Some(&start) => bench.reading(group, partition, start).after_seeking(seek),
-                    None => bench.reading(group, partition, end),
-                };
-                self.hold(Cursor::new(reading, Offset(0)));
-            }
+        if let Some(pace) = self.pace {
+            self.seek(&to_seek, pace.seek).await?;
         }
         Ok(assignment.group_is_full)
+    }
+
+    /// Sets a cursor in each partition at its first record from `time` on, or else at its end.
+    async fn seek(&mut self, partitions: &[Partition], time: Time) -> Result<()> {
+        let (bench, group) = (self.reader.bench.clone(), self.seat.group);
+        // The ends are asked for first: where no record is late enough, none before them is.
+        let ends = admin::list_offsets(&bench, partitions, admin::LATEST, REQUEST_TIMEOUT).await?;
+        let found = admin::list_offsets(&bench, partitions, time.millis(), REQUEST_TIMEOUT).await?;
+        for (partition, end) in ends {
+            let reading = match found.get(&partition) {
+                Some(&start) => bench.reading(group, partition, start).after_seeking(time),
+                None => bench.reading(group, partition, end),
+            };
+            self.hold(Cursor::new(reading, Offset(0)));
+        }
+        Ok(())
     }
 
     /// Heartbeats and commits until the member has to join again.

@@ -92,8 +92,13 @@ pub fn run(
     orders: watch::Receiver<Orders>,
     seats: Vec<Seat>,
 ) -> Result<Findings> {
-    let (tally, unpacked, findings) = Default::default();
-    let reader = Rc::new(Reader { bench, orders, tally, unpacked, findings });
+    let reader = Rc::new(Reader {
+        bench,
+        orders,
+        tally: RefCell::default(),
+        unpacked: RefCell::default(),
+        findings: RefCell::default(),
+    });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, async {
         tokio::task::spawn_local(reader.clone().submit_every_second());

@@ -105,12 +105,7 @@ impl Observer {
             self.admin_urls.rotate_left(1);
         }
         Sample {
-            broker_cpu_s: self
-                .brokers
-                .iter()
-                .map(|b| b.cpu_s)
-                .reduce(|a, b| Some(a? + b?))
-                .flatten(),
+            broker_cpu_s: self.broker_cpu_s(),
             broker_rss_bytes: self.brokers.iter().filter_map(|broker| broker.rss_bytes).max(),
             bucket_cpu_s: self.bucket.as_ref().and_then(|bucket| bucket.cpu_s),
             own_cpu_s: self.own.cpu_s,
@@ -118,6 +113,14 @@ impl Observer {
             unsealed_bytes,
             bucket,
         }
+    }
+
+    /// `None` unless it is known of every broker.
+    fn broker_cpu_s(&self) -> Option<f64> {
+        if self.brokers.is_empty() {
+            return None;
+        }
+        self.brokers.iter().map(|broker| broker.cpu_s).sum()
     }
 
     async fn unsealed_bytes(&self) -> Option<u64> {

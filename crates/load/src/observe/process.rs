@@ -26,11 +26,13 @@ impl Process {
             let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
             let mut pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
             let Some(pid) = pids.find(|&pid| self.is_at(pid)) else { return };
-            (self.pid, self.life_cpu_s) = (pid, 0.0);
+            self.pid = pid;
+            self.life_cpu_s = 0.0;
         }
         if let Some((cpu_s, rss_bytes)) = usage(self.pid) {
             *self.cpu_s.get_or_insert(0.0) += cpu_s - self.life_cpu_s;
-            (self.life_cpu_s, self.rss_bytes) = (cpu_s, Some(rss_bytes));
+            self.life_cpu_s = cpu_s;
+            self.rss_bytes = Some(rss_bytes);
         }
     }
 

@@ -96,17 +96,20 @@ impl Link {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         if let Some(security) = Security::get() {
-            (self.tls, self.login_responses) = (Some(security.session(address)?), security.login.1);
+            self.tls = Some(security.session(address)?);
+            self.login_responses = security.login.responses;
         }
         self.socket = Some(socket);
         Ok(())
     }
 
     pub fn close(&mut self) {
-        (self.socket, self.tls) = (None, None);
+        self.socket = None;
+        self.tls = None;
         self.requests.clear();
         self.batches.clear();
-        (self.unsent, self.unfinished) = (Vec::new(), Vec::new());
+        self.unsent = Vec::new();
+        self.unfinished = Vec::new();
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {

@@ -146,7 +146,8 @@ impl Codec {
     /// Skips tagged fields, and returns the one that in a partition's answer names the leader.
     fn tags<'a>(self, input: &mut Input<'a>) -> Option<Option<Input<'a>>> {
         let mut found = None;
-        for _ in 0..if self.is_flexible() { input.varint()? } else { 0 } {
+        let count = if self.is_flexible() { input.varint()? } else { 0 };
+        for _ in 0..count {
             let (tag, length) = (input.varint()?, input.varint()?);
             let field = Input(input.bytes(length as usize)?);
             if tag == CURRENT_LEADER_TAG {

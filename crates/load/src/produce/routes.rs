@@ -69,7 +69,10 @@ impl Routes {
 
     /// The size of the batch that a request leaving now would take along.
     pub fn offer(&self, no: RouteNo, now: Time) -> Option<usize> {
-        let route = (self.ready_at(no) != Time::NEVER).then(|| &self[no])?;
+        if self.ready_at(no) == Time::NEVER {
+            return None;
+        }
+        let route = &self[no];
         route.stream.offer(self.batching[route.producer as usize], now)
     }
 

@@ -73,7 +73,8 @@ impl Stream {
     }
 
     fn has_room(&self) -> bool {
-        usize::from(self.sent_batches) < if self.is_known { MAX_IN_FLIGHT } else { 1 }
+        let most = if self.is_known { MAX_IN_FLIGHT } else { 1 };
+        usize::from(self.sent_batches) < most
     }
 
     /// The size of the batch that a request leaving now would take along, lingered or not.

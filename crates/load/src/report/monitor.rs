@@ -35,7 +35,8 @@ impl Monitor {
         outcome: &mut Outcome,
     ) {
         schedule.start.reached().await;
-        let (mut before, mut before_at) = (self.observer.sample().await, schedule.start);
+        let mut before = self.observer.sample().await;
+        let mut before_at = schedule.start;
         let mut bucket_before = before.bucket.clone();
         for number in 1.. {
             let end = schedule.start + Duration::from_secs(number);
@@ -72,7 +73,8 @@ impl Monitor {
             let violations = self.bench.evidence().violations.len();
             eprintln!("{number:>4}s {phase:<5} {}", line(&second, violations));
             outcome.seconds.push(second);
-            (before, before_at) = (sample, now);
+            before = sample;
+            before_at = now;
             if was_done && end > schedule.stop {
                 return;
             }

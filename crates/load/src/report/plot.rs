@@ -60,8 +60,12 @@ impl Report {
         for (place, (label, colour, pick)) in SERIES.iter().enumerate() {
             let (mut path, mut pen) = (String::new(), 'M');
             for (index, ms) in self.seconds.iter().map(pick).enumerate() {
-                path.extend(ms.map(|ms| format!("{pen}{:.1} {:.1}", x(index + 1), y(ms))));
-                pen = if ms.is_some() { 'L' } else { 'M' };
+                let Some(ms) = ms else {
+                    pen = 'M';
+                    continue;
+                };
+                path += &format!("{pen}{:.1} {:.1}", x(index + 1), y(ms));
+                pen = 'L';
             }
             svg.push(format!(
                 r#"<path d="{path}" fill="none" stroke="{colour}" stroke-width="2"/>"#

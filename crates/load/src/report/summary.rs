@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
-use super::{Finding, Report};
+use super::{Brokers, Finding, Generator, Replay, Report, Sealing};
 use crate::tally::Percentiles;
 
 const VIOLATIONS_SHOWN: usize = 10;
@@ -11,66 +11,27 @@ const VIOLATIONS_SHOWN: usize = 10;
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let mut row = |name: &str, text: String| writeln!(f, "{name:<11}{text}");
-        let Report { workload, scale, run_id, warmup_s, duration_s, generator, .. } = self;
-        row(
-            "workload",
-            format!("{workload} x{scale}, {duration_s} s after {warmup_s} s, run {run_id}"),
-        )?;
+        row("workload", self.what_ran())?;
         for violation in self.check.violations.iter().take(VIOLATIONS_SHOWN) {
             row("VIOLATION", violation.clone())?;
         }
         row("retries", causes(&self.retries))?;
         row("errors", format!("{}; {} records shed", causes(&self.errors), self.shed_records))?;
-        let (cores, rss) = (figure(generator.cores, 1), figure(generator.rss_mb, 0));
-        row("generator", format!("{cores} cores, {rss} MB; lag {}", latency(generator.lag_ms)))?;
+        row("generator", self.generator.in_words())?;
         if let Some(sealing) = &self.sealing {
-            let first = figure(sealing.first_half_peak_mb, 0);
-            let (second, last) = (figure(sealing.second_half_peak_mb, 0), sealing.last_mb);
-            row(
-                "unsealed",
-                format!(
-                    "peak {first} MB in the first half, {second} in the second; last {last:.0}"
-                ),
-            )?;
+            row("unsealed", sealing.in_words())?;
         }
-        if let Some(bucket) = &self.bucket {
-            let (puts, gets, cores) =
-                (bucket["puts"], bucket["gets"], figure(self.bucket_cores, 1));
-            let (put, got) = (bucket["put_bytes"] / 1_000_000, bucket["get_bytes"] / 1_000_000);
-            row(
-                "bucket",
-                format!("{puts} PUTs of {put} MB, {gets} GETs of {got} MB; {cores} cores"),
-            )?;
+        if let Some(counts) = &self.bucket {
+            row("bucket", bucket(counts, self.bucket_cores))?;
         }
         if let Some(replay) = &self.replay {
-            let (rate, pace) = (replay.mb_per_s, replay.slowest_pace * 100.0);
-            row(
-                "replay",
-                format!("{rate:.1} MB/s; the slowest group kept {pace:.0}% of its pace"),
-            )?;
+            row("replay", replay.in_words())?;
         }
-        let Report { produce_requests_per_s: produces, fetch_requests_per_s: fetches, .. } = self;
-        let batches = self.batches_per_s;
-        row(
-            "requests",
-            format!("{produces:.0} produces/s with {batches:.0} batches/s, {fetches:.0} fetches/s"),
-        )?;
+        row("requests", self.requests())?;
         if let Some(brokers) = &self.brokers {
-            let (cores, each) = (brokers.cores, brokers.mb_per_s_per_core);
-            let (cpu, rss) = (brokers.cpu_us_per_produce, figure(brokers.rss_mb, 0));
-            row(
-                "brokers",
-                format!(
-                    "{cores:.2} cores, {each:.1} MB/s a core, {cpu:.1} us a produce; largest {rss} MB"
-                ),
-            )?;
+            row("brokers", brokers.in_words())?;
         }
-        let Report { acked_mb_per_s: acked, offered_mb_per_s: offered, .. } = self;
-        let (records, read) = (self.acked_records_per_s, self.read_mb_per_s);
-        row(
-            "acked",
-            format!("{acked:.1} of {offered:.1} MB/s, {records:.0} records/s; read {read:.1} MB/s"),
-        )?;
+        row("acked", self.throughput())?;
         row("end to end", latency(self.end_to_end_ms))?;
         row("ack", format!("{}; longest gap {:.0} ms", latency(self.ack_ms), self.longest_gap_ms))?;
         row("check", self.finding())
@@ -78,6 +39,25 @@ impl Display for Report {
 }
 
 impl Report {
+    fn what_ran(&self) -> String {
+        let Report { workload, scale, run_id, warmup_s, duration_s, .. } = self;
+        format!("{workload} x{scale}, {duration_s} s after {warmup_s} s, run {run_id}")
+    }
+
+    fn requests(&self) -> String {
+        let produces = self.produce_requests_per_s;
+        let batches = self.batches_per_s;
+        let fetches = self.fetch_requests_per_s;
+        format!("{produces:.0} produces/s with {batches:.0} batches/s, {fetches:.0} fetches/s")
+    }
+
+    fn throughput(&self) -> String {
+        let (acked, offered) = (self.acked_mb_per_s, self.offered_mb_per_s);
+        let records = self.acked_records_per_s;
+        let read = self.read_mb_per_s;
+        format!("{acked:.1} of {offered:.1} MB/s, {records:.0} records/s; read {read:.1} MB/s")
+    }
+
     fn finding(&self) -> String {
         let verdict = &self.check.verdict;
         match self.check.result {
@@ -94,6 +74,44 @@ impl Report {
             Finding::NotRead => "none: nothing was read back".into(),
         }
     }
+}
+
+impl Generator {
+    fn in_words(&self) -> String {
+        let cores = figure(self.cores, 1);
+        let rss = figure(self.rss_mb, 0);
+        format!("{cores} cores, {rss} MB; lag {}", latency(self.lag_ms))
+    }
+}
+
+impl Sealing {
+    fn in_words(&self) -> String {
+        let first = figure(self.first_half_peak_mb, 0);
+        let second = figure(self.second_half_peak_mb, 0);
+        let last = self.last_mb;
+        format!("peak {first} MB in the first half, {second} in the second; last {last:.0}")
+    }
+}
+
+impl Replay {
+    fn in_words(&self) -> String {
+        let pace = self.slowest_pace * 100.0;
+        format!("{:.1} MB/s; the slowest group kept {pace:.0}% of its pace", self.mb_per_s)
+    }
+}
+
+impl Brokers {
+    fn in_words(&self) -> String {
+        let Brokers { cores, mb_per_s_per_core: each, cpu_us_per_produce: cpu, rss_mb } = self;
+        let rss = figure(*rss_mb, 0);
+        format!("{cores:.2} cores, {each:.1} MB/s a core, {cpu:.1} us a produce; largest {rss} MB")
+    }
+}
+
+fn bucket(counts: &BTreeMap<String, u64>, cores: Option<f64>) -> String {
+    let (puts, gets) = (counts["puts"], counts["gets"]);
+    let (put, got) = (counts["put_bytes"] / 1_000_000, counts["get_bytes"] / 1_000_000);
+    format!("{puts} PUTs of {put} MB, {gets} GETs of {got} MB; {} cores", figure(cores, 1))
 }
 
 fn latency(ms: Option<Percentiles>) -> String {

@@ -132,13 +132,7 @@ impl Run<'_> {
         sizing::allow_connections(bench, self.part)?;
         tokio::spawn(Leaders::keep_fresh(bench.clone()));
         eprintln!("run {}: creating {} partitions", outcome.run_id, bench.layout.shares.len());
-        admin::create_topics(bench).await?;
-        if !bench.layout.groups.is_empty() {
-            let are_empty = admin::await_partitions(bench).await?;
-            // Another part may have begun already.
-            let is_fresh = are_empty || self.part != Part::WHOLE;
-            ensure!(is_fresh, "this run's topics already hold records; give a new --run-id");
-        }
+        self.create_topics().await?;
         let ids = self.producer_ids().await?;
 
         let readers = self.start_readers();
@@ -151,20 +145,7 @@ impl Run<'_> {
         formed.context("the consumer groups did not form; is every --part running?")?;
 
         let (senders, connected) = self.start_senders(produce_version, ids);
-        let mut starters = Vec::new();
-        for sender in connected {
-            // If it has failed instead, `finish` says why.
-            starters.extend(sender.await);
-        }
-
-        let start = Time::now() + Duration::from_millis(200);
-        let measure_from = start + bench.workload.warmup;
-        let stop = measure_from + bench.workload.duration;
-        let schedule = Schedule { start, measure_from, stop, give_up: stop + self.args.drain };
-        readers.orders.send_modify(|orders| orders.schedule = Some(schedule));
-        for starter in starters {
-            let _ = starter.send(schedule);
-        }
+        let schedule = self.start_load(connected, &readers).await;
 
         let (done, is_done) = watch::channel(false);
         let work = async {
@@ -180,6 +161,41 @@ impl Run<'_> {
             admin::delete_topics(bench).await?;
         }
         Ok(())
+    }
+
+    async fn create_topics(&self) -> Result<()> {
+        admin::create_topics(&self.bench).await?;
+        if !self.bench.layout.groups.is_empty() {
+            let are_empty = admin::await_partitions(&self.bench).await?;
+            // Another part may have begun already.
+            let is_fresh = are_empty || self.part != Part::WHOLE;
+            ensure!(is_fresh, "this run's topics already hold records; give a new --run-id");
+        }
+        Ok(())
+    }
+
+    /// Waits until every sender has connected, and then tells all the threads when to start.
+    async fn start_load(
+        &self,
+        connected: Vec<oneshot::Receiver<Starter>>,
+        readers: &Readers,
+    ) -> Schedule {
+        let mut starters = Vec::new();
+        for sender in connected {
+            // If it has failed instead, `finish` says why.
+            if let Ok(starter) = sender.await {
+                starters.push(starter);
+            }
+        }
+        let start = Time::now() + Duration::from_millis(200);
+        let measure_from = start + self.bench.workload.warmup;
+        let stop = measure_from + self.bench.workload.duration;
+        let schedule = Schedule { start, measure_from, stop, give_up: stop + self.args.drain };
+        readers.orders.send_modify(|orders| orders.schedule = Some(schedule));
+        for starter in starters {
+            let _ = starter.send(schedule);
+        }
+        schedule
     }
 
     async fn producer_ids(&self) -> Result<Vec<i64>> {
@@ -232,7 +248,9 @@ impl Run<'_> {
             for index in 0..of.min(members.len()) {
                 let seats = Part { index, of }.share(&members).map(|group| {
                     let (progress, watcher) = watch::channel(Progress::Joining);
-                    readers.progress.extend((!replays).then_some(watcher));
+                    if !replays {
+                        readers.progress.push(watcher);
+                    }
                     Seat { group: group.no, progress }
                 });
                 let seats = seats.collect();

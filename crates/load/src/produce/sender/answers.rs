@@ -100,12 +100,13 @@ impl Sender<'_> {
 
     fn on_ack(&mut self, no: RouteNo, base_offset: i64, now: Time) {
         self.routes.change(no, |route| {
-            let base = Offset::from_wire(base_offset).filter(|&base| base >= route.end);
-            if base.is_none() {
-                let (partition, offset) = (route.partition, route.end);
-                self.bench.accuse(Violation { partition, offset, wrong: Wrong::AckedBackward });
+            match Offset::from_wire(base_offset) {
+                Some(base) if base >= route.end => route.end = base,
+                _ => {
+                    let (partition, offset) = (route.partition, route.end);
+                    self.bench.accuse(Violation { partition, offset, wrong: Wrong::AckedBackward });
+                }
             }
-            route.end = base.unwrap_or(route.end);
 
             let gap = now - route.stream.dues[0].max(route.last_ack);
             self.tally.longest_gap = self.tally.longest_gap.max(gap);

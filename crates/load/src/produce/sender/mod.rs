@@ -47,6 +47,7 @@ pub struct Sender<'a> {
     producers: Vec<Producer<'a>>,
     routes: Routes,
     links: Vec<Link>,
+    /// When to flush which link, soonest first.
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     tally: Tally,
     /// By partition.
@@ -159,13 +160,7 @@ impl<'a> Sender<'a> {
                 self.tally.lag.record(now - due);
                 self.admit(route, due);
             }
-            while let Some(&Reverse((at, link))) = self.timers.peek().filter(|t| t.0.0 <= now) {
-                self.timers.pop();
-                if self.links[link].wake_at == at {
-                    self.links[link].wake_at = Time::NEVER;
-                    self.flush(link, now)?;
-                }
-            }
+            self.fire_timers(now)?;
             if now >= next_tally {
                 next_tally = next_tally + Duration::from_secs(1);
                 self.submit();
@@ -174,7 +169,7 @@ impl<'a> Sender<'a> {
                 next_patrol = now + PATROL_EVERY;
                 self.patrol(now, schedule.stop);
                 let is_settled = || self.producers.iter().all(|p| p.buffered_bytes == 0);
-                if now >= schedule.give_up || now >= schedule.stop && is_settled() {
+                if now >= schedule.give_up || (now >= schedule.stop && is_settled()) {
                     self.finish(now);
                     return Ok(());
                 }
@@ -184,12 +179,26 @@ impl<'a> Sender<'a> {
         }
     }
 
+    fn fire_timers(&mut self, now: Time) -> Result<()> {
+        while let Some(&Reverse((at, link))) = self.timers.peek()
+            && at <= now
+        {
+            self.timers.pop();
+            // A timer that was brought forward leaves its old entry behind.
+            if self.links[link].wake_at == at {
+                self.links[link].wake_at = Time::NEVER;
+                self.flush(link, now)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Naps if something is due too soon for `poll`, and returns how long that may then wait.
     fn nap(&self, pass_began: Time, stop: Time) -> Duration {
-        let timer = self.timers.peek().map_or(Time::NEVER, |timer| timer.0.0);
-        let arrival = Some(self.arrivals.next).filter(|&next| next <= stop);
+        let timer = self.timers.peek().map_or(Time::NEVER, |&Reverse((at, _))| at);
+        let arrival = if self.arrivals.next <= stop { self.arrivals.next } else { Time::NEVER };
         let (now, shortest_poll) = (Time::now(), Duration::from_millis(1));
-        if timer.min(arrival.unwrap_or(Time::NEVER)) >= now + shortest_poll {
+        if timer.min(arrival) >= now + shortest_poll {
             return shortest_poll;
         }
         if now < pass_began + NAP {
