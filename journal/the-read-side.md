@@ -10,7 +10,8 @@ and large differences mean much. *Quiet* below means that the generator's own la
 
 A leader hint names a broker, and only from v16 its address. From v13 a topic is named by id alone, so a session is keyed by whichever
 the client uses. An id never falls back to a name: a consumer of a deleted topic must not read its successor from the old offset.
-Produce stays at v12, which has the hints. v13 adds only ids, and no client needs them.
+Produce first stayed at v12, which has the hints: v13 adds only ids, and no client needs them. It is served now, under the same rule,
+since it took about twenty lines.
 
 ## Beats
 

@@ -44,7 +44,7 @@ macro_rules! apis {
 
 apis! {
     // versions, the first flexible one, the largest frame
-    Produce:                 3..=12,  9, 100 * MIB;
+    Produce:                 3..=13,  9, 100 * MIB;
     Fetch:                   4..=17, 12,   4 * MIB;
     ListOffsets:             1..=7,   6,   2 * MIB;
     Metadata:                0..=12,  9,   2 * MIB;

@@ -75,6 +75,7 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
 
 pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
     match unfit {
+        Unfit::UnknownTopicId => (Code::UnknownTopicId, None),
         Unfit::UnknownPartition => (Code::UnknownTopicOrPartition, None),
         Unfit::Forbidden => (Code::TopicAuthorizationFailed, None),
         Unfit::BadAcks => (Code::InvalidRequiredAcks, None),

@@ -29,11 +29,12 @@ pub struct Gaps {
     newer_since: Instant,
 }
 
-/// What one connection sends to one partition. The topic goes by name, as it may be unknown here.
+/// What one connection sends to one partition. The topic is in the client's words, as it may be
+/// unknown here.
 #[derive(Clone, Copy, Hash)]
 pub struct Pipeline<'a> {
     pub connection: ConnectionId,
-    pub topic: &'a str,
+    pub topic: &'a [u8],
     pub index: i32,
 }
 
@@ -91,7 +92,7 @@ mod tests {
             let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
             BatchBuilder::default().sequence(sequence).record(Timestamp(0), b"").build()
         };
-        let pipeline = |index| Pipeline { connection: ConnectionId(0), topic: "scans", index };
+        let pipeline = |index| Pipeline { connection: ConnectionId(0), topic: b"scans", index };
         let (mut gaps, refused, next) = (Gaps::new(), batch(i32::MAX), batch(0));
         (0..3 * KEPT as i32).for_each(|index| gaps.open(pipeline(index), refused.view()));
         assert!(gaps.newer.len() + gaps.older.len() <= 2 * KEPT);

@@ -16,6 +16,7 @@ use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
 use smallvec::SmallVec;
+use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::TimestampType;
 use weir_node::{Reply, Request, View};
@@ -26,11 +27,14 @@ pub use gaps::Gaps;
 use crate::call::{Client, mismatched};
 use crate::codec::Malformed;
 use crate::frame::Frame;
-use crate::names::locate;
+use crate::names::{locate, topic_by_uuid};
 use crate::{Backend, Closed, Wire};
 
 /// What one partition of a request costs in flight, here and in the node, besides its batch.
 const PART_OVERHEAD: usize = 192;
+
+/// From this version on, a topic goes by its id and not by its name.
+const TOPIC_IDS_FROM: i16 = 13;
 
 /// A decoded request whose batches are being validated.
 pub struct Checking {
@@ -66,6 +70,7 @@ struct Part {
 /// Why a batch was not passed on to the node.
 #[derive(Clone, Copy, Debug)]
 pub enum Unfit {
+    UnknownTopicId,
     UnknownPartition,
     Forbidden,
     BadAcks,
@@ -79,8 +84,12 @@ impl Checking {
         let (acks, _timeout) = (body.i16()?, body.i32()?);
         let mut parts = SmallVec::new();
         for _ in 0..body.count()? {
-            let name_bytes = body.text()?.len();
-            let topic = body.position() - name_bytes..body.position();
+            let topic = if frame.version >= TOPIC_IDS_FROM {
+                body.skip(size_of::<Uuid>())?
+            } else {
+                let name_bytes = body.text()?.len();
+                body.position() - name_bytes..body.position()
+            };
             for _ in 0..body.count()? {
                 let (index, batch) = (body.i32()?, body.blob()?.unwrap_or_default());
                 body.end_struct()?;
@@ -135,7 +144,7 @@ impl Checking {
             return Err(Unfit::Batch(BadBatch::Transactional));
         }
         let part = &parts[place];
-        let name = part.topic_in(frame);
+        let name = part.topic_name(frame, view).ok_or(Unfit::UnknownTopicId)?;
         client.may(view, Operation::Write, Resource::Topic(name)).map_err(|_| Unfit::Forbidden)?;
         let topic = view.catalog.topic(name).ok_or(Unfit::UnknownPartition)?;
         let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
@@ -185,7 +194,12 @@ impl<B: Backend> Producing<B> {
 }
 
 impl Part {
-    fn topic_in<'a>(&self, frame: &'a Frame) -> &'a str {
-        str::from_utf8(&frame.bytes[self.topic.clone()]).unwrap_or_default()
+    /// `None` for an id that the view does not know.
+    fn topic_name<'a>(&self, frame: &'a Frame, view: &'a View) -> Option<&'a str> {
+        let given = &frame.bytes[self.topic.clone()];
+        if frame.version < TOPIC_IDS_FROM {
+            return str::from_utf8(given).ok();
+        }
+        Some(&topic_by_uuid(view, Uuid::from_slice(given).ok()?)?.name)
     }
 }

@@ -5,7 +5,7 @@ use weir_node::{Appended, Refusal};
 use weir_records::{BatchView, Offset, Timestamp};
 
 use super::gaps::{Gaps, Pipeline};
-use super::{Part, Produce, Unfit};
+use super::{Part, Produce, TOPIC_IDS_FROM, Unfit};
 use crate::call::Client;
 use crate::codec::{Writer, put_size};
 use crate::codes::{self, Code};
@@ -31,7 +31,12 @@ impl Produce {
         let topics = || self.parts.chunk_by(|a, b| a.topic == b.topic);
         writer.count(topics().count());
         for parts in topics() {
-            writer.string(&self.frame.bytes[parts[0].topic.clone()]);
+            let topic = &self.frame.bytes[parts[0].topic.clone()];
+            if version >= TOPIC_IDS_FROM {
+                writer.raw(topic)
+            } else {
+                writer.string(topic)
+            }
             writer.count(parts.len());
             for part in parts {
                 let mut outcome = self.outcome(part, &mut results);
@@ -42,7 +47,8 @@ impl Produce {
                 let hint = match outcome.code {
                     Some(code) if version >= 10 => {
                         let view = wire.backend.view();
-                        let topic = view.catalog.topic(part.topic_in(&self.frame));
+                        let name = part.topic_name(&self.frame, &view);
+                        let topic = name.and_then(|name| view.catalog.topic(name));
                         hints.give(&view, wire.config.me, code, topic, part.index)
                     }
                     _ => None,
@@ -69,7 +75,7 @@ impl Produce {
         let Some(batch) = BatchView::first_of(&self.frame.bytes[part.batch.clone()]) else {
             return;
         };
-        let topic = part.topic_in(&self.frame);
+        let topic = &self.frame.bytes[part.topic.clone()];
         let pipeline = Pipeline { connection: client.connection, topic, index: part.index };
         if outcome.skips && gaps.excuse(pipeline, batch) {
             let (code, message) = codes::BEHIND_A_REFUSAL;

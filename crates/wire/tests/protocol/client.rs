@@ -116,13 +116,14 @@ pub fn produce(parts: &[(&str, i32, Bytes)]) -> ProduceRequest {
         });
         TopicProduceData::default()
             .with_name(name(parts[0].0))
+            .with_topic_id(if parts[0].0 == "scans" { SCANS } else { Uuid::nil() })
             .with_partition_data(partitions.collect())
     });
     ProduceRequest::default().with_acks(-1).with_topic_data(topics.collect())
 }
 
 /// The id of the first topic of a fake's cluster.
-const SCANS: Uuid = Uuid::from_u64_pair(0xabc, 1 << 63);
+pub const SCANS: Uuid = Uuid::from_u64_pair(0xabc, 1 << 63);
 
 /// Of partitions of `scans`, each at an offset. Waits for 500 ms.
 pub fn fetch(positions: &[(i32, i64)]) -> FetchRequest {

@@ -1,12 +1,13 @@
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::produce_response::PartitionProduceResponse;
 use kafka_protocol::messages::{HeartbeatRequest, HeartbeatResponse, ProduceResponse};
+use weir_catalog::Command;
 use weir_group::GroupReply;
 use weir_node::{Appended, Refusal, Reply, Request};
 use weir_records::{BrokerId, Offset, Term};
 use weir_wire::Closed;
 
-use crate::client::{Client, frame, produce};
+use crate::client::{Client, SCANS, frame, produce};
 use crate::fake::{Fake, WALL, batch, settle};
 
 pub fn partitions(response: &ProduceResponse) -> Vec<&PartitionProduceResponse> {
@@ -43,6 +44,21 @@ async fn each_partition_gets_its_own_answer_at_every_version() {
         );
         assert_eq!(partitions(&response)[0].log_start_offset, if version >= 5 { 3 } else { -1 });
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_topics_id_never_leads_to_a_later_topic_of_the_same_name() {
+    let fake = Fake::new();
+    let mut client = Client::of(&fake);
+    let request = produce(&[("scans", 0, batch(10))]);
+    let response = client.call(&request, 13).await;
+    assert_eq!((response.responses[0].topic_id, partitions(&response)[0].error_code), (SCANS, 0));
+
+    fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    fake.create("scans", &[]);
+    let response = client.call(&request, 13).await;
+    assert_eq!(partitions(&response)[0].error_code, Code::UnknownTopicId.code());
+    assert_eq!(fake.batches_taken.get(), 1);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -106,7 +122,7 @@ async fn acks_0_is_silent_until_it_fails_and_then_closes() {
 async fn a_refused_producer_is_told_who_leads_now() {
     let fake = Fake::by_hand();
     let mut client = Client::of(&fake);
-    for version in 9..=12 {
+    for version in 9..=13 {
         client.send(&produce(&[("scans", 0, batch(10))]), version).await;
         fake.move_leaders(Some(BrokerId(2)), Term(8));
         fake.answer(Reply::Produced(vec![Err(Refusal::NotLeader)])).await;

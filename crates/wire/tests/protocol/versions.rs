@@ -50,7 +50,7 @@ impl Tour {
         .await;
         self.visit(0..=0, metadata(&[]), |r| r.topics.len() == 1).await;
         self.visit(1..=12, metadata(&[]), |r| r.topics.is_empty() && r.brokers.len() == 3).await;
-        self.visit(3..=12, produce(&[("scans", 0, batch(5))]), |r| {
+        self.visit(3..=13, produce(&[("scans", 0, batch(5))]), |r| {
             r.responses[0].partition_responses[0].error_code == 0
         })
         .await;
