@@ -90,7 +90,7 @@ impl Lead {
     pub fn applied(&mut self, now: Moment, shard: &Shard, applied: Applied) {
         match applied {
             Applied::Cut(to) => {
-                self.tail.cut(now, to);
+                self.tail.cut(now, shard, to);
                 self.sealer.cut_applied(now, shard, to);
             }
             Applied::Group(outcome) => self.coordination.applied(now, shard, outcome),

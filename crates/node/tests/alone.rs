@@ -23,6 +23,8 @@ struct Broker {
     view: Option<Arc<View>>,
     written: Vec<(LogId, Change)>,
     replies: BTreeMap<Ticket, Reply>,
+    /// No upload ends, and no read of the log.
+    jobs_hang: bool,
 }
 
 fn open(disk: &MemoryDisk, life: Life) -> (Log, BTreeMap<LogId, weir_log::Recovered>) {
@@ -58,7 +60,8 @@ impl Broker {
         };
         let (now, written, replies) = (Moment::START, Vec::new(), BTreeMap::new());
         let node = Node::new(now, config, recovered);
-        let mut broker = Self { disk, log, node, now, view: None, written, replies };
+        let mut broker =
+            Self { disk, log, node, now, view: None, written, replies, jobs_hang: false };
         broker.run().await;
         broker
     }
@@ -74,6 +77,9 @@ impl Broker {
                 self.log.write(&flush.changes).unwrap();
                 self.written.extend(flush.changes);
                 self.node.handle(self.now, Event::Flushed(flush.id));
+            }
+            if self.jobs_hang {
+                continue;
             }
             for job in outbox.blocking_jobs {
                 self.node.handle(self.now, Event::Done(job.run(&self.log.reader())));
@@ -145,6 +151,21 @@ async fn a_fresh_seed_does_not_pass_for_a_log_that_was_lost() {
         let mut broker = Broker::start(disk, Life(4)).await;
         assert!(broker.produce().await.is_err(), "with the catalog committed to {hint}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_that_is_being_uploaded_is_served_without_reading_the_log() {
+    let mut broker = Broker::found().await;
+    broker.jobs_hang = true;
+    assert_eq!(broker.produce().await, Ok(Offset(0)));
+    broker.run().await;
+
+    let partitions = vec![FetchPartition { partition: SCANS, offset: Offset(0), max_bytes: 1000 }];
+    let max_wait = Duration::ZERO;
+    let fetch = Fetch { partitions, min_bytes: 1, max_bytes: 1000, max_wait, keeps_up: false };
+    let Reply::Fetched(fetched) = broker.ask(Request::Fetch(fetch)).await else { panic!() };
+    let records = &fetched[0].as_ref().unwrap().records;
+    assert!(matches!(records, Records::Tail(slices) if !slices.is_empty()), "{records:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,5 @@
-//! The records that a leader has in memory: the open range, and a few ranges that were lately cut
-//! or read back from the log.
+//! The records that a leader has in memory: the open range, the one that is next to be sealed, and a
+//! few that were lately cut or read back from the log.
 //!
 //! Invariant (I9): an offset that exists is served, sent to the bucket or waited for. It is never
 //! skipped, and never called out of range.
@@ -28,7 +28,7 @@ pub struct Tail {
     open: Contents,
     /// In order of arrival.
     closed: VecDeque<Closed>,
-    /// No range is read back for a reader while the closed ones take this much.
+    /// No range is read back for a reader while closed ones that could be dropped take this much.
     budget: u64,
     /// The ranges to read back, by their cuts.
     wanted: VecDeque<LogIndex>,
@@ -47,6 +47,12 @@ struct Closed {
 }
 
 impl Closed {
+    /// Its upload holds the same buffers for seconds. Dropping it would free nothing, and its next
+    /// reader would wait for a second copy from the log.
+    fn is_next_to_seal(&self, shard: &Shard) -> bool {
+        shard.unsealed().front().is_some_and(|oldest| oldest.to.index == self.to)
+    }
+
     fn has_had_its_turn(&self, now: Moment) -> bool {
         now - self.arrived >= LEAST_STAY + STAY_PER_MIB * (self.contents.bytes() >> 20) as u32
     }
@@ -67,10 +73,8 @@ impl Tail {
         self.open.keep(partition, batch, verdict, term);
     }
 
-    pub fn cut(&mut self, now: Moment, to: LogIndex) {
-        while self.is_over_budget() {
-            self.closed.pop_front();
-        }
+    pub fn cut(&mut self, now: Moment, shard: &Shard, to: LogIndex) {
+        self.make_room(shard, |_| true);
         let mut contents = std::mem::take(&mut self.open).finish();
         self.open.stock = std::mem::take(&mut contents.stock);
         self.closed.push_back(Closed { to, contents, arrived: now, last_read: now });
@@ -78,8 +82,8 @@ impl Tail {
 
     /// True if a [`Slab`] should be made now, and given to `add_slab`.
     pub fn order_slab(&mut self) -> bool {
-        let in_use = self.open.bytes() + self.closed_bytes();
-        self.open.stock.order(in_use)
+        let closed: u64 = self.closed.iter().map(|range| range.contents.bytes()).sum();
+        self.open.stock.order(self.open.bytes() + closed)
     }
 
     pub fn add_slab(&mut self, slab: Slab) {
@@ -88,17 +92,16 @@ impl Tail {
 
     /// Drops what nobody reads, and names the next range to read back, if there is room for one.
     pub fn poll(&mut self, now: Moment, shard: &Shard) -> Option<ReadBack> {
-        self.closed.retain(|range| now - range.last_read < IDLE_STAY);
+        self.closed
+            .retain(|range| now - range.last_read < IDLE_STAY || range.is_next_to_seal(shard));
         if now < self.read_back_at {
             return None;
         }
         self.wanted.retain(|&to| shard.range(to).is_some());
         let range = shard.range(*self.wanted.front()?)?;
-        while self.is_over_budget()
-            && self.closed.pop_front_if(|range| range.has_had_its_turn(now)).is_some()
-        {}
+        let has_room = self.make_room(shard, |range| range.has_had_its_turn(now));
         // The sealer has a bound of its own, and an upload shares the range's buffers.
-        if self.is_over_budget() && self.to_upload != Some(range.to.index) {
+        if !has_room && self.to_upload != Some(range.to.index) {
             return None;
         }
         self.read_back_at = Moment::NEVER;
@@ -239,11 +242,17 @@ impl Tail {
         })
     }
 
-    fn is_over_budget(&self) -> bool {
-        self.closed_bytes() > self.budget
-    }
-
-    fn closed_bytes(&self) -> u64 {
-        self.closed.iter().map(|range| range.contents.bytes()).sum()
+    /// Drops ranges in order of arrival until the rest fit the budget. False if one may not go yet.
+    fn make_room(&mut self, shard: &Shard, may_go: impl Fn(&Closed) -> bool) -> bool {
+        loop {
+            let mut counted =
+                self.closed.iter().enumerate().filter(|(_, range)| !range.is_next_to_seal(shard));
+            let bytes: u64 = counted.clone().map(|(_, range)| range.contents.bytes()).sum();
+            match counted.next().filter(|_| bytes > self.budget) {
+                Some((place, range)) if may_go(range) => self.closed.remove(place),
+                Some(_) => return false,
+                None => return true,
+            };
+        }
     }
 }
