@@ -75,18 +75,7 @@ pub async fn list<B: Backend>(
             }
         }));
     }
-    let deadline = Instant::now() + SEARCH_TIME;
-    let in_tail = look_up(call, &questions).await;
-    let searches = questions.into_iter().zip(in_tail).map(async |(question, found)| {
-        let ((partition, lookup), found) = (question?, found?);
-        let search = timeout_at(deadline, search(&call.wire.backend, partition, lookup, found));
-        let Ok(Some(record)) = search.await else { return Err(codes::COLD_SEARCH_FAILED) };
-        Ok(Found { record, ..found })
-    });
-    let answers: Vec<Result<Found, Code>> =
-        stream::iter(searches).buffered(SEARCHES_AT_ONCE).collect().await;
-
-    let mut answers = answers.into_iter();
+    let mut answers = answer(call, &questions).await.into_iter();
     let topics = request.topics.into_iter().map(|topic| {
         let partitions = topic.partitions.iter().zip(&mut answers).map(|(asked, answer)| {
             listed(asked.timestamp, answer, call.version())
@@ -97,6 +86,48 @@ pub async fn list<B: Backend>(
             .with_name(topic.name)
     });
     ListOffsetsResponse::default().with_topics(topics.collect())
+}
+
+/// A time is looked for in the bucket first. Every unsealed record is usually late enough, so the
+/// node would open its oldest range, perhaps from the disk, for an answer that is then not used.
+async fn answer<B: Backend>(
+    call: &Call<'_, B>,
+    questions: &[Question],
+) -> Vec<Result<Found, Code>> {
+    let deadline = Instant::now() + SEARCH_TIME;
+    let without_time = |question: &Question| match *question {
+        Ok((partition, Lookup::Time(_))) => Ok((partition, Lookup::Bounds)),
+        other => other,
+    };
+    let found = look_up(call, &Vec::from_iter(questions.iter().map(without_time))).await;
+    let mut answers = search_all(call, questions, found, deadline).await;
+
+    // More may have been sealed by the time that the node looks, so the bucket is searched again.
+    let is_open = |pair: &(&Question, &mut Result<Found, Code>)| {
+        matches!(pair, (Ok((_, Lookup::Time(_))), Ok(Found { record: None, .. })))
+    };
+    let (open, places): (Vec<Question>, Vec<_>) =
+        questions.iter().zip(&mut answers).filter(is_open).map(|(q, place)| (*q, place)).unzip();
+    let found = look_up(call, &open).await;
+    for (place, answer) in places.into_iter().zip(search_all(call, &open, found, deadline).await) {
+        *place = answer;
+    }
+    answers
+}
+
+async fn search_all<B: Backend>(
+    call: &Call<'_, B>,
+    questions: &[Question],
+    from_node: Vec<Result<Found, Code>>,
+    deadline: Instant,
+) -> Vec<Result<Found, Code>> {
+    let searches = questions.iter().copied().zip(from_node).map(async |(question, found)| {
+        let ((partition, lookup), found) = (question?, found?);
+        let search = timeout_at(deadline, search(&call.wire.backend, partition, lookup, found));
+        let Ok(Some(record)) = search.await else { return Err(codes::COLD_SEARCH_FAILED) };
+        Ok(Found { record, ..found })
+    });
+    stream::iter(searches).buffered(SEARCHES_AT_ONCE).collect().await
 }
 
 /// Completes the node's answer with the sealed part of the partition. `None` if that failed.

@@ -1,17 +1,55 @@
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use weir_catalog::{Command, SlotNumber};
-use weir_node::{Found, Reply};
+use weir_node::{Found, Lookup, Reply, Request};
 use weir_records::{Incarnation, Offset, RecordTime, Timestamp, UNSEALED_OFFSET_LIMIT};
 use weir_wire::Backend;
 
 use crate::client::{Client, name};
-use crate::fake::{FOUND, Fake};
+use crate::fake::{FOUND, Fake, settle};
 
 pub fn list_offsets(time: i64) -> ListOffsetsRequest {
     let partitions = vec![ListOffsetsPartition::default().with_timestamp(time)];
     let topic = ListOffsetsTopic::default().with_name(name("scans")).with_partitions(partitions);
     ListOffsetsRequest::default().with_topics(vec![topic])
+}
+
+/// Answers as a node that has `found` would, for as long as it is asked. Returns what it was asked.
+async fn play_node(fake: &Fake, found: Found) -> Vec<Lookup> {
+    let mut asked = Vec::new();
+    settle().await;
+    while !fake.asked.borrow().is_empty() {
+        let (Request::Lookup(lookups), reply) = fake.next().await else { panic!("not a lookup") };
+        let lookup = lookups[0].1;
+        let record = found.record.filter(|_| lookup != Lookup::Bounds);
+        reply.send(Reply::Found(vec![Ok(Found { record, ..found })])).unwrap();
+        asked.push(lookup);
+        settle().await;
+    }
+    asked
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_search_by_time_that_ends_in_the_bucket_opens_no_unsealed_range() {
+    let fake = Fake::by_hand();
+    fake.cold_search.set(Some(Some(RecordTime { offset: Offset(20), timestamp: Timestamp(9) })));
+    let mut client = Client::of(&fake);
+    client.send(&list_offsets(5), 7).await;
+    assert_eq!(play_node(&fake, FOUND).await, [Lookup::Bounds]);
+    let response: ListOffsetsResponse = client.receive().await;
+    assert_eq!(response.topics[0].partitions[0].offset, 20);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_search_by_time_finds_a_record_that_is_sealed_while_it_looks() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&list_offsets(5), 7).await;
+    fake.answer(Reply::Found(vec![Ok(Found { sealed_end: FOUND.start, ..FOUND })])).await;
+    fake.cold_search.set(Some(Some(RecordTime { offset: Offset(20), timestamp: Timestamp(9) })));
+    play_node(&fake, FOUND).await;
+    let response: ListOffsetsResponse = client.receive().await;
+    assert_eq!(response.topics[0].partitions[0].offset, 20);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -32,7 +70,7 @@ async fn a_search_by_time_covers_bucket_and_tail_or_gives_no_offset_at_all() {
     ] {
         fake.cold_search.set(in_bucket);
         client.send(&list_offsets(time), 7).await;
-        fake.answer(Reply::Found(vec![Ok(Found { record: in_tail, ..FOUND })])).await;
+        play_node(&fake, Found { record: in_tail, ..FOUND }).await;
         let response: ListOffsetsResponse = client.receive().await;
         let said = &response.topics[0].partitions[0];
         assert_eq!((said.error_code, said.offset, said.timestamp), expected);
@@ -52,7 +90,7 @@ async fn a_search_by_time_does_not_wait_for_a_hole_to_be_sealed() {
     let mut client = Client::of(&fake);
     client.send(&list_offsets(5), 7).await;
     let end = Offset(UNSEALED_OFFSET_LIMIT);
-    fake.answer(Reply::Found(vec![Ok(Found { sealed_end: end, end, ..FOUND })])).await;
+    play_node(&fake, Found { sealed_end: end, end, ..FOUND }).await;
     let response: ListOffsetsResponse = client.receive().await;
     assert_eq!(response.topics[0].partitions[0].error_code, 0);
 }
