@@ -31,6 +31,8 @@ Five more rounds had a few quieter moments. In the runs whose lag was under 4 ms
 
 **The price** is that heavy producers get 1 MiB for each commit's round trip, and 256 KiB each, which left this flood a quarter to a half of its rate. So they are held only while the broker has
 had a light producer in the last second. Bytes that go unanswered for 100 ms stop counting, or one stuck shard would stop the heavy producers of all the others.
+A review found that each connection to that shard still took its 100 ms in turn, so now no request waits over 500 ms. Opening the turnstile whenever a hold runs out was rejected, unmeasured:
+the burst would slow the next commit, and so open it again.
 
 **What went wrong.** Every heavy producer begins as a light one. At first a lone flood protected itself from itself, which a test of the memory budget caught.
 Then `bulk`, offered more than it could take, was slower with the turnstile in four rounds of four (266, 193, 245 and 89 MB/s, against 287, 247, 329 and 155). The likely reason is that

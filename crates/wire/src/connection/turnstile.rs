@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::ConnectionId;
 
@@ -33,6 +33,9 @@ const MEMORY: Duration = Duration::from_secs(1);
 /// Bytes that go unanswered for this long stop counting. Their shard is stuck or their client does
 /// not read, and neither may stop the heavy producers of other shards.
 const LONGEST_HOLD: Duration = Duration::from_millis(100);
+/// A request goes without its turn after this long. Otherwise each connection to a stuck shard
+/// would add `LONGEST_HOLD` to the wait of all behind it.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 const NOBODY: u64 = u64::MAX;
 
@@ -93,11 +96,14 @@ struct Heavy<'a> {
     held_too_long: Pin<Box<Sleep>>,
 }
 
+/// `None` for a request that has waited too long.
+type Turn<'a> = Option<SemaphorePermit<'a>>;
+
 /// The request that stands at the turnstile.
 enum Next<'a> {
     None,
-    Waiting { bytes: usize, turn: LocalBoxFuture<'a, SemaphorePermit<'a>> },
-    Granted(SemaphorePermit<'a>),
+    Waiting { bytes: usize, turn: LocalBoxFuture<'a, Turn<'a>> },
+    Granted(Turn<'a>),
 }
 
 impl<'a> Passage<'a> {
@@ -135,11 +141,11 @@ impl<'a> Passage<'a> {
         }
         let heavy = self.heavy.get_or_insert_with(|| Box::new(Heavy::new(now)));
         heavy.last_was = now;
-        if let Next::Granted(permit) = std::mem::replace(&mut heavy.next, Next::None) {
-            heavy.hold(permit, now);
+        if let Next::Granted(turn) = std::mem::replace(&mut heavy.next, Next::None) {
+            heavy.hold(turn, now);
         } else if shared.protects_from(self.connection, now) {
             let turn = shared.bytes.acquire_many(bytes.min(SHARED_BYTES) as u32);
-            let turn = turn.map(|permit| permit.expect("it is never closed")).boxed_local();
+            let turn = timeout(LONGEST_WAIT, turn).map(|turn| turn.ok()?.ok()).boxed_local();
             heavy.next = Next::Waiting { bytes, turn };
             return false;
         }
@@ -153,7 +159,8 @@ impl<'a> Heavy<'a> {
         Self { last_was: now, next: Next::None, held: None, held_too_long }
     }
 
-    fn hold(&mut self, permit: SemaphorePermit<'a>, now: Instant) {
+    fn hold(&mut self, turn: Turn<'a>, now: Instant) {
+        let Some(permit) = turn else { return };
         self.held_too_long.as_mut().reset(now + LONGEST_HOLD);
         match &mut self.held {
             Some(held) => held.merge(permit),
@@ -170,7 +177,7 @@ impl<'a> Heavy<'a> {
         }
         let Next::Waiting { bytes, turn } = &mut self.next else { return false };
         self.next = match turn.poll_unpin(cx) {
-            Poll::Ready(permit) => Next::Granted(permit),
+            Poll::Ready(turn) => Next::Granted(turn),
             Poll::Pending if unanswered + *bytes <= LIGHT_BYTES => Next::None,
             Poll::Pending => return false,
         };

@@ -14,7 +14,7 @@ use crate::fake::{Fake, batch, settle};
 const LARGE: usize = 900_000;
 
 /// A light producer has been served, and `count` others have each sent a large record since, to
-/// the partition of their number. They are on separate threads of one broker.
+/// partitions 0, 1 and 2 in turn. They are on separate threads of one broker.
 async fn crowd(count: i32) -> (Fake, Client, Vec<Client>) {
     let (fake, config) = (Fake::new(), WireConfig::default());
     let client = || Client::on(&Wire::new(fake.clone(), config.clone()));
@@ -23,7 +23,7 @@ async fn crowd(count: i32) -> (Fake, Client, Vec<Client>) {
     fake.by_hand.set(true);
     for partition in 0..count {
         heavy.push(client());
-        send(heavy.last_mut().unwrap(), partition, LARGE).await;
+        send(heavy.last_mut().unwrap(), partition % 3, LARGE).await;
     }
     (fake, light, heavy)
 }
@@ -83,6 +83,14 @@ async fn a_stuck_shard_or_a_hang_up_does_not_keep_the_turn() {
     drop(heavy.remove(1));
     settle().await;
     assert_eq!(at_node(&fake), [0, 1, 2]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn the_wait_behind_stuck_producers_does_not_grow_with_their_number() {
+    let (fake, _light, _heavy) = crowd(20).await;
+    assert_eq!(at_node(&fake).len(), 1);
+    sleep(Duration::from_millis(510)).await;
+    assert_eq!(at_node(&fake).len(), 20);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
