@@ -250,3 +250,21 @@ impl DiskFile for File {
         Ok(())
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_refuses_direct_writes_is_still_opened_for_synced_ones() {
+        let dir = tempfile::tempdir().unwrap();
+        // The system refuses this device `O_DIRECT` with the same error as such a file system.
+        std::os::unix::fs::symlink("/dev/null", dir.path().join("segment")).unwrap();
+        let disk = FileDisk::open(dir.path(), Some(dir.path())).unwrap();
+        for create in [false, true] {
+            let file = disk.folder.open_file("segment", create).unwrap();
+            let flags = rustix::fs::fcntl_getfl(&file).unwrap();
+            assert_eq!(flags & (OFlags::DSYNC | OFlags::DIRECT), OFlags::DSYNC);
+        }
+    }
+}
