@@ -27,6 +27,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 ## The bucket
 
 - [Big ranges](big-ranges.md): write once, and never compact.
+- [Seeking into history](seeking-into-history.md): why a replay began late with big ranges.
 - [Pacing uploads](pacing-uploads.md): a range leaves as slowly as it came, and what else a real network put in the tail.
 - [The object format](object-format.md): checksums live in the index.
 - [Who shares an object](sharing-objects.md): a deleted topic that never left, and what it costs to let it.

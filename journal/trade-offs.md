@@ -79,9 +79,9 @@ range is whole in memory during its upload anyway. It also reads every byte from
 who falls out of the short tail. With three shards led by each broker (64 MiB ranges, an 8 MiB tail, `bulk` at 60 MB/s) it took 536, 490
 and 467 MB against 478, 478 and 449. One pass over the log for each object would save memory, for eight times the reads, and was not built.
 
-**Not explained:** sealing from memory at 256 MiB fell far short of the replay's pace in all three rounds, where reading back did not,
+**Not explained at the time:** sealing from memory at 256 MiB fell far short of the replay's pace in all three rounds, where reading back did not,
 though both write the same objects. With one shard and a longer warm-up it kept pace. Those rounds read 0.4 to 1.0 GB from the disk, so
-one suspect is that a seek by time loads the oldest unsealed range even when its answer is sealed.
+one suspect is that a seek by time loads the oldest unsealed range even when its answer is sealed. [It did, and no longer does](seeking-into-history.md).
 
 **64 MiB was the best size in these runs.** It took 200 to 800 MB less memory than 256 MiB and a quarter of the log, with no p99 that
 the noise would not cover. We expected [four times the GETs](big-ranges.md) and got fewer, because a reader of a whole topic has its
