@@ -3,6 +3,7 @@
 //! A driver runs each job wherever it likes, and brings back the result as an event.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::Catalog;
@@ -12,7 +13,8 @@ use weir_records::{LogId, LogIndex, Position, Term};
 use weir_replica::ReadId;
 use weir_shard::{Contents, ReadBack, Shard, Slab};
 use weir_tier::{
-    Attempt, Bucket, BucketError, FinishedRun, ObjectRef, Pace, RangeName, ReadFailure, Seal,
+    Attempt, Bucket, BucketError, FinishedRun, Layout, ObjectRef, Pace, RangeName, ReadFailure,
+    Seal,
 };
 
 const READ_BACK_STEP: usize = 4 << 20;
@@ -38,6 +40,7 @@ pub(crate) enum Transfer {
         name: RangeName,
         attempt: Attempt,
         runs: Vec<FinishedRun>,
+        age: Option<Duration>,
         checkpoint: Bytes,
         pace: Pace,
     },
@@ -86,9 +89,9 @@ impl BlockingJob {
 impl BucketJob {
     pub async fn run(self, bucket: &dyn Bucket) -> Done {
         match self.0 {
-            Transfer::Upload { term, name, attempt, runs, checkpoint, pace } => {
-                let bucket = &pace.govern(bucket);
-                let seal = weir_tier::upload(bucket, name, attempt, runs, checkpoint).await;
+            Transfer::Upload { term, name, attempt, runs, age, checkpoint, pace } => {
+                let (bucket, layout) = (&pace.govern(bucket), Layout::new(runs, age));
+                let seal = weir_tier::upload(bucket, name, attempt, layout, checkpoint).await;
                 let log = LogId::Shard(name.shard, name.incarnation);
                 Done(log, Finished::Uploaded { term, to: name.to, seal })
             }

@@ -234,9 +234,9 @@ impl Lead {
                         from: range.from,
                         to: range.to.index,
                     };
-                    let checkpoint = range.after.clone();
+                    let (term, age, checkpoint) = (self.term, range.age, range.after.clone());
                     let upload =
-                        Transfer::Upload { term: self.term, name, attempt, runs, checkpoint, pace };
+                        Transfer::Upload { term, name, attempt, runs, age, checkpoint, pace };
                     cx.out.outbox.bucket_jobs.push(BucketJob(upload));
                 }
                 SealStep::Record(seal) => {

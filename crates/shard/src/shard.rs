@@ -37,6 +37,8 @@ pub struct Range {
     /// The checkpoint at `to`.
     pub after: Bytes,
     pub record_bytes: u64,
+    /// How long it took to fill. Only the sealer's own cuts say.
+    pub age: Option<Duration>,
     pub(crate) spans: FxHashMap<PartitionId, Span>,
 }
 
@@ -159,7 +161,8 @@ impl Shard {
         let after = encoding::encode_with_size_hint(self.open.before.len(), &self.ledger);
         let OpenRange { from, before, record_bytes, .. } =
             std::mem::replace(&mut self.open, OpenRange::after(to.index, after.clone()));
-        self.unsealed.push_back(Range { from, to, before, after, record_bytes, spans });
+        let age = Some(age).filter(|age| !age.is_zero());
+        self.unsealed.push_back(Range { from, to, before, after, record_bytes, age, spans });
         Applied::Cut(to.index)
     }
 

@@ -5,10 +5,12 @@
 //! only neighbours can be replayed with one GET, so the small ones share all the same.
 //!
 //! Invariants: runs of different retention classes never share an object. A topic shares one only
-//! in a range that has [`TOPICS_APART`] topics as large as it.
+//! if the range has too many larger topics for each to have a PUT.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use weir_records::{PartitionId, TopicId};
 
@@ -20,7 +22,10 @@ const EXTENT_BYTES: usize = 1 << 20;
 const OBJECT_BYTES: usize = 32 << 20;
 /// So many of a range's largest topics get objects of their own. A topic can be deleted, or have
 /// its retention shortened, long after it was sealed.
-const TOPICS_APART: usize = 64;
+const TOPICS_APART: RangeInclusive<usize> = 4..=64;
+/// For each second that the range took to fill. A small log is cut every second or two at peak, and
+/// forty PUTs each time cost more than what they let go of.
+const TOPICS_APART_PER_S: f64 = 7.0;
 /// So does a partition that is one part in this many of its range. `retention.bytes` and
 /// DeleteRecords move each partition's start by itself.
 const PARTITIONS_APART: usize = 32;
@@ -35,21 +40,34 @@ enum Owner {
     RetentionClass(u64),
 }
 
-/// Splits runs into one for each extent, and groups those by object.
-pub(crate) fn lay_out(runs: Vec<FinishedRun>) -> Vec<Vec<FinishedRun>> {
-    let mut objects = Vec::new();
-    for mut runs in by_owner(runs).into_values() {
-        runs.sort_by_key(|run| run.partition);
-        let extents = runs.into_iter().flat_map(split_into_extents);
-        objects.extend(pack(extents, OBJECT_BYTES, size, |_, _| true));
+/// A range's runs, split into one for each extent, and grouped by object.
+pub struct Layout(pub(crate) Vec<Vec<FinishedRun>>);
+
+impl Layout {
+    /// `age` is how long the range took to fill, if that is known.
+    pub fn new(runs: Vec<FinishedRun>, age: Option<Duration>) -> Self {
+        let (fewest, most) = TOPICS_APART.into_inner();
+        let affordable = age.map_or(most, |age| (age.as_secs_f64() * TOPICS_APART_PER_S) as usize);
+        let mut objects = Vec::new();
+        for mut runs in by_owner(runs, affordable.clamp(fewest, most)).into_values() {
+            runs.sort_by_key(|run| run.partition);
+            let extents = runs.into_iter().flat_map(split_into_extents);
+            objects.extend(pack(extents, OBJECT_BYTES, size, |_, _| true));
+        }
+        Self(objects)
     }
-    objects
 }
 
-fn by_owner(runs: Vec<FinishedRun>) -> BTreeMap<Owner, Vec<FinishedRun>> {
+impl From<Vec<FinishedRun>> for Layout {
+    fn from(runs: Vec<FinishedRun>) -> Self {
+        Self::new(runs, None)
+    }
+}
+
+fn by_owner(runs: Vec<FinishedRun>, topics_apart: usize) -> BTreeMap<Owner, Vec<FinishedRun>> {
     let range_bytes: usize = runs.iter().map(size).sum();
     let large = (range_bytes / PARTITIONS_APART).max(LEAST_PARTITION_APART);
-    let topics_apart = largest_topics(&runs);
+    let topics_apart = largest_topics(&runs, topics_apart);
     let mut owned: BTreeMap<Owner, Vec<FinishedRun>> = BTreeMap::new();
     for run in runs {
         let owner = if size(&run) >= large {
@@ -64,14 +82,14 @@ fn by_owner(runs: Vec<FinishedRun>) -> BTreeMap<Owner, Vec<FinishedRun>> {
     owned
 }
 
-fn largest_topics(runs: &[FinishedRun]) -> BTreeSet<TopicId> {
+fn largest_topics(runs: &[FinishedRun], count: usize) -> BTreeSet<TopicId> {
     let mut sizes: BTreeMap<TopicId, usize> = BTreeMap::new();
     for run in runs {
         *sizes.entry(run.partition.topic).or_default() += size(run);
     }
     let mut topics = Vec::from_iter(sizes);
     topics.sort_by_key(|&(_, bytes)| Reverse(bytes));
-    topics.into_iter().take(TOPICS_APART).map(|(topic, _)| topic).collect()
+    topics.into_iter().take(count).map(|(topic, _)| topic).collect()
 }
 
 fn split_into_extents(
@@ -109,4 +127,30 @@ fn pack<T>(
         }
     }
     groups
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_records::{Offset, Timestamp};
+
+    use super::*;
+    use crate::Chunk;
+
+    #[test]
+    fn a_range_that_filled_quickly_is_few_objects() {
+        let run = |topic| FinishedRun {
+            partition: PartitionId::new(TopicId(topic), 0),
+            retention_class: 0,
+            chunks: vec![Chunk {
+                bytes: vec![0; 1000].into(),
+                base: Offset(0),
+                end: Offset(1),
+                max_timestamp: Timestamp(0),
+            }],
+        };
+        for (millis, objects) in [(100, 4 + 1), (1500, 10 + 1), (6000, 40)] {
+            let age = Some(Duration::from_millis(millis));
+            assert_eq!(Layout::new((0..40).map(run).collect(), age).0.len(), objects);
+        }
+    }
 }

@@ -47,6 +47,7 @@ pub use front::{Front, Keep};
 pub use history::{History, HistoryRejection};
 pub use index::{FANOUT, Fold, IndexSource, Page, Uncached, fold, read_page};
 pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName};
+pub use layout::Layout;
 pub use lookup::SizedStart;
 pub use object::{ObjectRef, Place, ReadFailure};
 pub use orphan::{Judge, Verdict};

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use weir_records::{BatchView, Offset, PartitionId, Timestamp};
 
-use crate::layout::lay_out;
+use crate::layout::Layout;
 use crate::object::Draft;
 use crate::table::Table;
 use crate::{
@@ -63,11 +63,11 @@ pub async fn upload(
     bucket: &dyn Bucket,
     range: RangeName,
     attempt: Attempt,
-    runs: Vec<FinishedRun>,
+    layout: impl Into<Layout>,
     checkpoint: Bytes,
 ) -> Result<Seal, BucketError> {
     let key = |kind| ObjectKey { range, attempt, kind };
-    let puts: Vec<_> = (lay_out(runs).into_iter().zip(0..))
+    let puts: Vec<_> = (layout.into().0.into_iter().zip(0..))
         .map(|(runs, number)| upload_data(bucket, key(Kind::Data(number)), runs))
         .collect();
     let data = stream::iter(puts).buffer_unordered(PARALLEL_PUTS).try_collect::<Vec<_>>();
