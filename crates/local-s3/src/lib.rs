@@ -15,6 +15,7 @@ mod server;
 mod staging;
 mod stats;
 mod store;
+mod trash;
 
 pub use faults::{Faults, Latency};
 pub use server::{Args, LocalS3, run};

@@ -15,6 +15,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use crate::listing;
 use crate::staging::Staged;
 use crate::stats::{Counter, Counters, Stats};
+use crate::trash::{self, Trash};
 
 /// No bucket's name starts with a dot.
 const STAGING: &str = ".staging";
@@ -27,6 +28,7 @@ pub struct Store {
     /// Held to make, fill or remove a directory, so that none vanishes under a new object.
     directories: Mutex<()>,
     pub counters: Counters,
+    trash: Trash,
     _lock: File,
 }
 
@@ -60,7 +62,8 @@ impl Store {
             fs::remove_file(unfinished?.path())?;
         }
         let (directories, counters) = Default::default();
-        let store = Self { root: root.into(), directories, counters, _lock };
+        let store =
+            Self { root: root.into(), directories, counters, trash: Trash::start()?, _lock };
         store.create_bucket(crate::BUCKET)?;
         Ok(store)
     }
@@ -142,7 +145,7 @@ impl Store {
     pub fn read(&self, at: &Location) -> Result<(File, Metadata), Refusal> {
         if let Some(file) = unless_missing(File::open(&at.file))? {
             let metadata = file.metadata()?;
-            if metadata.is_file() {
+            if metadata.is_file() && trash::hold(&file)? {
                 return Ok((file, metadata));
             }
         }
@@ -152,8 +155,12 @@ impl Store {
 
     /// Deleting what is not there succeeds. A power cut may undo a delete, which leaves an orphan.
     pub fn delete(&self, at: &Location) -> Result<(), Refusal> {
+        let opened = File::options().write(true).open(&at.file);
         if unless_missing(fs::remove_file(&at.file))?.is_none() {
             return at.require_bucket();
+        }
+        if let Ok(file) = opened {
+            self.trash.put(file);
         }
         self.counters.add(Counter::Deletes, 1);
         let _directories = self.lock_directories();
