@@ -35,7 +35,7 @@ impl Sealed {
         let from = history.recorded_end(shard);
         let (generation, incarnation, attempt) = (Generation(0), Incarnation(0), Attempt(from.0));
         let range = RangeName { generation, shard, incarnation, from, to: from.next() };
-        let seal = upload(&*self.bucket, range, attempt, runs.collect(), Bytes::new()).await;
+        let seal = upload(&*self.bucket, range, attempt, Vec::from_iter(runs), Bytes::new()).await;
         history.record(seal.unwrap(), |_, end| Some(end + skip)).unwrap();
         while let Some(folded) =
             fold(&*self.bucket, history, shard, self.fanout, generation, attempt).await.unwrap()

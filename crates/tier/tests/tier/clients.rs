@@ -121,7 +121,7 @@ async fn an_upload_outlasts_errors_and_lost_replies() {
         retention_class: topic.into(),
         chunks: vec![chunk(topic)],
     };
-    let (range, runs) = (World::new(0).next_range(SHARD), (0..60).map(run).collect());
+    let (range, runs) = (World::new(0).next_range(SHARD), Vec::from_iter((0..60).map(run)));
     let seal = upload(&bucket, range, Attempt(1), runs, Bytes::new()).await.unwrap();
 
     server.set_faults(Default::default()).unwrap();
