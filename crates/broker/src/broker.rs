@@ -152,9 +152,6 @@ impl<'a> Broker<'a> {
             nap: Nap(settings.tuning.client_nap),
         };
         let count = usize::from(settings.tuning.client_threads);
-        if settings.tuning.work_stealing {
-            return Ok(vec![crate::stealing::spawn(&pairs, 2 * count)?]);
-        }
         (0..count).map(|_| Ok(pairs.spawn_pair(desks)?)).collect()
     }
 

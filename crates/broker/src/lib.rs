@@ -38,7 +38,6 @@ mod peers;
 mod security;
 mod settings;
 mod status;
-mod stealing;
 mod threads;
 
 pub use admin::{AddShards, Drain, MovePartition, Revive, Vouch};

@@ -141,8 +141,6 @@ pub struct Tuning {
     /// them stretch it, up to four times.
     #[serde(with = "humantime_serde")]
     pub fetch_pace: Duration,
-    /// An experiment: serve all clients from one work-stealing runtime. It knows no TLS.
-    pub work_stealing: bool,
     /// How often retention, deletion and index folds look for work.
     #[serde(with = "humantime_serde")]
     pub chore_interval: Duration,
@@ -193,7 +191,6 @@ impl Default for Tuning {
             client_nap: Duration::from_micros(500),
             entry_pace: Duration::from_micros(900),
             fetch_pace: Duration::from_millis(8),
-            work_stealing: false,
             chore_interval: Duration::from_secs(10),
         }
     }
