@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{Bucket, BucketError, Listed};
 
-/// What an acknowledgement may find ahead of it: a millisecond of a gigabit link.
-const PIECE_BYTES: usize = 128 << 10;
+/// What an acknowledgement may find ahead of it: half a millisecond of a gigabit link.
+const PIECE_BYTES: usize = 64 << 10;
 /// Timers ring late, and at a high rate several pieces fall due meanwhile.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
