@@ -12,7 +12,7 @@ use weir_records::{LogId, LogIndex};
 use crate::DiskFile;
 use crate::disk::LARGEST_READ;
 use crate::entry::Landmark;
-use crate::frame::{Frame, SegmentId, StreamId};
+use crate::frame::{Frame, HEADER, SegmentId, StreamId};
 use crate::manifest::Head;
 
 /// A piece takes about 55 bytes. Beyond this many, a stream gets about one for each MiB of the log.
@@ -49,6 +49,9 @@ struct Stream {
     landmarks: VecDeque<Landmark>,
 }
 
+/// A stream that is sparser than this is read a piece at a time, to spare the disk.
+const MOST_READ_PER_BYTE: usize = 4;
+
 /// Consecutive bytes of a stream: those of one frame, or of several that lie close together.
 #[derive(Clone, Copy, Debug)]
 pub struct Piece {
@@ -63,6 +66,17 @@ pub struct Piece {
 }
 
 impl Piece {
+    /// In its segment.
+    pub fn place(&self) -> Range<usize> {
+        self.at as usize..(self.at + self.span) as usize
+    }
+
+    /// Where its bytes are, if it is one frame's.
+    pub fn payload(&self) -> Range<usize> {
+        let start = (self.at + self.skipped) as usize + HEADER;
+        start..start + self.len as usize
+    }
+
     /// The part within `kept`, of a piece that begins at `offset`.
     fn clip(self, offset: u64, kept: &Range<u64>) -> Option<(u64, Self)> {
         let start = offset.max(kept.start);
@@ -209,6 +223,32 @@ impl Index {
                 .range(first..range.end.max(first))
                 .filter_map(move |(&offset, piece)| piece.clip(offset, &range))
         })
+    }
+
+    /// The piece at `from`, and those that continue it less than `gap` further on in its segment,
+    /// until they hold `wanted` bytes or fill one read.
+    pub fn neighbours(&self, id: StreamId, from: u64, wanted: usize, gap: u32) -> Vec<Piece> {
+        let mut found: Vec<Piece> = Vec::new();
+        let mut next = from;
+        for (offset, piece) in self.pieces(id, from..u64::MAX) {
+            let len = (next - from) as usize;
+            let is_near = found.first().zip(found.last()).is_none_or(|(first, last)| {
+                let close_behind = last.place().end..last.place().end + gap as usize;
+                piece.segment == last.segment
+                    && close_behind.contains(&piece.place().start)
+                    && piece.place().start - first.place().start <= MOST_READ_PER_BYTE * len
+                    && piece.place().end - first.place().start <= LARGEST_READ
+            });
+            if offset != next || !is_near {
+                break;
+            }
+            found.push(piece);
+            next += u64::from(piece.len);
+            if next - from >= wanted as u64 {
+                break;
+            }
+        }
+        found
     }
 
     pub fn add_landmark(&mut self, id: StreamId, landmark: Landmark) {

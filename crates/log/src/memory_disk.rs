@@ -36,6 +36,7 @@ struct State {
     crashed: bool,
     fail_next_sync: bool,
     full: bool,
+    reads: u64,
     bytes_read: u64,
     bytes_written: u64,
 }
@@ -50,6 +51,7 @@ impl MemoryDisk {
             crashed: false,
             fail_next_sync: false,
             full: false,
+            reads: 0,
             bytes_read: 0,
             bytes_written: 0,
         })))
@@ -146,6 +148,10 @@ impl MemoryDisk {
 
     pub fn used_bytes(&self) -> u64 {
         self.state().files.values().map(|file| file.bytes.len() as u64).sum()
+    }
+
+    pub fn reads(&self) -> u64 {
+        self.state().reads
     }
 
     pub fn bytes_read(&self) -> u64 {
@@ -263,6 +269,7 @@ impl DiskFile for Handle {
 
     fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.disk.alive()?;
+        state.reads += 1;
         state.bytes_read += buffer.len() as u64;
         let file = state.files.get(&self.name);
         let rest = file.and_then(|file| file.bytes.get(at as usize..)).unwrap_or_default();

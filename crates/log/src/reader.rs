@@ -1,6 +1,7 @@
 //! Reads entries back, from any thread. The index is locked to look a piece up, never to read it.
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
@@ -8,11 +9,15 @@ use weir_records::{LogId, LogIndex};
 
 use crate::disk::{self, LARGEST_READ};
 use crate::entry::{Landmark, Parser};
-use crate::frame::{self, Framing, SegmentId, StreamId};
+use crate::frame::{Framing, SegmentId, StreamId};
 use crate::identity::Identity;
 use crate::index::{Index, Piece, Segment};
 use crate::manifest::Stretch;
 use crate::{DiskFile, Entry, ReadError, footprint, space};
+
+/// A busy stream lies in small pieces among the others'. To read this much of theirs takes less time
+/// than to ask a busy disk again, which made a replica read no faster than its log grew.
+const WIDEST_GAP: u32 = 384 << 10;
 
 #[derive(Clone)]
 pub struct LogReader {
@@ -125,7 +130,7 @@ impl LogReader {
     }
 
     fn fetch_or_damage(&self, id: StreamId, from: u64, wanted: usize) -> Result<Bytes, ReadError> {
-        match self.fetch(id, from, wanted) {
+        match self.fetch_across(id, from, wanted, WIDEST_GAP) {
             Ok(bytes) => bytes.ok_or(ReadError::Damaged),
             Err(error) => {
                 tracing::warn!(%error, "a read of the log failed");
@@ -134,61 +139,87 @@ impl LogReader {
         }
     }
 
-    /// Some unchecked bytes of a stream, about `wanted` or fewer. `None` if it has none at `from`.
+    /// Some unchecked bytes of a stream, about `wanted` or fewer, and all from one piece. `None` if
+    /// it has none at `from`.
     pub(crate) fn fetch(
         &self,
         id: StreamId,
         from: u64,
         wanted: usize,
     ) -> io::Result<Option<Bytes>> {
+        self.fetch_across(id, from, wanted, 0)
+    }
+
+    /// With one read of the disk, which goes on to later pieces across gaps narrower than `gap`.
+    fn fetch_across(
+        &self,
+        id: StreamId,
+        from: u64,
+        wanted: usize,
+        gap: u32,
+    ) -> io::Result<Option<Bytes>> {
         loop {
             let index = self.index();
-            let piece = match index.pieces(id, from..u64::MAX).next() {
-                Some((offset, piece)) if offset == from => piece,
-                _ => return Ok(None),
-            };
-            let Some(Segment { file: Some(file), reuses, .. }) = index.segment(piece.segment)
+            let pieces = index.neighbours(id, from, wanted, gap);
+            let Some(&first) = pieces.first() else { return Ok(None) };
+            let Some(Segment { file: Some(file), reuses, .. }) = index.segment(first.segment)
             else {
                 return Ok(None);
             };
             let (file, reuses) = (file.clone(), *reuses);
             drop(index);
-            let bytes = if piece.several_frames {
-                self.gather(&*file, id, from, piece)?
-            } else {
-                let at = (piece.at + piece.skipped) as usize + frame::HEADER;
-                let len = wanted.clamp(1, LARGEST_READ).min(piece.len as usize);
+            let bytes = if pieces.len() == 1 && !first.several_frames {
+                let at = first.payload().start;
+                let len = wanted.clamp(1, LARGEST_READ).min(first.len as usize);
                 disk::read(&*file, self.block, at..at + len)?
+            } else {
+                self.gather(&*file, id, from, &pieces)?
             };
             // If the segment was written over during the read, look the bytes up again.
-            if self.index().segment(piece.segment).is_some_and(|now| now.reuses == reuses) {
+            if self.index().segment(first.segment).is_some_and(|now| now.reuses == reuses) {
                 return Ok(Some(bytes));
             }
         }
     }
 
-    /// The bytes of a frame that cannot be found stay zero, and its entries fail their checksums.
+    /// Reads all that lies from the first piece to the last, and picks out the stream's bytes.
     fn gather(
         &self,
         file: &dyn DiskFile,
         id: StreamId,
         from: u64,
-        piece: Piece,
+        pieces: &[Piece],
     ) -> io::Result<Bytes> {
+        let place = pieces[0].place().start..pieces[pieces.len() - 1].place().end;
+        let all = disk::read(file, self.block, place.clone())?;
+        let part = |of: Range<usize>| &all[of.start - place.start..of.end - place.start];
+        let mut gathered = Vec::with_capacity(pieces.iter().map(|piece| piece.len as usize).sum());
+        for piece in pieces {
+            if piece.several_frames {
+                let done = gathered.len();
+                gathered.resize(done + piece.len as usize, 0);
+                let (offset, into) = (from + done as u64, &mut gathered[done..]);
+                self.copy_frames(id, offset, piece, part(piece.place()), into);
+            } else {
+                gathered.extend_from_slice(part(piece.payload()));
+            }
+        }
+        Ok(gathered.into())
+    }
+
+    /// The bytes of a frame that cannot be found stay zero, and its entries fail their checksums.
+    fn copy_frames(&self, id: StreamId, from: u64, piece: &Piece, span: &[u8], into: &mut [u8]) {
         let base = piece.at as usize;
-        let span = disk::read(file, self.block, base..base + piece.span as usize)?;
-        let mut gathered = vec![0; piece.len as usize];
-        for frame in self.framing(piece.segment).frames(&span, base) {
+        for frame in self.framing(piece.segment).frames(span, base) {
             let start = frame.offset.max(from);
             let end = frame.offsets().end.min(from + u64::from(piece.len));
             if frame.stream == id && start < end {
                 let payload = &span[frame.payload().start - base..];
                 let len = (end - start) as usize;
                 let wanted = &payload[(start - frame.offset) as usize..][..len];
-                gathered[(start - from) as usize..][..len].copy_from_slice(wanted);
+                into[(start - from) as usize..][..len].copy_from_slice(wanted);
             }
         }
-        Ok(gathered.into())
     }
 
     pub(crate) fn new(identity: Identity, block: usize) -> Self {
