@@ -14,6 +14,8 @@ use crate::library::message;
 use crate::message::Ballot;
 use crate::{Replica, ReplicaConfig, Timing};
 
+const LATE_TURNS: u32 = 10;
+
 pub(crate) struct Election {
     dice: u64,
     stand_at: Moment,
@@ -167,6 +169,8 @@ impl Replica {
         let voters = self.store().membership().voters.range(..self.config.me);
         let turn = voters.filter(|&&voter| voter != peer).count() as u32;
         self.election.suspected = Some((peer, now));
+        // One that could not serve at once lets all the others go first.
+        let turn = turn + if self.is_applying_from_disk() { LATE_TURNS } else { 0 };
         self.election.stand_at = now + timing.round_trip() * (2 + turn);
         self.election.eager_until = now + timing.election_min;
         if self.store().membership().voters.contains(&self.config.me) {

@@ -32,6 +32,7 @@ impl Replica {
             may_vote: self.standing == Standing::Current,
             disk_lag: self.writes.lag(self.now),
             is_leaving: self.is_leaving,
+            is_applying_from_disk: self.is_applying_from_disk(),
         };
         self.send(from, Body::Alive(alive));
     }

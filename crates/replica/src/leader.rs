@@ -83,7 +83,11 @@ impl Replica {
     /// another hand-over.
     pub fn hand_over(&mut self, to: Option<BrokerId>) {
         let candidates = self.heirs().filter(|&voter| to.is_none_or(|to| to == voter));
-        let best = candidates.max_by_key(|&v| (self.wanted.voters.contains(&v), self.matched(v)));
+        let best = candidates.max_by_key(|&voter| {
+            let is_ready =
+                self.follower(voter).is_some_and(|follower| !follower.is_applying_from_disk);
+            (is_ready, self.wanted.voters.contains(&voter), self.matched(voter))
+        });
         if let (Some(broker), Some(leadership)) = (best, &mut self.leadership) {
             let deadline = self.now + self.config.timing.election_min;
             leadership.successor.get_or_insert(Successor { broker, call_at: self.now, deadline });
@@ -95,7 +99,9 @@ impl Replica {
     pub fn in_sync(&self, now: Moment) -> Vec<BrokerId> {
         let Some(leadership) = &self.leadership else { return Vec::new() };
         let keeps_up = |follower: &Follower| {
-            follower.kept_up_at.is_some_and(|at| now - at <= self.config.timing.election_max * 2)
+            let lately = |at| now - at <= self.config.timing.election_max * 2;
+            // An operator who restarts the brokers in turn must not be told that it is still here.
+            follower.kept_up_at.is_some_and(lately) && !follower.is_leaving
         };
         let voters = self.store().membership().voters.iter().copied();
         voters.filter(|voter| leadership.followers.get(voter).is_none_or(keeps_up)).collect()
@@ -107,6 +113,7 @@ impl Replica {
         let timing = self.config.timing;
         let Some(follower) = self.follower(voter) else { return false };
         self.heirs().any(|heir| heir == voter)
+            && !follower.is_applying_from_disk
             && follower.kept_up_at.is_some_and(|at| now - at <= timing.heartbeat * 2)
             && follower.disk_lag < timing.quick_write() + self.writes.lag(now) * 2
     }
@@ -233,6 +240,7 @@ impl Replica {
         let install_again_at = now + self.config.timing.election_max;
         let keeps_up = self.keeps_up(from);
         let Some(follower) = self.follower_mut(from) else { return };
+        follower.is_applying_from_disk = alive.is_applying_from_disk;
         follower.heard(now, keeps_up);
         follower.round = follower.round.max(alive.round);
         follower.quota = alive.quota;

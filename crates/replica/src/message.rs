@@ -137,6 +137,7 @@ pub(crate) struct Alive {
     /// How long its writes are taking.
     pub disk_lag: Duration,
     pub is_leaving: bool,
+    pub is_applying_from_disk: bool,
 }
 
 /// A confirmed leader's word that the asker is no voter, and so need not wait for every voter.

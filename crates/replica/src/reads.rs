@@ -96,6 +96,11 @@ impl Replica {
         }
     }
 
+    /// As after a restart. If it were elected now, it could serve nobody until it had finished.
+    pub(crate) fn is_applying_from_disk(&self) -> bool {
+        self.applied < self.store().commit && self.store().cache.get(self.applied.next()).is_none()
+    }
+
     pub(crate) fn restore(&mut self) {
         let checkpoint = self.store().checkpoint.clone();
         self.applied = checkpoint.position.index;

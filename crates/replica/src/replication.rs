@@ -27,6 +27,7 @@ pub(crate) struct Follower {
     pub may_vote: bool,
     pub disk_lag: Duration,
     pub is_leaving: bool,
+    pub is_applying_from_disk: bool,
     /// The highest commit index that it has been sent.
     pub told_commit: LogIndex,
     /// The earliest that it may be sent the checkpoint again.
@@ -45,6 +46,7 @@ impl Follower {
             may_vote: false,
             disk_lag: Duration::ZERO,
             is_leaving: false,
+            is_applying_from_disk: false,
             told_commit: LogIndex(0),
             install_at: now,
             window: Window::new(now),
@@ -53,7 +55,7 @@ impl Follower {
 
     pub fn heard(&mut self, now: Moment, keeps_up: bool) {
         self.heard_at = Some(now);
-        if keeps_up {
+        if keeps_up && !self.is_applying_from_disk {
             self.kept_up_at = Some(now);
         }
     }

@@ -39,6 +39,7 @@ pub struct Broker {
     pub machine: Machine,
     pub paused_until: u64,
     pub stalled_until: u64,
+    pub reads_stalled_until: u64,
     /// Without one, its link is as fast as it likes.
     pub uplink: Option<Uplink>,
     writes: VecDeque<(u64, WriteId, Change)>,
@@ -289,6 +290,7 @@ impl Cluster {
             replica.written(now, id);
         }
         if self.rng.random_bool(0.7)
+            && millis >= broker.reads_stalled_until
             && let Some((id, from, through, max_bytes)) = broker.reads.pop_front()
         {
             replica.read_done(now, id, broker.disk.read(from, through, max_bytes));

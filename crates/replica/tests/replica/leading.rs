@@ -198,3 +198,26 @@ fn a_vote_counts_only_once_it_is_durable() {
     }
     cluster.commit(10);
 }
+
+#[test]
+fn a_restarted_replica_is_not_given_the_lead_until_it_has_applied_its_log() {
+    for (restarted, other) in [(B, C), (C, B)] {
+        let mut cluster = Cluster::of_three();
+        cluster.commit(100);
+        cluster.run(500);
+        cluster.kill(restarted);
+        cluster.brokers[restarted].reads_stalled_until = u64::MAX;
+        cluster.start(restarted);
+        cluster.run(2000);
+        let now = cluster.now();
+        assert!(!cluster.replica(A).is_fit_to_lead(id(restarted), now));
+        assert_eq!(cluster.replica(A).in_sync(now), [A, other].map(id));
+        cluster.replica(A).hand_over(None);
+        cluster.run_until(20, |cluster| cluster.leader() == Some(other));
+
+        cluster.brokers[restarted].reads_stalled_until = 0;
+        cluster.run(500);
+        let now = cluster.now();
+        assert!(cluster.replica(other).is_fit_to_lead(id(restarted), now));
+    }
+}
