@@ -22,6 +22,9 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [The baseline](baseline.md): the untuned version beside Kafka, and how little tuning added.
 - [Trade-offs](trade-offs.md): a log for each shard, buffered writes, reading ranges back, and the size of a range.
 - [Making a small produce cheap](the-produce-path.md): naps, bundles and stripped headers, and why threads are not tied to processors.
+- [Threads for clients](threads-for-clients.md): against work stealing, io_uring and priorities.
+- [First touches](first-touches.md): page faults and new segments on the way to an acknowledgement, and what else the disk cost.
+- [Rolling restarts at full peak](rolling-restarts.md): three causes of a five-second gap.
 - [Staying calm when every disk is slow](overload.md): how a slow disk became a storm of elections, and what stops that.
 
 ## The bucket

@@ -67,3 +67,4 @@ rate: a busy thread's own turn is already longer than they are. **CUBIC instead 
 The profile is flat. On the producers' thread half is the kernel's TCP, and the rest is spread over dozens of functions.
 That thread reaches 0.9 of a core at full rate on the EPYC, and is the next limit there. A loop written for io_uring
 might save a quarter of it. That was not built, and neither was a work-stealing runtime to set against it.
+[Both were tried later](threads-for-clients.md), and that guess was wrong.

@@ -87,3 +87,5 @@ one suspect is that a seek by time loads the oldest unsealed range even when its
 the noise would not cover. We expected [four times the GETs](big-ranges.md) and got fewer, because a reader of a whole topic has its
 pieces joined. 16 MiB is over the limit of 2,000 GETs per GB. What 256 MiB buys is under a third of the PUTs, a quarter of the index, and
 large pieces for a reader of one partition. The last two were not measured here, and these runs did not change the default.
+It stays at 256 MiB, since the index and the pieces are kept for 90 days, and its memory is within the target. A log under about 16 GB, such as
+`weir dev`'s, cuts smaller ranges by itself.
