@@ -12,7 +12,7 @@ opens an unsealed range, cold reads that give way to sealing, and `cold.memory` 
 
 A 64 MiB range fills in two seconds, so it is hardly ever dropped before it is sealed.
 
-**Two changes,** since each covers what the other does not.
+**Two changes.** Either cures this run, but each covers a case that the other does not.
 
 - **The range that is next to be sealed stays in the tail** (`shard/tail.rs`). That also serves a consumer that is some seconds behind, which had the same wait. It costs memory only
   between the end of an upload and its seal. Keeping every range that the sealer holds was not built: the two would have to tell each other, for a gain only in a backlog.
@@ -25,6 +25,8 @@ Three brokers with their data in memory, one binary with a switch for each chang
 | | read-backs | a seek's mean wait for the node, ms | the last group has sought after, s | replay, MB/s | slowest group's pace | largest broker, MB |
 |---|---|---|---|---|---|---|
 | before | 3 | 898 | 6.0 | 229 | 0.11 | 1,881 |
+| the range stays | 0 | 1 | 2.0 | 964 | 1.00 | 1,534 |
+| the bucket first | 1 | 4 | 2.0 | 967 | 1.00 | 1,704 |
 | both changes | 0 | 2 | 1.9 | 964 | 1.00 | 1,537 |
 
 **A false trail.** The first two runs with both changes still gave paces of 0.00 and 0.15, and we looked for starvation in the cold reader's schedule. The machine's load
