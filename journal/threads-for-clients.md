@@ -5,7 +5,7 @@ turns ([the produce path](the-produce-path.md)). The usual way in Rust is one ru
 other. It is less code, and no thread can be left with more than its share.
 
 **Built both ways.** In d4dab58 every connection is a task on one runtime, with as many workers as the dedicated threads
-together, and asks the node itself. bf973f8 removed it. Three brokers on a 32-vCPU EPYC, in alternating order, 6 s each, every record checked:
+together, and asks the node itself. 4f81b7a removed it. Three brokers on a 32-vCPU EPYC, in alternating order, 6 s each, every record checked:
 
 | | dedicated: ack p99, ms | broker cores | stealing: ack p99, ms | broker cores |
 |---|---|---|---|---|
