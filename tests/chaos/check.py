@@ -10,22 +10,30 @@ import math
 from functools import partial
 
 from chaos.facts import Floor
-from chaos.plan import RETENTION_MS
+from chaos.plan import CAPPED, CAPPED_BATCHES, RETENTION_MS, TRIMMED
 
 # The slowest of the stock clients' timeouts gives up after this long, beyond any wait it asked for.
 ANSWER_SECONDS = 10
 
-OFFSET_OUT_OF_RANGE, TOPIC_AUTHORIZATION_FAILED, POLICY_VIOLATION = 1, 29, 44
+OFFSET_OUT_OF_RANGE, POLICY_VIOLATION, UNKNOWN_TOPIC_ID = 1, 44, 100
+OUT_OF_ORDER_SEQUENCE_NUMBER, INVALID_PRODUCER_EPOCH = 45, 47
+NOT_AUTHORIZED = {29, 30}  # For a topic, and for a group.
 # Success, no answer and REQUEST_TIMED_OUT. Every other code says "not written".
 MAYBE_WRITTEN = {0, None, 7}
 # Success, no answer and NOT_COORDINATOR.
 MAYBE_COMMITTED = {0, None, 16}
 # For each request, the refusals that every stock client retries.
+WRITE_AGAIN = {3, 5, 6, 7, 19, 20, 56, UNKNOWN_TOPIC_ID}
+READ_AGAIN = {3, 6, 56, UNKNOWN_TOPIC_ID}
 RETRIABLE = {
-    "produce": {3, 5, 6, 7, 19, 20, 56},
-    "chaff": {3, 5, 6, 7, 19, 20, 56},
-    "fetch": {3, 6, 56},
-    "glean": {3, 6, 56, OFFSET_OUT_OF_RANGE},  # The last is judged with retention.
+    "produce": WRITE_AGAIN,
+    "chaff": WRITE_AGAIN,
+    "gap": {*WRITE_AGAIN, OUT_OF_ORDER_SEQUENCE_NUMBER},
+    "zombie": {*WRITE_AGAIN, INVALID_PRODUCER_EPOCH},
+    "trim": {3, 5, 6, 7, 56},
+    "acl": {41},
+    "fetch": READ_AGAIN,
+    "glean": {*READ_AGAIN, OFFSET_OUT_OF_RANGE},  # The last is judged with retention.
     "search": {3, 5, 6, 56},
     "retained": {3, 5, 6, 56},
     "latest": {3, 5, 6, 56},
@@ -168,16 +176,70 @@ def searches_find_the_first_record_of_that_time(history):
             yield f"the first is {first}", [event]
 
 
+def starts(history):
+    """(event, offset) for each answer that says that all below the offset is gone."""
+    for event in history.successes("retained"):
+        yield event, event["offset"]
+    for event in history.successes("trim"):
+        yield event, event["start_now"]
+    for event in history.of("glean"):
+        if event["error"] == OFFSET_OUT_OF_RANGE:
+            yield event, event["offset"] + 1
+
+
 @claim
 def retention_takes_only_what_is_due(history):
     timestamps = history.timestamps()
-    gone = [(event, event["offset"]) for event in history.successes("retained")]
-    gone += [(e, e["offset"] + 1) for e in history.of("glean") if e["error"] == OFFSET_OUT_OF_RANGE]
-    for event, start in gone:
-        records = timestamps[event["partition"]]
-        taken = records[: bisect.bisect_left(records, (start,))]
-        if max((time for _, time in taken), default=0) > event["end"] * 1000 - RETENTION_MS:
-            yield f"a record below {start} was removed before its time", [event]
+    ends = [event for event in history.successes("latest") if event["partition"] == CAPPED]
+    for event, start in starts(history):
+        if event["partition"] == CAPPED:
+            # One probe asks, so these are in order. The next is no less than the end was then.
+            index = bisect.bisect_left(ends, event["end"], key=lambda end: end["start"])
+            for end in ends[index : index + 1]:
+                if start > max(end["offset"] - CAPPED_BATCHES, 0):
+                    yield f"from {start} there is less than retention.bytes", [event, end]
+        elif event["partition"] != TRIMMED:
+            records = timestamps[event["partition"]]
+            taken = records[: bisect.bisect_left(records, (start,))]
+            if max((time for _, time in taken), default=0) > event["end"] * 1000 - RETENTION_MS:
+                yield f"a record below {start} was removed before its time", [event]
+
+
+@claim
+def retention_comes_to_rest_exactly(history):
+    for event in history.of("rest"):
+        if event["offset"] != event["due"]:
+            yield f"{event['partition']} starts at {event['offset']}, not {event['due']}", [event]
+
+
+@claim
+def deleting_records_is_exact_and_for_good(history):
+    asked, done = Floor(), Floor()
+    for event in history.of("trim"):
+        asked.lift(TRIMMED, event["offset"], {**event, "end": event["start"]})
+        if event["error"] == 0:
+            done.lift(TRIMMED, event["offset"], event)
+            if event["start_now"] < event["offset"]:
+                yield "DeleteRecords was answered before it was done", [event]
+    for event, start in starts(history):
+        most, proof = asked.before(event["partition"], event["end"])
+        if event["partition"] == TRIMMED and start > max(most, 0):
+            yield f"records were deleted up to {start}, not {most}", [proof, event]
+    for event in history.successes("retained", "glean"):
+        least, proof = done.before(event["partition"], event["start"])
+        if event["offset"] < least:
+            yield f"records below {least} were deleted, and are back", [proof, event]
+
+
+@claim
+def a_misnumbered_batch_is_refused(history):
+    """Were one stored all the same, it would be read as a record that nobody sent."""
+    for event in history.successes("gap", "zombie"):
+        yield "a batch with a gap or an old epoch was acknowledged", [event]
+    for op, code in ("gap", OUT_OF_ORDER_SEQUENCE_NUMBER), ("zombie", INVALID_PRODUCER_EPOCH):
+        codes = [event["error"] for event in history.of(op)]
+        if len(codes) >= 50 and code not in codes:
+            yield f"every {op} was excused, and none got {code}", []
 
 
 @claim
@@ -221,8 +283,11 @@ def access_is_only_as_granted(history):
         if event["error"] is not None:
             yield "a request was answered without a login", [event]
     for event in history.of("forbidden"):
-        if event["error"] not in (None, TOPIC_AUTHORIZATION_FAILED):
+        if event["error"] not in (None, *NOT_AUTHORIZED):
             yield "a read that no ACL allows was not refused as such", [event]
+    for event in history.of("allowed"):
+        if event["error"] in NOT_AUTHORIZED:
+            yield "a broker did not heed an ACL that it had acknowledged", [event]
 
 
 @claim

@@ -7,9 +7,9 @@ else must come back, committed offsets too, and each hole is known to the offset
 import itertools
 import time
 
-from chaos import van
+from chaos import starts, van
 from chaos.load import PATIENCE_SECONDS, create_topic, sweep
-from chaos.plan import CONSUMER_GROUPS, LEDGERS, PARTITIONS, SCANS, TOPICS
+from chaos.plan import CONSUMER_GROUPS, LEDGERS, PARTITIONS, SCANS, TOPICS, TRIMMED
 from chaos.probe import Router, new_records
 
 # Far more partitions than a run has shards.
@@ -104,6 +104,7 @@ def carry_on(stage, name):
             router.any().producer_id()
         for group, partition in commits:
             router.at_coordinator(group, lambda p: p.committed(group, partition), deadline)
+        starts.earliest(router, TRIMMED, 60)
     groups = LEDGERS + CONSUMER_GROUPS
     stage.recorder.record("progress", start, partitions=PARTITIONS, groups=groups)
     if stage.secret:

@@ -103,6 +103,17 @@ def crash_loop(nemesis):
         yield {victim.id}
 
 
+@fault(2)
+def restart_in_turn(nemesis):
+    """As in an upgrade, but by an operator who waits only a moment for each to be ready."""
+    with nemesis.take(len(nemesis.stage.brokers)) as victims:
+        for victim in victims:
+            victim.stop(signal.SIGTERM)
+            victim.start()
+            any(victim.ready() or time.sleep(0.1) for _ in range(30))
+    yield set()
+
+
 # Disks
 
 
@@ -155,6 +166,33 @@ def tempt_stale_majority(nemesis):
             nemesis.stage.network.reset(c.id)
         yield None
         a.start()
+
+
+@fault(2)
+def interrupt_copying(nemesis):
+    """Wipes a broker that has much to copy, and breaks its connections again and again as it does."""
+    if "bucket" in nemesis.taken:
+        raise Unavailable
+    with nemesis.take(1, destroy=True) as [victim], flooded(nemesis):
+        time.sleep(3)
+        with down([victim]):
+            victim.wipe()
+        for _ in range(6):
+            time.sleep(nemesis.random.uniform(0.05, 0.5))
+            nemesis.stage.network.reset(victim.id)
+        yield None
+
+
+@fault()
+def vouch(nemesis):
+    """One broker reboots while another is down, and the operator truthfully vouches for its disk."""
+    with nemesis.take(2, destroy=True) as [missing, rebooted], down([missing]):
+        with down([rebooted]):
+            rebooted.lose_marks()
+        time.sleep(2)
+        command = "vouch", f"--broker={rebooted.id}"
+        vouched = nemesis.stage.administer(rebooted.id, *command, seconds=5)
+        yield {missing.id} if vouched else None
 
 
 def maybe_lose_marks(nemesis, victim):
@@ -302,6 +340,13 @@ def kill_bucket(nemesis):
 
 @fault()
 def fill_log(nemesis):
+    with flooded(nemesis):
+        time.sleep(12)
+        yield None
+
+
+@contextlib.contextmanager
+def flooded(nemesis):
     """Floods the cluster while the bucket is down."""
     stage, enough = nemesis.stage, threading.Event()
 
@@ -316,8 +361,7 @@ def fill_log(nemesis):
         floods = [threading.Thread(target=flood, args=[p], daemon=True) for p in FLOOD]
         for thread in floods:
             thread.start()
-        time.sleep(12)
-        yield None
+        yield
         enough.set()
         stage.set_bucket_faults()
     for thread in floods:

@@ -8,9 +8,9 @@ import threading
 import time
 import traceback
 
-from chaos import java, probing, stock
+from chaos import java, probing, starts, stock, van
 from chaos.history import Recorder
-from chaos.plan import CONSUMER_GROUPS, FLEETING, PARTITIONS, RETENTION_MS, SCANS, TOPICS
+from chaos.plan import CONSUMER_GROUPS, PARTITIONS, SCANS, TOPICS
 from chaos.probe import Router, split
 
 PATIENCE_SECONDS = 120
@@ -49,7 +49,8 @@ def create_topic(router, topic, *how):
 def create_topics(router):
     for topic, partitions in TOPICS.items():
         create_topic(router, topic, partitions)
-    create_topic(router, split(FLEETING)[0], 1, {"retention.ms": str(RETENTION_MS)})
+    for partition, settings in starts.SETTINGS.items():
+        create_topic(router, split(partition)[0], 1, settings)
     deadline = time.monotonic() + PATIENCE_SECONDS
     for partition in PARTITIONS:
         router.at_leader(partition, lambda probe: probe.list_offset(partition), deadline)
@@ -60,9 +61,11 @@ def load(target, recorder, with_java=False):
     """Offers load during the block. The cluster should be healed by its end: clients then finish."""
     with Router(target, recorder, "setup") as router:
         create_topics(router)
+    if target.plain_token():
+        van.enrol(target)
     spawn = multiprocessing.get_context("spawn")
     stop_writing, stop_reading = spawn.Event(), spawn.Event()
-    writers = {"probes": probing.clients, "producers": stock.producers}
+    writers = {"probes": probing.clients, "starts": starts.clients, "producers": stock.producers}
     readers = {"consumers": stock.consumers}
     if with_java:
         writers["java-producers"], readers["java-consumers"] = java.producers, java.consumers

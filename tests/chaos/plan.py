@@ -7,6 +7,10 @@ PARTITIONS = SCANS + FLOOD
 
 # The only partition of a topic whose records expire during the run.
 FLEETING, RETENTION_MS = "fleeting/0", 15_000
+# One that retention by size holds to this many batches, all of one size.
+CAPPED, CAPPED_BATCHES = "capped/0", 20
+# One whose start only DeleteRecords moves.
+TRIMMED = "trimmed/0"
 
 CONSUMER_GROUPS = ["sorters", "billing"]
 # Groups without members, whose offsets only probes commit. Enough of them to land on every shard.

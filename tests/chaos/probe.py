@@ -12,7 +12,10 @@ import ssl
 import time
 import uuid
 
+from kafka.protocol.admin import CreateAclsRequest, CreateAclsResponse
 from kafka.protocol.admin import CreateTopicsRequest, CreateTopicsResponse
+from kafka.protocol.admin import DeleteAclsRequest, DeleteAclsResponse
+from kafka.protocol.admin import DeleteRecordsRequest, DeleteRecordsResponse
 from kafka.protocol.admin import DeleteTopicsRequest, DeleteTopicsResponse
 from kafka.protocol.consumer import FetchRequest, FetchResponse
 from kafka.protocol.consumer import ListOffsetsRequest, ListOffsetsResponse
@@ -33,6 +36,7 @@ from chaos.history import fingerprint
 PATIENCE_SECONDS = 15
 SEARCH_SECONDS = 20  # What a search by time may wait for the bucket.
 LATEST, EARLIEST = -1, -2
+NEWEST_FETCH = 17
 
 
 def split(partition):
@@ -45,8 +49,8 @@ def new_records(count, size, ahead_ms=0):
     return [(uuid.uuid4().hex[-16:].encode(), random.randbytes(size), now_ms) for _ in range(count)]
 
 
-def encode_batch(records, producer_id, sequence):
-    epoch = -1 if producer_id < 0 else 0
+def encode_batch(records, producer_id=-1, sequence=-1, epoch=0):
+    epoch = -1 if producer_id < 0 else epoch
     batch = DefaultRecordBatchBuilder(2, 0, False, producer_id, epoch, sequence, 1 << 30)
     for delta, (key, value, timestamp) in enumerate(records):
         batch.append(delta, timestamp, key, value, [])
@@ -132,6 +136,8 @@ class Probe:
         def outcome(response):
             errors = [topic.error_code for topic in response.topics]
             for topic in response.topics:
+                if topic.error_code == 0:
+                    self.target.topic_ids[topic.name] = topic.topic_id
                 for each in topic.partitions:
                     name = f"{topic.name}/{each.partition_index}"
                     placed[name] = (each.leader_id, list(each.replica_nodes))
@@ -141,25 +147,32 @@ class Probe:
             return {"error": max(errors, key=abs, default=0), "epochs": epochs}
 
         named = [MetadataRequest.MetadataRequestTopic(name=topic) for topic in topics]
-        request = MetadataRequest(version=7, topics=named, allow_auto_topic_creation=False)
+        request = MetadataRequest(version=12, topics=named, allow_auto_topic_creation=False)
         self.attempt("metadata", request, MetadataResponse, outcome)
         return placed
 
-    def produce(self, partition, records, producer_id=-1, sequence=-1, op="produce"):
+    def topic_id(self, topic):
+        """The id to ask by, or None to ask by name. `name#id` is one life of a topic: always by id."""
+        if "#" in topic:
+            return uuid.UUID(topic.split("#")[1])
+        return random.choice([None, self.target.topic_ids.get(topic)])
+
+    def produce(self, partition, records, producer_id=-1, sequence=-1, epoch=0, op="produce"):
         def outcome(response):
             answer = response.responses[0].partition_responses[0]
             return {"error": answer.error_code, "offset": answer.base_offset}
 
         topic, index = split(partition)
         Topic = ProduceRequest.TopicProduceData
-        batch = encode_batch(records, producer_id, sequence)
+        batch = encode_batch(records, producer_id, sequence, epoch)
+        topic_id = self.topic_id(topic)
         data = [Topic.PartitionProduceData(index=index, records=batch)]
         request = ProduceRequest(
-            version=8,
+            version=13 if topic_id else 8,
             transactional_id=None,
             acks=random.choice([-1, 1]),
             timeout_ms=30_000,
-            topic_data=[Topic(name=topic, partition_data=data)],
+            topic_data=[Topic(name=topic, topic_id=topic_id, partition_data=data)],
         )
         sent = [fingerprint(*record) for record in records]
         asked = {"partition": partition, "sent": sent, "times": [time for *_, time in records]}
@@ -178,13 +191,14 @@ class Probe:
         wanted = Topic.FetchPartition(
             partition=index, fetch_offset=offset, partition_max_bytes=max_bytes
         )
+        topic_id = self.topic_id(topic)
         request = FetchRequest(
-            version=11,
+            version=random.randint(13, NEWEST_FETCH) if topic_id else 11,
             replica_id=-1,
             max_wait_ms=wait_ms,
             min_bytes=1,
             max_bytes=max_bytes,
-            topics=[Topic(topic=topic, partitions=[wanted])],
+            topics=[Topic(topic=topic, topic_id=topic_id, partitions=[wanted])],
             forgotten_topics_data=[],
         )
         asked = {"partition": partition, "offset": offset, "wait": wait_ms / 1000}
@@ -209,6 +223,20 @@ class Probe:
         op = op or {LATEST: "latest", EARLIEST: "earliest"}.get(which, "search")
         asked = {"partition": partition, "time": which, "wait": SEARCH_SECONDS * (op == "search")}
         return self.attempt(op, request, ListOffsetsResponse, outcome, **asked)
+
+    def delete_records(self, partition, offset):
+        def outcome(response):
+            answer = response.topics[0].partitions[0]
+            return {"error": answer.error_code, "start_now": answer.low_watermark}
+
+        topic, index = split(partition)
+        Topic = DeleteRecordsRequest.DeleteRecordsTopic
+        wanted = [Topic.DeleteRecordsPartition(partition_index=index, offset=offset)]
+        request = DeleteRecordsRequest(
+            version=1, topics=[Topic(name=topic, partitions=wanted)], timeout_ms=3000
+        )
+        asked = {"partition": partition, "offset": offset, "wait": 3}
+        return self.attempt("trim", request, DeleteRecordsResponse, outcome, **asked)
 
     def coordinator(self, group):
         def outcome(response):
@@ -276,6 +304,40 @@ class Probe:
         outcome = lambda response: {"error": response.responses[0].error_code}
         return self.attempt("delete", request, DeleteTopicsResponse, outcome, topic=topic, wait=3)
 
+    def grant(self, user, group):
+        """Lets the user describe the group."""
+        acl = CreateAclsRequest.AclCreation(
+            resource_type=3,
+            resource_name=group,
+            resource_pattern_type=3,
+            principal=f"User:{user}",
+            host="*",
+            operation=8,
+            permission_type=3,
+        )
+        request = CreateAclsRequest(version=1, creations=[acl])
+        outcome = lambda response: {"error": response.results[0].error_code}
+        return self.attempt("acl", request, CreateAclsResponse, outcome, group=group, wait=25)
+
+    def revoke(self, group):
+        every = DeleteAclsRequest.DeleteAclsFilter(
+            resource_type_filter=3,
+            resource_name_filter=group,
+            pattern_type_filter=3,
+            principal_filter=None,
+            host_filter=None,
+            operation=1,
+            permission_type=1,
+        )
+        request = DeleteAclsRequest(version=1, filters=[every])
+        outcome = lambda response: {"error": response.filter_results[0].error_code}
+        return self.attempt("acl", request, DeleteAclsResponse, outcome, group=group, wait=25)
+
+    def describe_group(self, group, op):
+        request = FindCoordinatorRequest(version=2, key=group, key_type=0)
+        outcome = lambda response: {"error": response.error_code}
+        return self.attempt(op, request, FindCoordinatorResponse, outcome, group=group)
+
 
 class Target:
     """Where the brokers are, and librdkafka's settings. Of those, probes heed TLS and SASL PLAIN."""
@@ -283,6 +345,7 @@ class Target:
     def __init__(self, addresses, settings=None):
         self.addresses = list(addresses)  # Broker i is at addresses[i].
         self.settings = {"bootstrap.servers": ",".join(self.addresses), **(settings or {})}
+        self.topic_ids = {}  # As some broker last gave them.
 
     def connect(self, broker, seconds):
         host, port = self.addresses[broker].rsplit(":", 1)
@@ -304,7 +367,7 @@ class Router(contextlib.AbstractContextManager):
     def __init__(self, target, recorder, client, brokers=None):
         brokers = range(len(target.addresses)) if brokers is None else brokers
         self.probes = {broker: Probe(target, broker, recorder, client) for broker in brokers}
-        self.known = {}
+        self.target, self.recorder, self.known = target, recorder, {}
 
     def __exit__(self, *_):
         for probe in self.probes.values():

@@ -10,7 +10,8 @@ import random
 import time
 from functools import partial
 
-from chaos.plan import CONSUMER_GROUPS, FLEETING, LEDGERS, SCANS
+from chaos import van
+from chaos.plan import CONSUMER_GROUPS, LEDGERS, SCANS
 from chaos.probe import EARLIEST, Probe, Router, Target, new_records
 
 
@@ -28,10 +29,12 @@ def clients(target, recorder, stop):
     for _ in range(2):
         yield partial(resend, Router(target, recorder, "resender"), stop)
     yield partial(churn_topics, Router(target, recorder, "admin"), stop)
-    yield partial(watch_retention, Router(target, recorder, "gleaner"), stop)
+    yield partial(recreate_topic, Router(target, recorder, "midwife"), stop)
+    yield partial(misnumber, Router(target, recorder, "muddler"), stop)
     if target.plain_token():
         no_login = {key: value for key, value in target.settings.items() if "sasl." not in key}
         yield partial(trespass, Router(Target(target.addresses, no_login), recorder, "x"), stop)
+        yield partial(van.change_rights, target, recorder, stop)
 
 
 def stay(probe, claimed, act, stop):
@@ -126,17 +129,45 @@ def resend(router, stop):
                 return
 
 
-def watch_retention(router, stop):
-    """Writes records, a few of them dated ahead, and reads around the start as retention moves it."""
-    while not stop.wait(0.2):
-        deadline = time.monotonic() + 1
-        ahead_ms = 8000 if random.random() < 0.02 else 0
-        send = lambda probe: probe.produce(FLEETING, new_records(1, 100, ahead_ms))
-        ask = lambda probe: probe.list_offset(FLEETING, EARLIEST, op="retained")
-        written = router.at_leader(FLEETING, send, deadline)
-        if written and (start := router.at_leader(FLEETING, ask, deadline)):
-            offset = random.randint(min(start["offset"], written["offset"]), written["offset"])
-            router.probes[start["broker"]].fetch(FLEETING, offset, 1000, 200, op="glean")
+def misnumber(router, stop):
+    """Between good batches, sends some that skip ahead or have an old epoch. None may be stored.
+
+    It sends them wherever the last good one went, so new leaders, who excuse a gap, get them too.
+    """
+    while not stop.is_set():
+        if (given := router.any().producer_id())["error"] != 0:
+            time.sleep(0.2)
+            continue
+        partition = random.choice(SCANS)
+        for sequence in range(40):
+            good, bad = new_records(1, 100), new_records(1, 100)
+            send = lambda probe: probe.produce(partition, good, given["id"], sequence, epoch=1)
+            while not (stored := router.at_leader(partition, send, time.monotonic() + 1)):
+                if stop.is_set():
+                    return
+            for probe in router.probes[stored["broker"]], router.any():
+                if stop.wait(0.1):
+                    return
+                probe.produce(partition, bad, given["id"], sequence + 1000, epoch=1, op="gap")
+                probe.produce(partition, bad, given["id"], sequence + 1, epoch=0, op="zombie")
+
+
+def recreate_topic(router, stop):
+    """Deletes a topic and creates it again, and goes on asking for its earlier lives by their ids."""
+    lives = collections.deque(maxlen=3)
+    while not stop.is_set():
+        router.any().create_topic("reborn", 1)
+        for _ in range(10):
+            leader, _ = router.any().placement(["reborn"]).get("reborn/0", (None, None))
+            if leader in router.probes:
+                if (life := f"reborn#{router.target.topic_ids['reborn']}/0") not in lives:
+                    lives.append(life)
+                for life in lives:
+                    router.probes[leader].produce(life, new_records(1, 100))
+                    router.probes[leader].fetch(life, 0)
+            if stop.wait(0.3):
+                return
+        router.any().delete_topic("reborn")
 
 
 def trespass(router, stop):

@@ -2,6 +2,7 @@
 
 import collections
 import datetime
+import itertools
 import json
 
 from chaos import history as files
@@ -41,7 +42,11 @@ def summary(history):
     commands = (event["command"][0] for event in history.of("command") if event["worked"])
     yield f"commands that worked: {tally(collections.Counter(commands))}"
     expired = {event["partition"]: event["offset"] for event in history.successes("retained")}
-    yield f"retention took {sum(expired.values())} records"
+    yield f"starts moved to {expired}"
+    acks = [event["end"] for event in history.successes("produce") if "number" in event]
+    if gaps := [(later - one, one) for one, later in itertools.pairwise(acks)]:
+        longest, since = max(gaps)
+        yield f"stock producers went without an ack for {longest:.1f} s at most, from {clock(since)}"
     for event in history.of("disaster"):
         yield f"{event['how']} touched {len(event['sealed_ends'])} partitions"
     if slow := len(list(history.of("slow_relay"))):
@@ -55,12 +60,13 @@ def tally(counts):
     return ", ".join(f"{names.get(what, what)} x{count}" for what, count in counts.most_common())
 
 
+def clock(time):
+    """As the brokers' logs have it."""
+    return datetime.datetime.fromtimestamp(time, datetime.timezone.utc).strftime("%T.%f")
+
+
 def show(event):
-    """With times as the brokers' logs have them."""
-    start, end = (
-        datetime.datetime.fromtimestamp(event[edge], datetime.timezone.utc).strftime("%T.%f")
-        for edge in ("start", "end")
-    )
+    start, end = clock(event["start"]), clock(event["end"])
     rest = {key: value for key, value in event.items() if key not in ("start", "end")}
     for key in ("records", "sent", "times", "stamps"):
         if len(rest.get(key, [])) > 3:

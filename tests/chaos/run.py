@@ -1,6 +1,7 @@
 """A whole run: load under faults, then everything read back, from the brokers and without them."""
 
-from chaos import van
+import time
+
 from chaos.disasters import lose_a_majority, lose_every_broker
 from chaos.history import Recorder
 from chaos.load import load, sweep
@@ -14,10 +15,14 @@ def run(
     """Leaves the history in `folder`/history, for `check`."""
     recorder = Recorder(folder / "history", "nemesis")
     with Stage(folder, port, brokers, recorder, settings or {}, secure) as stage:
-        stage.start()
-        if secure and stage.settle(unsealed_bytes=0):
-            van.enrol(stage.target)
+        # Beyond three, the last broker is a stranger until it joins under load.
+        founders = max(brokers - 1, min(brokers, 3))
+        stage.start(count=founders)
         with load(stage.target, recorder, java):
+            for broker in stage.brokers[founders:]:
+                time.sleep(5)
+                broker.start()
+                recorder.record("fault", name="join", brokers=[broker.id])
             if not Nemesis(stage, seed, faults).run(seconds):
                 raise Stuck
         sweep(stage.target, recorder)

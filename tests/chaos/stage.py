@@ -123,6 +123,11 @@ class Broker(Process):
         with contextlib.suppress(OSError):
             return json.loads(http(f"http://127.0.0.1:{self.admin}/v1/status"))
 
+    def ready(self):
+        with contextlib.suppress(OSError):
+            http(f"http://127.0.0.1:{self.admin}/readyz")
+            return True
+
     def disk_use(self):
         with contextlib.suppress(OSError):
             return sum(path.stat().st_size for path in self.data_dir.rglob("*"))
@@ -164,15 +169,14 @@ class Stage(contextlib.AbstractContextManager):
             self.recorder.record("slow_relay", start)
         return name
 
-    def start(self, how="found"):
-        """`how` is the command that begins the cluster: found or restore."""
+    def start(self, how="found", count=None):
+        """`how` is the command that begins the cluster, with `count` brokers: found or restore."""
+        brokers = self.brokers[:count]
         if not self.bucket.child:
             self.start_bucket()
-        done = self.weir(
-            how, f"--config={self.brokers[0].config}", f"--brokers={len(self.brokers)}"
-        )
+        done = self.weir(how, f"--config={brokers[0].config}", f"--brokers={len(brokers)}")
         assert done.returncode == 0, f"weir {how} failed: {done.stderr}"
-        for broker in self.brokers:
+        for broker in brokers:
             broker.start()
 
     def start_bucket(self):

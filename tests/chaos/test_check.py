@@ -4,6 +4,7 @@ import pytest
 
 from chaos.check import CLAIMS, violations
 from chaos.facts import HOLE, History
+from chaos.plan import CAPPED, TRIMMED
 
 P = "scans/0"
 A, B, C = ["a", 1], ["b", 2], ["c", 3]
@@ -29,6 +30,18 @@ def consume(start, offset, records):
 
 def answer(op, start, offset, error=0, **more):
     return event(op, start, offset=offset, error=error, group="g", **more)
+
+
+def trim(start, offset, start_now, error=0):
+    return answer("trim", start, offset, error, partition=TRIMMED, start_now=start_now)
+
+
+def capped(op, start, offset, error=0):
+    return answer(op, start, offset, error, partition=CAPPED)
+
+
+def trimmed(op, start, offset, error=0):
+    return answer(op, start, offset, error, partition=TRIMMED)
 
 
 def sweep(start, records, name="sweep"):
@@ -63,6 +76,10 @@ BROKEN = {
     "only_what_was_sent_and_not_refused_is_read": {
         "refused": [produce(10, C, -1, error=6), fetch(11, 2, {2: C})],
         "altered": [UNKNOWN_C, fetch(11, 2, {2: ["c", 99]})],
+        "sent to another life of the topic": [
+            produce(10, C, -1, error=7, partition="scans#1/0"),
+            fetch(11, 2, {2: C}),
+        ],
         "never sent": [fetch(10, 2, {2: C})],
         "read before it was sent": [fetch(9, 2, {2: C}), UNKNOWN_C],
         "a bad checksum": [fetch(10, 0, {}, intact=False)],
@@ -99,6 +116,25 @@ BROKEN = {
     "retention_takes_only_what_is_due": {
         "the start moves early": [TIMED, answer("retained", 21, 2)],
         "out of range early": [TIMED, answer("glean", 21, 1, error=1)],
+        "a batch too many": [capped("retained", 10, 11), capped("latest", 11, 30)],
+        "out of range within the size": [capped("glean", 10, 10, 1), capped("latest", 11, 30)],
+    },
+    "retention_comes_to_rest_exactly": {
+        "short": [event("rest", 10, offset=4, due=5)],
+        "beyond": [event("rest", 10, offset=6, due=5)],
+    },
+    "deleting_records_is_exact_and_for_good": {
+        "too few": [trim(10, 5, 4)],
+        "too many": [trim(10, 5, 6)],
+        "unasked": [trimmed("retained", 10, 1)],
+        "the start goes back": [trim(10, 5, 5), trimmed("retained", 11, 4)],
+        "a deleted record is served": [trim(10, 5, 5), trimmed("glean", 11, 4)],
+        "the first one left is not": [trim(10, 5, 5), trimmed("glean", 11, 5, error=1)],
+    },
+    "a_misnumbered_batch_is_refused": {
+        "a gap": [answer("gap", 10, 2)],
+        "an old epoch": [answer("zombie", 10, 2)],
+        "excused for ever": [answer("gap", 10, -1, error=6)] * 50,
     },
     "leader_epochs_never_go_back": {
         "along a partition": [fetch(10, 0, {0: A, 1: B}, stamps=[[0, 2], [1, 1]])],
@@ -117,6 +153,7 @@ BROKEN = {
     "access_is_only_as_granted": {
         "a stranger is answered": [answer("trespass", 10, -1, error=6)],
         "a writer reads": [answer("forbidden", 10, 0)],
+        "a grant is not heeded": [answer("allowed", 10, 0, error=30)],
     },
     "committed_offsets_never_go_back": {
         "forgotten": [answer("committed", 10, -1)],
@@ -185,6 +222,10 @@ ALLOWED = {
     "a search finds the first": [TIMED, answer("search", 11, 1, time=6000, found=9000)],
     "a search finds nothing newer": [TIMED, answer("search", 11, -1, time=9001, found=-1)],
     "what is due is removed": [TIMED, answer("retained", 21, 1)],
+    "the size is kept": [capped("retained", 10, 10), capped("latest", 11, 30)],
+    "a deletion of unknown fate is done": [trim(10, 5, -1, error=7), trimmed("retained", 11, 5)],
+    "a deletion below the start": [trim(10, 5, 5), trim(11, 2, 5), trimmed("glean", 12, 4, 1)],
+    "a gap is excused, then refused": [answer("gap", 10, -1, error=code) for code in (6, 45)],
     "readers step over a hole": [
         RESTORE,
         produce(11, C, 2 + HOLE),
