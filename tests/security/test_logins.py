@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 
 import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, TopicPartition, admin
@@ -14,7 +15,9 @@ THREE = [client for client in CLIENTS if client.name in ("java", "confluent-kafk
 each_client = pytest.mark.parametrize("client", THREE, ids=lambda client: client.name)
 each_mechanism = pytest.mark.parametrize("mechanism", ["SCRAM-SHA-256", "SCRAM-SHA-512", "PLAIN"])
 
-RECORDS = [{"key": f"k{n}", "value": "v" * 9000, "header": "h", "timestamp": 1 + n} for n in range(200)]
+# Retention would take older records as soon as they were sealed, perhaps before they were read.
+NOW_MS = int(time.time() * 1000)
+RECORDS = [{"key": f"k{n}", "value": "v" * 9000, "header": "h", "timestamp": NOW_MS + n} for n in range(200)]
 
 
 @pytest.fixture
