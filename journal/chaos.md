@@ -70,6 +70,7 @@ mute replica asks every 50 ms, and a copy starts again after 1.8 s. Two waits we
 
 Neither adds up to 23 s, so **that gap is still unexplained**. Two guesses, neither tested: a rebooted broker waits for every other
 voter (P9), so overlapping faults add up; and a client whose requests were in a machine that lost power hears nothing until its own timeout.
+The second was [measured later](#the-check-of-e0d5dd3).
 
 ## The last check
 
@@ -103,3 +104,40 @@ now says so), and readers of an idle partition [never left the hole](restore.md)
 
 It was repeated after the last fix to the broker, at `d467ff6`, with `--secure --java`: seed 7001 on five brokers and 7002 on three,
 for four minutes each. All 22 claims held in both.
+
+## The check of e0d5dd3
+
+A third reader, again without sight of the source, listed the documents' claims. The checker lacked six: retention exact to the
+record, retention by size, DeleteRecords, requests by topic id across a topic's lives, batches with a gap or an old epoch, and
+changes to ACLs. There are now 25 claims. The faults lacked a new broker, a rolling restart, an interrupted copy and `vouch`.
+
+**The new claims can fail.** The probes were altered to tell a real cluster one thing and the history another: 3 s less retention,
+a batch less, one offset more, the newest id for an old one, a gap without a producer id, a revocation of nothing. Each was caught.
+
+| Where, all with TLS and SASL | Runs | Minutes | Records acknowledged | Faults | Claims held |
+|---|---|---|---|---|---|
+| One machine, `--java`; eight of five brokers with `repair.after=4s`, one of three; seeds 8101–8105, 8201–8204 | 9 | 78.8 | 2.2 million | 1,073; 326 moves, 9 restores, 20 revivals | 25 of 25 in each |
+| Three machines that lose power | 3 | 14.4 | 335,000, and 1.25 million of `weir bench` | 20 power cuts of all, 18 of one, 11 wipes, 13 partitions, lost packets | 25 of 25 in each |
+
+Three of the nine had a `seal.interval` of 4 or 8 s, so that faults met paced uploads. On the three machines 125 requests had no
+answer within 10 s. Each was waiting in a machine as it was cut off or lost power, and the history was told so, for those requests alone.
+
+**The long gap is a client's timeout,** or at least one like it is. Beside the load ran a probe that gives up on a connection
+after 0.5 s. After a power cut of all three brokers it had an ack again in 2.2 to 3.3 s, of which 1 s or more was the outage. No gap of 23 s
+came by chance. So the brokers were paused for a second before the cut, which leaves requests received but unanswered. Then librdkafka
+had no ack for 60.3 s, and with `socket.timeout.ms=10000` for 10.7 s; the probe's gap was 3.3 s both times. A client that has nothing more
+to send never hears that its connection is gone. The old run's logs are lost, so its 23 s cannot be traced to this.
+
+**What the power cuts cannot show.** A control with `fsync` and `fdatasync` stubbed out lost nothing. The log is opened with
+`O_DIRECT | O_SYNC`, and those machines keep direct writes whether synced or not. So only the simulated disks test the log's syncs.
+
+**The system tests on two cores,** for the first time: 437 passed and 3 failed, in 22 minutes.
+
+- A log full of single records grew a broker by 116 MB, where the test allows 100.
+- aiokafka's consumer read everything through three kills, and then never exited. It seems to have lost its coordinator as it
+  closed: it stops looking for one then, yet waits for its last commit. That is read from its source and its log.
+- A Java consumer with SCRAM did not get its records in 120 s, with no fault injected. The test was wrong: its records were dated
+  1970, so retention took them if a seal came before the reader. With a seal every 200 ms it passed on none of four machines, and with
+  today's dates 16 times of 16. The first two are open.
+
+`weir bench` checks a certificate against the address that a name resolves to, so it refuses one that has only names.
