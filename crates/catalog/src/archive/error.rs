@@ -27,8 +27,8 @@ pub enum ArchiveError {
     Missing { key: String },
     #[error("{key} fails its checksum; put it back from a copy or an older version")]
     Corrupt { key: String },
-    #[error("{key} cannot be read: {source}")]
-    Unreadable { key: String, source: Undecodable },
+    #[error("{key} cannot be read: {why}")]
+    Unreadable { key: String, why: Undecodable },
     #[error(
         "the archive has gone on past slot {slot} without this catalog; if that lasts, the \
          brokers' disks are old copies: stop them and restore from the bucket"

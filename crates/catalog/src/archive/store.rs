@@ -105,7 +105,7 @@ impl Archive<'_> {
                 && crc32c(body) == u32::from_be_bytes(*checksum)
             {
                 let value = encoding::decode(body);
-                return value.map(Some).map_err(|source| ArchiveError::Unreadable { key, source });
+                return value.map(Some).map_err(|why| ArchiveError::Unreadable { key, why });
             }
         }
         Err(ArchiveError::Corrupt { key })

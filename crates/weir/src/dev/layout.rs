@@ -84,7 +84,8 @@ impl Layout {
             ("tls.key", tls.key),
         ] {
             if let Some(file) = file {
-                shared.set(key, text(&std::path::absolute(file)?)?)?;
+                let file = std::path::absolute(file).with_context(|| format!("check {key}"))?;
+                shared.set(key, text(&file)?)?;
             }
         }
         let peers = (0..self.brokers.min(5)).map(|id| self.address(Block::Peer, id).to_string());
