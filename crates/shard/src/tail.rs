@@ -83,7 +83,8 @@ impl Tail {
     /// True if a [`Slab`] should be made now, and given to `add_slab`.
     pub fn order_slab(&mut self) -> bool {
         let closed: u64 = self.closed.iter().map(|range| range.contents.bytes()).sum();
-        self.open.stock.order(self.open.bytes() + closed)
+        // Slabs would be most of a small tail's memory, and it soon stops growing anyway.
+        self.open.stock.order((self.open.bytes() + closed).min(self.budget / 8))
     }
 
     pub fn add_slab(&mut self, slab: Slab) {
