@@ -23,7 +23,7 @@ a 32nd of its range, and 256 KiB, lies apart as well. No format changed: a seal 
 **The price.** Peak makes about 50 objects a second instead of 11: $850 a month for PUTs instead of $180, beside $65,000 for storage.
 An index object of level 1 grew from 3.2 MB to 3.7, partly for [another reason](exact-retention.md). A topic's replay did not change (512 GETs per GB,
 517 before), since no reader joined GETs across topics. A pass of the search for orphans takes four days instead of one.
-An upload lasts as long as the slowest of 45 PUTs, so all go at once, and small ranges may have 16 MiB in flight.
+An upload lasts as long as the slowest of 45 PUTs, so all go at once, and small ranges may have 4 MiB in flight. (It was 16 at first, and a broker with a full log then sometimes outgrew its bound: 55 MB became 75, and now and then 110.)
 Deletion sent 100 keys and then paused; it now sends a second's worth, and the request counts toward the pause.
 
 **Later:** with a small log that was 270 PUTs a second, [which the logs felt](first-touches.md). The 64 is now seven for each second of the range's age, and 4 at least.

@@ -18,7 +18,7 @@ use crate::{Command, Range, Shard, Tail};
 /// A backlog drains several ranges at a time, within two ranges' worth of memory.
 const UPLOADS_AT_ONCE: usize = 8;
 /// A small range takes as long as a large one, the slowest of its PUTs, so more must go at once.
-const LEAST_UPLOAD_MEMORY: u64 = 16 << 20;
+const LEAST_UPLOAD_MEMORY: u64 = 4 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// In bytes a second. So little harms nobody, and a slower upload would only put off the seal.
 const SLOWEST_UPLOAD: f64 = 16e6;
