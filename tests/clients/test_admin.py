@@ -74,7 +74,8 @@ def deliver(topic, value):
 
 
 def test_a_batch_over_max_message_bytes_is_refused(absent_topic):
-    topic = absent_topic.create(**{"max.message.bytes": "2000"})
+    # Retention could otherwise take a record from 1970 before it is read back.
+    topic = absent_topic.create(**{"max.message.bytes": "2000", "retention.ms": "-1"})
     assert deliver(topic, "x" * 3000)[0].code() == KafkaError.MSG_SIZE_TOO_LARGE
     assert deliver(topic, "x" * 1000)[0] is None
     assert [len(record.value) for record in topic.observer.stored(topic.name)[0]] == [1000]
