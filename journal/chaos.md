@@ -141,3 +141,5 @@ to send never hears that its connection is gone. The old run's logs are lost, so
   today's dates 16 times of 16. The first two are open.
 
 `weir bench` checks a certificate against the address that a name resolves to, so it refuses one that has only names.
+
+After the last two fixes, at e2561d4, one more run of five brokers (seed 71, six minutes, 79 faults) held all 25 claims.
