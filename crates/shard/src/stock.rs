@@ -1,7 +1,7 @@
 //! Memory for the tail, which another thread has already touched.
 //!
 //! The first touch of a page stops its thread until the system has found and cleared one. In a
-//! virtual machine that was up to 7 ms for a huge page, and a leader's open range grows by thirty a
+//! virtual machine that was up to 7 ms for a huge page, and a leader's open range grows by twenty a
 //! second. So a busy tail is carved from slabs that were ordered ahead of need.
 //!
 //! Nothing ever waits for a slab. Without one, a chunk is allocated in the ordinary way.
