@@ -119,7 +119,6 @@ impl Lead {
         // An earlier leader's upload may seal the range, and then no retry clears the error.
         self.upload_error.take_if(|(to, _)| shard.range(*to).is_none());
         self.release_readers(cx, id, shard, replica);
-        self.coordination.poll(cx, shard, replica);
         self.mover.poll(cx, id, self.term, shard, replica);
         self.gauge.poll(cx.now, shard);
 
@@ -128,6 +127,8 @@ impl Lead {
             self.follow_the_catalog(cx, id, shard, replica);
             self.seal(cx, id, incarnation, shard);
         }
+        // After the brief, so that whoever leads next knows every topic that has a commit.
+        self.coordination.poll(cx, shard, replica);
         if replica.takes_proposals()
             && let Some(cut) = self.sealer.cut_if_due(cx.now, shard, quota)
             && replica.propose(cut.encode()).is_err()

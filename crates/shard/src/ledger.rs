@@ -198,7 +198,9 @@ impl Ledger {
             self.records_sealed = records;
         }
 
-        let live = |topic: TopicId| brief.topics.binary_search(&topic).is_ok();
+        // A commit can be ahead of the briefs, so a topic that is newer than any in them may exist.
+        let newest = self.topics.last().max(brief.topics.last()).copied();
+        let live = |topic| Some(topic) > newest || brief.topics.binary_search(&topic).is_ok();
         if !self.topics.iter().copied().all(live) {
             self.groups.retain_topics(live);
         }
@@ -222,5 +224,33 @@ impl Ledger {
             partition.start = partition.start.max(told.start.min(partition.open.end));
         }
         self.count_producers();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_group::{Committed, GroupChange};
+
+    use super::*;
+
+    fn brief(version: u64, topics: &[u32]) -> Brief {
+        let topics = topics.iter().copied().map(TopicId).collect();
+        Brief { version: CatalogVersion(version), topics, ..Brief::default() }
+    }
+
+    #[test]
+    fn a_late_brief_forgets_the_offsets_of_a_deleted_topic_but_not_those_of_a_newer_one() {
+        let [old, new] = [0, 1].map(|topic| PartitionId::new(TopicId(topic), 0));
+        let mut ledger = Ledger::default();
+        ledger.adopt(brief(1, &[0]));
+        // The topic is deleted and created again. A commit reaches the log before either brief.
+        let offsets = [old, new].map(|partition| (partition, Committed::default())).into();
+        ledger.groups.apply(&GroupChange::Commit { group: "g".into(), from_member: true, offsets });
+
+        ledger.adopt(brief(2, &[]));
+        assert!(ledger.groups.offsets("g").map(|(partition, _)| partition).eq([new]));
+        ledger.adopt(brief(3, &[1]));
+        ledger.adopt(brief(4, &[]));
+        assert_eq!(ledger.groups.offsets("g").count(), 0);
     }
 }
