@@ -91,12 +91,14 @@ impl Access {
         Operations::under(self.bearing_on(user, host).filter(|acl| acl.covers(resource)))
     }
 
-    /// Whether an ACL lets the user write to some topic, which need not exist.
+    /// Whether the user may write to some topic, which need not exist.
     pub fn writes_somewhere(&self, user: &str, host: IpAddr) -> bool {
-        self.bearing_on(user, host).any(|acl| {
-            (acl.kind, acl.permission) == (Kind::Topic, Permission::Allow)
-                && matches!(acl.operation, Operation::Write | Operation::All)
-        })
+        let on_writing = self.bearing_on(user, host).filter(|acl| {
+            acl.kind == Kind::Topic && matches!(acl.operation, Operation::Write | Operation::All)
+        });
+        let (allowed, denied): (Vec<&Acl>, Vec<&Acl>) =
+            on_writing.partition(|acl| acl.permission == Permission::Allow);
+        allowed.iter().any(|allowance| !denied.iter().any(|denial| denial.covers_all_of(allowance)))
     }
 
     fn bearing_on(&self, user: &str, host: IpAddr) -> impl Iterator<Item = &Acl> {
@@ -220,6 +222,19 @@ mod tests {
         ]);
         assert!(!may(&access, "van", Read, "payroll") && may(&access, "van", Describe, "payroll"));
         assert!(may(&access, "van", Read, "pa") && may(&access, "clerk", Read, "payroll"));
+    }
+
+    #[test]
+    fn a_user_writes_somewhere_only_if_the_denials_leave_it_a_topic() {
+        let writes = |allowed, denied| {
+            let acls = [acl("*", Allow, All, allowed), acl("van", Deny, Write, denied)];
+            with(&acls).writes_somewhere("van", DEPOT)
+        };
+        assert!(!writes((Literal, "scans"), (Literal, "scans")));
+        assert!(!writes((Prefixed, "scans"), (Prefixed, "sc")));
+        assert!(!writes((Prefixed, "scans"), (Literal, "*")));
+        assert!(writes((Prefixed, "scans"), (Literal, "scans")));
+        assert!(writes((Literal, "*"), (Prefixed, "*")));
     }
 
     #[test]

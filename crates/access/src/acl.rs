@@ -95,6 +95,16 @@ impl Acl {
         }
     }
 
+    /// Whether it bears on every name that `other` does.
+    pub(crate) fn covers_all_of(&self, other: &Self) -> bool {
+        let is_on_all = |acl: &Self| acl.pattern == Pattern::Literal && acl.name == EVERY;
+        match (self.pattern, other.pattern) {
+            (Pattern::Literal, Pattern::Prefixed) => is_on_all(self),
+            _ if is_on_all(other) => is_on_all(self),
+            _ => self.covers_name(&other.name),
+        }
+    }
+
     fn covers_name(&self, name: &str) -> bool {
         match self.pattern {
             Pattern::Literal => self.name == name || self.name == EVERY,
