@@ -120,10 +120,7 @@ impl<'a> BatchView<'a> {
 
     /// The first record's, as every stock client writes a batch. Nothing checks that it is.
     pub fn first_timestamp(self) -> Timestamp {
-        if self.has_append_time() {
-            return self.max_timestamp();
-        }
-        Timestamp(i64::from_be_bytes(self.field(at::BASE_TIMESTAMP)))
+        self.time_of_record(Timestamp(i64::from_be_bytes(self.field(at::BASE_TIMESTAMP))))
     }
 
     #[inline]
@@ -146,9 +143,11 @@ impl<'a> BatchView<'a> {
         u32::from_be_bytes(self.field(at::CRC)) == crc32c(&self.0[at::ATTRIBUTES..])
     }
 
-    /// Whether `max_timestamp` is the broker's clock, and stands for that of every record.
-    pub(crate) fn has_append_time(self) -> bool {
-        self.attributes() & attribute::LOG_APPEND_TIME != 0
+    /// The time by which a record expires and is searched for, given the one `written` in it. That
+    /// is the batch's if the record has none, or if its topic goes by the broker's clock.
+    pub(crate) fn time_of_record(self, written: Timestamp) -> Timestamp {
+        let has_append_time = self.attributes() & attribute::LOG_APPEND_TIME != 0;
+        if has_append_time || written == Timestamp::UNSET { self.max_timestamp() } else { written }
     }
 
     pub(crate) fn attributes(self) -> u16 {

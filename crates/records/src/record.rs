@@ -16,11 +16,10 @@ impl BatchView<'_> {
         if self.max_timestamp() < time || self.end_offset() <= from {
             return None;
         }
-        let broker_set_the_time = self.has_append_time();
         let mut found = None;
-        self.walk(|delta, own_time| {
+        self.walk(|delta, written| {
             let offset = self.base_offset() + delta.into();
-            let timestamp = if broker_set_the_time { self.max_timestamp() } else { own_time };
+            let timestamp = self.time_of_record(written);
             if found.is_none() && offset >= from && timestamp >= time {
                 found = Some(RecordTime { offset, timestamp });
             }
@@ -31,21 +30,21 @@ impl BatchView<'_> {
 
     /// The highest timestamp at or after offset `from`.
     pub fn newest_from(self, from: Offset) -> Option<Timestamp> {
-        if self.base_offset() >= from || self.has_append_time() {
+        if self.base_offset() >= from {
             return (self.end_offset() > from).then(|| self.max_timestamp());
         }
         let mut newest = None;
-        self.walk(|delta, timestamp| {
+        self.walk(|delta, written| {
             if self.base_offset() + delta.into() >= from {
-                newest = newest.max(Some(timestamp));
+                newest = newest.max(Some(self.time_of_record(written)));
             }
         })
         .ok()?;
         newest
     }
 
-    /// Shows `visit` each record's offset delta and timestamp. Fails unless the batch holds exactly
-    /// the well-formed, densely numbered records that its header counts.
+    /// Shows `visit` each record's offset delta and written timestamp. Fails unless the batch holds
+    /// exactly the well-formed, densely numbered records that its header counts.
     pub(crate) fn walk(self, mut visit: impl FnMut(u32, Timestamp)) -> Result<(), BadBatch> {
         let codec = usize::from(self.attributes() & attribute::COMPRESSION);
         let compression = Compression::ALL.get(codec).ok_or(BadBatch::UnknownCompression)?;

@@ -45,6 +45,8 @@ pub struct Timestamp(pub i64);
 
 impl Timestamp {
     pub const MIN: Self = Self(i64::MIN);
+    /// What a producer writes for a record that has none.
+    pub(crate) const UNSET: Self = Self(-1);
 }
 
 impl Sub<Duration> for Timestamp {

@@ -12,8 +12,8 @@ use crate::{Batch, BatchView, Timestamp};
 #[derive(Clone, Copy, Debug)]
 pub struct BatchRules {
     pub max_bytes: usize,
-    /// The broker's clock, for a topic whose records carry that instead of the producer's.
-    pub append_time: Option<Timestamp>,
+    /// Whether its records carry the broker's time instead of the producer's.
+    pub append_time: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,7 +41,12 @@ pub enum BadBatch {
 }
 
 impl Batch {
-    pub fn validate(bytes: Bytes, rules: BatchRules) -> Result<Self, BadBatch> {
+    /// `wall` is the broker's clock. Few batches need it, so it is read only for those.
+    pub fn validate(
+        bytes: Bytes,
+        rules: BatchRules,
+        wall: impl FnOnce() -> Timestamp,
+    ) -> Result<Self, BadBatch> {
         if bytes.len() > rules.max_bytes {
             return Err(BadBatch::TooLarge);
         }
@@ -55,10 +60,11 @@ impl Batch {
         let mut newest = Timestamp::MIN;
         batch.walk(|_, timestamp| newest = newest.max(timestamp))?;
 
-        let (attributes, max_timestamp) = match rules.append_time {
-            Some(now) => (batch.attributes() | attribute::LOG_APPEND_TIME, now),
-            None => (batch.attributes() & !attribute::LOG_APPEND_TIME, newest),
-        };
+        // Records with no timestamp would otherwise be as old as 1970, and expire once sealed.
+        let is_undated = newest == Timestamp::UNSET;
+        let max_timestamp = if rules.append_time || is_undated { wall() } else { newest };
+        let time_type = if rules.append_time { attribute::LOG_APPEND_TIME } else { 0 };
+        let attributes = (batch.attributes() & !attribute::LOG_APPEND_TIME) | time_type;
         if attributes == batch.attributes() && max_timestamp == batch.max_timestamp() {
             return Ok(Self(bytes));
         }
@@ -89,10 +95,18 @@ fn check_header(batch: BatchView) -> Result<(), BadBatch> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
+    use lz4_flex::frame::{BlockMode, FrameEncoder, FrameInfo};
+
     use super::*;
     use crate::{BatchBuilder, Compression, Offset, stamp};
 
-    const RULES: BatchRules = BatchRules { max_bytes: 1 << 20, append_time: None };
+    const RULES: BatchRules = BatchRules { max_bytes: 1 << 20, append_time: false };
+
+    fn wall() -> Timestamp {
+        Timestamp(7)
+    }
 
     fn scans(compression: Compression) -> Vec<u8> {
         let builder = BatchBuilder::default().compression(compression);
@@ -104,14 +118,14 @@ mod tests {
         let length = (bytes.len() - at::LEADER_EPOCH) as u32;
         put(&mut bytes, at::LENGTH, length.to_be_bytes());
         renew_checksum(&mut bytes);
-        Batch::validate(bytes.into(), RULES)
+        Batch::validate(bytes.into(), RULES, wall)
     }
 
     #[test]
     fn every_codec_is_stored_as_sent_and_searched_to_the_exact_record() {
         for compression in Compression::ALL {
             let mut sent = scans(compression);
-            assert_eq!(Batch::validate(sent.clone().into(), RULES).unwrap().bytes(), &sent);
+            assert_eq!(Batch::validate(sent.clone().into(), RULES, wall).unwrap().bytes(), &sent);
 
             stamp(&mut sent, Offset(100), Default::default());
             let batch = BatchView::first_of(&sent).unwrap();
@@ -128,10 +142,10 @@ mod tests {
         for bit in at::MAGIC * 8..sent.len() * 8 {
             let mut flipped = sent.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
-            assert!(Batch::validate(flipped.into(), RULES).is_err());
+            assert!(Batch::validate(flipped.into(), RULES, wall).is_err());
         }
         for size in 0..sent.len() {
-            assert!(Batch::validate(sent[..size].to_vec().into(), RULES).is_err());
+            assert!(Batch::validate(sent[..size].to_vec().into(), RULES, wall).is_err());
         }
     }
 
@@ -157,6 +171,28 @@ mod tests {
     }
 
     #[test]
+    fn lz4_that_some_consumer_could_not_read_is_refused() {
+        let plain = scans(Compression::None);
+        let records = &plain[at::RECORDS..];
+        let accepts = |packed: &[u8]| {
+            validate_forged([&scans(Compression::Lz4)[..at::RECORDS], packed].concat()).is_ok()
+        };
+        let frame = |mode| {
+            let info = FrameInfo::new().block_mode(mode);
+            let mut encoder = FrameEncoder::with_frame_info(info, Vec::new());
+            encoder.write_all(records).unwrap();
+            encoder.finish().unwrap()
+        };
+        let block = lz4_flex::block::compress(records);
+        let legacy =
+            [b"\x02\x21\x4c\x18", &(block.len() as u32).to_le_bytes(), &block[..]].concat();
+        let sound = frame(BlockMode::Independent);
+        let unsound = [frame(BlockMode::Linked), legacy, sound.repeat(2)];
+        assert!(accepts(&sound));
+        assert_eq!(unsound.map(|packed| accepts(&packed)), [false; 3]);
+    }
+
+    #[test]
     fn a_decompression_bomb_is_refused() {
         let zeros = vec![0; 65 << 20];
         for compression in [Compression::Gzip, Compression::Lz4, Compression::Zstd] {
@@ -175,8 +211,8 @@ mod tests {
         put(&mut unset, at::MAX_TIMESTAMP, (-1i64).to_be_bytes());
         assert_eq!(validate_forged(unset).unwrap().bytes(), &scans(Compression::None));
 
-        let rules = BatchRules { append_time: Some(Timestamp(7)), ..RULES };
-        let batch = Batch::validate(scans(Compression::Lz4).into(), rules).unwrap();
+        let rules = BatchRules { append_time: true, ..RULES };
+        let batch = Batch::validate(scans(Compression::Lz4).into(), rules, wall).unwrap();
         assert!(batch.view().checksum_holds());
         assert_eq!(batch.view().find_time(Offset(0), Timestamp(0)).unwrap().timestamp.0, 7);
     }

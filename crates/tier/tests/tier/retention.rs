@@ -81,6 +81,25 @@ async fn the_start_is_the_first_record_that_both_time_and_size_would_keep() {
 }
 
 #[tokio::test]
+async fn a_record_with_no_timestamp_is_kept_for_as_long_as_one_of_the_time_that_it_arrived() {
+    let (mut world, arrived) = (World::new(0), Timestamp(5000));
+    let sent = BatchBuilder::default().record(Timestamp(-1), b"scan").build();
+    let rules = BatchRules { max_bytes: 1000, append_time: false };
+    let batch = Batch::validate(sent.bytes().clone(), rules, || arrived).unwrap();
+    let (bytes, max_timestamp) = (batch.bytes().clone(), batch.view().max_timestamp());
+    let chunks = vec![Chunk { bytes, base: Offset(0), end: Offset(1), max_timestamp }];
+    let runs = vec![FinishedRun { partition: partition(1), retention_class: 0, chunks }];
+    let seal = upload(&world.bucket, world.next_range(SHARD), Attempt(1), runs, Bytes::new()).await;
+    world.record(seal.unwrap()).unwrap();
+
+    for (since, start) in [(arrived, 0), (Timestamp(arrived.0 + 1), 1)] {
+        let (index, keep) = (Uncached(&world.bucket), Keep { since: Some(since), bytes: None });
+        let front = world.history.front(&index, partition(1), Offset(0), keep).await.unwrap();
+        assert_eq!(front.exact(&world.bucket).await.unwrap().start, Offset(start));
+    }
+}
+
+#[tokio::test]
 async fn an_extent_is_read_only_if_the_start_may_fall_inside_and_is_believed_only_if_sound() {
     let mut world = World::new(0);
     fill(&mut world, &mut StdRng::seed_from_u64(0), 0).await;

@@ -149,12 +149,10 @@ impl Checking {
         let topic = view.catalog.topic(name).ok_or(Unfit::UnknownPartition)?;
         let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
 
-        let append_time = match topic.settings.timestamp_type {
-            TimestampType::CreateTime => None,
-            TimestampType::LogAppendTime => Some(*wall.get_or_insert_with(|| backend.wall())),
-        };
+        let append_time = topic.settings.timestamp_type == TimestampType::LogAppendTime;
         let rules = BatchRules { max_bytes: topic.settings.max_message_bytes, append_time };
-        let batch = Batch::validate(frame.bytes.slice(part.batch.clone()), rules);
+        let wall = || *wall.get_or_insert_with(|| backend.wall());
+        let batch = Batch::validate(frame.bytes.slice(part.batch.clone()), rules, wall);
         self.valid.push((partition, batch.map_err(Unfit::Batch)?));
         Ok(topic.settings.timestamp_type)
     }
