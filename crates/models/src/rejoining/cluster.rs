@@ -101,7 +101,7 @@ impl Cluster {
                 self.weigh(model, to, by, testimony)?;
             }
             Step::AnswerOfOld { by, to } => self.weigh(model, to, by, self.old_answers[by]?)?,
-            Step::Release { leader, learner } => self.release(model, leader, learner)?,
+            Step::Ruling { leader, learner } => self.rule(model, leader, learner)?,
             Step::Dismiss { leader, peer } => self.dismiss(model, leader, peer)?,
             Step::DropLog(at) => self.drop_log(model, at)?,
             Step::Copy(at) => {
@@ -255,7 +255,7 @@ impl Cluster {
     }
 
     /// Only a settled leader that a quorum has confirmed may tell a peer that it is no voter.
-    fn may_release(&self, from: usize, peer: usize) -> bool {
+    fn may_rule(&self, from: usize, peer: usize) -> bool {
         let (leader, voters) = (self.replicas[from], self.replicas[from].log.voters());
         let confirms = |voter: &Replica| !voter.is_mute() && voter.term == leader.term;
         leader.is_settled()
@@ -263,10 +263,10 @@ impl Cluster {
             && voters.mostly(|voter| confirms(&self.replicas[voter]))
     }
 
-    fn release(&mut self, model: &Rejoining, from: usize, learner: usize) -> Option<()> {
+    fn rule(&mut self, model: &Rejoining, from: usize, learner: usize) -> Option<()> {
         let leader = self.replicas[from];
         require(matches!(self.replicas[learner].voice, Voice::Asking(_)))?;
-        require(self.may_release(from, learner))?;
+        require(self.may_rule(from, learner))?;
         self.meet(model, from, learner);
         let owed = if model.keeps(Rule::Probation) { leader.commit } else { 0 };
         self.replicas[learner].admit(model, leader.term, Voice::Probation(owed));
@@ -275,7 +275,7 @@ impl Cluster {
 
     fn dismiss(&mut self, model: &Rejoining, from: usize, peer: usize) -> Option<()> {
         let leader = self.replicas[from];
-        require(self.may_release(from, peer) && self.replicas[peer].term <= leader.term)?;
+        require(self.may_rule(from, peer) && self.replicas[peer].term <= leader.term)?;
         self.dismissals += 1;
         // It is no member, so the leader keeps nothing about it.
         self.meet(model, from, peer);

@@ -99,7 +99,7 @@ pub enum Step {
     Replicate { leader: usize, to: usize },
     Answer { by: usize, to: usize },
     AnswerOfOld { by: usize, to: usize },
-    Release { leader: usize, learner: usize },
+    Ruling { leader: usize, learner: usize },
     Dismiss { leader: usize, peer: usize },
     DropLog(usize),
     Copy(usize),
@@ -146,7 +146,7 @@ impl Model for Rejoining {
                     steps.extend(has_room.then_some(Step::Propose(at)));
                     for other in others {
                         steps.push(Step::Replicate { leader: at, to: other });
-                        steps.push(Step::Release { leader: at, learner: other });
+                        steps.push(Step::Ruling { leader: at, learner: other });
                         if cluster.dismissals < self.dismissals {
                             steps.push(Step::Dismiss { leader: at, peer: other });
                         }
