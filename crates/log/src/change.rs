@@ -35,6 +35,13 @@ pub struct Entry {
     pub data: Bytes,
 }
 
+impl Entry {
+    /// What it counts against its replica's quota.
+    pub fn footprint(&self) -> u64 {
+        crate::footprint(self.data.len())
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EntryKind {
     /// For the state machine. A new leader's first entry is an empty one of these.

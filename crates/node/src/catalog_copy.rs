@@ -52,7 +52,7 @@ pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
 impl CatalogCopy {
     pub fn open(now: Moment, config: &NodeConfig, recovered: Option<Recovered>) -> Self {
         let quota = config.catalog_quota();
-        let replica = config.replica(LogId::Catalog, config.life, quota);
+        let replica = config.replica(config.life, quota);
         let mut replica = Replica::open(replica, recovered, now);
         // Until its checkpoint says how many brokers there are.
         replica.expect_peers(usize::MAX);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use weir_catalog::BrokerInfo;
 use weir_log::quota_pool;
-use weir_records::{BrokerId, Life, LogId};
+use weir_records::{BrokerId, Life};
 use weir_replica::{ReplicaConfig, Timing};
 use weir_shard::SealRules;
 
@@ -36,7 +36,7 @@ impl NodeConfig {
         (quota_pool(self.log_capacity) - self.catalog_quota()) / replicas.max(1) as u64
     }
 
-    pub(crate) fn replica(&self, log: LogId, life: Life, quota: u64) -> ReplicaConfig {
-        ReplicaConfig { log, me: self.me, life, timing: self.timing, quota }
+    pub(crate) fn replica(&self, life: Life, quota: u64) -> ReplicaConfig {
+        ReplicaConfig { me: self.me, life, timing: self.timing, quota }
     }
 }

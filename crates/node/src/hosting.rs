@@ -199,7 +199,7 @@ impl Hosting {
         self.replicas_started += 1;
         let life = Life(config.life.0.wrapping_add(self.replicas_started << 32));
         let quota = config.shard_quota(self.shares.max(self.hosts.len() + 1));
-        let replica = replica(config.replica(LogId::Shard(id, incarnation), life, quota));
+        let replica = replica(config.replica(life, quota));
         self.hosts.insert(id, Host::new(id, incarnation, replica, quota));
         self.share_quota(config);
         self.hosts.get_mut(&id).expect("just inserted")

@@ -1,18 +1,30 @@
-//! What a replica is told at start, and the bounds in bytes that follow from it (I5).
+//! What a replica is told by its node, and the bounds in bytes that follow from it (I5).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_records::{BrokerId, Life, LogId};
+use weir_log::Membership;
+use weir_records::{BrokerId, Life};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicaConfig {
-    pub log: LogId,
     pub me: BrokerId,
     /// Never used before for this log on this broker. It also seeds the timeouts.
     pub life: Life,
     pub timing: Timing,
     /// The most that the log's live entries may take, as `weir_log::footprint` counts.
     pub quota: u64,
+}
+
+/// What the node has told it since it started. `Replica`'s setters say what each is for.
+#[derive(Default)]
+pub(crate) struct Orders {
+    /// It has no voters until the node has said.
+    pub wanted: Membership,
+    pub contacts: BTreeSet<BrokerId>,
+    pub expected_peers: usize,
+    /// Its broker is shutting down.
+    pub is_leaving: bool,
 }
 
 /// These only decide when something is tried. No setting of them is unsafe.
@@ -57,7 +69,7 @@ pub(crate) const FOLLOWER_BACKLOG_BYTES: u64 = 64 * MIB;
 pub(crate) const LEADER_BACKLOG_BYTES: u64 = 256 * MIB;
 
 impl ReplicaConfig {
-    /// One append, read or piece of a copy. A larger entry travels alone.
+    /// The most in one piece: of an append, a read or a copy. A larger entry travels alone.
     pub(crate) fn piece_bytes(&self) -> u64 {
         (self.quota / 16).min(2 * MIB)
     }

@@ -1,7 +1,7 @@
 //! What replicas say to each other, and how it is framed.
 //!
-//! A frame is the length of a head, the head (versioned `postcard`), and then the entries' data or
-//! the checkpoint's state, which are never copied. The transport adds the checksum.
+//! A frame is the length of a header, the header (versioned `postcard`), and then the entries' data
+//! or the checkpoint's state, which are never copied. The transport adds the checksum.
 //!
 //! Invariant: a message that `decode` returns is well formed in itself. Whether it fits the
 //! receiver's log is checked where it is handled.
@@ -15,10 +15,7 @@ use weir_records::encoding::{self, Undecodable};
 use weir_records::{Life, LogIndex, Position, Term};
 
 use crate::Round;
-use crate::census::Testimony;
-use crate::copy::NextPiece;
-use crate::lives::Challenge;
-use crate::rejoin::Nonce;
+use crate::rejoin::Testimony;
 
 /// No real term or index comes near this, so arithmetic on one from the network cannot overflow.
 const CEILING: u64 = 1 << 62;
@@ -46,16 +43,8 @@ pub(crate) enum Body {
     Challenge(Challenge),
     Proof(Challenge),
 
-    Canvass {
-        term: Term,
-        ballot: Ballot,
-        last: Position,
-    },
-    Vote {
-        term: Term,
-        ballot: Ballot,
-        granted: bool,
-    },
+    Canvass(Canvass),
+    Vote(Choice),
     /// The leader hands over: stand at once.
     Stand {
         term: Term,
@@ -68,29 +57,45 @@ pub(crate) enum Body {
         term: Term,
         through: LogIndex,
     },
-    /// The follower's log does not hold what the append came `after`. It may hold `hint`.
-    Mismatch {
-        term: Term,
-        after: LogIndex,
-        hint: Position,
-    },
+    Mismatch(Mismatch),
     Install {
         term: Term,
         checkpoint: Parcel,
     },
 
+    /// What does your disk hold?
     Ask(Nonce),
     Answer(Nonce, Testimony),
-    Release(Release),
+    Ruling(Ruling),
     NextPiece(NextPiece),
     CopiedCheckpoint(Nonce, Parcel),
     CopiedEntries {
         nonce: Nonce,
         commit: LogIndex,
-        stretch: Stretch,
+        piece: Piece,
     },
     /// The source no longer holds the log that is being copied.
     CopyGone(Nonce),
+}
+
+/// How many lives of the challenged peer the challenger has adopted so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Challenge(pub u64);
+
+/// A candidate's request for a vote.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Canvass {
+    pub term: Term,
+    pub ballot: Ballot,
+    pub last: Position,
+}
+
+/// The answer to a canvass.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Choice {
+    pub term: Term,
+    pub ballot: Ballot,
+    pub granted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,10 +113,18 @@ pub(crate) struct Append {
     /// The index of the leader's checkpoint.
     pub base: LogIndex,
     pub commit: LogIndex,
-    pub stretch: Stretch,
+    pub piece: Piece,
     /// It goes to a follower that is far behind. Only the sender needs to know.
     #[serde(skip)]
     pub is_late: bool,
+}
+
+/// The follower's log does not hold the entry that an append came `after`. It may hold `guess`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Mismatch {
+    pub term: Term,
+    pub after: LogIndex,
+    pub guess: Position,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -129,35 +142,60 @@ pub(crate) struct Heartbeat {
 pub(crate) struct Alive {
     pub term: Term,
     pub round: Round,
+    pub report: Report,
+}
+
+/// What a follower tells its leader about itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
     pub quota: u64,
+    /// What it could propose, if it led.
     pub room: u64,
     /// The follower's checkpoint, if its log is too full for the last append.
     pub full_since: Option<LogIndex>,
     pub may_vote: bool,
     /// How long its writes are taking.
     pub disk_lag: Duration,
+    /// Its broker is shutting down.
     pub is_leaving: bool,
+    /// As after a restart. If it were elected now, it could serve nobody until it had finished.
     pub is_applying_from_disk: bool,
 }
 
+/// Names one round of asking within one life. Answers are addressed to the life, so together the
+/// two are never used twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Nonce(pub u64);
+
 /// A confirmed leader's word that the asker is no voter, and so need not wait for every voter.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Release {
+pub(crate) struct Ruling {
     pub term: Term,
     pub checkpoint: Position,
     pub commit: LogIndex,
+    /// If not, it is no member at all.
     pub is_learner: bool,
 }
 
-/// Consecutive entries.
+/// A copier's request.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct NextPiece {
+    pub nonce: Nonce,
+    pub target: Position,
+    /// The index of the copier's checkpoint, if it has a log.
+    pub base: Option<LogIndex>,
+    pub after: Position,
+}
+
+/// Consecutive entries, and the position of the one before them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Stretch {
+pub(crate) struct Piece {
     pub after: Position,
     #[serde(skip)]
     pub entries: Vec<Entry>,
 }
 
-/// A checkpoint whose state travels outside the head.
+/// A checkpoint whose state travels outside the header.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Parcel {
     position: Position,
@@ -178,7 +216,7 @@ impl From<Parcel> for Checkpoint {
     }
 }
 
-/// What the head says of each entry: its term, its kind and the length of its data.
+/// What the header says of each entry: its term, its kind and the length of its data.
 type Label = (Term, EntryKind, usize);
 
 impl Message {
@@ -196,8 +234,8 @@ impl Message {
     /// Appends the frame's parts to `out`.
     pub fn encode(&self, out: &mut Vec<Bytes>) {
         let (entries, state): (&[Entry], _) = match &self.body {
-            Body::Append(Append { stretch, .. }) | Body::CopiedEntries { stretch, .. } => {
-                (&stretch.entries, None)
+            Body::Append(Append { piece, .. }) | Body::CopiedEntries { piece, .. } => {
+                (&piece.entries, None)
             }
             Body::Install { checkpoint, .. } | Body::CopiedCheckpoint(_, checkpoint) => {
                 (&[], Some(&checkpoint.state))
@@ -208,20 +246,20 @@ impl Message {
             .iter()
             .map(|entry| (entry.position.term, entry.kind, entry.data.len()))
             .collect();
-        let head = encoding::encode(&(self.sender, self.receiver, &self.body, labels));
-        out.push([&(head.len() as u32).to_le_bytes()[..], &head].concat().into());
+        let header = encoding::encode(&(self.sender, self.receiver, &self.body, labels));
+        out.push([&(header.len() as u32).to_le_bytes()[..], &header].concat().into());
         let cargo = entries.iter().map(|entry| &entry.data).chain(state);
         out.extend(cargo.filter(|part| !part.is_empty()).cloned());
     }
 
     pub fn decode(mut bytes: Bytes) -> Result<Self, Undecodable> {
-        let head_len = bytes.try_get_u32_le().map_err(|_| Undecodable::Malformed)?;
-        let head = take(&mut bytes, head_len as usize)?;
+        let header_len = bytes.try_get_u32_le().map_err(|_| Undecodable::Malformed)?;
+        let header = take(&mut bytes, header_len as usize)?;
         let (sender, receiver, mut body, labels): (_, _, Body, Vec<Label>) =
-            encoding::decode(&head)?;
+            encoding::decode(&header)?;
         match &mut body {
-            Body::Append(Append { stretch, .. }) | Body::CopiedEntries { stretch, .. } => {
-                stretch.fill(&labels, &mut bytes)?;
+            Body::Append(Append { piece, .. }) | Body::CopiedEntries { piece, .. } => {
+                piece.fill(&labels, &mut bytes)?;
             }
             Body::Install { checkpoint, .. } | Body::CopiedCheckpoint(_, checkpoint) => {
                 checkpoint.state = std::mem::take(&mut bytes);
@@ -233,7 +271,7 @@ impl Message {
     }
 }
 
-impl Stretch {
+impl Piece {
     pub fn last(&self) -> Position {
         self.entries.last().map_or(self.after, |entry| entry.position)
     }
@@ -263,23 +301,23 @@ impl Parcel {
 impl Body {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Canvass { term, last, .. } => is_term(*term) && is_plausible(*last),
-            Self::Vote { term, .. }
+            Self::Canvass(Canvass { term, last, .. }) => is_term(*term) && is_plausible(*last),
+            Self::Vote(Choice { term, .. })
             | Self::Stand { term }
             | Self::Heartbeat(Heartbeat { term, .. })
             | Self::Alive(Alive { term, .. })
             | Self::Appended { term, .. } => is_term(*term),
-            Self::Append(Append { term, stretch, .. }) => {
-                is_term(*term) && stretch.last().term <= *term
+            Self::Append(Append { term, piece, .. }) => {
+                is_term(*term) && piece.last().term <= *term
             }
-            Self::Mismatch { term, hint, .. } => is_term(*term) && is_plausible(*hint),
+            Self::Mismatch(Mismatch { term, guess, .. }) => is_term(*term) && is_plausible(*guess),
             Self::Install { term, checkpoint } => {
                 is_term(*term) && checkpoint.is_well_formed() && checkpoint.position.term <= *term
             }
             Self::Answer(_, testimony) => {
                 is_term(testimony.term) && testimony.last.is_none_or(is_plausible)
             }
-            Self::Release(release) => is_term(release.term) && is_plausible(release.checkpoint),
+            Self::Ruling(ruling) => is_term(ruling.term) && is_plausible(ruling.checkpoint),
             Self::NextPiece(asked) => is_plausible(asked.after),
             Self::CopiedCheckpoint(_, checkpoint) => checkpoint.is_well_formed(),
             Self::Challenge(_)
@@ -291,7 +329,7 @@ impl Body {
     }
 }
 
-/// raft-rs takes a message of term 0 for one of its own, and checks nothing about it.
+/// The library takes a message of term 0 for one of its own, and checks nothing about it.
 fn is_term(term: Term) -> bool {
     (1..CEILING).contains(&term.0)
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use weir_log::{Change, Checkpoint, Membership};
-use weir_records::{BrokerId, Life, LogId, LogIndex, Moment, Position, Term, crc32c};
+use weir_records::{BrokerId, Life, LogIndex, Moment, Position, Term, crc32c};
 use weir_replica::{Effect, Lane, Message, ReadId, Replica, ReplicaConfig, Round, Timing, WriteId};
 
 use crate::disk::Disk;
@@ -359,13 +359,7 @@ impl Cluster {
 
     fn config(&mut self, broker: usize) -> ReplicaConfig {
         let (life, quota) = (Life(self.rng.random()), self.brokers[broker].quota);
-        ReplicaConfig {
-            log: LogId::Catalog,
-            me: id(broker),
-            life,
-            timing: Timing::default(),
-            quota,
-        }
+        ReplicaConfig { me: id(broker), life, timing: Timing::default(), quota }
     }
 
     fn install(&mut self, broker: usize, mut replica: Replica) {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use weir_log::Standing;
 use weir_records::{BrokerId, LogIndex, Position, Term};
 
-use crate::store::Store;
+use crate::local::Store;
 
 /// One replica's account of its disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,7 +19,8 @@ pub(crate) struct Testimony {
     /// `None` if it has no log.
     pub last: Option<Position>,
     /// It knows of nothing that it has lost.
-    is_whole: bool,
+    is_complete: bool,
+    /// The voters of its newest membership that is certainly committed, and of any later one.
     settled: Electorate,
     pending: Option<Electorate>,
     /// A committed entry, which this replica was told of when it was dismissed.
@@ -38,7 +39,7 @@ impl Testimony {
         Self {
             term: term.max(store.last.term),
             last: store.exists().then_some(store.last),
-            is_whole: standing != Standing::Incomplete,
+            is_complete: standing != Standing::Incomplete,
             settled: at(store.settled_through()),
             pending: store.pending_membership().map(at),
             dismissed_at,
@@ -90,7 +91,7 @@ impl Census {
     pub fn lost_majority(&self) -> Option<Vec<BrokerId>> {
         self.electorates().find_map(|voters| {
             let is_lost =
-                |voter: &_| self.answers.get(voter).is_some_and(|answer| !answer.is_whole);
+                |voter: &_| self.answers.get(voter).is_some_and(|answer| !answer.is_complete);
             let lost: Vec<_> = voters.iter().copied().filter(is_lost).collect();
             (lost.len() > voters.len() / 2).then_some(lost)
         })

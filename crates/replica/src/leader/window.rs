@@ -64,10 +64,12 @@ impl Window {
         if lane == Lane::Data { WINDOW_BYTES } else { self.allowance.max(SMALL_PIECE_BYTES) }
     }
 
+    /// Earns a laggard more than the log has grown by.
     pub fn log_grew(&mut self, bytes: u64) {
         self.allow(bytes * CATCH_UP_FACTOR);
     }
 
+    /// Lifts a laggard's pace for as much as the window holds.
     pub fn hurry(&mut self) {
         self.allow(WINDOW_BYTES);
     }
@@ -117,6 +119,7 @@ impl Window {
         self.appends.iter().map(|&(last, _)| last).max()
     }
 
+    /// Takes all that is on its way for lost.
     pub fn write_off(&mut self) {
         self.appends.clear();
         self.bytes = 0;

@@ -2,17 +2,13 @@
 
 use std::collections::VecDeque;
 
-use weir_log::{Entry, footprint};
+use weir_log::Entry;
 use weir_records::LogIndex;
 
 #[derive(Default)]
 pub(crate) struct Cache {
     entries: VecDeque<Entry>,
     bytes: u64,
-}
-
-pub(crate) fn cost(entry: &Entry) -> u64 {
-    footprint(entry.data.len())
 }
 
 impl Cache {
@@ -24,7 +20,7 @@ impl Cache {
     pub fn piece(&self, from: LogIndex, through: LogIndex, max_bytes: u64) -> Option<Vec<Entry>> {
         let mut bytes = 0;
         let fits = |entry: &&Entry| {
-            bytes += cost(entry);
+            bytes += entry.footprint();
             let index = entry.position.index;
             index == from || (index <= through && bytes <= max_bytes)
         };
@@ -32,13 +28,13 @@ impl Cache {
     }
 
     pub fn push(&mut self, entry: Entry) {
-        self.bytes += cost(&entry);
+        self.bytes += entry.footprint();
         self.entries.push_back(entry);
     }
 
     pub fn cut_after(&mut self, index: LogIndex) {
         while let Some(entry) = self.entries.pop_back_if(|entry| entry.position.index > index) {
-            self.bytes -= cost(&entry);
+            self.bytes -= entry.footprint();
         }
     }
 
@@ -47,7 +43,7 @@ impl Cache {
         while self.bytes > bytes
             && let Some(entry) = self.entries.pop_front_if(|entry| entry.position.index <= through)
         {
-            self.bytes -= cost(&entry);
+            self.bytes -= entry.footprint();
         }
     }
 

@@ -1,15 +1,16 @@
 //! The log as it will be once every write that was asked for is durable: its checkpoint, the term
 //! of every entry, its memberships and its newest entries.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use weir_log::{Checkpoint, Entry, EntryKind, Membership, Recovered};
-use weir_records::{LogIndex, Position, Term, encoding};
+use weir_records::{BrokerId, LogIndex, Position, Term, encoding};
 
-use crate::cache::{Cache, cost};
-use crate::space::Space;
+use super::cache::Cache;
+use super::space::Space;
 
 pub(crate) struct Store {
-    /// It has no voters while the replica has no log at all.
     pub checkpoint: Checkpoint,
     pub last: Position,
     /// Between the checkpoint and `last`.
@@ -18,10 +19,24 @@ pub(crate) struct Store {
     term_starts: Vec<Position>,
     /// The membership entries after the checkpoint.
     memberships: Vec<(LogIndex, Membership)>,
-    pub cache: Cache,
+    pub(super) cache: Cache,
     pub space: Space,
-    /// The last entry that raft-rs may put in an append right now, if any.
-    pub on_offer: Option<LogIndex>,
+    /// The last entry that the library may put in an append right now, if any.
+    pub(super) on_offer: Option<LogIndex>,
+}
+
+/// A learner's promotion that is not known to be committed.
+pub(crate) struct Promotion<'a> {
+    pub at: LogIndex,
+    pub old_voters: &'a BTreeSet<BrokerId>,
+}
+
+/// How far some consecutive entries go into a log. Both count from the first of them.
+pub(crate) struct Fit {
+    /// The log holds this many already.
+    pub held: usize,
+    /// With those that it has room for, it would hold this many.
+    pub fitting: usize,
 }
 
 impl Store {
@@ -62,6 +77,7 @@ impl Store {
         }
     }
 
+    /// False while the replica has no log at all.
     pub fn exists(&self) -> bool {
         !self.checkpoint.membership.voters.is_empty()
     }
@@ -97,9 +113,20 @@ impl Store {
         self.membership_at(self.last.index)
     }
 
+    pub fn voters(&self) -> &BTreeSet<BrokerId> {
+        &self.membership().voters
+    }
+
     /// Where the membership in force is, unless it is known to be committed.
     pub fn pending_membership(&self) -> Option<LogIndex> {
         self.memberships.last().map(|(index, _)| *index).filter(|&index| index > self.commit)
+    }
+
+    pub fn promotion_of(&self, broker: BrokerId) -> Option<Promotion<'_>> {
+        let at = self.pending_membership()?;
+        let old_voters = &self.membership_at(LogIndex(at.0 - 1)).voters;
+        let is_promoted = self.voters().contains(&broker) && !old_voters.contains(&broker);
+        is_promoted.then_some(Promotion { at, old_voters })
     }
 
     /// How far the memberships are certainly committed. A leader proposes one only when the one
@@ -109,22 +136,28 @@ impl Store {
         previous.map_or(self.commit, |(index, _)| self.commit.max(*index))
     }
 
-    /// How many of these consecutive entries the log holds already, and how many it would hold
-    /// after taking as many as leave `spare` bytes free. Only a leader's first entry may use those.
-    pub fn fit(&self, entries: &[Entry], spare: u64) -> (usize, usize) {
+    /// Whether the checkpoint is newer than ours, and agrees with what we know to be committed.
+    pub fn is_advanced_by(&self, checkpoint: &Checkpoint) -> bool {
+        let (position, committed) = (checkpoint.position, self.committed());
+        let is_beyond = position.index > committed.index && position.term >= committed.term;
+        !self.exists() || (position.index > self.base() && (is_beyond || self.holds(position)))
+    }
+
+    /// `spare` bytes are to stay free. Only a leader's first entry, which is empty, may use those.
+    pub fn fit(&self, entries: &[Entry], spare: u64) -> Fit {
         let held = entries.iter().take_while(|entry| self.holds(entry.position)).count();
-        let Some(first) = entries.get(held) else { return (held, held) };
+        let Some(first) = entries.get(held) else { return Fit { held, fitting: held } };
         let room = self.space.room_after(LogIndex(first.position.index.0 - 1));
         let mut bytes = 0;
         let fitting = entries[held..].iter().take_while(|entry| {
-            bytes += cost(entry);
+            bytes += entry.footprint();
             let left_free = if entry.data.is_empty() { 0 } else { spare };
             bytes + left_free <= room
         });
-        (held, held + fitting.count())
+        Fit { held, fitting: held + fitting.count() }
     }
 
-    pub fn push(&mut self, entry: Entry) {
+    pub(super) fn push(&mut self, entry: Entry) {
         if entry.position.term != self.last.term {
             self.term_starts.push(entry.position);
         }
@@ -132,11 +165,11 @@ impl Store {
         if let Some(membership) = membership_in(&entry) {
             self.memberships.push((self.last.index, membership));
         }
-        self.space.push(self.last.index, cost(&entry));
+        self.space.push(self.last.index, entry.footprint());
         self.cache.push(entry);
     }
 
-    pub fn cut_after(&mut self, index: LogIndex) {
+    pub(super) fn cut_after(&mut self, index: LogIndex) {
         let term = self.term_at(index).expect("a log is cut between its checkpoint and its end");
         self.last = Position { term, index };
         self.commit = self.commit.min(index);
@@ -148,7 +181,7 @@ impl Store {
     }
 
     /// Drops the entries that the checkpoint covers. The log must hold its position.
-    pub fn truncate(&mut self, checkpoint: Checkpoint) {
+    pub(super) fn truncate(&mut self, checkpoint: Checkpoint) {
         let index = checkpoint.position.index;
         self.checkpoint = checkpoint;
         self.commit = self.commit.max(index);
@@ -158,14 +191,14 @@ impl Store {
         self.space.drop_through(index);
     }
 
-    pub fn reset(&mut self, checkpoint: Checkpoint) {
+    pub(super) fn reset(&mut self, checkpoint: Checkpoint) {
         self.cut_after(self.base());
         self.last = checkpoint.position;
         self.truncate(checkpoint);
     }
 }
 
-pub(crate) fn membership_in(entry: &Entry) -> Option<Membership> {
+pub(super) fn membership_in(entry: &Entry) -> Option<Membership> {
     match entry.kind {
         EntryKind::Membership => encoding::decode(&entry.data).ok(),
         EntryKind::Command => None,

@@ -1,0 +1,93 @@
+//! What a replica does with a leader's messages. Each function returns whether the sender is its
+//! leader, which it is unless its term is over.
+//!
+//! Invariant: it takes no entry beyond its quota (I11) or its disk's backlog (I5). The leader sends
+//! those again.
+
+use weir_log::{Checkpoint, Entry, Standing};
+use weir_records::{BrokerId, LogIndex, Position, Term};
+
+use crate::config::FOLLOWER_BACKLOG_BYTES;
+use crate::local::{Fit, Input, Local};
+use crate::message::{Alive, Append, Body, Heartbeat, Report};
+
+pub(crate) fn on_heartbeat(local: &mut Local, from: BrokerId, heartbeat: Heartbeat) -> bool {
+    let Heartbeat { term, commit, round, .. } = heartbeat;
+    // The fence makes the leader forget what an earlier life held. The library would panic if it
+    // had not.
+    let commit = if commit <= local.store().last.index { commit } else { LogIndex(0) };
+    local.step(from, term, Input::Heartbeat { commit });
+    if !follows(local, from, term) {
+        return false;
+    }
+    local.send(from, Body::Alive(Alive { term, round, report: report(local) }));
+    true
+}
+
+pub(crate) fn on_append(local: &mut Local, from: BrokerId, append: Append) -> bool {
+    let Append { term, base, commit, mut piece, .. } = append;
+    if is_impossible(local, term, piece.after) {
+        return false;
+    }
+    if term >= local.term() && local.store().holds(piece.after) && !piece.entries.is_empty() {
+        drop_what_does_not_fit(local, &mut piece.entries, base);
+    }
+    local.step(from, term, Input::Append { commit, piece });
+    follows(local, from, term)
+}
+
+/// Not left to the library, which refuses a checkpoint from before its receiver was a member, and
+/// frees no room with one that the log has already passed. It is told only who leads.
+pub(crate) fn on_install(
+    local: &mut Local,
+    from: BrokerId,
+    term: Term,
+    checkpoint: Checkpoint,
+) -> bool {
+    local.step(from, term, Input::Heartbeat { commit: LogIndex(0) });
+    if !follows(local, from, term) {
+        return false;
+    }
+    if local.store().is_advanced_by(&checkpoint) {
+        local.take_checkpoint(checkpoint);
+    }
+    local.send(from, Body::Appended { term, through: local.store().commit });
+    true
+}
+
+fn follows(local: &Local, leader: BrokerId, term: Term) -> bool {
+    local.library.leader() == Some(leader) && local.term() == term
+}
+
+fn report(local: &Local) -> Report {
+    Report {
+        quota: local.config.quota,
+        room: local.store().space.room_for_proposals(),
+        full_since: local.is_full.then(|| local.store().base()),
+        may_vote: local.standing == Standing::Current,
+        disk_lag: local.writes.lag(local.now),
+        is_leaving: local.orders.is_leaving,
+        is_applying_from_disk: local.is_applying_from_disk(),
+    }
+}
+
+/// No leader sends such an append, and the library would panic on it.
+fn is_impossible(local: &Local, term: Term, after: Position) -> bool {
+    let committed = local.store().committed();
+    let denies_a_commit =
+        term >= local.term() && after.index >= committed.index && after.term < committed.term;
+    let follows_no_term = after.index > local.store().last.index && after.term == Term(0);
+    denies_a_commit || follows_no_term
+}
+
+fn drop_what_does_not_fit(local: &mut Local, entries: &mut Vec<Entry>, leaders_base: LogIndex) {
+    let store = local.store();
+    // A follower may have to lead, so it keeps room for that. And it does not fill up on entries
+    // that its leader has already dropped: the leader's checkpoint will free it.
+    let lags_in_truncating = store.base() < leaders_base;
+    let spare = if lags_in_truncating { local.config.quota / 8 } else { store.space.reserve() / 2 };
+    let Fit { held, fitting } = store.fit(entries, spare);
+    local.is_full = fitting < entries.len();
+    let is_swamped = local.writes.backlog() >= FOLLOWER_BACKLOG_BYTES;
+    entries.truncate(if is_swamped { held } else { fitting });
+}

@@ -1,0 +1,208 @@
+//! Leading: taking proposals, and all that a leader does by itself. It is made afresh each term.
+
+mod follower;
+mod followers;
+mod hand_over;
+mod membership;
+mod petitions;
+mod replication;
+mod window;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_log::{EntryKind, footprint};
+use weir_records::{BrokerId, LogIndex, Moment, Position, encoding};
+
+use self::followers::{Followers, is_quorum};
+use self::hand_over::HandOver;
+use self::membership::Step;
+use self::petitions::Petitions;
+use self::replication::Replication;
+use crate::config::LEADER_BACKLOG_BYTES;
+use crate::local::Local;
+
+/// The entry was not taken, and never will be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this replica does not lead its log, or cannot take an entry just now")]
+pub struct NotLeader;
+
+pub(crate) struct Leader {
+    pub replication: Replication,
+    since: Moment,
+    heartbeat_at: Moment,
+    commit_notice: CommitNotice,
+    hand_over: Option<HandOver>,
+    petitions: Petitions,
+}
+
+impl Leader {
+    /// The library has just won, and the term's first entry has been appended.
+    pub fn new(local: &mut Local) -> Self {
+        let (now, first) = (local.now, local.store().last.index);
+        local.confirmation.begin_term(first);
+        local.is_full = false;
+        Self {
+            replication: Replication::new(local),
+            since: now,
+            heartbeat_at: now,
+            commit_notice: CommitNotice { last: first, grew_at: Moment::START, due: now },
+            hand_over: None,
+            petitions: Petitions::default(),
+        }
+    }
+
+    pub fn takes_proposals(&self, local: &Local) -> bool {
+        self.hand_over.is_none() && local.writes.backlog() <= LEADER_BACKLOG_BYTES
+    }
+
+    pub fn propose(
+        &mut self,
+        local: &mut Local,
+        kind: EntryKind,
+        data: Bytes,
+    ) -> Result<Position, NotLeader> {
+        let bytes = footprint(data.len());
+        if !self.takes_proposals(local) || bytes > local.store().space.room_for_proposals() {
+            return Err(NotLeader);
+        }
+        let position = local.originate(kind, data);
+        self.replication.on_proposal(local, kind, bytes);
+        local.confirmation.ride_on(position.index);
+        Ok(position)
+    }
+
+    /// Returns whether there is such an heir. A hand-over that is under way goes on unchanged.
+    pub fn hand_over(&mut self, local: &Local, to: Option<BrokerId>) -> bool {
+        let Some(hand_over) = HandOver::to(local, self.followers(), to) else { return false };
+        self.hand_over.get_or_insert(hand_over);
+        true
+    }
+
+    /// If the peer is no voter, it will be told so.
+    pub fn on_petition(&mut self, local: &mut Local, peer: BrokerId) {
+        self.petitions.file(local, peer);
+    }
+
+    pub fn on_new_life(&mut self, local: &mut Local, peer: BrokerId) {
+        self.petitions.withdraw(peer);
+        self.replication.on_new_life(local, peer);
+    }
+
+    /// Looked at once in each heartbeat, and not before the voters have had the time to answer.
+    pub fn has_lost_quorum(&self, local: &Local, patient_until: Moment) -> bool {
+        let grace = (self.since + local.config.timing.election_max).max(patient_until);
+        local.now >= self.heartbeat_at.max(grace)
+            && !is_quorum(local, self.followers().live_voters(local).count())
+    }
+
+    /// Returns when to look again.
+    pub fn run(&mut self, local: &mut Local) -> Moment {
+        if local.now >= self.heartbeat_at {
+            self.heartbeat_at = local.now + local.config.timing.heartbeat;
+            self.replication.send_heartbeats(local);
+            let stalled = hand_over::heir_if_stalled(local, self.followers());
+            if let Some(heir) = stalled.or_else(|| hand_over::heir_if_full(local, self.followers()))
+            {
+                self.hand_over(local, Some(heir));
+            }
+        }
+        self.step_toward_wanted(local);
+        self.replication.replicate(local);
+        local.apply_committed();
+        self.run_confirmation(local);
+        if self.replication.is_settled(local) {
+            self.petitions.rule(local);
+        }
+        self.hand_over.take_if(|hand_over| !hand_over.run(local, self.replication.followers()));
+        self.heartbeat_at.min(self.tell_commit(local))
+    }
+
+    fn step_toward_wanted(&mut self, local: &mut Local) {
+        match membership::next_step(local, &self.replication) {
+            Some(Step::HandOver) => {
+                self.hand_over(local, None);
+            }
+            Some(Step::Propose { next, promoted }) if self.takes_proposals(local) => {
+                // The library would commit at once whatever the leader shares with the new voter.
+                if let Some(promoted) = promoted {
+                    self.replication.start_over_with(local, promoted);
+                }
+                // If this is refused, a later poll tries again.
+                let _ = self.propose(local, EntryKind::Membership, encoding::encode(&next));
+            }
+            _ => {}
+        }
+    }
+
+    fn run_confirmation(&mut self, local: &mut Local) {
+        let applied = local.applied();
+        local.confirmation.end_entry_rounds(applied);
+        self.end_heartbeat_round(local);
+        if local.confirmation.start_heartbeat_round(applied) {
+            let voters: Vec<_> = self.followers().voters(local).map(|(voter, _)| voter).collect();
+            for voter in voters {
+                self.replication.send_heartbeat(local, voter);
+            }
+            // A sole voter waits for nobody.
+            self.end_heartbeat_round(local);
+        }
+    }
+
+    fn end_heartbeat_round(&self, local: &mut Local) {
+        if let Some(round) = local.confirmation.heartbeat_round() {
+            let has_quorum = self.followers().have_answered(local, round);
+            local.confirmation.end_heartbeat_round(has_quorum);
+        }
+    }
+
+    /// Returns when to look again.
+    fn tell_commit(&mut self, local: &mut Local) -> Moment {
+        let (last, lull) = (local.store().last.index, local.config.timing.round_trip());
+        let due = self.commit_notice.due(local.now, last, lull);
+        if local.now < due {
+            return due;
+        }
+        self.replication.tell_commit(local);
+        Moment::NEVER
+    }
+
+    fn followers(&self) -> &Followers {
+        self.replication.followers()
+    }
+
+    pub fn in_sync(&self, local: &Local, now: Moment) -> Vec<BrokerId> {
+        self.followers().in_sync(local, now)
+    }
+
+    pub fn is_fit_to_lead(&self, local: &Local, voter: BrokerId, now: Moment) -> bool {
+        hand_over::is_fit(local, self.followers(), voter, now)
+    }
+
+    pub fn smallest_quota(&self, local: &Local) -> u64 {
+        self.followers().smallest_quota(local)
+    }
+
+    pub fn replicated_everywhere(&self, local: &Local) -> Option<LogIndex> {
+        self.followers().replicated_everywhere(local)
+    }
+}
+
+/// When followers are told of a commit. On a busy log the next append does it at no cost, so it is
+/// put off for a lull. On a quiet one, a heartbeat does it at once.
+struct CommitNotice {
+    /// The end of the log as of the last poll, and when it last grew.
+    last: LogIndex,
+    grew_at: Moment,
+    due: Moment,
+}
+
+impl CommitNotice {
+    fn due(&mut self, now: Moment, last: LogIndex, lull: Duration) -> Moment {
+        if last != self.last {
+            let is_busy = now - self.grew_at < lull;
+            *self = Self { last, grew_at: now, due: if is_busy { now + lull } else { now } };
+        }
+        self.due
+    }
+}

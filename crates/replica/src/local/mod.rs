@@ -1,0 +1,393 @@
+//! What a replica has whatever its role: its log, its disk, the library, and the way to its peers.
+//! It knows nothing of roles, and every effect is made here.
+//!
+//! Invariant: the store, the library and the writes that were asked for tell of the same log. A
+//! role can look at each, but changes them only through `Local`, which changes all three.
+
+mod cache;
+mod confirmation;
+mod hint;
+mod library;
+mod lives;
+mod reads;
+mod space;
+mod store;
+mod translation;
+mod writes;
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Standing, Vote};
+use weir_records::{BrokerId, Life, LogIndex, Moment, Position, Term};
+
+pub use self::confirmation::Round;
+pub(crate) use self::lives::Heard;
+pub(crate) use self::reads::Reader;
+pub(crate) use self::store::{Fit, Promotion, Store};
+pub(crate) use self::translation::{Input, Shipment};
+
+use self::confirmation::Confirmation;
+use self::hint::Hint;
+use self::library::Library;
+use self::lives::Lives;
+use self::reads::Reads;
+use self::translation::Output;
+use self::writes::Writes;
+use crate::config::Orders;
+use crate::dice::scramble;
+use crate::message::{Body, Message};
+use crate::{Effect, ReadId, ReplicaConfig, WriteId};
+
+pub(crate) struct Local {
+    pub config: ReplicaConfig,
+    pub orders: Orders,
+    pub now: Moment,
+    pub library: Library,
+    pub writes: Writes,
+    pub confirmation: Confirmation,
+    pub standing: Standing,
+    /// How far the log was committed when this replica was last dismissed from it.
+    pub dismissed_at: Position,
+    /// The quota kept out some of the last entries that a peer sent.
+    pub is_full: bool,
+
+    lives: Lives,
+    reads: Reads,
+    hint: Hint,
+    applied: LogIndex,
+    applied_membership: Membership,
+    shipments: VecDeque<(BrokerId, Shipment)>,
+    effects: Vec<Effect>,
+}
+
+impl Local {
+    pub fn new(config: ReplicaConfig, store: Store, vote: Vote, now: Moment) -> Self {
+        let (last, commit) = (store.last.index, store.commit);
+        let mut library = Library::new(config.me, store, vote);
+        library.realign(last);
+        Self {
+            config,
+            orders: Orders::default(),
+            now,
+            library,
+            writes: Writes::new(last),
+            confirmation: Confirmation::default(),
+            standing: Standing::Current,
+            dismissed_at: Position::default(),
+            is_full: false,
+            lives: Lives::new(config.life, config.timing.round_trip()),
+            reads: Reads::default(),
+            hint: Hint::new(commit),
+            applied: LogIndex(0),
+            applied_membership: Membership::default(),
+            shipments: VecDeque::new(),
+            effects: Vec::new(),
+        }
+    }
+
+    pub fn store(&self) -> &Store {
+        self.library.store()
+    }
+
+    pub fn term(&self) -> Term {
+        self.library.vote().term
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.store().voters().contains(&self.config.me)
+    }
+
+    pub fn confirm(&mut self) -> Round {
+        self.confirmation.ask(self.store().last.index)
+    }
+
+    pub fn set_quota(&mut self, bytes: u64) {
+        self.config.quota = bytes;
+        self.library.store_mut().space.set_quota(bytes);
+    }
+
+    pub fn take_effects(&mut self, out: &mut Vec<Effect>) {
+        out.append(&mut self.effects);
+    }
+}
+
+/// The peers.
+impl Local {
+    pub fn admit(&mut self, from: BrokerId, message: Message) -> Option<Heard> {
+        self.lives.admit(self.now, from, message, &mut self.effects)
+    }
+
+    /// It leaves once the writes that it speaks for are durable. A stranger is greeted instead.
+    pub fn send(&mut self, to: BrokerId, body: Body) {
+        let Some(life) = self.lives.of(to) else { return self.greet_if_stranger(to) };
+        self.writes.send_or_hold(to, self.lives.message(Some(life), body), &mut self.effects);
+    }
+
+    pub fn greet_if_stranger(&mut self, peer: BrokerId) {
+        if self.lives.of(peer).is_none() {
+            self.lives.greet(self.now, peer, &mut self.effects);
+        }
+    }
+
+    pub fn challenge(&mut self, peer: BrokerId) {
+        self.lives.challenge(self.now, peer, &mut self.effects);
+    }
+
+    /// As if it had restarted: no peer will count what it has said so far.
+    pub fn begin_new_life(&mut self) {
+        let life = Life(scramble(self.lives.own().0));
+        self.lives = Lives::new(life, self.config.timing.round_trip());
+        self.writes.drop_held();
+        self.reads.abandon();
+    }
+}
+
+/// The library's decisions.
+impl Local {
+    /// Tells the library, and does what it decides: first the vote, then entries, then messages.
+    pub fn step(&mut self, from: BrokerId, term: Term, input: Input) {
+        let vote_before = self.library.vote();
+        let entries = self.library.step(from, term, input);
+        if self.library.vote() != vote_before {
+            self.write(Change::Vote(self.library.vote()));
+        }
+        self.append(entries);
+        self.obey_library(Vec::new());
+    }
+
+    /// Has the leader add one entry to its log.
+    pub fn originate(&mut self, kind: EntryKind, data: Bytes) -> Position {
+        let position = self.library.originate();
+        self.append(vec![Entry { position, kind, data }]);
+        self.obey_library(Vec::new());
+        position
+    }
+
+    /// Has the leader ship the peer what comes next: `entries`, its checkpoint, or a bare probe.
+    pub fn offer(&mut self, peer: BrokerId, entries: Vec<Entry>) {
+        self.library.offer(peer, entries.last().map(|entry| entry.position.index));
+        self.obey_library(entries);
+    }
+
+    /// On a leader, each of the above and `written` may leave some of these for it to send.
+    pub fn next_shipment(&mut self) -> Option<(BrokerId, Shipment)> {
+        self.shipments.pop_front()
+    }
+
+    fn obey_library(&mut self, mut offered: Vec<Entry>) {
+        self.library.store_mut().commit = self.library.committed();
+        for message in self.library.take_messages() {
+            let Some(to) = translation::broker_of(message.to) else { continue };
+            match Output::of(&message, self.store(), &mut offered) {
+                Some(Output::Message(body)) => self.send(to, body),
+                Some(Output::Shipment(shipment)) => self.shipments.push_back((to, shipment)),
+                None => {}
+            }
+        }
+    }
+}
+
+/// Changes to the log.
+impl Local {
+    /// Goes on from this vote, as a follower of nobody.
+    pub fn resume_in(&mut self, vote: Vote) {
+        self.library.resume_in(vote);
+        self.write(Change::Vote(vote));
+    }
+
+    /// The log holds all that this replica ever acknowledged, so it may vote.
+    pub fn prove(&mut self) {
+        self.standing = Standing::Current;
+        self.write(Change::Prove);
+    }
+
+    /// Moves the start of the log up to the checkpoint, keeping whatever entries follow from it.
+    pub fn take_checkpoint(&mut self, checkpoint: Checkpoint) {
+        let (position, is_first) = (checkpoint.position, !self.store().exists());
+        if !is_first && self.store().holds(position) {
+            self.library.store_mut().truncate(checkpoint.clone());
+            self.write(Change::Truncate(checkpoint));
+        } else {
+            self.library.store_mut().reset(checkpoint.clone());
+            self.disown_after(LogIndex(0));
+            self.write(Change::Reset(checkpoint));
+        }
+        self.hint.cover(position.index);
+        self.is_full = false;
+        self.library.realign(self.writes.persisted());
+        if is_first || self.applied < position.index {
+            self.restore();
+        }
+    }
+
+    /// Appends entries of which the library knows nothing. They are committed as far as `commit`.
+    pub fn append_copied(&mut self, entries: Vec<Entry>, commit: LogIndex) {
+        self.append(entries);
+        let store = self.library.store_mut();
+        store.commit = store.commit.max(commit);
+        self.library.realign(self.writes.persisted());
+    }
+
+    /// Forgets every entry after the checkpoint. The disk keeps them until `erase_disowned`.
+    pub fn disown_entries(&mut self) {
+        self.cut_after(self.store().base());
+        self.library.realign(self.writes.persisted());
+        self.write(Change::Doubt);
+    }
+
+    pub fn erase_disowned(&mut self) {
+        self.write(Change::Reset(self.store().checkpoint.clone()));
+    }
+
+    /// Writes the commit hint of a log that has gone quiet. Returns when to look again.
+    pub fn hint_if_idle(&mut self) -> Moment {
+        let due = self.hint.due_alone(&self.config.timing, self.store().commit);
+        if self.now < due {
+            return due;
+        }
+        self.write_hint();
+        Moment::NEVER
+    }
+
+    /// If the vote was among these writes, returns how long it took.
+    pub fn written(&mut self, now: Moment, through: WriteId) -> Option<Duration> {
+        let vote_took = self.writes.finish(now, through);
+        self.writes.send_held(&mut self.effects);
+        let index = self.writes.persisted();
+        if let Some(term) = self.store().term_at(index) {
+            self.library.note_persisted(Position { term, index });
+            self.obey_library(Vec::new());
+        }
+        vote_took
+    }
+
+    /// Adds consecutive entries, replacing whatever the log held from the first one's index on.
+    fn append(&mut self, entries: Vec<Entry>) {
+        let Some(first) = entries.first() else { return };
+        let kept = LogIndex(first.position.index.0 - 1);
+        let replaces = kept < self.store().last.index;
+        if replaces {
+            self.cut_after(kept);
+        }
+        entries.iter().for_each(|entry| self.library.store_mut().push(entry.clone()));
+        let changes_members = entries.iter().any(|entry| entry.kind == EntryKind::Membership);
+        self.write(Change::Append(entries));
+        if replaces || changes_members {
+            self.library.enforce_membership();
+        }
+        if self.now >= self.hint.due_with_append(&self.config.timing) {
+            self.write_hint();
+        }
+    }
+
+    fn cut_after(&mut self, index: LogIndex) {
+        self.library.store_mut().cut_after(index);
+        self.disown_after(index);
+    }
+
+    fn disown_after(&mut self, index: LogIndex) {
+        self.writes.disown_after(index);
+        self.hint.disown_after(index);
+    }
+
+    fn write_hint(&mut self) {
+        let commit = self.store().commit;
+        if self.hint.renew(self.now, commit) {
+            self.write(Change::Commit(commit));
+        }
+    }
+
+    fn write(&mut self, change: Change) {
+        let id = self.writes.start(self.now, &change, self.store().last.index);
+        self.effects.push(Effect::Write(id, change));
+    }
+}
+
+/// Entries on their way out: to a peer, or to the state machine.
+impl Local {
+    /// The next piece of the log if it is in memory. Otherwise `Replica::read_done` will bring it.
+    pub fn load(
+        &mut self,
+        reader: Reader,
+        wanted: RangeInclusive<LogIndex>,
+        max_bytes: u64,
+    ) -> Option<Vec<Entry>> {
+        let (from, through) = wanted.into_inner();
+        let max_bytes = max_bytes.min(self.config.piece_bytes());
+        if let Some(entries) = self.store().cache.piece(from, through, max_bytes) {
+            return Some(entries);
+        }
+        let through = through.min(self.writes.persisted());
+        if from <= through
+            && let Some(id) = self.reads.start(self.now, reader)
+        {
+            self.effects.push(Effect::Read { id, from, through, max_bytes: max_bytes as usize });
+        }
+        None
+    }
+
+    /// Whom the read was for, unless it was abandoned.
+    pub fn finish_read(&mut self, id: ReadId) -> Option<Reader> {
+        self.reads.finish(id)
+    }
+
+    /// After a read that found nothing, so that a disk at odds with us is not asked in a spin.
+    pub fn pause_reads(&mut self, now: Moment) {
+        self.reads.pause_until(now + self.config.timing.round_trip());
+    }
+
+    /// Forgets entries that the disk holds, first those that nobody is waiting for.
+    pub fn shrink_cache(&mut self, replicated: LogIndex) {
+        let persisted = self.writes.persisted();
+        let cache = &mut self.library.store_mut().cache;
+        cache.shrink(self.config.idle_cache_bytes(), replicated.min(self.applied).min(persisted));
+        cache.shrink(self.config.cache_bytes(), persisted);
+    }
+
+    pub fn applied(&self) -> LogIndex {
+        self.applied
+    }
+
+    pub fn applied_membership(&self) -> &Membership {
+        &self.applied_membership
+    }
+
+    /// As after a restart. If it were elected now, it could serve nobody until it had finished.
+    pub fn is_applying_from_disk(&self) -> bool {
+        self.applied < self.store().commit && self.store().cache.get(self.applied.next()).is_none()
+    }
+
+    /// Starts the state machine again from the checkpoint.
+    pub fn restore(&mut self) {
+        let checkpoint = self.store().checkpoint.clone();
+        self.applied = checkpoint.position.index;
+        self.applied_membership = checkpoint.membership.clone();
+        self.effects.push(Effect::Restore(checkpoint));
+    }
+
+    /// A committed entry is durable on a majority, so this does not wait for the local disk.
+    pub fn apply_committed(&mut self) {
+        while self.applied < self.store().commit {
+            let next = self.applied.next();
+            let Some(entry) = self.store().cache.get(next).cloned() else {
+                self.load(Reader::StateMachine, next..=self.store().commit, u64::MAX);
+                return;
+            };
+            self.apply_if_next(entry);
+        }
+    }
+
+    pub fn apply_if_next(&mut self, entry: Entry) {
+        let index = entry.position.index;
+        if index == self.applied.next() && index <= self.store().commit {
+            self.applied = index;
+            if let Some(membership) = store::membership_in(&entry) {
+                self.applied_membership = membership;
+            }
+            self.effects.push(Effect::Apply(entry));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! What the node wants of a replica.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use weir_log::{Checkpoint, EntryKind, Membership};
+use weir_records::{BrokerId, Position};
+
+use super::{Replica, Role};
+use crate::{NotLeader, Round};
+
+impl Replica {
+    /// Adds one entry. Its fate is known from the position that is later applied at its index.
+    ///
+    /// Also refused during a hand-over, and rather than exceed the quota or swamp the disk.
+    pub fn propose(&mut self, data: Bytes) -> Result<Position, NotLeader> {
+        let Role::Leader(leader) = &mut self.role else { return Err(NotLeader) };
+        let position = leader.propose(&mut self.local, EntryKind::Command, data)?;
+        self.is_stirred = true;
+        Ok(position)
+    }
+
+    /// Once `confirmed()` reaches the round returned, a quorum has confirmed this leader after this
+    /// call, and every entry that it held at the call has been applied, one of its own term too.
+    pub fn confirm(&mut self) -> Round {
+        self.is_stirred = true;
+        self.local.confirm()
+    }
+
+    /// Replaces the log up to `through`, which has been applied, with the state as of then.
+    pub fn truncate(&mut self, through: Position, state: Bytes) {
+        let store = self.local.store();
+        if through.index > store.base() && through.index <= store.commit && store.holds(through) {
+            let membership = store.membership_at(through.index).clone();
+            self.local.take_checkpoint(Checkpoint { position: through, membership, state });
+            self.is_stirred = true;
+        }
+    }
+
+    /// Stands at once and keeps trying for a while: for the preferred leader of a new log.
+    pub fn campaign(&mut self) {
+        if self.leader().is_none() {
+            self.election.timer.hasten(self.local.now);
+            self.is_stirred = true;
+        }
+    }
+
+    /// Takes no more proposals, and has the voter stand as soon as it holds every entry. `None`
+    /// picks the best one. Nothing happens if the voter is not live or is leaving, nor during
+    /// another hand-over.
+    pub fn hand_over(&mut self, to: Option<BrokerId>) {
+        if let Role::Leader(leader) = &mut self.role {
+            self.is_stirred |= leader.hand_over(&self.local, to);
+        }
+    }
+
+    /// Its broker is shutting down: it goes on voting, but no longer stands.
+    pub fn leave(&mut self) {
+        self.local.orders.is_leaving = true;
+    }
+
+    /// The operator says that this mute replica's disk is current. It starts without the answers
+    /// that are missing, but still takes a better log from a voter that does answer.
+    pub fn vouch(&mut self) {
+        if let Role::Mute(rejoin) = &mut self.role
+            && self.local.store().exists()
+        {
+            rejoin.vouch();
+            self.is_stirred = true;
+        }
+    }
+
+    /// Whenever this replica leads, it steps toward `wanted`: it adds learners, promotes them as
+    /// they catch up, and only then removes voters. If it is to go itself, it hands over.
+    pub fn set_wanted(&mut self, wanted: Membership) {
+        self.is_stirred |= wanted != self.local.orders.wanted;
+        self.local.orders.wanted = wanted;
+    }
+
+    /// Whom to ask besides the voters in its own log, which may be missing or out of date.
+    pub fn set_contacts(&mut self, contacts: BTreeSet<BrokerId>) {
+        self.is_stirred |= contacts != self.local.orders.contacts;
+        self.local.orders.contacts = contacts;
+    }
+
+    /// The log is meant to grow to this many more brokers. So a disk that says that this replica
+    /// is the only voter is not believed until as many have been asked, and know no better.
+    pub fn expect_peers(&mut self, peers: usize) {
+        self.local.orders.expected_peers = peers;
+        self.is_stirred = true;
+    }
+
+    /// A lower quota shows in `fullness` at once, and is enforced once the log is well under it.
+    pub fn set_quota(&mut self, bytes: u64) {
+        self.local.set_quota(bytes);
+    }
+}

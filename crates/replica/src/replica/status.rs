@@ -1,0 +1,122 @@
+//! What the node can ask a replica. None of it changes anything.
+
+use weir_log::Membership;
+use weir_records::{BrokerId, LogIndex, Moment, Position, Term};
+
+use super::{Replica, Role};
+use crate::{Round, Trouble};
+
+impl Replica {
+    pub fn term(&self) -> Term {
+        self.local.term()
+    }
+
+    pub fn leader(&self) -> Option<BrokerId> {
+        self.local.library.leader()
+    }
+
+    pub fn leading(&self) -> Option<Term> {
+        self.as_leader().map(|_| self.term())
+    }
+
+    /// It leads, is not handing over, and its disk is not swamped.
+    pub fn takes_proposals(&self) -> bool {
+        self.as_leader().is_some_and(|leader| leader.takes_proposals(&self.local))
+    }
+
+    pub fn confirmed(&self) -> Round {
+        self.local.confirmation.confirmed()
+    }
+
+    /// On a leader, the voters that are keeping up and not shutting down, and itself.
+    pub fn in_sync(&self, now: Moment) -> Vec<BrokerId> {
+        self.as_leader().map_or(Vec::new(), |leader| leader.in_sync(&self.local, now))
+    }
+
+    /// On a leader, whether a hand-over to this voter would be brief, and last.
+    pub fn is_fit_to_lead(&self, voter: BrokerId, now: Moment) -> bool {
+        self.as_leader().is_some_and(|leader| leader.is_fit_to_lead(&self.local, voter, now))
+    }
+
+    pub fn applied(&self) -> LogIndex {
+        self.local.applied()
+    }
+
+    /// The membership as of the last entry applied.
+    pub fn membership(&self) -> &Membership {
+        self.local.applied_membership()
+    }
+
+    /// In this life it has applied all that some leader had committed (P9), or its disk was
+    /// current and it has applied as far as that knew to be committed.
+    pub fn caught_up(&self) -> bool {
+        self.goal.is_some_and(|goal| self.applied() >= goal)
+    }
+
+    pub fn is_mute(&self) -> bool {
+        matches!(self.role, Role::Mute(_))
+    }
+
+    /// The voters without whose answers this replica cannot rejoin, or whose votes a log that has
+    /// long had no leader may need.
+    pub fn awaited(&self) -> Vec<BrokerId> {
+        match &self.role {
+            Role::Mute(rejoin) => rejoin.awaited(),
+            _ if self.is_leaderless() => self.voters(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// A confirmed leader has said that this replica is not a member: not any more, or not yet.
+    ///
+    /// If the log has grown beyond what that leader had committed, the word is old: the replica may
+    /// have been taken back since, and a tombstone would not cover what it holds.
+    pub fn is_dismissed(&self) -> bool {
+        self.is_ruled_out && self.local.store().last <= self.dismissed_at()
+    }
+
+    /// How far the log was committed at its last dismissal. Whoever drops the log must keep this.
+    pub fn dismissed_at(&self) -> Position {
+        self.local.dismissed_at
+    }
+
+    /// Its own quota, or on a leader the smallest among the voters.
+    pub fn smallest_quota(&self) -> u64 {
+        let local = &self.local;
+        self.as_leader().map_or(local.config.quota, |leader| leader.smallest_quota(local))
+    }
+
+    /// The share of `smallest_quota` that is in use.
+    pub fn fullness(&self) -> f64 {
+        self.local.store().space.used() as f64 / self.smallest_quota().max(1) as f64
+    }
+
+    /// False while a higher quota than the one that was last set is still in force.
+    pub fn is_within_quota(&self) -> bool {
+        self.local.store().space.limit() <= self.local.config.quota
+    }
+
+    pub fn trouble(&self) -> Option<Trouble> {
+        let local = &self.local;
+        let delay = local.writes.delay(local.now);
+        if delay >= local.config.timing.stall {
+            Some(Trouble::DiskStalled { millis: delay.as_millis() as u64 })
+        } else if local.is_full {
+            Some(Trouble::Full)
+        } else if let Role::Mute(rejoin) = &self.role {
+            Some(rejoin.trouble(local))
+        } else if self.is_leaderless() && !self.is_ruled_out {
+            Some(Trouble::NoLeader(self.voters()))
+        } else {
+            None
+        }
+    }
+
+    fn is_leaderless(&self) -> bool {
+        self.leader().is_none() && self.election.timer.has_long_heard_no_leader(self.local.now)
+    }
+
+    fn voters(&self) -> Vec<BrokerId> {
+        self.local.store().voters().iter().copied().collect()
+    }
+}
