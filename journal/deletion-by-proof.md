@@ -11,7 +11,7 @@ bring back a topic without its records.
 3. Take a copy of the catalog, which is cheap, and wait until the archive has caught up with it. The copy
    then *is* an archived catalog. Eight lines (`Keeper::archived_catalog`), and snapshots use it too.
 
-There is no queue of objects to delete. The keeper deletes and then proposes `Release`; until that is
+There is no queue of objects to delete. The keeper deletes and then proposes `Swept`; until that is
 applied the index still names the objects, so a successor finds the same proof and repeats the work.
 
 A proof from any prefix of the archive stays true, so a stale keeper or an old generation could delete

@@ -87,7 +87,7 @@ impl Catalog {
                 let removed = Arc::make_mut(&mut self.access).apply(change)?;
                 Ok(Accepted::Changed(Outcome::AccessChanged(removed), Reveals::Nothing))
             }
-            Command::Release(release) => Ok(self.record_release(&release)),
+            Command::Swept(swept) => Ok(self.record_sweep(&swept)),
             Command::ChooseVoters(voters) => self.choose_voters(voters),
             Command::Drain(broker) => self.drain(broker),
             Command::Undrain(broker) => self.undrain(broker),

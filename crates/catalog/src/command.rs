@@ -8,7 +8,7 @@ use weir_access::{Acl, BadChange};
 use weir_records::{
     BrokerId, CatalogVersion, Generation, Incarnation, Offset, PartitionId, ShardId, TopicId,
 };
-use weir_tier::{Fold, HistoryRejection, Release, Seal};
+use weir_tier::{Fold, HistoryRejection, Seal, Swept};
 
 use crate::backlog::Urgency;
 use crate::topics::{MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
@@ -85,7 +85,7 @@ pub enum Command {
     /// The keeper's.
     Fold(Fold),
     /// The keeper's: these objects are deleted.
-    Release(Release),
+    Swept(Swept),
     /// The planner's: who should vote in the catalog's own log.
     ChooseVoters(BTreeSet<BrokerId>),
     /// Has the planner take everything off a broker, and then retire it.

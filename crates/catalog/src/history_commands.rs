@@ -1,5 +1,5 @@
 //! The commands that change the history: a seal adds to it, a fold moves its oldest roots into the
-//! bucket, and a release forgets what has been deleted.
+//! bucket, and a sweep takes out what has been deleted.
 //!
 //! The history itself checks that nothing is skipped or repeated. What is checked here is that new
 //! objects are of the present generation, and a seal's of its shard's present incarnation.
@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use weir_records::Generation;
-use weir_tier::{Fold, Release, Seal};
+use weir_tier::{Fold, Seal, Swept};
 
 use crate::apply::Accepted;
 use crate::backlog::Reveals;
@@ -32,8 +32,8 @@ impl Catalog {
         Ok(Accepted::DONE)
     }
 
-    pub(crate) fn record_release(&mut self, release: &Release) -> Accepted {
-        Arc::make_mut(&mut self.history).release(release);
+    pub(crate) fn record_sweep(&mut self, swept: &Swept) -> Accepted {
+        Arc::make_mut(&mut self.history).forget(swept);
         Accepted::DONE
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
-use weir_tier::{BucketError, Extent, ObjectKey, ReadFailure};
+use weir_tier::{BucketError, Extent, ObjectKey, ReadFailure, read_once};
 
 use crate::budget::Reservation;
 use crate::cache::Outcome;
@@ -33,13 +33,11 @@ pub(crate) async fn download(
         let is_last = tries == TRIES;
         match get_hedged(shared, object, &range).await {
             Ok(block) => {
-                let spans: Vec<_> = extents
-                    .iter()
-                    .map(|extent| checked_span(extent, &block, range.start))
-                    .collect();
-                if is_last || spans.iter().all(Result::is_ok) {
+                let parts: Vec<_> =
+                    extents.iter().map(|it| it.batches_in(&block, range.start)).collect();
+                if is_last || parts.iter().all(Result::is_ok) {
                     let block = reservation.cover(block);
-                    return spans.into_iter().map(|span| Ok(block.slice(span?))).collect();
+                    return parts.into_iter().map(|part| Ok(block.slice_ref(&part?))).collect();
                 }
             }
             Err(failure) if is_last => return vec![Err(failure); extents.len()],
@@ -96,21 +94,5 @@ async fn get_hedged(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> O
 async fn get(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> Result<Bytes, ReadFailure> {
     shared.meters.gets.add(1);
     shared.meters.get_bytes.add(range.end - range.start);
-    within_timeout(object, async {
-        let got = shared.bucket.get(&object.to_string(), Some(range.clone())).await;
-        got.map_err(|error| ReadFailure::of(object, error))
-    })
-    .await
-}
-
-/// Where the extent lies in a block that was fetched from `block_start` on, if it is sound.
-fn checked_span(
-    extent: &Extent,
-    block: &[u8],
-    block_start: u64,
-) -> Result<Range<usize>, ReadFailure> {
-    let Range { start, end } = extent.range();
-    let span = (start - block_start) as usize..(end - block_start) as usize;
-    extent.check(block.get(span.clone()).unwrap_or_default())?;
-    Ok(span)
+    within_timeout(object, read_once(&*shared.bucket, object, range.clone())).await
 }

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use tokio::time::sleep;
 use weir_catalog::*;
 use weir_records::*;
-use weir_tier::{Attempt, Chunk, FinishedRun, MemoryBucket, RangeName, upload};
+use weir_tier::{Attempt, Chunk, FinishedRun, Layout, MemoryBucket, RangeName, upload};
 
 use crate::brokers::SCANS;
 
@@ -87,7 +87,8 @@ impl Chair {
                 vec![FinishedRun { partition: SCANS, retention_class: 0, chunks: vec![chunk] }];
             let (generation, incarnation) = Default::default();
             let range = RangeName { generation, shard: SHARD, incarnation, from, to: from.next() };
-            let seal = upload(bucket, range, Attempt(1), runs, "state".into()).await;
+            let seal =
+                upload(bucket, range, Attempt(1), Layout::new(runs, None), "state".into()).await;
             self.propose(Command::Seal(seal.expect("the bucket is perfect"))).await;
             sleep(Duration::from_secs(2)).await;
         }

@@ -8,7 +8,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use weir_local_s3::{ACCESS_KEY, BUCKET, Faults, Latency, LocalS3, SECRET_KEY};
 use weir_records::*;
-use weir_tier::{Attempt, BucketConfig, Chunk, FinishedRun, RangeName, S3Bucket, upload};
+use weir_tier::{Attempt, BucketConfig, Chunk, FinishedRun, Layout, RangeName, S3Bucket, upload};
 
 /// 256 MiB in 400 partitions.
 fn full_range() -> Vec<FinishedRun> {
@@ -49,7 +49,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     for attempt in (0..5).map(Attempt) {
         let runs = full_range();
         let started = Instant::now();
-        let seal = upload(&bucket, range, attempt, runs, Bytes::new()).await?;
+        let seal = upload(&bucket, range, attempt, Layout::new(runs, None), Bytes::new()).await?;
         println!("256 MiB in {} objects: {:.2?}", seal.objects().len(), started.elapsed());
     }
     Ok(())

@@ -136,17 +136,17 @@ impl Walk<'_> {
         past_holes: impl Fn(Offset) -> Offset,
     ) {
         let mut seen = self.seen.remove(&partition).unwrap_or_default();
-        seen.sort_by_key(|stretch| stretch.start);
+        seen.sort_by_key(|offsets| offsets.start);
         let mut reached = None;
-        // An empty stretch at the very end shows up a gap after the last that was read.
-        for stretch in seen.into_iter().chain(std::iter::once(live.end..live.end)) {
+        // An empty one at the very end shows up a gap after the last that was read.
+        for offsets in seen.into_iter().chain(std::iter::once(live.end..live.end)) {
             let from = past_holes(reached.unwrap_or(live.start));
-            if stretch.start > from {
-                self.audit.problems.push(Problem::Gap { partition, from, until: stretch.start });
-            } else if reached.is_some_and(|reached| stretch.start < reached) {
-                self.audit.problems.push(Problem::Overlap { partition, offset: stretch.start });
+            if offsets.start > from {
+                self.audit.problems.push(Problem::Gap { partition, from, until: offsets.start });
+            } else if reached.is_some_and(|reached| offsets.start < reached) {
+                self.audit.problems.push(Problem::Overlap { partition, offset: offsets.start });
             }
-            reached = reached.max(Some(stretch.end));
+            reached = reached.max(Some(offsets.end));
         }
     }
 }
@@ -158,12 +158,12 @@ async fn check_data(
     live: Vec<Extent>,
 ) -> (ObjectRef, Result<Vec<Extent>, Problem>) {
     let open = |contents: Vec<Extent>, bytes: &Bytes| {
-        let part = |extent: &Extent| extent.place.slice(bytes, 0);
-        contents.iter().try_for_each(|extent| extent.check(&part(extent)))?;
-        let is_wrong = |extent: &&Extent| {
-            contents.binary_search(extent).is_err() || !describes(extent, &part(extent))
-        };
-        Ok(live.iter().find(is_wrong).copied())
+        let mut parts = BTreeMap::new();
+        for extent in contents {
+            parts.insert(extent, extent.batches_in(bytes, 0)?);
+        }
+        let is_true = |extent| parts.get(extent).is_some_and(|part| describes(extent, part));
+        Ok(live.iter().find(|extent| !is_true(*extent)).copied())
     };
     let outcome = match object.read_whole(bucket, open).await {
         Ok(None) => Ok(live),

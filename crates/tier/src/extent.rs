@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_records::{BatchView, Offset, PartitionId, Timestamp};
 
+use crate::read::read_patiently;
 use crate::{Bucket, ObjectKey, Place, ReadFailure};
 
 /// Some of one partition's offsets, and where to go for them: to whole batches in a data object
@@ -30,6 +31,7 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// Where it lies in its object.
     pub fn range(&self) -> Range<u64> {
         self.place.range()
     }
@@ -39,35 +41,24 @@ impl Extent {
         self.object == next.object && self.range().end == next.range().start
     }
 
-    /// Checks that these are exactly this extent's batches.
-    pub fn check(&self, bytes: &[u8]) -> Result<(), ReadFailure> {
-        let base = BatchView::first_of(bytes).map(BatchView::base_offset);
-        if self.place.holds(bytes) && base == Some(self.base) {
-            Ok(())
+    /// This extent's batches, checked, out of the bytes that were fetched from `start` on.
+    pub fn batches_in(&self, fetched: &Bytes, start: u64) -> Result<Bytes, ReadFailure> {
+        let bytes = self.place.slice(fetched, start);
+        let base = BatchView::first_of(&bytes).map(BatchView::base_offset);
+        if self.place.holds(&bytes) && base == Some(self.base) {
+            Ok(bytes)
         } else {
             Err(ReadFailure::Corrupt(self.object))
         }
     }
 
+    /// Fetches and checks its batches, with retries. Consumers are served by `weir-cold` instead.
+    pub async fn read(&self, bucket: &dyn Bucket) -> Result<Bytes, ReadFailure> {
+        let open = |fetched: Bytes| self.batches_in(&fetched, self.range().start);
+        read_patiently(bucket, self.object, Some(self.range()), open).await
+    }
+
     pub(crate) fn is_pointer(&self) -> bool {
         self.object.kind.level() > 0
     }
-}
-
-/// Fetches and checks extents of one object with a single GET, which takes in any gaps between
-/// them. It tries once. This is the plain way to read, for tests: `weir-cold` makes its own GETs.
-pub async fn read_extents(
-    bucket: &dyn Bucket,
-    extents: &[Extent],
-) -> Result<Vec<Bytes>, ReadFailure> {
-    let hull = |a: Range<u64>, b: Range<u64>| a.start.min(b.start)..a.end.max(b.end);
-    let Some(range) = extents.iter().map(Extent::range).reduce(hull) else { return Ok(Vec::new()) };
-    let object = extents[0].object;
-    let fetched = bucket.get(&object.to_string(), Some(range.clone())).await;
-    let fetched = fetched.map_err(|error| ReadFailure::of(object, error))?;
-    let checked = |extent: &Extent| {
-        let bytes = extent.place.slice(&fetched, range.start);
-        extent.check(&bytes).map(|()| bytes)
-    };
-    extents.iter().map(checked).collect()
 }

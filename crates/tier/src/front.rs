@@ -5,10 +5,8 @@
 //!
 //! Invariant: after either step, every record that is to be kept lies at or after the start.
 
-use bytes::Bytes;
 use weir_records::{Offset, PartitionId, Timestamp, batches};
 
-use crate::object::read_patiently;
 use crate::{Bucket, Extent, History, IndexSource, ReadFailure, SizedStart};
 
 /// Records go from the front of a partition for as long as either rule lets them.
@@ -74,8 +72,7 @@ impl Front {
     /// The second step, which moves the start within its extent.
     pub async fn exact(self, bucket: &dyn Bucket) -> Result<Self, ReadFailure> {
         let Some(Edge { extent, since, surplus }) = self.edge else { return Ok(self) };
-        let check = |bytes: Bytes| extent.check(&bytes).map(|()| bytes);
-        let bytes = read_patiently(bucket, extent.object, Some(extent.range()), check).await?;
+        let bytes = extent.read(bucket).await?;
         let mut bytes_so_far = 0;
         let mut wanted = batches(&bytes).skip_while(|batch| {
             bytes_so_far += batch.bytes().len() as u64;

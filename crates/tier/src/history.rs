@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use weir_records::{LogIndex, Offset, PartitionId, ShardId};
 
 use crate::table::Table;
-use crate::{Attempt, Extent, Fold, ObjectKey, ObjectRef, RangeName, Release, Seal};
+use crate::{Attempt, Extent, Fold, ObjectKey, ObjectRef, RangeName, Seal, Swept};
 
 /// Older ones are forgotten, which leaves them to be found as orphans.
 const SUPERSEDED_CHECKPOINTS: usize = 256;
@@ -25,7 +25,7 @@ const SUPERSEDED_CHECKPOINTS: usize = 256;
 pub struct History {
     shards: BTreeMap<ShardId, Arc<ShardHistory>>,
     /// Sorted by partition, then shard. Flat, because every seal copies it.
-    stays: Arc<Vec<Stay>>,
+    holdings: Arc<Vec<Holding>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,9 +57,9 @@ impl From<ObjectKey> for RootName {
     }
 }
 
-/// What one shard holds of one partition. A partition that has moved has several.
+/// What one shard has sealed of one partition. A partition that has moved has one on each shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stay {
+pub(crate) struct Holding {
     pub partition: PartitionId,
     pub shard: ShardId,
     /// Extents that end at or before this keep no object alive, and a sweep has seen to it.
@@ -73,7 +73,7 @@ pub enum HistoryRejection {
     NotAtEnd { end: LogIndex },
     #[error("partition {partition} must continue at offset {expected}, not {found}")]
     NotDense { partition: PartitionId, expected: Offset, found: Offset },
-    #[error("the fold's inputs have been folded or released since it was made")]
+    #[error("the fold's inputs have been folded or swept since it was made")]
     InputsChanged,
     #[error("the range is empty, or names objects of another range")]
     Malformed,
@@ -92,13 +92,13 @@ impl History {
 
     /// The end of the partition's last extent, even if that has been released.
     pub fn sealed_end(&self, partition: PartitionId) -> Offset {
-        last_end(self.stays_of(partition))
+        last_end(self.holdings_of(partition))
     }
 
     /// Every partition that has sealed records, with its sealed end.
     pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, Offset)> {
-        let by_partition = self.stays.chunk_by(|a, b| a.partition == b.partition);
-        by_partition.map(|stays| (stays[0].partition, last_end(stays)))
+        let by_partition = self.holdings.chunk_by(|a, b| a.partition == b.partition);
+        by_partition.map(|holdings| (holdings[0].partition, last_end(holdings)))
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
@@ -124,8 +124,8 @@ impl History {
         if range.to <= range.from || objects.any(|object| object.key.range != range) {
             return Err(HistoryRejection::Malformed);
         }
-        let stays = self.check_density(&seal, next)?;
-        self.extend_stays(stays);
+        let holdings = self.check_density(&seal, next)?;
+        self.extend_holdings(holdings);
 
         let shard = Arc::make_mut(self.shards.entry(range.shard).or_default());
         if let Some(old) = shard.checkpoint.replace(seal.checkpoint) {
@@ -153,20 +153,20 @@ impl History {
     }
 
     /// Forgets what a sweep has deleted. Applied late or twice, it does no harm.
-    pub fn release(&mut self, release: &Release) {
-        let Some(shard) = self.shards.get_mut(&release.shard).map(Arc::make_mut) else { return };
-        shard.roots.retain(|root| !release.roots.contains(&root.name));
-        shard.superseded.retain(|key| key.range.to > release.checkpoints_through);
+    pub fn forget(&mut self, swept: &Swept) {
+        let Some(shard) = self.shards.get_mut(&swept.shard).map(Arc::make_mut) else { return };
+        shard.roots.retain(|root| !swept.roots.contains(&root.name));
+        shard.superseded.retain(|key| key.range.to > swept.checkpoints_through);
 
-        let stays = Arc::make_mut(&mut self.stays);
-        for &(partition, swept) in &release.swept {
-            if let Ok(at) = find_stay(stays, partition, release.shard) {
-                stays[at].swept = stays[at].swept.max(swept);
+        let holdings = Arc::make_mut(&mut self.holdings);
+        for &(partition, reached) in &swept.reached {
+            if let Ok(at) = find_holding(holdings, partition, swept.shard) {
+                holdings[at].swept = holdings[at].swept.max(reached);
             }
         }
-        stays.retain(|stay| {
-            let is_spent = stay.shard == release.shard && stay.swept >= stay.end;
-            !(is_spent && release.deleted.binary_search(&stay.partition).is_ok())
+        holdings.retain(|holding| {
+            let is_spent = holding.shard == swept.shard && holding.swept >= holding.end;
+            !(is_spent && swept.deleted.binary_search(&holding.partition).is_ok())
         });
     }
 
@@ -178,34 +178,36 @@ impl History {
         self.shards.get(&shard).map_or(Vec::new(), |shard| shard.superseded.clone().into())
     }
 
-    pub(crate) fn stays_in(&self, shard: ShardId) -> impl Iterator<Item = &Stay> {
-        self.stays.iter().filter(move |stay| stay.shard == shard)
+    pub(crate) fn holdings_in(&self, shard: ShardId) -> impl Iterator<Item = &Holding> {
+        self.holdings.iter().filter(move |holding| holding.shard == shard)
     }
 
-    pub(crate) fn stays_of(&self, partition: PartitionId) -> &[Stay] {
-        let rest = &self.stays[self.stays.partition_point(|stay| stay.partition < partition)..];
-        &rest[..rest.iter().take_while(|stay| stay.partition == partition).count()]
+    pub(crate) fn holdings_of(&self, partition: PartitionId) -> &[Holding] {
+        let rest = &self.holdings
+            [self.holdings.partition_point(|holding| holding.partition < partition)..];
+        &rest[..rest.iter().take_while(|holding| holding.partition == partition).count()]
     }
 
     /// Whether a sweep has been past the extent, or its whole topic has been forgotten.
     pub(crate) fn is_swept(&self, extent: &Extent) -> bool {
-        match find_stay(&self.stays, extent.partition, extent.object.range.shard) {
-            Ok(at) => extent.end <= self.stays[at].swept,
+        match find_holding(&self.holdings, extent.partition, extent.object.range.shard) {
+            Ok(at) => extent.end <= self.holdings[at].swept,
             Err(_) => true,
         }
     }
 
-    /// Checks that each extent goes on where its partition ends. Returns the stays that the seal
-    /// would make if the shard had none yet.
+    /// Checks that each extent goes on where its partition ends. Returns the holdings that the
+    /// seal would make if the shard had none yet.
     fn check_density(
         &self,
         seal: &Seal,
         next: impl Fn(PartitionId, Offset) -> Option<Offset>,
-    ) -> Result<Vec<Stay>, HistoryRejection> {
-        let mut stays: Vec<Stay> = Vec::new();
+    ) -> Result<Vec<Holding>, HistoryRejection> {
+        let mut holdings: Vec<Holding> = Vec::new();
         for Extent { partition, base, end, .. } in seal.extents() {
-            let stay = stays.last_mut().filter(|stay| stay.partition == partition);
-            let so_far = stay.as_ref().map_or_else(|| self.sealed_end(partition), |stay| stay.end);
+            let holding = holdings.last_mut().filter(|holding| holding.partition == partition);
+            let so_far =
+                holding.as_ref().map_or_else(|| self.sealed_end(partition), |holding| holding.end);
             let swept = match next(partition, so_far) {
                 Some(expected) if expected == base => Offset(0),
                 Some(expected) => {
@@ -214,34 +216,38 @@ impl History {
                 // The topic is deleted. All before this extent may have been swept and forgotten.
                 None => base,
             };
-            match stay {
-                Some(stay) => stay.end = end,
-                None => stays.push(Stay { partition, shard: seal.range.shard, swept, end }),
+            match holding {
+                Some(holding) => holding.end = end,
+                None => holdings.push(Holding { partition, shard: seal.range.shard, swept, end }),
             }
         }
-        Ok(stays)
+        Ok(holdings)
     }
 
-    fn extend_stays(&mut self, newer: Vec<Stay>) {
-        let stays = Arc::make_mut(&mut self.stays);
-        let mut first_stays = Vec::new();
-        for stay in newer {
-            match find_stay(stays, stay.partition, stay.shard) {
-                Ok(at) => stays[at].end = stays[at].end.max(stay.end),
-                Err(_) => first_stays.push(stay),
+    fn extend_holdings(&mut self, newer: Vec<Holding>) {
+        let holdings = Arc::make_mut(&mut self.holdings);
+        let mut first_holdings = Vec::new();
+        for holding in newer {
+            match find_holding(holdings, holding.partition, holding.shard) {
+                Ok(at) => holdings[at].end = holdings[at].end.max(holding.end),
+                Err(_) => first_holdings.push(holding),
             }
         }
-        if !first_stays.is_empty() {
-            stays.append(&mut first_stays);
-            stays.sort_by_key(|stay| (stay.partition, stay.shard));
+        if !first_holdings.is_empty() {
+            holdings.append(&mut first_holdings);
+            holdings.sort_by_key(|holding| (holding.partition, holding.shard));
         }
     }
 }
 
-fn find_stay(stays: &[Stay], partition: PartitionId, shard: ShardId) -> Result<usize, usize> {
-    stays.binary_search_by_key(&(partition, shard), |stay| (stay.partition, stay.shard))
+fn find_holding(
+    holdings: &[Holding],
+    partition: PartitionId,
+    shard: ShardId,
+) -> Result<usize, usize> {
+    holdings.binary_search_by_key(&(partition, shard), |holding| (holding.partition, holding.shard))
 }
 
-fn last_end(stays: &[Stay]) -> Offset {
-    stays.iter().map(|stay| stay.end).max().unwrap_or_default()
+fn last_end(holdings: &[Holding]) -> Offset {
+    holdings.iter().map(|holding| holding.end).max().unwrap_or_default()
 }

@@ -1,8 +1,7 @@
-//! Index objects: how roots are folded into one, and how it is read.
+//! Index objects: what one holds, and how it is read.
 //!
 //! An index object has a page for each partition, which lists that partition's extents in the
-//! roots that were folded. The new root holds one pointer to each page. So a fold reads nothing
-//! from the bucket, and the index objects of lower levels stay where they are.
+//! roots that it was made from. The level above it holds one pointer to each page.
 //!
 //! Invariant: a pointer's offsets, timestamps and size sum up its page.
 
@@ -11,21 +10,13 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_records::encoding::{Undecodable, encode};
-use weir_records::{Generation, ShardId, Timestamp};
+use weir_records::Timestamp;
+use weir_records::encoding::Undecodable;
 
-use crate::history::{Root, RootName};
-use crate::object::{Draft, decode_part, read_patiently};
+use crate::object::decode_part;
+use crate::read::read_patiently;
 use crate::table::Table;
-use crate::{
-    Attempt, Bucket, BucketError, Extent, History, Kind, ObjectKey, ObjectRef, Place, RangeName,
-    ReadFailure,
-};
-
-/// How many roots of one level are folded into one of the next.
-pub const FANOUT: usize = 64;
-/// Never folded, so that no lookup takes a fourth read. One such root spans weeks at full load.
-const TOP_LEVEL: u8 = 3;
+use crate::{Bucket, Extent, History, ObjectKey, ObjectRef, Place, ReadFailure, read_once};
 
 /// One partition's extents under a pointer, in the order of their offsets.
 pub type Page = Arc<[Extent]>;
@@ -49,21 +40,7 @@ impl IndexSource for Uncached<'_> {
 
 /// One ranged GET, tried once.
 pub async fn read_page(bucket: &dyn Bucket, pointer: &Extent) -> Result<Page, ReadFailure> {
-    let bytes = bucket.get(&pointer.object.to_string(), Some(pointer.range())).await;
-    open_page(pointer, &bytes.map_err(|error| ReadFailure::of(pointer.object, error))?)
-}
-
-/// An uploaded index object, for the catalog to record.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fold {
-    pub(crate) inputs: Vec<RootName>,
-    pub(crate) root: Root,
-}
-
-impl Fold {
-    pub fn generation(&self) -> Generation {
-        self.root.name.range.generation
-    }
+    open_page(pointer, &read_once(bucket, pointer.object, pointer.range()).await?)
 }
 
 /// The contents of an index object.
@@ -71,7 +48,7 @@ impl Fold {
 pub(crate) struct IndexContents {
     /// The objects that its pages point into, oldest first.
     pub children: Vec<Child>,
-    pages: Vec<Place>,
+    pub pages: Vec<Place>,
 }
 
 /// An object under an index object, and one of its extents. While that extent is live so is the
@@ -93,66 +70,8 @@ pub(crate) fn live_children(history: &History, table: &Table) -> Vec<Child> {
     children
 }
 
-/// Uploads the shard's next index object, if some level has `fanout` roots.
-pub async fn fold(
-    bucket: &dyn Bucket,
-    history: &History,
-    shard: ShardId,
-    fanout: usize,
-    generation: Generation,
-    attempt: Attempt,
-) -> Result<Option<Fold>, BucketError> {
-    let Some(inputs) = next_inputs(history.roots(shard), fanout.max(2)) else { return Ok(None) };
-    fold_roots(bucket, history, inputs, generation, attempt).await.map(Some)
-}
-
-pub(crate) async fn fold_roots(
-    bucket: &dyn Bucket,
-    history: &History,
-    inputs: &[Root],
-    generation: Generation,
-    attempt: Attempt,
-) -> Result<Fold, BucketError> {
-    let (first, last) = (inputs[0].name, inputs[inputs.len() - 1].name);
-    let range = RangeName { generation, from: first.range.from, ..last.range };
-    let key = ObjectKey { range, attempt, kind: Kind::Index(first.level + 1) };
-
-    let below = merge(history, inputs);
-    let extents: Vec<Extent> = below.extents().collect();
-    let mut draft = Draft::new(key);
-    let mut pointers = Vec::new();
-    for page in extents.chunk_by(|a, b| a.partition == b.partition) {
-        let place = draft.push([encode(page)]);
-        pointers.push(point_at(page, key, place));
-    }
-    let pages = pointers.iter().map(|pointer| pointer.place).collect();
-    let contents = IndexContents { children: live_children(history, &below), pages };
-    let object = draft.create(bucket, &contents).await?;
-
-    let table = Table::new(vec![object], pointers).expect("each pointer is into this object");
-    Ok(Fold {
-        inputs: inputs.iter().map(|root| root.name).collect(),
-        root: Root { name: key.into(), table: Arc::new(table) },
-    })
-}
-
-/// The oldest `fanout` roots in a row that share a level.
-fn next_inputs(roots: &[Root], fanout: usize) -> Option<&[Root]> {
-    (roots.chunk_by(|a, b| a.name.level == b.name.level))
-        .filter(|level| level[0].name.level < TOP_LEVEL)
-        .find_map(|level| level.get(..fanout))
-}
-
-/// Leaves out what has been swept, so that short-lived topics do not climb the levels.
-fn merge(history: &History, roots: &[Root]) -> Table {
-    let objects = roots.iter().flat_map(|root| root.table.objects()).copied();
-    let extents = roots.iter().flat_map(|root| root.table.extents());
-    Table::new(objects.collect(), extents.filter(|extent| !history.is_swept(extent)).collect())
-        .expect("each extent came with its object")
-}
-
 /// The pointer that sums up a page, which must not be empty.
-fn point_at(page: &[Extent], object: ObjectKey, place: Place) -> Extent {
+pub(crate) fn point_at(page: &[Extent], object: ObjectKey, place: Place) -> Extent {
     let timestamps = page.iter().map(|extent| extent.max_timestamp);
     Extent {
         partition: page[0].partition,

@@ -79,7 +79,7 @@ impl ObjectKey {
 impl fmt::Display for ObjectKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let RangeName { generation, shard, incarnation, from, to } = self.range;
-        // S3 limits requests per prefix, and a replay reads one stretch of time at once.
+        // S3 limits requests per prefix, and a replay reads many neighbouring ranges at once.
         let spread = crc32c(&self.attempt.0.to_le_bytes()) % 16;
         write!(f, "{OBJECTS}{spread:x}/g{generation}-s{shard}-i{incarnation}/")?;
         write!(f, "{from:014}-{to:014}-{:016x}.", self.attempt.0)?;

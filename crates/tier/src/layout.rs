@@ -12,9 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use weir_records::{PartitionId, TopicId};
-
-use crate::FinishedRun;
+use bytes::Bytes;
+use weir_records::{Offset, PartitionId, Timestamp, TopicId};
 
 /// An extent is read and checked whole, so this bounds what a reader fetches in vain.
 const EXTENT_BYTES: usize = 1 << 20;
@@ -23,16 +22,34 @@ const OBJECT_BYTES: usize = 32 << 20;
 /// So many of a range's largest topics get objects of their own. A topic can be deleted, or have
 /// its retention shortened, long after it was sealed.
 const TOPICS_APART: RangeInclusive<usize> = 4..=64;
-/// For each second that the range took to fill. A small log is cut every second or two at peak, and
-/// forty PUTs each time cost more than what they let go of.
+/// Within those bounds, this many for each second that the range took to fill. A small log is cut
+/// every second or two at peak, and forty PUTs each time would cost more than the storage they save.
 const TOPICS_APART_PER_S: f64 = 7.0;
-/// So does a partition that is one part in this many of its range. `retention.bytes` and
-/// DeleteRecords move each partition's start by itself.
+/// A partition that is one part in this many of its range gets objects of its own too, because
+/// `retention.bytes` and DeleteRecords move each partition's start by itself.
 const PARTITIONS_APART: usize = 32;
 /// Unless it is so small that the PUT would cost about as much as a year of keeping it.
 const LEAST_PARTITION_APART: usize = 256 << 10;
 
-/// Whose an object is. Only runs of one owner share it.
+/// One partition's stamped batches in one range, in order and dense.
+#[derive(Clone, Debug)]
+pub struct FinishedRun {
+    pub partition: PartitionId,
+    /// Runs of different classes never share an object, so that none keeps another alive.
+    pub retention_class: u64,
+    pub chunks: Vec<Chunk>,
+}
+
+/// Whole batches, with what an extent must know of them, so that none is looked at again.
+#[derive(Clone, Debug)]
+pub struct Chunk {
+    pub bytes: Bytes,
+    pub base: Offset,
+    pub end: Offset,
+    pub max_timestamp: Timestamp,
+}
+
+/// Only runs that have the same owner share an object.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Owner {
     Partition(PartitionId),
@@ -40,8 +57,11 @@ enum Owner {
     RetentionClass(u64),
 }
 
-/// A range's runs, split into one for each extent, and grouped by object.
-pub struct Layout(pub(crate) Vec<Vec<FinishedRun>>);
+/// Where each of a range's records goes.
+pub struct Layout {
+    /// The runs of each object, split so that each becomes one extent.
+    pub(crate) objects: Vec<Vec<FinishedRun>>,
+}
 
 impl Layout {
     /// `age` is how long the range took to fill, if that is known.
@@ -54,13 +74,7 @@ impl Layout {
             let extents = runs.into_iter().flat_map(split_into_extents);
             objects.extend(pack(extents, OBJECT_BYTES, size, |_, _| true));
         }
-        Self(objects)
-    }
-}
-
-impl From<Vec<FinishedRun>> for Layout {
-    fn from(runs: Vec<FinishedRun>) -> Self {
-        Self::new(runs, None)
+        Self { objects }
     }
 }
 
@@ -131,10 +145,7 @@ fn pack<T>(
 
 #[cfg(test)]
 mod tests {
-    use weir_records::{Offset, Timestamp};
-
     use super::*;
-    use crate::Chunk;
 
     #[test]
     fn a_range_that_filled_quickly_is_few_objects() {
@@ -150,7 +161,7 @@ mod tests {
         };
         for (millis, objects) in [(100, 4 + 1), (1500, 10 + 1), (6000, 40)] {
             let age = Some(Duration::from_millis(millis));
-            assert_eq!(Layout::new((0..40).map(run).collect(), age).0.len(), objects);
+            assert_eq!(Layout::new((0..40).map(run).collect(), age).objects.len(), objects);
         }
     }
 }

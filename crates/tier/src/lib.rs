@@ -1,16 +1,17 @@
 //! History in the bucket: objects, the index over them, and the bucket's client.
 //!
-//! A range goes up with [`upload`], which yields a [`Seal`]. The catalog records it in its
-//! [`History`], whose oldest roots [`fold`] moves into index objects. Readers find [`Extent`]s
-//! through the history, and [`sweep`] and [`Judge`] say what may be deleted.
+//! A range's runs get a [`Layout`], and go up with [`upload()`], which yields a [`Seal`]. The catalog
+//! records that in its [`History`], whose oldest roots [`fold()`] moves into index objects. Readers
+//! find [`Extent`]s through the history, and [`sweep()`] and [`Judge`] say what may be deleted.
 //!
 //! | subject | modules |
 //! |---|---|
-//! | what is in the bucket | `key`, `object`, `extent` |
+//! | what is in the bucket | `key`, `object`, `extent`, `read` |
 //! | writing a range | `layout`, `upload` |
-//! | the index | `table`, `history`, `index`, `lookup` |
+//! | the index | `table`, `history`, `fold`, `index`, `lookup` |
 //! | letting go | `front`, `sweep`, `orphan` |
 //! | checking it all | `audit` |
+//! | the way there | `bucket` |
 //!
 //! Invariant: every byte taken from the bucket is checked against a checksum that was reached from
 //! the catalog, so neither damage nor a wrong object can pass for data (I7, I9).
@@ -23,6 +24,7 @@
 mod audit;
 mod bucket;
 mod extent;
+mod fold;
 mod front;
 mod history;
 mod index;
@@ -33,6 +35,7 @@ mod lookup;
 mod ninety_days;
 mod object;
 mod orphan;
+mod read;
 mod sweep;
 mod table;
 mod upload;
@@ -42,14 +45,16 @@ pub use bucket::{
     Bucket, BucketConfig, BucketCounts, BucketError, Faults, KEYS_PER_DELETE, LISTING_PAGE, Listed,
     MemoryBucket, Pace, S3Bucket, probe, retry,
 };
-pub use extent::{Extent, read_extents};
+pub use extent::Extent;
+pub use fold::{FANOUT, Fold, fold};
 pub use front::{Front, Keep};
 pub use history::{History, HistoryRejection};
-pub use index::{FANOUT, Fold, IndexSource, Page, Uncached, fold, read_page};
+pub use index::{IndexSource, Page, Uncached, read_page};
 pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName};
-pub use layout::Layout;
+pub use layout::{Chunk, FinishedRun, Layout};
 pub use lookup::SizedStart;
-pub use object::{ObjectRef, Place, ReadFailure};
+pub use object::{ObjectRef, Place};
 pub use orphan::{Judge, Verdict};
-pub use sweep::{Release, Starts, Sweep, sweep};
-pub use upload::{Chunk, FinishedRun, Seal, download_checkpoint, upload};
+pub use read::{ReadFailure, read_once};
+pub use sweep::{Starts, Sweep, Swept, sweep};
+pub use upload::{Seal, download_checkpoint, upload};

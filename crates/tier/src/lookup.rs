@@ -134,12 +134,13 @@ impl History {
 
     /// What the roots hold of the partition: extents of the newest ranges, and pointers to the rest.
     fn top_extents(&self, partition: PartitionId) -> impl Iterator<Item = Extent> {
-        let roots = self.stays_of(partition).iter().flat_map(|stay| self.roots(stay.shard));
+        let roots =
+            self.holdings_of(partition).iter().flat_map(|holding| self.roots(holding.shard));
         roots.flat_map(move |root| root.table.extents_of(partition))
     }
 
     /// Below this the index has gaps, and points at objects that are gone.
     fn swept(&self, partition: PartitionId) -> Offset {
-        self.stays_of(partition).iter().map(|stay| stay.swept).max().unwrap_or_default()
+        self.holdings_of(partition).iter().map(|holding| holding.swept).max().unwrap_or_default()
     }
 }

@@ -10,8 +10,8 @@ use std::time::Instant;
 use weir_records::encoding::{decode, encode};
 use weir_records::*;
 
-use crate::history::{Root, Stay};
-use crate::index::fold_roots;
+use crate::fold::fold_roots;
+use crate::history::{Holding, Root};
 use crate::table::Table;
 use crate::*;
 
@@ -88,7 +88,7 @@ async fn any_offset_or_time_is_three_index_reads_away() {
         count_reads();
         let keep = (RANGES - range) * BYTES_PER_RANGE;
         let found = history.start_for_size(&index, partition, Offset(0), keep).await;
-        assert_eq!(found, Ok(crate::SizedStart { start: base, surplus: 0 }));
+        assert_eq!(found, Ok(SizedStart { start: base, surplus: 0 }));
         count_reads();
     }
     let (roots, index_bytes) = (history.roots(shard).len(), bucket.stored_bytes());
@@ -123,7 +123,7 @@ async fn the_catalog_holds_it_in_under_100_mb() {
 
     let roots = decoded.shards().flat_map(|shard| decoded.roots(shard));
     let root_bytes = |root: &Root| size_of::<Root>() + size_of::<Table>() + root.table.heap_bytes();
-    let in_memory = roots.map(root_bytes).sum::<usize>() + 4_000 * size_of::<Stay>();
+    let in_memory = roots.map(root_bytes).sum::<usize>() + 4_000 * size_of::<Holding>();
     println!("{} bytes encoded, {in_memory} in memory", encoded.len());
     assert!(encoded.len() < 100_000_000 && in_memory < 100_000_000);
 

@@ -16,15 +16,15 @@ use bytes::{BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, Digest};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use weir_records::encoding::{self, Undecodable};
-use weir_records::{Offset, PartitionId, crc32c};
+use weir_records::{crc32c, encoding};
 
-use crate::{Bucket, BucketError, ObjectKey, retry};
+use crate::read::read_patiently;
+use crate::{Bucket, BucketError, ObjectKey, ReadFailure, retry};
 
 const MAGIC: &[u8; 4] = b"WEIR";
 const TRAILER_BYTES: u64 = 16;
 
-/// A stretch of an object, and the CRC32C of what must be there.
+/// Where a part lies in its object, and the CRC32C of what must be there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Place {
     pub position: u32,
@@ -33,7 +33,7 @@ pub struct Place {
 }
 
 impl Place {
-    pub fn range(self) -> Range<u64> {
+    pub(crate) fn range(self) -> Range<u64> {
         let position = u64::from(self.position);
         position..position + u64::from(self.length)
     }
@@ -58,29 +58,6 @@ impl Place {
 pub struct ObjectRef {
     pub key: ObjectKey,
     pub(crate) contents: Place,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ReadFailure {
-    #[error("{0} is missing from the bucket; put it back, and check the bucket's lifecycle rules")]
-    Missing(ObjectKey),
-    #[error("{0} failed its checksum; if this repeats, the object is damaged: run `weir verify`")]
-    Corrupt(ObjectKey),
-    #[error("{0} is {1}")]
-    Unreadable(ObjectKey, Undecodable),
-    #[error("could not read {0}: {1}")]
-    Bucket(ObjectKey, BucketError),
-    #[error("offset {1} of partition {0} has been released; the log now starts later")]
-    Released(PartitionId, Offset),
-}
-
-impl ReadFailure {
-    pub fn of(key: ObjectKey, error: BucketError) -> Self {
-        match error {
-            BucketError::NotFound => Self::Missing(key),
-            error => Self::Bucket(key, error),
-        }
-    }
 }
 
 /// An object being put together. It holds its parts without copying them.
@@ -190,24 +167,4 @@ pub(crate) fn decode_part<T: DeserializeOwned>(
         return Err(ReadFailure::Corrupt(key));
     }
     encoding::decode(bytes).map_err(|reason| ReadFailure::Unreadable(key, reason))
-}
-
-/// For work in the background. Bytes can be damaged on their way, so an object is called corrupt
-/// only after several readings.
-pub(crate) async fn read_patiently<T>(
-    bucket: &dyn Bucket,
-    key: ObjectKey,
-    range: Option<Range<u64>>,
-    open: impl Fn(Bytes) -> Result<T, ReadFailure>,
-) -> Result<T, ReadFailure> {
-    const READINGS: usize = 4;
-    let name = key.to_string();
-    for _ in 0..READINGS {
-        let bytes = retry(|| bucket.get(&name, range.clone())).await;
-        match open(bytes.map_err(|error| ReadFailure::of(key, error))?) {
-            Err(ReadFailure::Corrupt(_)) => {}
-            outcome => return outcome,
-        }
-    }
-    Err(ReadFailure::Corrupt(key))
 }

@@ -26,24 +26,28 @@ pub(crate) fn is_released(starts: Starts<'_>, extent: &Extent) -> bool {
     starts(extent.partition).is_none_or(|start| extent.end <= start)
 }
 
+/// What one step of deletion has to do.
 #[derive(Clone, Debug)]
 pub struct Sweep {
     /// To be deleted one batch after the other: index objects come after what they name.
     pub doomed: Vec<Vec<ObjectKey>>,
     /// To be recorded once they are all gone.
-    pub release: Release,
+    pub swept: Swept,
     /// Whether the budget ran out before the work did.
     pub more: bool,
 }
 
 /// What the history may forget after a sweep.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Release {
+pub struct Swept {
     pub(crate) shard: ShardId,
-    pub(crate) swept: Vec<(PartitionId, Offset)>,
+    /// How far each of these partitions has been swept.
+    pub(crate) reached: Vec<(PartitionId, Offset)>,
     /// Partitions of deleted topics, sorted. Each is forgotten if it is swept to its end.
     pub(crate) deleted: Vec<PartitionId>,
+    /// The roots in which nothing is left.
     pub(crate) roots: Vec<RootName>,
+    /// The superseded checkpoints up to this cut are gone.
     pub(crate) checkpoints_through: LogIndex,
 }
 
@@ -70,13 +74,13 @@ pub async fn sweep(
     let mut roots = Vec::new();
     let more = walk.visit_roots(history.roots(shard), &mut roots).await? == Visit::OutOfBudget;
 
-    let partitions = history.stays_in(shard).map(|stay| stay.partition);
+    let partitions = history.holdings_in(shard).map(|holding| holding.partition);
     let deleted: Vec<_> = partitions.filter(|&partition| starts(partition).is_none()).collect();
-    let swept: Vec<_> = walk.reached.into_iter().collect();
+    let reached: Vec<_> = walk.reached.into_iter().collect();
     let doomed = lowest_level_first(walk.doomed);
-    let is_idle = doomed.is_empty() && swept.is_empty() && deleted.is_empty() && roots.is_empty();
-    let release = Release { shard, swept, deleted, roots, checkpoints_through };
-    Ok((!is_idle).then_some(Sweep { doomed, release, more }))
+    let is_idle = doomed.is_empty() && reached.is_empty() && deleted.is_empty() && roots.is_empty();
+    let swept = Swept { shard, reached, deleted, roots, checkpoints_through };
+    Ok((!is_idle).then_some(Sweep { doomed, swept, more }))
 }
 
 fn lowest_level_first(doomed: BTreeMap<u8, Vec<ObjectKey>>) -> Vec<Vec<ObjectKey>> {
@@ -96,11 +100,11 @@ struct Due {
 
 fn due(history: &History, shard: ShardId, starts: Starts<'_>) -> BTreeMap<PartitionId, Due> {
     let mut due = BTreeMap::new();
-    for stay in history.stays_in(shard) {
+    for holding in history.holdings_in(shard) {
         // A log start may lie in the tail. What is sealed below it later is due then.
-        let start = starts(stay.partition).map_or(stay.end, |start| start.min(stay.end));
-        if stay.swept < start {
-            due.insert(stay.partition, Due { swept: stay.swept, start });
+        let start = starts(holding.partition).map_or(holding.end, |start| start.min(holding.end));
+        if holding.swept < start {
+            due.insert(holding.partition, Due { swept: holding.swept, start });
         }
     }
     due
@@ -136,7 +140,7 @@ impl Walk<'_> {
             }
             if root.table.extents().all(|extent| is_released(self.starts, &extent)) {
                 released.push(root.name);
-                // A fold that crossed with a release has nothing due, so the visit passed it by.
+                // A root that was folded during a sweep may have nothing due, and was not visited.
                 for object in root.table.objects() {
                     self.doom(object.key);
                 }

@@ -7,35 +7,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
-use weir_records::{BatchView, Offset, PartitionId, Timestamp};
+use weir_records::{BatchView, Timestamp};
 
-use crate::layout::Layout;
 use crate::object::Draft;
 use crate::table::Table;
 use crate::{
-    Attempt, Bucket, BucketError, Extent, Kind, ObjectKey, ObjectRef, Place, RangeName, ReadFailure,
+    Attempt, Bucket, BucketError, Extent, FinishedRun, Kind, Layout, ObjectKey, ObjectRef, Place,
+    RangeName, ReadFailure,
 };
 
 /// Enough for all of a range's objects at once. Each further wave would wait for its slowest PUT.
 const PARALLEL_PUTS: usize = 128;
-
-/// One partition's stamped batches in one range, in order and dense.
-#[derive(Clone, Debug)]
-pub struct FinishedRun {
-    pub partition: PartitionId,
-    /// Runs of different classes never share an object, so that none keeps another alive.
-    pub retention_class: u64,
-    pub chunks: Vec<Chunk>,
-}
-
-/// Whole batches, with what an extent must know of them, so that none is looked at again.
-#[derive(Clone, Debug)]
-pub struct Chunk {
-    pub bytes: Bytes,
-    pub base: Offset,
-    pub end: Offset,
-    pub max_timestamp: Timestamp,
-}
 
 /// An uploaded range, for the catalog to record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,11 +45,11 @@ pub async fn upload(
     bucket: &dyn Bucket,
     range: RangeName,
     attempt: Attempt,
-    layout: impl Into<Layout>,
+    layout: Layout,
     checkpoint: Bytes,
 ) -> Result<Seal, BucketError> {
     let key = |kind| ObjectKey { range, attempt, kind };
-    let puts: Vec<_> = (layout.into().0.into_iter().zip(0..))
+    let puts: Vec<_> = (layout.objects.into_iter().zip(0..))
         .map(|(runs, number)| upload_data(bucket, key(Kind::Data(number)), runs))
         .collect();
     let data = stream::iter(puts).buffer_unordered(PARALLEL_PUTS).try_collect::<Vec<_>>();
@@ -78,17 +60,6 @@ pub async fn upload(
     let (objects, extents): (Vec<_>, Vec<_>) = data.into_iter().unzip();
     let table = Table::new(objects, extents.concat()).expect("every chunk holds a record");
     Ok(Seal { range, checkpoint, table: Arc::new(table) })
-}
-
-pub async fn download_checkpoint(
-    bucket: &dyn Bucket,
-    checkpoint: &ObjectRef,
-) -> Result<Bytes, ReadFailure> {
-    let open = |place: Place, object: &Bytes| {
-        let state = place.slice(object, 0);
-        if place.holds(&state) { Ok(state) } else { Err(ReadFailure::Corrupt(checkpoint.key)) }
-    };
-    checkpoint.read_whole(bucket, open).await
 }
 
 /// Each of `runs` becomes one extent.
@@ -125,4 +96,16 @@ async fn upload_checkpoint(
     let mut draft = Draft::new(key);
     let place = draft.push([state]);
     draft.create(bucket, &place).await
+}
+
+/// Reads back what [`upload`] stored, for a log that starts anew from it.
+pub async fn download_checkpoint(
+    bucket: &dyn Bucket,
+    checkpoint: &ObjectRef,
+) -> Result<Bytes, ReadFailure> {
+    let open = |place: Place, object: &Bytes| {
+        let state = place.slice(object, 0);
+        if place.holds(&state) { Ok(state) } else { Err(ReadFailure::Corrupt(checkpoint.key)) }
+    };
+    checkpoint.read_whole(bucket, open).await
 }

@@ -54,7 +54,7 @@ async fn sweep_all(keeper: &Keeper<'_>) -> Result<bool, Trouble> {
 enum Step {
     Finished,
     More,
-    /// The objects are gone, but the catalog may not have taken the release.
+    /// The objects are gone, but the catalog may not have heard so.
     Unheard,
 }
 
@@ -63,7 +63,7 @@ async fn step(keeper: &Keeper<'_>, archived: &Catalog, shard: ShardId) -> Result
     let found = sweep(keeper.bucket, archived.history(), shard, &starts, INDEX_READS_PER_STEP);
     let Some(found) = found.await? else { return Ok(Step::Finished) };
     keeper.delete(archived, &found.doomed).await?;
-    Ok(match keeper.seat.propose(Command::Release(found.release)).await {
+    Ok(match keeper.seat.propose(Command::Swept(found.swept)).await {
         Some(Ok(_)) if found.more => Step::More,
         Some(Ok(_)) => Step::Finished,
         Some(Err(_)) | None => Step::Unheard,

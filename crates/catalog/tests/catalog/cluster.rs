@@ -19,7 +19,7 @@ use weir_records::{
     ShardId, Timestamp, TopicId, batches, stamp,
 };
 use weir_tier::{
-    Attempt, Chunk, FinishedRun, MemoryBucket, RangeName, Seal, Uncached, read_extents, upload,
+    Attempt, Chunk, FinishedRun, Layout, MemoryBucket, RangeName, Seal, Uncached, upload,
 };
 
 pub const SHARD: ShardId = ShardId(0);
@@ -169,7 +169,9 @@ impl Cluster {
             RangeName { generation: catalog.generation(), shard, incarnation, from, to: from + 10 };
         loop {
             let (attempt, state) = (Attempt(self.draw()), Bytes::from(range.to.to_string()));
-            if let Ok(seal) = upload(&self.bucket, range, attempt, runs.clone(), state).await {
+            if let Ok(seal) =
+                upload(&self.bucket, range, attempt, Layout::new(runs.clone(), None), state).await
+            {
                 return seal;
             }
         }
@@ -191,7 +193,7 @@ impl Cluster {
             let extents = catalog.history().locate(&index, partition, next).await.unwrap();
             let Some(extent) = extents.first() else { return found };
             assert_eq!(extent.base, catalog.past_holes(partition, next));
-            let bytes = read_extents(&self.bucket, &[*extent]).await.unwrap().concat();
+            let bytes = extent.read(&self.bucket).await.unwrap();
             found
                 .extend(batches(&bytes).map(|batch| (batch.base_offset(), batch.bytes().to_vec())));
             next = extent.end;

@@ -82,7 +82,8 @@ async fn storm(seed: u64) {
         let extents: Vec<_> = promised.values().filter(|it| it.partition == partition).collect();
         assert!(extents.len() > 30);
         for extent in extents {
-            extent.check(&records[&extent.base]).unwrap();
+            let read = records[&extent.base].clone().into();
+            extent.batches_in(&read, extent.range().start).unwrap();
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_records::*;
-use weir_tier::{Attempt, Bucket, Chunk, FinishedRun, History, RangeName, fold, upload};
+use weir_tier::{Attempt, Bucket, Chunk, FinishedRun, History, Layout, RangeName, fold, upload};
 
 pub const RECORDS_A_BATCH: u64 = 2;
 /// Roughly.
@@ -35,7 +35,14 @@ impl Sealed {
         let from = history.recorded_end(shard);
         let (generation, incarnation, attempt) = (Generation(0), Incarnation(0), Attempt(from.0));
         let range = RangeName { generation, shard, incarnation, from, to: from.next() };
-        let seal = upload(&*self.bucket, range, attempt, Vec::from_iter(runs), Bytes::new()).await;
+        let seal = upload(
+            &*self.bucket,
+            range,
+            attempt,
+            Layout::new(Vec::from_iter(runs), None),
+            Bytes::new(),
+        )
+        .await;
         history.record(seal.unwrap(), |_, end| Some(end + skip)).unwrap();
         while let Some(folded) =
             fold(&*self.bucket, history, shard, self.fanout, generation, attempt).await.unwrap()

@@ -26,7 +26,7 @@ pub trait Bucket: Send + Sync {
 
     /// Like `create`, but no faster than `pace` allows.
     async fn create_at(&self, pace: Pace, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
-        self.create(key, pace.release(parts).collect().await).await
+        self.create(key, pace.dole_out(parts).collect().await).await
     }
 
     /// A range that runs past the object's end gives fewer bytes and no error.

@@ -22,17 +22,17 @@ const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 /// Shared by all the PUTs of one upload, and by whoever may want to hurry it.
 #[derive(Clone, Debug)]
-pub struct Pace(Arc<Mutex<Schedule>>);
+pub struct Pace(Arc<Mutex<Timetable>>);
 
 #[derive(Debug)]
-struct Schedule {
+struct Timetable {
     bytes_left: u64,
     time_left: Duration,
     /// When the next piece may go, once the first has gone.
     next: Option<Instant>,
 }
 
-impl Schedule {
+impl Timetable {
     /// When a piece of this size may go.
     fn book(&mut self, now: Instant, bytes: u64) -> Instant {
         let due = self.next.unwrap_or(now);
@@ -50,7 +50,7 @@ impl Schedule {
 impl Pace {
     /// The time runs from the first byte.
     pub fn new(bytes: u64, over: Duration) -> Self {
-        Self(Arc::new(Mutex::new(Schedule { bytes_left: bytes, time_left: over, next: None })))
+        Self(Arc::new(Mutex::new(Timetable { bytes_left: bytes, time_left: over, next: None })))
     }
 
     pub fn none() -> Self {
@@ -59,11 +59,11 @@ impl Pace {
 
     /// Lets the rest go at once.
     pub fn hurry(&self) {
-        self.schedule().time_left = Duration::ZERO;
+        self.timetable().time_left = Duration::ZERO;
     }
 
     pub fn time_left(&self) -> Duration {
-        self.schedule().time_left
+        self.timetable().time_left
     }
 
     /// `bucket`, with everything that is created in it sent at this pace.
@@ -72,7 +72,7 @@ impl Pace {
     }
 
     /// The same bytes, in small pieces, each when its turn comes.
-    pub(super) fn release(self, parts: Vec<Bytes>) -> impl Stream<Item = Bytes> + Send {
+    pub(super) fn dole_out(self, parts: Vec<Bytes>) -> impl Stream<Item = Bytes> + Send {
         let slices = parts.into_iter().flat_map(|part| {
             let starts = (0..part.len()).step_by(PIECE_BYTES);
             starts.map(move |start| part.slice(start..part.len().min(start + PIECE_BYTES)))
@@ -82,7 +82,7 @@ impl Pace {
         stream::iter(slices).then(move |slice| {
             let turn = (booked < slice.len()).then(|| {
                 booked += PIECE_BYTES;
-                self.schedule().book(Instant::now(), PIECE_BYTES as u64)
+                self.timetable().book(Instant::now(), PIECE_BYTES as u64)
             });
             booked -= slice.len();
             async move {
@@ -94,7 +94,7 @@ impl Pace {
         })
     }
 
-    fn schedule(&self) -> MutexGuard<'_, Schedule> {
+    fn timetable(&self) -> MutexGuard<'_, Timetable> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -132,22 +132,22 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
-    /// When each slice of four objects of 1 MiB was released, in milliseconds, and its size.
-    async fn releases(pace: &Pace) -> Vec<(u128, usize)> {
+    /// When each slice of four objects of 1 MiB left, in milliseconds, and its size.
+    async fn send(pace: &Pace) -> Vec<(u128, usize)> {
         let start = Instant::now();
-        let object = || pace.clone().release(vec![Bytes::from(vec![0; MIB / 2]); 2]).boxed();
+        let object = || pace.clone().dole_out(vec![Bytes::from(vec![0; MIB / 2]); 2]).boxed();
         let all = stream::select_all([object(), object(), object(), object()]);
         all.map(|slice| (start.elapsed().as_millis(), slice.len())).collect().await
     }
 
     #[tokio::test(start_paused = true)]
     async fn objects_that_share_a_pace_take_its_time_between_them_evenly() {
-        let released = releases(&Pace::new(4 * MIB as u64, Duration::from_secs(4))).await;
+        let sent = send(&Pace::new(4 * MIB as u64, Duration::from_secs(4))).await;
         for second in 0..4 {
-            let within = released.iter().filter(|(ms, _)| ms / 1000 == second);
+            let within = sent.iter().filter(|(ms, _)| ms / 1000 == second);
             assert_eq!(within.map(|(_, bytes)| bytes).sum::<usize>(), MIB);
         }
-        assert!(released.windows(2).all(|pair| pair[1].0 - pair[0].0 >= 60));
+        assert!(sent.windows(2).all(|pair| pair[1].0 - pair[0].0 >= 60));
     }
 
     #[tokio::test(start_paused = true)]
@@ -157,17 +157,17 @@ mod tests {
             tokio::time::sleep(Duration::from_secs(1)).await;
             pace.hurry();
         };
-        let (released, ()) = futures::join!(releases(&pace), hurry);
-        assert!((1000..1400).contains(&released.last().unwrap().0));
+        let (sent, ()) = futures::join!(send(&pace), hurry);
+        assert!((1000..1400).contains(&sent.last().unwrap().0));
     }
 
     #[test]
     fn time_that_the_bucket_took_is_made_up_without_a_burst() {
         let (start, second) = (Instant::now(), Duration::from_secs(1));
-        let mut schedule = Schedule { bytes_left: 5, time_left: 10 * second, next: None };
-        assert_eq!(schedule.book(start, 1), start);
+        let mut timetable = Timetable { bytes_left: 5, time_left: 10 * second, next: None };
+        assert_eq!(timetable.book(start, 1), start);
         let late = start + 6 * second;
-        let turns = [0, 1, 2, 3].map(|_| schedule.book(late + TIMER_SLACK, 1));
+        let turns = [0, 1, 2, 3].map(|_| timetable.book(late + TIMER_SLACK, 1));
         assert_eq!(turns, [0, 1, 2, 3].map(|n| late + n * second));
     }
 }

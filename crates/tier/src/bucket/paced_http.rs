@@ -58,7 +58,7 @@ impl HttpService for Pacing {
         };
         let failed = |error| HttpError::new(HttpErrorKind::Request, error);
         let (head, _) = request.into_parts();
-        let body = reqwest::Body::wrap_stream(pace.release(parts).map(Ok::<_, Infallible>));
+        let body = reqwest::Body::wrap_stream(pace.dole_out(parts).map(Ok::<_, Infallible>));
         let request = self.ours.request(head.method, head.uri.to_string()).headers(head.headers);
         let answer = request.body(body).send().await.map_err(failed)?;
 

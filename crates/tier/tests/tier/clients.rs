@@ -122,11 +122,12 @@ async fn an_upload_outlasts_errors_and_lost_replies() {
         chunks: vec![chunk(topic)],
     };
     let (range, runs) = (World::new(0).next_range(SHARD), Vec::from_iter((0..60).map(run)));
-    let seal = upload(&bucket, range, Attempt(1), runs, Bytes::new()).await.unwrap();
+    let seal =
+        upload(&bucket, range, Attempt(1), Layout::new(runs, None), Bytes::new()).await.unwrap();
 
     server.set_faults(Default::default()).unwrap();
     for (extent, topic) in seal.extents().zip(0..) {
-        assert_eq!(read_extents(&bucket, &[extent]).await.unwrap(), [chunk(topic).bytes]);
+        assert_eq!(extent.read(&bucket).await.unwrap(), chunk(topic).bytes);
     }
     let stats = server.stats().unwrap();
     assert_eq!((stats.objects, stats.overwrites), (61, 0));

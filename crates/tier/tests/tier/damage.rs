@@ -14,11 +14,11 @@ async fn refusals(world: &World) -> usize {
     let mut refused = 0;
     for Extent { partition, base, max_timestamp, .. } in world.sealed.iter().copied() {
         let read = match world.history.locate(&Uncached(&world.bucket), partition, base).await {
-            Ok(extents) => read_extents(&world.bucket, &extents[..1]).await,
+            Ok(extents) => extents[0].read(&world.bucket).await,
             Err(failure) => Err(failure),
         };
         match read {
-            Ok(bytes) => assert_eq!(bytes, [chunk(partition, base, max_timestamp.0).bytes]),
+            Ok(bytes) => assert_eq!(bytes, chunk(partition, base, max_timestamp.0).bytes),
             Err(_) => refused += 1,
         }
     }
@@ -71,7 +71,13 @@ async fn an_audit_does_not_take_the_writers_word() {
     let mut world = World::new(0);
     let lie = Chunk { end: Offset(3), ..chunk(partition(1), Offset(0), 0) };
     let run = FinishedRun { partition: partition(1), retention_class: 0, chunks: vec![lie] };
-    let seal = upload(&world.bucket, world.next_range(SHARD), Attempt(1), vec![run], Bytes::new());
+    let seal = upload(
+        &world.bucket,
+        world.next_range(SHARD),
+        Attempt(1),
+        Layout::new(vec![run], None),
+        Bytes::new(),
+    );
     world.record(seal.await.unwrap()).unwrap();
     assert!(matches!(world.audit().await.problems[0], Problem::Mismatch { .. }));
 }

@@ -83,7 +83,7 @@ const TOPICS: u32 = 6;
 /// A command that was worked out, and reaches the catalog later or never.
 enum Late {
     Fold(Fold),
-    Release(Release),
+    Swept(Swept),
 }
 
 /// Rival leaders, partitions that move, folds and releases that cross, sweeps that die halfway.
@@ -144,7 +144,7 @@ async fn step(world: &mut World, late: &mut Vec<Late>, rng: &mut StdRng) {
         25..50 => late.extend(world.next_fold(shard).await.map(Late::Fold)),
         50..85 if !late.is_empty() => match late.swap_remove(rng.random_range(0..late.len())) {
             Late::Fold(fold) => drop(world.history.fold(fold)),
-            Late::Release(release) => world.history.release(&release),
+            Late::Swept(swept) => world.history.forget(&swept),
         },
         85..91 => {
             let start = world.starts.entry(some_partition).or_default();
@@ -157,7 +157,7 @@ async fn step(world: &mut World, late: &mut Vec<Late>, rng: &mut StdRng) {
                 return world.delete(&doomed[..rng.random_range(0..=doomed.len())]);
             }
             world.delete(&doomed);
-            late.push(Late::Release(sweep.release));
+            late.push(Late::Swept(sweep.swept));
         }
         97 if rng.random_bool(0.3) => drop(world.deleted.insert(some_partition)),
         98 => delete_orphans(world).await,

@@ -36,7 +36,8 @@ async fn fill(world: &mut World, rng: &mut StdRng, disorder: i64) -> Vec<Sent> {
         }
         let runs = vec![FinishedRun { partition: partition(1), retention_class: 0, chunks }];
         let (range, attempt) = (world.next_range(SHARD), world.attempt());
-        let seal = upload(&world.bucket, range, attempt, runs, Bytes::new()).await;
+        let seal =
+            upload(&world.bucket, range, attempt, Layout::new(runs, None), Bytes::new()).await;
         world.record(seal.unwrap()).unwrap();
         while let Some(fold) = world.next_fold(SHARD).await {
             world.history.fold(fold).unwrap();
@@ -89,7 +90,14 @@ async fn a_record_with_no_timestamp_is_kept_for_as_long_as_one_of_the_time_that_
     let (bytes, max_timestamp) = (batch.bytes().clone(), batch.view().max_timestamp());
     let chunks = vec![Chunk { bytes, base: Offset(0), end: Offset(1), max_timestamp }];
     let runs = vec![FinishedRun { partition: partition(1), retention_class: 0, chunks }];
-    let seal = upload(&world.bucket, world.next_range(SHARD), Attempt(1), runs, Bytes::new()).await;
+    let seal = upload(
+        &world.bucket,
+        world.next_range(SHARD),
+        Attempt(1),
+        Layout::new(runs, None),
+        Bytes::new(),
+    )
+    .await;
     world.record(seal.unwrap()).unwrap();
 
     for (since, start) in [(arrived, 0), (Timestamp(arrived.0 + 1), 1)] {

@@ -33,7 +33,14 @@ async fn a_full_range_goes_up_in_one_wave_of_bounded_objects_and_extents() {
     world.bucket.set_faults(Faults { latency_p50: latency, ..Faults::default() });
     let runs = vec![large_run(2, 1000), large_run(1, 24)];
     let started = Instant::now();
-    let seal = upload(&world.bucket, world.next_range(SHARD), Attempt(1), runs, Bytes::new()).await;
+    let seal = upload(
+        &world.bucket,
+        world.next_range(SHARD),
+        Attempt(1),
+        Layout::new(runs, None),
+        Bytes::new(),
+    )
+    .await;
     assert!(started.elapsed() <= 2 * latency);
 
     let seal = seal.unwrap();
@@ -46,7 +53,14 @@ async fn a_full_range_goes_up_in_one_wave_of_bounded_objects_and_extents() {
 }
 
 async fn extents_of(world: &World, runs: Vec<FinishedRun>) -> Vec<Extent> {
-    let seal = upload(&world.bucket, world.next_range(SHARD), Attempt(1), runs, Bytes::new()).await;
+    let seal = upload(
+        &world.bucket,
+        world.next_range(SHARD),
+        Attempt(1),
+        Layout::new(runs, None),
+        Bytes::new(),
+    )
+    .await;
     seal.unwrap().extents().collect()
 }
 
@@ -64,9 +78,12 @@ async fn a_topics_small_partitions_come_in_one_get_and_a_large_one_lies_apart() 
     assert!(first.adjoins(&second));
     assert_eq!(BTreeSet::from([large.object, first.object, other.object]).len(), 3);
 
-    let read = read_extents(&world.bucket, &[first, second]).await.unwrap();
-    assert_eq!(read, [first, second].map(|it| chunk(it.partition, Offset(0), 0).bytes));
-    assert_eq!(world.bucket.counts().gets, 1);
+    let both = first.range().start..second.range().end;
+    let fetched = read_once(&world.bucket, first.object, both.clone()).await.unwrap();
+    for extent in [first, second] {
+        let sent = chunk(extent.partition, Offset(0), 0).bytes;
+        assert_eq!(extent.batches_in(&fetched, both.start), Ok(sent));
+    }
 }
 
 #[tokio::test]
@@ -113,7 +130,9 @@ async fn offsets_are_dense_but_for_a_declared_hole() {
         chunks: vec![chunk(scans, resumed, 0)],
     };
     let range = world.next_range(SHARD);
-    let seal = upload(&world.bucket, range, Attempt(9), vec![run], Bytes::new()).await.unwrap();
+    let seal = upload(&world.bucket, range, Attempt(9), Layout::new(vec![run], None), Bytes::new())
+        .await
+        .unwrap();
     let refusal =
         HistoryRejection::NotDense { partition: scans, expected: Offset(2), found: resumed };
     assert_eq!(world.record(seal.clone()), Err(refusal));
@@ -157,7 +176,15 @@ async fn of_two_folds_of_the_same_roots_one_is_recorded_and_the_other_is_an_orph
 async fn a_key_that_holds_something_else_fails_the_upload() {
     let world = World::new(0);
     let range = world.next_range(SHARD);
-    let put = |state| upload(&world.bucket, range, Attempt(1), vec![], Bytes::from_static(state));
+    let put = |state| {
+        upload(
+            &world.bucket,
+            range,
+            Attempt(1),
+            Layout::new(vec![], None),
+            Bytes::from_static(state),
+        )
+    };
     let seal = put(b"ours").await.unwrap();
     assert_eq!(put(b"ours").await, Ok(seal));
     assert_eq!(put(b"else").await, Err(BucketError::AlreadyExists));

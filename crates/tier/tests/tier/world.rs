@@ -83,7 +83,9 @@ impl World {
         loop {
             let (range, attempt) = (self.next_range(shard), self.attempt());
             let state = Bytes::from(format!("state at {}", range.to));
-            if let Ok(seal) = upload(&self.bucket, range, attempt, runs.clone(), state).await {
+            if let Ok(seal) =
+                upload(&self.bucket, range, attempt, Layout::new(runs.clone(), None), state).await
+            {
                 return seal;
             }
         }
@@ -125,7 +127,7 @@ impl World {
         for shard in self.history.shards().collect::<Vec<_>>() {
             while let Some(sweep) = self.next_sweep(shard).await.unwrap() {
                 self.delete(sweep.doomed.iter().flatten());
-                self.history.release(&sweep.release);
+                self.history.forget(&sweep.swept);
             }
         }
     }
