@@ -20,7 +20,7 @@ use rustix::time::{ClockId, clock_gettime};
 use sealed::{Sealed, partition};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, sleep, sleep_until};
-use weir_cold::{ColdConfig, ColdReader, ReaderId};
+use weir_cold::{ColdConfig, ColdReader, ConsumerId};
 use weir_local_s3::{ACCESS_KEY, BUCKET, Faults, Latency, LocalS3, SECRET_KEY};
 use weir_records::{Offset, PartitionId, batches};
 use weir_tier::{BucketConfig, FANOUT, History, S3Bucket};
@@ -145,7 +145,7 @@ fn measure(
     let (started, mut most_memory) = (Instant::now(), 0);
     let longest_waits = Runtime::new()?.block_on(async {
         let start = |(id, replay)| tokio::spawn(consume(cold.clone(), history.clone(), id, replay));
-        let mut readers = join_all((0..).map(ReaderId).zip(replays).map(start));
+        let mut readers = join_all((0..).map(ConsumerId).zip(replays).map(start));
         loop {
             most_memory = most_memory.max(cold.stats().memory_bytes);
             if let Some(done) = (&mut readers).now_or_never() {
@@ -180,7 +180,7 @@ fn measure(
 async fn consume(
     cold: ColdReader,
     history: Arc<History>,
-    id: ReaderId,
+    id: ConsumerId,
     Replay { mut cursors, bytes_per_s }: Replay,
 ) -> anyhow::Result<Duration> {
     let (started, mut taken, mut longest_wait) = (Instant::now(), 0, Duration::ZERO);

@@ -1,7 +1,7 @@
 //! Blocks: the extents of one GET each, on their way or arrived.
 //!
-//! Invariants: a block is evicted only when it has arrived and no stream claims it, so nothing is
-//! fetched twice for one reader. An extent is in the index at most once, so readers share a GET.
+//! Invariants: a block is evicted only when it has arrived and no cursor claims it, so nothing is
+//! fetched twice for one consumer. An extent has at most one place, so consumers share a GET.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ pub(crate) struct Cache {
     budget: Arc<Budget>,
     blocks: FxHashMap<BlockId, Block>,
     /// Each extent's block, and its position there.
-    index: FxHashMap<Extent, (BlockId, usize)>,
+    places: FxHashMap<Extent, (BlockId, usize)>,
     /// The blocks that may be evicted, by when they became so.
     idle: BTreeMap<u64, BlockId>,
     /// Counts up, to name blocks and to order the idle ones.
@@ -34,7 +34,7 @@ pub(crate) struct Cache {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct BlockId(u64);
 
-/// A stream's hold on one extent. It must go back to [`Cache::release`].
+/// A cursor's hold on one extent. It must go back to [`Cache::unclaim`].
 #[must_use]
 pub(crate) struct Claim {
     block: BlockId,
@@ -62,7 +62,7 @@ impl Cache {
         Self {
             budget,
             blocks: FxHashMap::default(),
-            index: FxHashMap::default(),
+            places: FxHashMap::default(),
             idle: BTreeMap::new(),
             clock: 0,
             pinned: 0,
@@ -74,7 +74,7 @@ impl Cache {
     }
 
     pub fn has(&self, extent: &Extent) -> bool {
-        self.index.contains_key(extent)
+        self.places.contains_key(extent)
     }
 
     /// Evicts what it must, longest unused first.
@@ -92,7 +92,7 @@ impl Cache {
     pub fn expect(&mut self, extents: Vec<Extent>) -> BlockId {
         self.clock += 1;
         let id = BlockId(self.clock);
-        self.index
+        self.places
             .extend(extents.iter().enumerate().map(|(position, extent)| (*extent, (id, position))));
         self.pinned += weight(&extents);
         self.blocks.insert(id, Block { extents, holds: 1, ..Block::default() });
@@ -104,7 +104,7 @@ impl Cache {
         let block = self.blocks.get_mut(&id).expect("its GET holds it");
         for (extent, outcome) in block.extents.iter().zip(&outcomes) {
             if outcome.is_err() {
-                self.index.remove(extent);
+                self.places.remove(extent);
             }
         }
         block.outcomes = outcomes;
@@ -116,7 +116,7 @@ impl Cache {
 
     /// `watcher` is notified when the extent has arrived, or at once if it has.
     pub fn claim(&mut self, extent: &Extent, watcher: &Arc<Notify>) -> Option<Claim> {
-        let &(id, position) = self.index.get(extent)?;
+        let &(id, position) = self.places.get(extent)?;
         let block = self.blocks.get_mut(&id)?;
         if block.holds == 0 {
             self.idle.remove(&block.idle_since);
@@ -124,7 +124,7 @@ impl Cache {
         }
         block.holds += 1;
         if block.outcomes.is_empty() {
-            // A watcher that nobody else holds belonged to a stream that has been closed.
+            // A watcher that nobody else holds belonged to a cursor that has been closed.
             block.watchers.retain(|watcher| Arc::strong_count(watcher) > 1);
             block.watchers.push(watcher.clone());
         } else {
@@ -138,7 +138,7 @@ impl Cache {
         self.blocks.get(&claim.block)?.outcomes.get(claim.position)
     }
 
-    pub fn release(&mut self, claim: Claim) {
+    pub fn unclaim(&mut self, claim: Claim) {
         self.let_go(claim.block);
     }
 
@@ -161,9 +161,9 @@ impl Cache {
     fn remove(&mut self, id: BlockId) {
         let Some(block) = self.blocks.remove(&id) else { return };
         for (extent, outcome) in block.extents.iter().zip(&block.outcomes) {
-            // One that failed left the index then, and may be there again for another block.
+            // One that failed lost its place then, and may have one in another block by now.
             if outcome.is_ok() {
-                self.index.remove(extent);
+                self.places.remove(extent);
             }
         }
     }

@@ -2,8 +2,8 @@
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ColdConfig {
-    /// All the memory of the reader. Only an extent that is by itself too large can exceed it, and
-    /// is then the only one held: refusing it would stop its partition's consumers for good.
+    /// All the memory of cold reads. Only an extent that is by itself too large can exceed it,
+    /// and is then the only one held: refusing it would stop its partition's consumers for good.
     pub memory: u64,
     /// A cap on downloads of records, retries and hedges included.
     pub bytes_per_s: Option<u64>,
@@ -22,8 +22,8 @@ const CONNECTION_BYTES: u64 = 512 << 10;
 
 impl ColdConfig {
     /// For a broker, whose whole process should grow by no more than `memory`. The HTTP connections
-    /// are paid for out of it, and so is the allocator, which rounds blocks up, keeps part-used pages
-    /// for each size, and keeps freed ones for a while. It was seen to add half to what is held.
+    /// are paid for out of it, and so is the allocator, which rounds blocks up, keeps part-used
+    /// pages for each size, and keeps freed ones for a while. That was seen to add a half.
     pub fn for_process_within(memory: u64) -> Self {
         let usual = Self::default();
         let downloads = (memory / 4 / CONNECTION_BYTES).clamp(1, usual.downloads as u64);
@@ -36,15 +36,15 @@ impl ColdConfig {
         self.memory / 16
     }
 
-    pub(crate) fn stream_bytes(&self) -> u64 {
+    pub(crate) fn cursor_bytes(&self) -> u64 {
         self.memory / 16
     }
 
     pub(crate) fn block_bytes(&self) -> u64 {
-        self.memory - self.page_bytes() - self.stream_bytes()
+        self.memory - self.page_bytes() - self.cursor_bytes()
     }
 
-    /// Reading ahead stops when this much is pinned. The rest is kept for readers that are waiting.
+    /// Reading ahead stops when this much is pinned. The rest is for consumers that are waiting.
     pub(crate) fn ahead_bytes(&self) -> u64 {
         self.block_bytes() / 2
     }

@@ -17,7 +17,7 @@ use crate::shared::Shared;
 /// Few, because the client is waiting, and will ask again by itself.
 pub(crate) const TRIES: u32 = 4;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
-/// A GET that hangs would otherwise keep its memory and its readers.
+/// A GET that hangs would otherwise keep its memory and its consumers.
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// `extents` lie end to end in one object.

@@ -13,7 +13,7 @@ use crate::shared::Shared;
 
 /// A fetch asks for its partitions one after another. Waiting for the last lets them share a GET.
 const GATHER: Duration = Duration::from_millis(1);
-/// How often abandoned streams are looked for.
+/// How often abandoned cursors are looked for.
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 /// More lookups than this wait in the schedule.
 const CONCURRENT_LOOKUPS: usize = 1024;
@@ -28,8 +28,8 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
         let now = Instant::now();
         if next_tidy <= now {
             next_tidy = now + TIDY_INTERVAL;
-            let streams = shared.schedule().close_abandoned(now);
-            shared.meters.streams.set(streams as u64);
+            let cursors = shared.schedule().close_abandoned(now);
+            shared.meters.cursors.set(cursors as u64);
         }
         while lookups.len() < CONCURRENT_LOOKUPS
             && let Some(lookup) = shared.next_lookup()
@@ -40,9 +40,9 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
             downloads.spawn(run_download(shared.clone(), grant));
         }
 
-        let stream_bytes = shared.schedule().weight();
-        shared.meters.stream_bytes.set(stream_bytes);
-        let has_streams = stream_bytes > 0 || shared.meters.streams.get() > 0;
+        let cursor_bytes = shared.schedule().weight();
+        shared.meters.cursor_bytes.set(cursor_bytes);
+        let has_cursors = cursor_bytes > 0 || shared.meters.cursors.get() > 0;
         let opens_at = shared.throttle().opens_at();
         tokio::select! {
             biased;
@@ -50,7 +50,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
             Some(_) = downloads.join_next() => {}
             Some(_) = lookups.join_next() => {}
             () = sleep_until(opens_at), if opens_at > now => {}
-            () = sleep_until(next_tidy), if has_streams => {}
+            () = sleep_until(next_tidy), if has_cursors => {}
         }
         sleep(GATHER).await;
     }
@@ -62,7 +62,7 @@ fn next_grant(shared: &Shared, running: usize, now: Instant) -> Option<Grant> {
     if running >= most || shared.throttle().opens_at() > now {
         return None;
     }
-    // The last quarter is kept for readers that are waiting.
+    // The last quarter is kept for consumers that are waiting.
     let may_read_ahead = running < most - most / 4;
     let grant = shared.schedule().grant(may_read_ahead)?;
     shared.throttle().charge(now, weight(&grant.extents));

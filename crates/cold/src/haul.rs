@@ -1,17 +1,17 @@
-//! Grows one GET over the neighbouring extents that the same reader also wants.
+//! Grows one GET over the neighbouring extents that the same consumer also wants.
 //!
-//! An object is sorted by partition, as a reader's streams are. So whatever lies beside one
-//! stream's extent is wanted, if at all, by the streams beside it.
+//! An object is sorted by partition, as a consumer's cursors are. So whatever lies beside one
+//! cursor's extent is wanted, if at all, by the cursors beside it.
 //!
 //! Invariant: a haul's extents lie end to end in one object, and none of them is in the cache.
 
 use weir_tier::Extent;
 
 use crate::cache::{Cache, weight};
-use crate::share::{Cursor, Share};
-use crate::stream::{Need, Stream, USUAL_PLAN};
+use crate::consumer::{Consumer, CursorKey};
+use crate::cursor::{Cursor, Need, USUAL_PLAN};
 
-/// How many streams to either side are asked whether they want a GET's neighbours. Partitions of
+/// How many cursors to either side are asked whether they want a GET's neighbours. Partitions of
 /// other shards lie in between.
 const NEIGHBOURS: usize = 32;
 /// About what could be downloaded for the processor time of one more GET.
@@ -21,15 +21,15 @@ const LARGEST_RIDER: u64 = 256 << 10;
 pub(crate) struct Haul {
     /// In the object's order.
     pub extents: Vec<Extent>,
-    /// A stream is named once for each extent that it is to claim.
-    pub claimants: Vec<Cursor>,
+    /// A cursor is named once for each extent that it is to claim.
+    pub claimants: Vec<CursorKey>,
 }
 
 /// What a haul may weigh.
 #[derive(Clone, Copy)]
 pub(crate) struct HaulLimits {
     pub any: u64,
-    /// Beyond this, it takes only extents that a reader is waiting for.
+    /// Beyond this, it takes only extents that a consumer is waiting for.
     pub reading_ahead: u64,
 }
 
@@ -37,7 +37,7 @@ pub(crate) struct HaulLimits {
 enum Joins {
     No,
     Claimed,
-    /// Its stream wants it only later, and may lose it to eviction meanwhile. Each stream reads
+    /// Its cursor wants it only later, and may lose it to eviction meanwhile. Each cursor reads
     /// ahead by its own amount, so small neighbours would otherwise cost a GET each.
     AsRider,
 }
@@ -49,33 +49,33 @@ struct Growing<'a> {
 }
 
 impl Haul {
-    /// Starts from `first`, which the stream at `cursor` wants next.
+    /// Starts from `first`, which the cursor at `key` wants next.
     pub fn around(
-        share: &Share,
-        cursor: Cursor,
+        consumer: &Consumer,
+        key: CursorKey,
         first: Extent,
         cache: &Cache,
         limits: HaulLimits,
     ) -> Self {
-        let haul = Self { extents: vec![first], claimants: vec![cursor] };
+        let haul = Self { extents: vec![first], claimants: vec![key] };
         let mut growing = Growing { haul, cache, limits };
-        for (&at, stream) in share.streams_from(cursor).take(NEIGHBOURS) {
-            growing.append(at, stream, (at == cursor).then_some(&first));
+        for (&at, cursor) in consumer.cursors_from(key).take(NEIGHBOURS) {
+            growing.append(at, cursor, (at == key).then_some(&first));
         }
-        for (&at, stream) in share.streams_before(cursor).take(NEIGHBOURS) {
-            growing.prepend(at, stream);
+        for (&at, cursor) in consumer.cursors_before(key).take(NEIGHBOURS) {
+            growing.prepend(at, cursor);
         }
         growing.haul
     }
 }
 
 impl Growing<'_> {
-    /// Takes the stream's extents that follow on. `taken` is its first, if that is in already.
-    fn append(&mut self, at: Cursor, stream: &Stream, taken: Option<&Extent>) {
+    /// Takes the cursor's extents that follow on. `taken` is its first, if that is in already.
+    fn append(&mut self, at: CursorKey, cursor: &Cursor, taken: Option<&Extent>) {
         let mut claiming = Some(taken.map_or(0, |extent| extent.bytes));
-        for extent in stream.unclaimed().skip(usize::from(taken.is_some())).take(USUAL_PLAN) {
+        for extent in cursor.unclaimed().skip(usize::from(taken.is_some())).take(USUAL_PLAN) {
             let follows = self.haul.extents.last().is_some_and(|last| last.adjoins(extent));
-            let joins = if follows { self.joins(stream, claiming, extent) } else { Joins::No };
+            let joins = if follows { self.joins(cursor, claiming, extent) } else { Joins::No };
             if joins != Joins::No {
                 self.haul.extents.push(*extent);
             }
@@ -83,19 +83,19 @@ impl Growing<'_> {
                 self.haul.claimants.push(at);
                 claiming = claiming.map(|bytes| bytes + extent.bytes);
             } else {
-                // A stream's claims have no gaps, so its later extents can only ride.
+                // A cursor's claims have no gaps, so its later extents can only ride.
                 claiming = None;
             }
         }
     }
 
-    /// Takes the stream's extent that lies just before the haul, if it has one.
-    fn prepend(&mut self, at: Cursor, stream: &Stream) {
-        let mut wanted = stream.unclaimed().take(USUAL_PLAN).enumerate();
+    /// Takes the cursor's extent that lies just before the haul, if it has one.
+    fn prepend(&mut self, at: CursorKey, cursor: &Cursor) {
+        let mut wanted = cursor.unclaimed().take(USUAL_PLAN).enumerate();
         let found = wanted.find(|(_, extent)| extent.adjoins(&self.haul.extents[0]));
         let Some((position, extent)) = found else { return };
         let claiming = (position == 0).then_some(0);
-        let joins = self.joins(stream, claiming, extent);
+        let joins = self.joins(cursor, claiming, extent);
         if joins != Joins::No {
             self.haul.extents.insert(0, *extent);
         }
@@ -104,17 +104,17 @@ impl Growing<'_> {
         }
     }
 
-    /// `claiming` is the bytes that the stream claims of the haul so far, or `None` if this extent
+    /// `claiming` is the bytes that the cursor claims of the haul so far, or `None` if this extent
     /// is not the next that it could claim.
-    fn joins(&self, stream: &Stream, claiming: Option<u64>, extent: &Extent) -> Joins {
+    fn joins(&self, cursor: &Cursor, claiming: Option<u64>, extent: &Extent) -> Joins {
         let grown = weight(&self.haul.extents) + weight(&[*extent]);
         if grown > self.limits.any || self.cache.has(extent) {
             Joins::No
-        } else if claiming == Some(0) && stream.need() == Some(Need::Now) {
+        } else if claiming == Some(0) && cursor.need() == Some(Need::Now) {
             Joins::Claimed
         } else if grown > self.limits.reading_ahead {
             Joins::No
-        } else if claiming.is_some_and(|bytes| stream.would_join(bytes)) {
+        } else if claiming.is_some_and(|bytes| cursor.would_join(bytes)) {
             Joins::Claimed
         } else if extent.bytes <= LARGEST_RIDER {
             Joins::AsRider

@@ -1,19 +1,19 @@
 //! Cold reads: sealed records, served from the bucket within a fixed amount of memory.
 //!
-//! A *stream* is one reader going through one partition. It has a *plan*: the extents that come
+//! A *cursor* is one consumer going through one partition. It has a *plan*: the extents that come
 //! next. It *claims* the first few, which keeps their *blocks* (a block is what one GET fetches) in
 //! the cache until it has read them. The *schedule* decides whose turn it is, without I/O, and the
 //! *driver* makes the GETs.
 //!
 //! A read that finds nothing cached goes this way:
 //!
-//! 1. [`ColdReader::read`] asks the `schedule`, which opens a `stream`.
-//! 2. The stream's plan comes from the index. If that takes `pages` that are not cached, the
-//!    `driver` runs a *lookup*, and the read asks again afterwards.
-//! 3. When the reader's `share` is first in line, the schedule grows a `haul` around the extent,
-//!    reserves its memory in the `budget`, and grants it to the driver.
+//! 1. [`ColdReader::read`] asks the schedule, which opens a `cursor` (`schedule/serving`).
+//! 2. The cursor's plan comes from the index (`schedule/planning`). If that takes `pages` that are
+//!    not cached, the `driver` runs a *lookup*, and the read asks again afterwards.
+//! 3. When its `consumer` is first in line, the schedule grows a `haul` around the extent, reserves
+//!    its memory in the `budget`, and grants it to the driver (`schedule/granting`).
 //! 4. The driver has it fetched and checked (`download`), and puts the block in the `cache`.
-//! 5. That wakes the read. The stream serves its batches, and notes how far to `read_ahead`.
+//! 5. That wakes the read. The cursor serves its batches, and notes how far to `read_ahead`.
 //!
 //! Invariants:
 //! - A read gives exactly the sealed batches from the offset asked for, or fails (I9).
@@ -26,6 +26,8 @@
 mod budget;
 mod cache;
 mod config;
+mod consumer;
+mod cursor;
 mod download;
 mod driver;
 mod error;
@@ -34,14 +36,12 @@ mod pages;
 mod read_ahead;
 mod reader;
 mod schedule;
-mod share;
 mod shared;
 mod stats;
-mod stream;
 mod throttle;
 mod time_search;
 
 pub use config::ColdConfig;
 pub use error::ColdError;
-pub use reader::{ColdReader, ReaderId};
+pub use reader::{ColdReader, ConsumerId};
 pub use stats::ColdStats;

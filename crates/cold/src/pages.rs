@@ -14,6 +14,8 @@ use crate::stats::Counter;
 const CONCURRENT_READS: usize = 32;
 /// An extent in memory is at most about this many times the size that it has in the bucket.
 const INFLATION: u64 = 5;
+/// The memory that it takes to keep track of a page.
+const PAGE_OVERHEAD: u64 = 512;
 
 /// Reads what it does not have, once for all who ask. Only for the cold threads.
 pub(crate) struct Pages {
@@ -25,7 +27,7 @@ pub(crate) struct Pages {
     pub bytes: Counter,
 }
 
-/// First in, first out: a replay uses each page for one stretch of time and never again.
+/// First in, first out: a replay uses each page for a while, and then never again.
 #[derive(Default)]
 struct Shelf {
     pages: FxHashMap<Extent, Arc<OnceCell<Page>>>,
@@ -99,5 +101,5 @@ impl IndexSource for CachedOnly<'_> {
 }
 
 fn weight(pointer: &Extent) -> u64 {
-    512 + u64::from(pointer.place.length) * INFLATION
+    PAGE_OVERHEAD + u64::from(pointer.place.length) * INFLATION
 }

@@ -1,19 +1,19 @@
-//! How far a stream fetches ahead of its reader: its *window*, which follows how fast it is read.
+//! How far a cursor fetches ahead of its consumer: its *window*, which follows how fast it is read.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 use weir_records::Offset;
 
-/// A stream reads ahead by what it takes in this long: several times a slow GET.
+/// A cursor reads ahead by what it takes in this long: several times a slow GET.
 const HORIZON: Duration = Duration::from_millis(500);
-/// With less, a reader of tiny extents that fetches rarely gets one a fetch, and never catches up.
+/// With less, a consumer that fetches rarely gets one tiny extent each time, and never catches up.
 const LEAST_WINDOW: u64 = 32 << 10;
 const LARGEST_WINDOW: u64 = 64 << 20;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadAhead {
-    /// When and from where the stream was last served.
+    /// When and from where the cursor was last served.
     last: Option<(Instant, Offset)>,
     /// The bytes served, each fading over `HORIZON`.
     recent: f64,
@@ -22,7 +22,7 @@ pub(crate) struct ReadAhead {
 
 impl ReadAhead {
     /// The bytes just served count only from the next time on. One fetch shows no speed, and a
-    /// reader that comes back after seconds is not worth an extent of memory all that while.
+    /// consumer that comes back after seconds is not worth an extent of memory all that while.
     pub fn note(&mut self, now: Instant, from: Offset, bytes: u64) {
         if let Some((then, _)) = self.last {
             self.recent *= (-(now - then).div_duration_f64(HORIZON)).exp();
@@ -32,7 +32,7 @@ impl ReadAhead {
         self.last = Some((now, from));
     }
 
-    /// In bytes. Zero until the stream has been served twice.
+    /// In bytes. Zero until the cursor has been served twice.
     pub fn window(&self) -> u64 {
         self.window
     }

@@ -27,12 +27,12 @@ pub struct ColdReader {
     _driver: Arc<JoinSet<()>>,
 }
 
-/// One connection. Readers get equal shares, however many partitions each reads.
+/// One connection. Consumers get equal shares, however many partitions each reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ReaderId(pub u64);
+pub struct ConsumerId(pub u64);
 
-impl ReaderId {
-    /// All searches by time together count as one reader, which never reads ahead.
+impl ConsumerId {
+    /// All searches by time together count as one consumer, which never reads ahead.
     pub(crate) const SEARCHES: Self = Self(u64::MAX);
 }
 
@@ -52,12 +52,12 @@ impl ColdReader {
     pub fn read(
         &self,
         history: Arc<History>,
-        reader: ReaderId,
+        consumer: ConsumerId,
         partition: PartitionId,
         offset: Offset,
         max_bytes: usize,
     ) -> impl Future<Output = Result<Vec<Bytes>, ColdError>> + Send + 'static + use<> {
-        let (this, read) = (self.clone(), Read { history, reader, partition, offset, max_bytes });
+        let (this, read) = (self.clone(), Read { history, consumer, partition, offset, max_bytes });
         async move {
             let batches = this.wait_for(&read).await.inspect_err(|e| this.note_failure(e))?;
             this.shared.meters.served_bytes.add(batches.iter().map(|b| b.len() as u64).sum());
@@ -103,12 +103,12 @@ impl ColdReader {
             retries: meters.retries.get(),
             page_reads: pages.reads.get(),
             failed_reads: meters.failed_reads.get(),
-            memory_bytes: budget.used() + pages.bytes.get() + meters.stream_bytes.get(),
-            streams: meters.streams.get(),
+            memory_bytes: budget.used() + pages.bytes.get() + meters.cursor_bytes.get(),
+            cursors: meters.cursors.get(),
         }
     }
 
-    /// Says which object a reader has lately found missing or corrupt.
+    /// Says which object a consumer has lately found missing or corrupt.
     pub fn alarm(&self) -> Option<String> {
         self.shared.meters.alarm(now(&self.runtime))
     }

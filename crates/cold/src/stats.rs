@@ -24,8 +24,8 @@ pub struct ColdStats {
     pub failed_reads: u64,
     /// Now: cached, on its way, or held by a response.
     pub memory_bytes: u64,
-    /// Now, to within a second: partitions being read, summed over readers.
-    pub streams: u64,
+    /// Now, to within a second: partitions being read, summed over consumers.
+    pub cursors: u64,
 }
 
 #[derive(Default)]
@@ -53,17 +53,17 @@ pub(crate) struct Meters {
     pub hedges: Counter,
     pub retries: Counter,
     pub failed_reads: Counter,
-    pub streams: Counter,
-    pub stream_bytes: Counter,
+    pub cursors: Counter,
+    pub cursor_bytes: Counter,
     damage: Mutex<Option<(Instant, ReadFailure)>>,
 }
 
 impl Meters {
-    /// Only for failures that a reader met. Reading ahead may run into what retention has deleted.
+    /// Only for failures that a consumer met. Reading ahead may run into what has expired.
     pub fn note_failure(&self, now: Instant, failure: &ReadFailure) {
         match failure {
             ReadFailure::Missing(_) | ReadFailure::Corrupt(_) | ReadFailure::Unreadable(..) => {
-                // Whoever holds the lock, the reader will be back to raise the alarm again.
+                // Whoever holds the lock, the consumer will be back to raise the alarm again.
                 if let Ok(mut damage) = self.damage.try_lock() {
                     *damage = Some((now, failure.clone()));
                 }

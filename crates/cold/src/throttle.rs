@@ -49,7 +49,7 @@ impl Throttle {
     }
 
     /// Credit is earned by answers, so a bucket that is slow for all is not asked twice as much.
-    /// At the bandwidth cap a hedge would only take another reader's turn.
+    /// At the bandwidth cap a hedge would only take another consumer's turn.
     pub fn allows_hedge(&mut self, now: Instant, bytes: u64) -> bool {
         let is_allowed = self.hedge_credit >= bytes as f64 && self.paid_at <= now;
         if is_allowed {

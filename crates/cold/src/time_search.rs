@@ -11,7 +11,7 @@ use weir_records::{BatchView, Offset, PartitionId, RecordTime, Timestamp, batche
 use weir_tier::{Extent, History};
 
 use crate::schedule::Read;
-use crate::{ColdError, ColdReader, ReaderId};
+use crate::{ColdError, ColdReader, ConsumerId};
 
 pub(crate) struct TimeSearch {
     pub reader: ColdReader,
@@ -58,7 +58,7 @@ impl TimeSearch {
         Ok(newest)
     }
 
-    /// A catalog that lags would otherwise answer "no such record" for one that it has not heard of.
+    /// A catalog that lags would otherwise say "no such record" of one that it has not heard of.
     fn check_reach(&self) -> Result<(), ColdError> {
         let sealed_end = self.history.sealed_end(self.partition);
         if !self.offsets.is_empty() && sealed_end < self.offsets.end {
@@ -70,7 +70,7 @@ impl TimeSearch {
     async fn load(&self, extent: &Extent) -> Result<Bytes, ColdError> {
         let read = Read {
             history: self.history.clone(),
-            reader: ReaderId::SEARCHES,
+            consumer: ConsumerId::SEARCHES,
             partition: self.partition,
             offset: extent.base.max(self.offsets.start),
             max_bytes: extent.place.length as usize,

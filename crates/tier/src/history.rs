@@ -140,7 +140,7 @@ impl History {
         Ok(())
     }
 
-    /// Puts an index object in the place of the roots it was made from, if they are all still there.
+    /// Puts an index object in place of the roots that it was made from, if all are still there.
     pub fn fold(&mut self, fold: Fold) -> Result<(), HistoryRejection> {
         let shard = fold.root.name.range.shard;
         let names: Vec<RootName> = self.roots(shard).iter().map(|root| root.name).collect();

@@ -22,8 +22,8 @@ pub struct RangeName {
     pub to: LogIndex,
 }
 
-/// Unique to one upload: a range's is its leader's term and a count, and a fold's is random. A paused
-/// leader can wake and finish its upload after its successor has sealed the same range.
+/// Unique to one upload: a range's is its leader's term and a count, and a fold's is random. A
+/// paused leader can wake and finish its upload after its successor has sealed the same range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Attempt(pub u64);
 

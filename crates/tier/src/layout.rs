@@ -23,7 +23,7 @@ const OBJECT_BYTES: usize = 32 << 20;
 /// its retention shortened, long after it was sealed.
 const TOPICS_APART: RangeInclusive<usize> = 4..=64;
 /// Within those bounds, this many for each second that the range took to fill. A small log is cut
-/// every second or two at peak, and forty PUTs each time would cost more than the storage they save.
+/// every second or two at peak, and forty PUTs each time would cost more than they save.
 const TOPICS_APART_PER_S: f64 = 7.0;
 /// A partition that is one part in this many of its range gets objects of its own too, because
 /// `retention.bytes` and DeleteRecords move each partition's start by itself.

@@ -1,8 +1,8 @@
 //! History in the bucket: objects, the index over them, and the bucket's client.
 //!
-//! A range's runs get a [`Layout`], and go up with [`upload()`], which yields a [`Seal`]. The catalog
-//! records that in its [`History`], whose oldest roots [`fold()`] moves into index objects. Readers
-//! find [`Extent`]s through the history, and [`sweep()`] and [`Judge`] say what may be deleted.
+//! A range's runs get a [`Layout`], and go up with [`upload()`], which yields a [`Seal`]. The
+//! catalog records that in its [`History`], whose oldest roots [`fold()`] moves into index objects.
+//! Readers find [`Extent`]s there, and [`sweep()`] and [`Judge`] say what may be deleted.
 //!
 //! | subject | modules |
 //! |---|---|

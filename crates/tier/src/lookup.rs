@@ -132,7 +132,7 @@ impl History {
         }
     }
 
-    /// What the roots hold of the partition: extents of the newest ranges, and pointers to the rest.
+    /// What the roots hold of the partition: its newest extents, and pointers to the rest.
     fn top_extents(&self, partition: PartitionId) -> impl Iterator<Item = Extent> {
         let roots =
             self.holdings_of(partition).iter().flat_map(|holding| self.roots(holding.shard));

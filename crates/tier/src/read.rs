@@ -43,7 +43,7 @@ pub async fn read_once(
     bucket.get(&key.to_string(), Some(range)).await.map_err(|error| ReadFailure::of(key, error))
 }
 
-/// For work that no client waits for. It tries until `open`, which must check the bytes, takes them.
+/// For work that no client waits for. It reads again if `open`, which checks the bytes, says so.
 pub(crate) async fn read_patiently<T>(
     bucket: &dyn Bucket,
     key: ObjectKey,

@@ -16,7 +16,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_local;
-use weir_cold::{ColdReader, ReaderId};
+use weir_cold::{ColdReader, ConsumerId};
 use weir_node::{Event, Reply, Request, View};
 use weir_records::{Batch, Offset, PartitionId, RecordTime, Ticket, Timestamp};
 use weir_tier::History;
@@ -172,7 +172,7 @@ impl Backend for Desk {
         max_bytes: usize,
     ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
         let read =
-            self.cold.read(self.history(), ReaderId(connection.0), partition, offset, max_bytes);
+            self.cold.read(self.history(), ConsumerId(connection.0), partition, offset, max_bytes);
         async { read.await.ok() }
     }
 

@@ -120,7 +120,7 @@ fn cold_reads(out: &mut Exposition, parts: &Parts) {
     out.family("weir_cold_failed_reads_total", "Reads that a consumer had to repeat.")
         .is(cold.failed_reads);
     out.family("weir_cold_memory_bytes", "Out of cold.memory.").is(cold.memory_bytes);
-    out.family("weir_cold_streams", "Partitions being read, over all readers.").is(cold.streams);
+    out.family("weir_cold_cursors", "Partitions being read, over all consumers.").is(cold.cursors);
 }
 
 fn groups(out: &mut Exposition, view: &View, own: &Reading, others: &[Reading]) {

@@ -1,4 +1,4 @@
-//! A reader gets the sealed records or an error, and never anything else (P4, I9).
+//! A consumer gets the sealed records or an error, and never anything else (P4, I9).
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -37,8 +37,8 @@ async fn a_download_outlives_its_read_and_is_then_ready_at_the_first_poll_for_al
     let stage = Stage::new(27, &[(SCANS, 5000)], ColdConfig::default()).await;
     assert!(stage.read(0, SCANS, 100, MIB).now_or_never().is_none());
     sleep(Duration::from_secs(2)).await;
-    for reader in [0, 0, 1] {
-        check(SCANS, 100, &stage.read(reader, SCANS, 100, MIB).now_or_never().unwrap().unwrap());
+    for consumer in [0, 0, 1] {
+        check(SCANS, 100, &stage.read(consumer, SCANS, 100, MIB).now_or_never().unwrap().unwrap());
     }
 }
 

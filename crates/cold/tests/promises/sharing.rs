@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use weir_cold::{ColdConfig, ReaderId};
+use weir_cold::{ColdConfig, ConsumerId};
 use weir_records::{Offset, PartitionId};
 use weir_tier::{FANOUT, Faults};
 
@@ -116,7 +116,7 @@ async fn a_reader_that_has_gone_gives_its_memory_back() {
     assert!(stage.read(0, partition(0, 0), 0, MIB).now_or_never().is_none());
     timeout(Duration::from_secs(15), stage.replay(1, partition(1, 0), MIB)).await.unwrap();
     sleep(Duration::from_secs(15)).await;
-    assert_eq!(stage.cold.stats().streams, 0);
+    assert_eq!(stage.cold.stats().cursors, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -171,7 +171,7 @@ async fn downloads_make_way_while_sealing_is_behind() {
 #[tokio::test(start_paused = true)]
 async fn dropping_the_reader_stops_its_work() {
     let Stage { bucket, history, cold } = Stage::new(27, &[(SCANS, 330)], memory(MIB)).await;
-    let read = cold.read(history, ReaderId(0), SCANS, Offset(0), MIB);
+    let read = cold.read(history, ConsumerId(0), SCANS, Offset(0), MIB);
     assert!(timeout(Duration::from_millis(5), read).await.is_err());
     drop(cold);
     sleep(Duration::from_secs(5)).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
-use weir_cold::{ColdConfig, ColdError, ColdReader, ReaderId};
+use weir_cold::{ColdConfig, ColdError, ColdReader, ConsumerId};
 use weir_records::{Offset, PartitionId, batches};
 use weir_tier::{Faults, History, Kind, MemoryBucket, ObjectKey};
 
@@ -57,19 +57,25 @@ impl Stage {
 
     pub fn read(
         &self,
-        reader: u64,
+        consumer: u64,
         partition: PartitionId,
         offset: u64,
         max_bytes: usize,
     ) -> impl Future<Output = Result<Vec<Bytes>, ColdError>> + use<> {
-        self.cold.read(self.history.clone(), ReaderId(reader), partition, Offset(offset), max_bytes)
+        self.cold.read(
+            self.history.clone(),
+            ConsumerId(consumer),
+            partition,
+            Offset(offset),
+            max_bytes,
+        )
     }
 
     /// Reads the whole partition, asking again after errors.
-    pub async fn replay(&self, reader: u64, partition: PartitionId, max_bytes: usize) {
+    pub async fn replay(&self, consumer: u64, partition: PartitionId, max_bytes: usize) {
         let mut offset = 0;
         while offset < self.history.sealed_end(partition).0 {
-            if let Ok(served) = self.read(reader, partition, offset, max_bytes).await {
+            if let Ok(served) = self.read(consumer, partition, offset, max_bytes).await {
                 offset = check(partition, offset, &served);
             }
         }

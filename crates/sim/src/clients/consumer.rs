@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_cold::ReaderId;
+use weir_cold::ConsumerId;
 use weir_node::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply, Request};
 use weir_records::{Offset, PartitionId, Timestamp};
 
@@ -18,7 +18,7 @@ use crate::world::World;
 
 pub struct Reader {
     world: Rc<World>,
-    id: ReaderId,
+    id: ConsumerId,
     places: BTreeMap<PartitionId, Place>,
     follows_the_tail: bool,
 }
@@ -34,9 +34,9 @@ pub async fn run(world: Rc<World>) {
     while next_turn(&world).await {
         let Some(partitions) = some_partitions(&world, &world.cluster(), 3) else { continue };
         let follows_the_tail = world.dice.chance(0.5);
-        let mut reader = Reader { follows_the_tail, ..Reader::new(&world, partitions) };
+        let mut consumer = Reader { follows_the_tail, ..Reader::new(&world, partitions) };
         while next_turn(&world).await && world.dice.chance(0.97) {
-            reader.advance().await;
+            consumer.advance().await;
         }
     }
 }
@@ -122,7 +122,7 @@ impl Reader {
     /// Reads from the start.
     pub fn new(world: &Rc<World>, partitions: Vec<PartitionId>) -> Self {
         let places = partitions.into_iter().map(|id| (id, Place::Unknown)).collect();
-        let id = ReaderId(world.dice.within(0..1000));
+        let id = ConsumerId(world.dice.within(0..1000));
         Self { world: world.clone(), id, places, follows_the_tail: false }
     }
 
@@ -180,7 +180,7 @@ impl Reader {
         world.note(format_args!("{} is asked {fetch:?}", broker.id));
         let reply = broker.desk.ask(Request::Fetch(fetch.clone()));
 
-        let (world, reader) = (world.clone(), self.id);
+        let (world, consumer) = (world.clone(), self.id);
         let places = patiently(async move {
             let reply = reply.await?;
             let Reply::Fetched(results) = reply else { panic!("a fetch got {reply:?}") };
@@ -190,7 +190,9 @@ impl Reader {
                 fetch.partitions.into_iter().zip(expectations).zip(results)
             {
                 let place = match result {
-                    Ok(fetched) => take(&world, (&broker, reader), asked, expected, fetched).await,
+                    Ok(fetched) => {
+                        take(&world, (&broker, consumer), asked, expected, fetched).await
+                    }
                     Err(Refusal::OutOfRange) => Some(Place::OutOfRange(asked.offset, expected.era)),
                     Err(_) => None,
                 };
@@ -204,10 +206,10 @@ impl Reader {
     }
 }
 
-/// `None` if the fetch brought the reader no nearer to the end.
+/// `None` if the fetch brought the consumer no nearer to the end.
 async fn take(
     world: &World,
-    (broker, reader): (&Process, ReaderId),
+    (broker, consumer): (&Process, ConsumerId),
     asked: FetchPartition,
     expected: Expected,
     Fetched { start, end, records }: Fetched,
@@ -221,7 +223,7 @@ async fn take(
         }
         Records::Cold => {
             let history = broker.desk.view().catalog.history().clone();
-            let read = broker.cold.read(history, reader, partition, offset, max_bytes).await;
+            let read = broker.cold.read(history, consumer, partition, offset, max_bytes).await;
             world.counts.borrow_mut().cold_reads += u64::from(read.is_ok());
             read.inspect_err(|why| world.note(format_args!("a cold read fails: {why}"))).ok()?
         }

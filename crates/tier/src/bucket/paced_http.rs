@@ -18,7 +18,8 @@ use object_store::{ClientConfigKey, ClientOptions};
 use super::Pace;
 use super::s3::PUT_TIMEOUT;
 
-/// As the library's. The system backs off to a minute between tries, and would miss a bucket's return.
+/// The same as the library's. Left to itself the system waits up to a minute between tries to
+/// connect, and would be that late to notice that a bucket is back.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Travels with a request, and holds the same bytes as its body.

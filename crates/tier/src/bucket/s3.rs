@@ -101,7 +101,7 @@ impl S3Bucket {
     }
 
     async fn put(&self, key: &str, parts: Vec<Bytes>, how: PutOptions) -> Result<(), BucketError> {
-        // The archive writes little, and every seal waits for it, so it does not stand in this line.
+        // The archive writes little, and every seal waits for it, so it skips this line.
         let _turn = match key.starts_with(OBJECTS) {
             true => self.object_puts.acquire().await.ok(),
             false => None,

@@ -1,6 +1,6 @@
-//! One reader's way through one partition: what comes next, and how much of it is claimed.
+//! One consumer's way through one partition: what comes next, and how much of it is claimed.
 //!
-//! Invariant: the plan is the extents from the stream's offset up to `planned_end`, with none left
+//! Invariant: the plan is the extents from the cursor's offset up to `planned_end`, with none left
 //! out, and the claims are on its first ones. So serving from the front never skips (I9).
 
 use std::collections::VecDeque;
@@ -9,19 +9,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use weir_records::{Offset, batches};
+use weir_records::{BatchView, Limit, Offset, batches};
 use weir_tier::{Extent, ReadFailure};
 
 use crate::cache::{Cache, Claim};
 use crate::read_ahead::ReadAhead;
 
-// How many extents a plan holds.
+/// How many extents a plan holds when memory is short.
 pub(crate) const SHORTEST_PLAN: usize = 4;
-/// Far enough that a slow stream knows the extents beside those that its neighbours are fetching.
+/// Far enough that a slow cursor knows the extents beside those that its neighbours are fetching.
 pub(crate) const USUAL_PLAN: usize = 16;
+/// For a fast cursor over small extents.
 pub(crate) const LONGEST_PLAN: usize = 256;
+/// The memory that a cursor takes besides its plan.
+const CURSOR_OVERHEAD: usize = 512;
 
-pub(crate) struct Stream {
+pub(crate) struct Cursor {
     plan: VecDeque<Extent>,
     claims: VecDeque<Claim>,
     claimed_bytes: u64,
@@ -29,12 +32,12 @@ pub(crate) struct Stream {
     position: Option<usize>,
     pub planned_end: Offset,
     pub lookup: LookupState,
-    /// Whether a read has asked for the stream's offset and has not had it.
+    /// Whether a read has asked for the cursor's offset and has not had it.
     pub is_awaited: bool,
-    /// Wakes the reads that wait on this stream, so that they ask again.
+    /// Wakes the reads that wait on this cursor, so that they ask again.
     pub news: Arc<Notify>,
     pub last_asked: Instant,
-    /// Orders the streams that want the same: the lower goes first.
+    /// Orders the cursors that want the same: the lower goes first.
     pub turn: u64,
     pub read_ahead: ReadAhead,
 }
@@ -49,12 +52,12 @@ pub(crate) enum LookupState {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Need {
-    /// A reader is waiting.
+    /// A consumer is waiting.
     Now,
     Ahead,
 }
 
-impl Stream {
+impl Cursor {
     pub fn new(offset: Offset, read_ahead: ReadAhead, turn: u64, now: Instant) -> Self {
         Self {
             plan: VecDeque::new(),
@@ -78,10 +81,11 @@ impl Stream {
         offset: &mut Offset,
         max_bytes: usize,
     ) -> Result<Vec<Bytes>, ReadFailure> {
-        let (mut served, mut room) = (Vec::new(), max_bytes);
+        let mut served = Vec::new();
+        let mut limit = Limit { bytes: max_bytes, at_least_one: true };
         while let Some(&extent) = self.plan.front() {
             // Only the first extent is ever served in part, since that means visiting its batches.
-            if !served.is_empty() && extent.bytes > room as u64 {
+            if !served.is_empty() && extent.bytes > limit.bytes as u64 {
                 break;
             }
             if self.claims.is_empty() && !self.claim_next(cache) {
@@ -93,15 +97,16 @@ impl Stream {
                 Some(Err(_)) | None => break,
             };
             let start = self.position.unwrap_or_else(|| seek(bytes, *offset));
-            let fitting = fitting(&bytes[start..], extent.end, room);
-            let (length, end) = fitting.ok_or(ReadFailure::Corrupt(extent.object))?;
-            served.push(bytes.slice(start..start + length));
-            *offset = end;
-            room = room.saturating_sub(length);
-            if start + length < bytes.len() {
-                self.position = Some(start + length);
+            let end = start + limit.take(&bytes[start..]);
+            if end == start {
+                return Err(ReadFailure::Corrupt(extent.object));
+            }
+            served.push(bytes.slice(start..end));
+            if let Some(next) = BatchView::first_of(&bytes[end..]) {
+                (*offset, self.position) = (next.base_offset(), Some(end));
                 break;
             }
+            *offset = extent.end;
             self.finish_first_extent(cache);
         }
         match &self.lookup {
@@ -145,7 +150,7 @@ impl Stream {
         self.claimed_bytes
     }
 
-    /// Whether a read of `offset` is this stream going on, not a seek. A client that has thrown
+    /// Whether a read of `offset` is this cursor going on, not a seek. A client that has thrown
     /// away some of a response asks for it again.
     pub fn is_near(&self, offset: Offset) -> bool {
         self.read_ahead
@@ -181,12 +186,12 @@ impl Stream {
 
     /// Roughly its own size in memory.
     pub fn weight(&self) -> u64 {
-        (512 + self.plan.capacity() * (size_of::<Extent>() + size_of::<Claim>())) as u64
+        (CURSOR_OVERHEAD + self.plan.capacity() * (size_of::<Extent>() + size_of::<Claim>())) as u64
     }
 
     pub fn close(self, cache: &mut Cache) {
         for claim in self.claims {
-            cache.release(claim);
+            cache.unclaim(claim);
         }
         self.news.notify_waiters();
     }
@@ -197,7 +202,7 @@ impl Stream {
             && let Some(claim) = self.claims.pop_front()
         {
             self.claimed_bytes -= extent.bytes;
-            cache.release(claim);
+            cache.unclaim(claim);
         }
     }
 
@@ -210,20 +215,4 @@ impl Stream {
 fn seek(bytes: &[u8], offset: Offset) -> usize {
     let before = batches(bytes).take_while(|batch| batch.end_offset() <= offset);
     before.map(|batch| batch.bytes().len()).sum()
-}
-
-/// The length and end offset of the batches that fit in `room`, or of the first if none does.
-fn fitting(bytes: &[u8], end: Offset, room: usize) -> Option<(usize, Offset)> {
-    if (1..=room).contains(&bytes.len()) {
-        return Some((bytes.len(), end));
-    }
-    let (mut fitting, mut length) = (None, 0);
-    for batch in batches(bytes) {
-        length += batch.bytes().len();
-        if fitting.is_some() && length > room {
-            break;
-        }
-        fitting = Some((length, batch.end_offset()));
-    }
-    fitting
 }

@@ -1,0 +1,114 @@
+//! Every consumer's cursors, and the line in which they wait for a GET. No I/O.
+//!
+//! A read goes to `serving`, which has `planning` find its extents. If those have not arrived, its
+//! consumer joins the line, and `granting` says when it is that one's turn.
+//!
+//! Invariant: memory comes back without anyone needing more of it. A claim ends when its bytes are
+//! served, or when its consumer has been away for too long. So there is no deadlock.
+
+mod granting;
+mod planning;
+mod serving;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+pub(crate) use granting::Grant;
+pub(crate) use planning::Lookup;
+pub(crate) use serving::{Read, Served};
+
+use crate::cache::Cache;
+use crate::consumer::{Consumer, Rank};
+use crate::{ColdConfig, ConsumerId};
+
+/// A cursor that nobody has asked for in this long is closed, and its claims with it.
+const ABANDONED: Duration = Duration::from_secs(10);
+
+pub(crate) struct Schedule {
+    config: ColdConfig,
+    pub cache: Cache,
+    consumers: BTreeMap<ConsumerId, Consumer>,
+    /// The consumers that want a GET, in the order in which they will get one.
+    line: BTreeSet<(Rank, ConsumerId)>,
+    /// Counts up, so that a cursor that has had its turn goes behind all others.
+    turns: u64,
+    /// The weight of all cursors.
+    weight: u64,
+    /// For the driver to run. They count toward `weight`, since they can outlive their cursors.
+    lookups: VecDeque<Lookup>,
+}
+
+impl Schedule {
+    pub fn new(config: ColdConfig, cache: Cache) -> Self {
+        Self {
+            config,
+            cache,
+            consumers: BTreeMap::new(),
+            line: BTreeSet::new(),
+            turns: 0,
+            weight: 0,
+            lookups: VecDeque::new(),
+        }
+    }
+
+    /// Closes the cursors whose consumers have gone. Returns how many are left.
+    pub fn close_abandoned(&mut self, now: Instant) -> usize {
+        let (mut abandoned, mut left) = (Vec::new(), 0);
+        for (&id, consumer) in &self.consumers {
+            for (&key, cursor) in consumer.cursors() {
+                let away = now - cursor.last_asked;
+                if away >= ABANDONED {
+                    abandoned.push((id, key));
+                    continue;
+                }
+                left += 1;
+                if away >= ABANDONED / 2 {
+                    // A read that is still waiting now asks again, and so keeps its place in line.
+                    cursor.news.notify_waiters();
+                }
+            }
+        }
+        for (id, key) in abandoned {
+            self.with_consumer(id, |this, consumer| consumer.close(key, &mut this.cache));
+        }
+        left
+    }
+
+    /// Roughly the memory of everything but the blocks.
+    pub fn weight(&self) -> u64 {
+        self.weight + (self.lookups.len() * size_of::<Lookup>()) as u64
+    }
+
+    fn is_half_full(&self) -> bool {
+        self.weight() >= self.config.cursor_bytes() / 2
+    }
+
+    fn next_turn(&mut self) -> u64 {
+        self.turns += 1;
+        self.turns
+    }
+
+    /// Takes a consumer out, or makes one, lets `change` at it, and gives it its new place in line.
+    fn with_consumer<T>(
+        &mut self,
+        id: ConsumerId,
+        change: impl FnOnce(&mut Self, &mut Consumer) -> T,
+    ) -> T {
+        let mut consumer = self.consumers.remove(&id).unwrap_or_default();
+        if let Some(rank) = consumer.rank() {
+            self.line.remove(&(rank, id));
+        }
+        let weight_before = consumer.weight();
+        let result = change(self, &mut consumer);
+        self.weight = self.weight - weight_before + consumer.weight();
+        if let Some(rank) = consumer.rank() {
+            self.line.insert((rank, id));
+        }
+        if consumer.cursors().len() > 0 {
+            self.consumers.insert(id, consumer);
+        }
+        result
+    }
+}
