@@ -20,4 +20,8 @@ so a producer that lies makes its own records stay a little longer.
 Since the extent is in hand, time is exact to the record, as DeleteRecords is. Size is exact to the batch, because a record in a
 compressed batch has no size of its own.
 
+**A record with no timestamp** (-1) counted as one from 1969, and went as soon as it was sealed. Kafka keeps it by its file's age. Found by
+reading, and reproduced in a test. Never expiring such records would break erasure by date, and `LogAppendTime` would change what consumers see.
+So the broker writes its clock into the header's highest timestamp, which it corrects anyway, and an undated record has its batch's.
+
 **Checked** against a search of every record, for 8,000 random pairs of limits and starts, half of them with timestamps out of order.

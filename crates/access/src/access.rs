@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::acl::EVERY;
-use crate::pages::Pages;
+use crate::by_user::ByUser;
 use crate::{ADMIN, Acl, Filter, Kind, Mechanism, Operation, Operations, Permission, Resource};
 
 const MAX_USERS: usize = 200_000;
@@ -18,8 +18,8 @@ const LONGEST_NAME: usize = 255;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Access {
     version: u64,
-    users: Pages<User>,
-    acls: Pages<BTreeSet<Acl>>,
+    users: ByUser<User>,
+    acls: ByUser<BTreeSet<Acl>>,
     acl_count: usize,
 }
 

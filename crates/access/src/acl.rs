@@ -123,7 +123,7 @@ impl Operations {
         let (mut allowed, mut denied) = (0, 0);
         for acl in acls {
             let named = if acl.operation == All { !0 } else { bit(acl.operation) };
-            // As in Kafka, leave to use something is also leave to describe it.
+            // As in Kafka, whoever may use something may also describe it.
             match (acl.permission, acl.operation) {
                 (Permission::Deny, _) => denied |= named,
                 (_, Read | Write | Delete | Alter) => allowed |= named | bit(Describe),
@@ -144,7 +144,7 @@ fn bit(operation: Operation) -> u16 {
 }
 
 impl Filter {
-    pub fn selects(&self, acl: &Acl) -> bool {
+    pub(crate) fn selects(&self, acl: &Acl) -> bool {
         let name = self.name.as_deref();
         let is_named = match self.naming {
             Naming::Covering => name.is_none_or(|name| acl.covers_name(name)),

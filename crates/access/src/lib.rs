@@ -12,8 +12,8 @@
 
 mod access;
 mod acl;
+mod by_user;
 mod gate;
-mod pages;
 mod scram;
 mod secret;
 

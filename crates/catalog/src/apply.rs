@@ -47,11 +47,11 @@ impl Catalog {
         Ok(outcome)
     }
 
-    /// `now` is the version that the catalog will have if the command changes it.
+    /// `version` is the one that the catalog will have if the command changes it.
     pub(crate) fn execute(
         &mut self,
         command: Command,
-        now: CatalogVersion,
+        version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         match command {
             Command::Register { broker, info } => self.register(broker, info),
@@ -60,26 +60,26 @@ impl Catalog {
             }
             Command::Place { shard, replicas } => self.place(shard, replicas),
             Command::CreateTopic { name, partitions, settings, validate_only } => {
-                self.create_topic(&name, partitions, &settings, validate_only, now)
+                self.create_topic(&name, partitions, &settings, validate_only, version)
             }
-            Command::DeleteTopic { name } => self.delete_topic(&name, now),
+            Command::DeleteTopic { name } => self.delete_topic(&name, version),
             Command::GrowTopic { name, partitions, validate_only } => {
-                self.grow_topic(&name, partitions, validate_only, now)
+                self.grow_topic(&name, partitions, validate_only, version)
             }
             Command::AlterTopic { name, changes, replace, validate_only } => {
                 self.alter_topic(&name, &changes, replace, validate_only)
             }
-            Command::RaiseStart(starts) => self.raise_starts(starts, now),
+            Command::RaiseStart(starts) => self.raise_starts(starts, version),
             Command::ReserveProducerIds => Ok(self.reserve_producer_ids()),
             Command::Seal(seal) => self.record_seal(seal),
-            Command::Resume => Ok(self.resume(now)),
+            Command::Resume => Ok(self.resume(version)),
             Command::Revive { shard, incarnation, among } => {
-                self.revive(shard, incarnation, &among, now)
+                self.revive(shard, incarnation, &among, version)
             }
-            Command::Archived { slot, through } => self.archived(slot, through, now),
+            Command::Archived { slot, through } => self.archived(slot, through, version),
             Command::Fence { by } => {
                 self.writes = Writes::Fenced { by };
-                self.all_briefed = now;
+                self.all_briefed = version;
                 Ok(Accepted::DONE)
             }
             Command::Fold(fold) => self.record_fold(fold),
@@ -92,10 +92,10 @@ impl Catalog {
             Command::Drain(broker) => self.drain(broker),
             Command::Undrain(broker) => self.undrain(broker),
             Command::Retire(broker) => self.retire(broker),
-            Command::AddShards { total, among } => self.add_shards(total, &among, now),
-            Command::Move { partitions, to } => self.begin_moves(partitions, to, now),
-            Command::CancelMove { partition, id } => self.cancel_move(partition, id, now),
-            Command::HandOver(hand_over) => self.hand_over(hand_over, now),
+            Command::AddShards { total, among } => self.add_shards(total, &among, version),
+            Command::Move { partitions, to } => self.begin_moves(partitions, to, version),
+            Command::CancelMove { partition, id } => self.cancel_move(partition, id, version),
+            Command::HandOver(hand_over) => self.hand_over(hand_over, version),
             Command::Arrived { partition, id } => Ok(self.arrived(partition, id)),
         }
     }
@@ -111,7 +111,7 @@ impl Catalog {
         &mut self,
         slot: SlotNumber,
         through: CatalogVersion,
-        now: CatalogVersion,
+        version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         // This is what makes a paused leader harmless. It may wake and fill a slot that has been
         // pruned since, but slots are pruned only below `next_slot`, so it is never believed.
@@ -123,12 +123,12 @@ impl Catalog {
         while let Some(reveals) = Arc::make_mut(&mut self.backlog).pop_through(through) {
             match reveals {
                 Reveals::Nothing => {}
-                Reveals::Holes => self.all_briefed = now,
-                Reveals::Moves => self.reveal_moves(now),
+                Reveals::Writable => self.all_briefed = version,
+                Reveals::Moves => self.reveal_moves(version),
                 Reveals::Sealed(shard, to) => {
                     if let Some(progress) = self.progress_mut(shard) {
                         progress.sealed = to;
-                        progress.briefed = now;
+                        progress.briefed = version;
                     }
                 }
             }

@@ -15,23 +15,23 @@ const MAX_BYTES: usize = 16 << 20;
 const OVERHEAD_BYTES: usize = 128;
 pub(crate) const MAX_UNARCHIVED_COMMANDS: u32 = (MAX_BYTES / OVERHEAD_BYTES) as u32;
 
-/// Every command is applied to a copy of the catalog. In pages, a long backlog is not copied whole.
-const PAGE_COMMANDS: usize = 256;
+/// Every command is applied to a copy of the catalog. In pieces, a backlog is not copied whole.
+const PIECE_COMMANDS: usize = 256;
 
-type Pages = VecDeque<Arc<VecDeque<(Applied, Reveals)>>>;
+type Pieces = VecDeque<Arc<VecDeque<(Applied, Reveals)>>>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "Pages")]
+#[serde(from = "Pieces")]
 pub(crate) struct Backlog {
-    pages: Pages,
+    pieces: Pieces,
     #[serde(skip)]
     bytes: usize,
 }
 
-impl From<Pages> for Backlog {
-    fn from(pages: Pages) -> Self {
-        let commands = pages.iter().flat_map(|page| page.iter());
-        Self { bytes: commands.map(|(applied, _)| charge(&applied.command)).sum(), pages }
+impl From<Pieces> for Backlog {
+    fn from(pieces: Pieces) -> Self {
+        let commands = pieces.iter().flat_map(|piece| piece.iter());
+        Self { bytes: commands.map(|(applied, _)| charge(&applied.command)).sum(), pieces }
     }
 }
 
@@ -47,9 +47,11 @@ pub(crate) struct Applied {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Reveals {
     Nothing,
+    /// That the shard's log is sealed this far.
     Sealed(ShardId, LogIndex),
-    /// Holes, and with them that a resumed, revived or added shard may take records.
-    Holes,
+    /// That a resumed, revived or added shard may take records, and the holes that it must skip.
+    Writable,
+    /// That partitions are to leave.
     Moves,
 }
 
@@ -74,9 +76,9 @@ impl Backlog {
 
     pub fn push(&mut self, applied: Applied, reveals: Reveals) {
         self.bytes += charge(&applied.command);
-        match self.pages.back_mut().filter(|page| page.len() < PAGE_COMMANDS) {
-            Some(page) => Arc::make_mut(page).push_back((applied, reveals)),
-            None => self.pages.push_back(Arc::new([(applied, reveals)].into())),
+        match self.pieces.back_mut().filter(|piece| piece.len() < PIECE_COMMANDS) {
+            Some(piece) => Arc::make_mut(piece).push_back((applied, reveals)),
+            None => self.pieces.push_back(Arc::new([(applied, reveals)].into())),
         }
     }
 
@@ -85,25 +87,21 @@ impl Backlog {
         if self.iter().next()?.version > through {
             return None;
         }
-        let page = Arc::make_mut(self.pages.front_mut()?);
-        let (applied, reveals) = page.pop_front()?;
-        if page.is_empty() {
-            self.pages.pop_front();
+        let piece = Arc::make_mut(self.pieces.front_mut()?);
+        let (applied, reveals) = piece.pop_front()?;
+        if piece.is_empty() {
+            self.pieces.pop_front();
         }
         self.bytes -= charge(&applied.command);
         Some(reveals)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Applied> {
-        self.pages.iter().flat_map(|page| page.iter()).map(|(applied, _)| applied)
+        self.pieces.iter().flat_map(|piece| piece.iter()).map(|(applied, _)| applied)
     }
 
     pub fn newest(&self) -> Option<CatalogVersion> {
-        self.pages.back()?.back().map(|(applied, _)| applied.version)
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.bytes
+        self.pieces.back()?.back().map(|(applied, _)| applied.version)
     }
 }
 

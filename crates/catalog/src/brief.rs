@@ -54,7 +54,7 @@ impl Catalog {
             version: self.brief_version(shard),
             incarnation: progress.incarnation,
             sealed: progress.sealed,
-            writable: self.is_writable() && progress.revived <= archived,
+            writable: self.is_writable() && progress.began <= archived,
             topics: self.topics.ids().to_vec(),
             partitions: self.partition_briefs(shard),
             passages: self.passages(shard),
@@ -67,9 +67,9 @@ impl Catalog {
     }
 
     /// Notes that this shard's brief has changed, so that its leader copies it again.
-    pub(crate) fn rebrief(&mut self, shard: ShardId, now: CatalogVersion) {
+    pub(crate) fn rebrief(&mut self, shard: ShardId, version: CatalogVersion) {
         if let Some(progress) = self.progress_mut(shard) {
-            progress.briefed = now;
+            progress.briefed = version;
         }
     }
 

@@ -208,9 +208,9 @@ impl Catalog {
         }
     }
 
-    /// The size of the commands that wait to be archived.
-    pub fn unarchived_bytes(&self) -> usize {
-        self.backlog.bytes()
+    /// Whether no command waits to be archived.
+    pub fn is_archived(&self) -> bool {
+        self.backlog.newest().is_none()
     }
 
     pub(crate) fn numbering(&self, partition: PartitionId) -> Option<&Numbering> {

@@ -11,8 +11,9 @@ use weir_records::{
 use weir_tier::{Fold, HistoryRejection, Seal, Swept};
 
 use crate::backlog::Urgency;
+use crate::shards::MAX_SHARDS;
 use crate::topics::{MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
-use crate::{BadSetting, BrokerInfo, HandOver, MAX_MOVES, MAX_SHARDS, MoveId, SlotNumber};
+use crate::{BadSetting, BrokerInfo, HandOver, MAX_MOVES, MoveId, SlotNumber};
 
 /// The archive keeps these for good, by their position in this list: add new ones at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,8 +23,8 @@ pub enum Command {
         broker: BrokerId,
         info: BrokerInfo,
     },
-    /// Asks leave to start a replica of a brand-new log. It is granted once ever: a broker that
-    /// seeded twice would forget its votes.
+    /// Asks permission to start a replica of a brand-new log. It is granted once ever: a broker
+    /// that seeded twice would forget its votes.
     ClaimSeed {
         shard: ShardId,
         incarnation: Incarnation,
@@ -60,7 +61,9 @@ pub enum Command {
     /// A start that is already higher stays, and a partition that is gone is passed over. The
     /// proposer checks that no start is beyond its partition's end.
     RaiseStart(Vec<(PartitionId, Offset)>),
+    /// Gives a broker a block of ids to hand out.
     ReserveProducerIds,
+    /// Records an uploaded range, if it starts where its shard's history ends.
     Seal(Seal),
     /// Lets a restored cluster take records, past a hole in every partition.
     Resume,
@@ -82,9 +85,9 @@ pub enum Command {
     Fence {
         by: Generation,
     },
-    /// The keeper's.
+    /// The keeper's: an index object takes the place of the roots that it was made from.
     Fold(Fold),
-    /// The keeper's: these objects are deleted.
+    /// The keeper's: what a sweep found has been deleted, and may be forgotten.
     Swept(Swept),
     /// The planner's: who should vote in the catalog's own log.
     ChooseVoters(BTreeSet<BrokerId>),

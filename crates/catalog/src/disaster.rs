@@ -29,16 +29,16 @@ use crate::{Catalog, Outcome, Rejection, placement};
 impl Catalog {
     /// Turns a wholly archived catalog into the next generation's, whose claim has the next slot.
     pub(crate) fn begin_generation(&mut self, brokers: u16) {
-        let (claim, now) = (self.archive.next_slot, self.archive.through.next());
-        self.archive = ArchiveEnd { next_slot: claim.next(), through: now, claim };
-        (self.version, self.all_briefed) = (now, now);
+        let (claim, version) = (self.archive.next_slot, self.archive.through.next());
+        self.archive = ArchiveEnd { next_slot: claim.next(), through: version, claim };
+        (self.version, self.all_briefed) = (version, version);
         self.generation = self.generation.next();
         self.founding.brokers = brokers;
         (self.brokers, self.roles, self.shards, self.moves) = Default::default();
         // A partition that the archive never heard of may be added again, on any shard.
         let incarnation = self.highest_incarnation().next();
         for progress in Arc::make_mut(&mut self.progress) {
-            *progress = Progress { incarnation, revived: now, briefed: now, ..*progress };
+            *progress = Progress { incarnation, began: version, briefed: version, ..*progress };
         }
 
         self.next_producer =
@@ -53,7 +53,8 @@ impl Catalog {
 
     fn restore_topic(&mut self, id: TopicId) {
         let partitions = self.topics.get(id).into_iter().flat_map(|topic| topic.partitions());
-        let ends: Vec<_> = partitions.map(|partition| self.sealed_end(partition)).collect();
+        let ends: Vec<_> =
+            partitions.map(|partition| self.sealed_end_past_holes(partition)).collect();
         let Some(topic) = Arc::make_mut(&mut self.topics).get_mut(id) else { return };
         topic.fresh_start = topic.fresh_start + UNSEALED_OFFSET_LIMIT;
         // Records may have been deleted that were never sealed, and a start is never past the end.
@@ -62,11 +63,11 @@ impl Catalog {
         }
     }
 
-    pub(crate) fn resume(&mut self, now: CatalogVersion) -> Accepted {
+    pub(crate) fn resume(&mut self, version: CatalogVersion) -> Accepted {
         let Writes::AwaitResume { first_new } = self.writes else { return Accepted::Unchanged };
-        self.make_holes(|partition, _| partition.topic < first_new, now);
-        self.writes = Writes::Allowed(now);
-        Accepted::Changed(Outcome::Done, Reveals::Holes)
+        self.make_holes(|partition, _| partition.topic < first_new, version);
+        self.writes = Writes::Allowed(version);
+        Accepted::Changed(Outcome::Done, Reveals::Writable)
     }
 
     pub(crate) fn revive(
@@ -74,7 +75,7 @@ impl Catalog {
         shard: ShardId,
         incarnation: Incarnation,
         among: &BTreeSet<BrokerId>,
-        now: CatalogVersion,
+        version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.check_incarnation(shard, incarnation)?;
         let candidates = self.candidates(among)?;
@@ -85,32 +86,32 @@ impl Catalog {
 
         if let Some(progress) = self.progress_mut(shard) {
             let incarnation = incarnation.next();
-            *progress = Progress { incarnation, revived: now, briefed: now, ..*progress };
+            *progress = Progress { incarnation, began: version, briefed: version, ..*progress };
         }
         self.start_incarnation(shard, replicas);
-        self.make_holes(|_, on| on == shard, now);
+        self.make_holes(|_, on| on == shard, version);
         self.forget_moves(|catalog, partition| catalog.shard_of(partition) == Some(shard));
-        Ok(Accepted::Changed(Outcome::Done, Reveals::Holes))
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Writable))
     }
 
-    fn make_holes(&mut self, lost: impl Fn(PartitionId, ShardId) -> bool, now: CatalogVersion) {
+    fn make_holes(&mut self, lost: impl Fn(PartitionId, ShardId) -> bool, version: CatalogVersion) {
         let ends: Vec<_> = self
             .topics()
             .flat_map(|topic| topic.partitions().zip(&topic.shards))
             .filter(|&(partition, &shard)| lost(partition, shard))
-            .map(|(partition, _)| (partition, self.sealed_end(partition)))
+            .map(|(partition, _)| (partition, self.sealed_end_past_holes(partition)))
             .collect();
         let topics = Arc::make_mut(&mut self.topics);
         for (partition, from) in ends {
             if let Some(topic) = topics.get_mut(partition.topic) {
-                let hole = Hole { from, to: from + UNSEALED_OFFSET_LIMIT, made: now };
+                let hole = Hole { from, to: from + UNSEALED_OFFSET_LIMIT, made: version };
                 topic.numberings[partition.index as usize].holes.push(hole);
             }
         }
     }
 
-    /// Where the partition's next extent must start: a hole counts as sealed.
-    pub(crate) fn sealed_end(&self, partition: PartitionId) -> Offset {
+    /// Where the partition's next extent must start.
+    pub(crate) fn sealed_end_past_holes(&self, partition: PartitionId) -> Offset {
         let end = self.history.sealed_end(partition);
         self.numbering(partition).map_or(end, |numbering| numbering.past_holes(end, self.version))
     }

@@ -4,8 +4,8 @@
 //! log's leader, [`keep`] copies it into the bucket and does the bucket's housekeeping. With no
 //! broker at all, [`restore`] rebuilds it from there and [`verify`] audits what it names.
 //!
-//! Start with `command`, then `apply`, which hands each command to the module for its subject. There
-//! `now` is never a time: it is the version that the command gives the catalog.
+//! Start with `command`, then `apply`, which hands each command to the module for its subject,
+//! with the version that it will give the catalog.
 //!
 //! | subject | modules |
 //! |---|---|
@@ -49,9 +49,7 @@ pub use command::{Command, Outcome, Rejection};
 pub use keeper::{KeeperConfig, Seat, keep};
 pub use moves::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, Tenure};
 pub use restore::{check_unused, restore};
-pub use settings::{
-    BadSetting, MAX_MESSAGE_BYTES, Setting, SettingKind, TimestampType, TopicSettings,
-};
-pub use shards::{MAX_SHARDS, Seed, ShardInfo};
-pub use topics::{MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS, Topic};
+pub use settings::{BadSetting, Setting, SettingKind, TimestampType, TopicSettings};
+pub use shards::{Seed, ShardInfo};
+pub use topics::Topic;
 pub use verify::{Report, verify};

@@ -87,7 +87,7 @@ impl Catalog {
         &mut self,
         mut partitions: Vec<PartitionId>,
         to: ShardId,
-        now: CatalogVersion,
+        version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.shards.get(&to).ok_or(Rejection::UnknownShard(to))?;
         if !self.is_writable() {
@@ -101,7 +101,7 @@ impl Catalog {
                 return Err(Rejection::AlreadyMoving(partition));
             }
             if from != to {
-                begun.insert(partition, Move { id: MoveId(now), from, to, producers: None });
+                begun.insert(partition, Move { id: MoveId(version), from, to, producers: None });
             }
         }
         if begun.is_empty() {
@@ -118,22 +118,22 @@ impl Catalog {
         &mut self,
         partition: PartitionId,
         id: MoveId,
-        now: CatalogVersion,
+        version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         let from = self.leaving(partition, id)?.from;
         Arc::make_mut(&mut self.moves).remove(&partition);
-        self.rebrief(from, now);
+        self.rebrief(from, version);
         Ok(Accepted::DONE)
     }
 
     pub(crate) fn hand_over(
         &mut self,
         HandOver { partition, id, end, term, producers }: HandOver,
-        now: CatalogVersion,
+        version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         let &Move { from, to, .. } = self.leaving(partition, id)?;
         let before = self.tenure(partition).ok_or(Rejection::NotLeaving(partition))?;
-        if end != self.sealed_end(partition) {
+        if end != self.sealed_end_past_holes(partition) {
             return Err(Rejection::NotLeaving(partition));
         }
 
@@ -145,8 +145,8 @@ impl Catalog {
 
         let handed_over = Move { id, from, to, producers: Some(producers) };
         Arc::make_mut(&mut self.moves).insert(partition, handed_over);
-        self.rebrief(from, now);
-        self.rebrief(to, now);
+        self.rebrief(from, version);
+        self.rebrief(to, version);
         Ok(Accepted::DONE)
     }
 
@@ -167,9 +167,9 @@ impl Catalog {
 
     /// Tells the sources of moves that these are archived. A source does not freeze before that,
     /// so a bucket that is down stops no partition, and no epoch runs far ahead of the archive.
-    pub(crate) fn reveal_moves(&mut self, now: CatalogVersion) {
+    pub(crate) fn reveal_moves(&mut self, version: CatalogVersion) {
         for moving in self.moves.clone().values() {
-            self.rebrief(moving.from, now);
+            self.rebrief(moving.from, version);
         }
     }
 

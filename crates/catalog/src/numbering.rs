@@ -1,6 +1,6 @@
 //! Which of a partition's offsets exist: those from its log start on, but for the holes.
 //!
-//! A hole is a stretch that a lost log may have used, and that is therefore skipped. Invariant:
+//! A hole is offsets that a lost log may have used, and that are therefore skipped. Invariant:
 //! nobody is shown a hole before it is archived, or a second disaster could forget it after the
 //! offsets beyond it had been handed out.
 

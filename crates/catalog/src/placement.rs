@@ -34,20 +34,20 @@ pub(crate) fn place(
     }
     ring.sort_by_key(|broker| broker.load);
 
-    // Dealing seats round the ring keeps replica counts within one of each other.
+    // Dealing replicas round the ring keeps replica counts within one of each other.
     let replicas = replicas.min(ring.len());
     let mut placed = vec![Vec::new(); shards];
     let mut turn = 0;
-    for seats in &mut placed {
+    for chosen in &mut placed {
         for _ in 0..replicas {
-            let at = best_candidate(&ring, seats, turn);
+            let at = best_candidate(&ring, chosen, turn);
             ring[at].load += 1;
-            seats.push(at);
+            chosen.push(at);
             turn = at + 1;
         }
     }
     choose_leaders(&mut placed, ring.len());
-    placed.iter().map(|seats| seats.iter().map(|&at| ring[at].id).collect()).collect()
+    placed.iter().map(|chosen| chosen.iter().map(|&at| ring[at].id).collect()).collect()
 }
 
 struct Candidate {
@@ -72,11 +72,11 @@ fn ring(brokers: &BTreeMap<BrokerId, BrokerInfo>) -> Vec<Candidate> {
 
 /// The position in the ring for a shard's next replica: in the rack that has the fewest of them,
 /// then on the least loaded broker, then the first from `turn` on.
-fn best_candidate(ring: &[Candidate], seats: &[usize], turn: usize) -> usize {
-    let in_rack = |rack| seats.iter().filter(|&&at| ring[at].rack == rack).count();
+fn best_candidate(ring: &[Candidate], chosen: &[usize], turn: usize) -> usize {
+    let in_rack = |rack| chosen.iter().filter(|&&at| ring[at].rack == rack).count();
     (0..ring.len())
         .map(|step| (turn + step) % ring.len())
-        .filter(|at| !seats.contains(at))
+        .filter(|at| !chosen.contains(at))
         .min_by_key(|&at| (in_rack(ring[at].rack), ring[at].load))
         .expect("a shard has no more replicas than there are brokers")
 }
@@ -84,20 +84,20 @@ fn best_candidate(ring: &[Candidate], seats: &[usize], turn: usize) -> usize {
 /// Puts first, in each shard, the replica that leads the fewest others, until none can improve.
 fn choose_leaders(placed: &mut [Vec<usize>], candidates: usize) {
     let mut leads = vec![0_usize; candidates];
-    for &leader in placed.iter().filter_map(|seats| seats.first()) {
+    for &leader in placed.iter().filter_map(|chosen| chosen.first()) {
         leads[leader] += 1;
     }
     let mut improved = true;
     while improved {
         improved = false;
-        for seats in placed.iter_mut() {
-            let Some(idlest) = (0..seats.len()).min_by_key(|&seat| leads[seats[seat]]) else {
+        for chosen in placed.iter_mut() {
+            let Some(idlest) = (0..chosen.len()).min_by_key(|&n| leads[chosen[n]]) else {
                 continue;
             };
-            if leads[seats[idlest]] + 1 < leads[seats[0]] {
-                leads[seats[0]] -= 1;
-                leads[seats[idlest]] += 1;
-                seats.swap(0, idlest);
+            if leads[chosen[idlest]] + 1 < leads[chosen[0]] {
+                leads[chosen[0]] -= 1;
+                leads[chosen[idlest]] += 1;
+                chosen.swap(0, idlest);
                 improved = true;
             }
         }

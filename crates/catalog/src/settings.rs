@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use weir_records::crc32c;
 
 /// The most that `max.message.bytes` may be. A batch is never split between log entries.
-pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// Values are kept as they were written, and a number can have any length of leading zeros.
 const MAX_VALUE_LENGTH: usize = 64;
 

@@ -11,7 +11,7 @@ use crate::apply::Accepted;
 use crate::backlog::Reveals;
 use crate::{Catalog, Outcome, Rejection, placement};
 
-pub const MAX_SHARDS: u16 = 1024;
+pub(crate) const MAX_SHARDS: u16 = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardInfo {
@@ -37,7 +37,7 @@ pub struct Seed {
 pub(crate) struct Progress {
     pub incarnation: Incarnation,
     /// The command that began this incarnation.
-    pub revived: CatalogVersion,
+    pub began: CatalogVersion,
     /// Recorded and archived.
     pub sealed: LogIndex,
     /// When something last changed that is in this shard's brief alone.
@@ -58,7 +58,7 @@ impl Catalog {
         &mut self,
         total: u16,
         among: &BTreeSet<BrokerId>,
-        now: CatalogVersion,
+        version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.check_placed()?;
         let (candidates, first) = (self.candidates(among)?, self.progress.len());
@@ -75,12 +75,13 @@ impl Catalog {
         // Like a revived shard, a new one is not seeded before the archive knows of it.
         // Its epochs start no lower than the others': it may get a partition that a restore lost.
         let incarnation = self.highest_incarnation();
-        let progress = Progress { incarnation, revived: now, briefed: now, ..Progress::default() };
+        let progress =
+            Progress { incarnation, began: version, briefed: version, ..Progress::default() };
         Arc::make_mut(&mut self.progress).resize(total.into(), progress);
         for (id, replicas) in (first as u16..).zip(placed) {
             self.start_incarnation(ShardId(id), replicas);
         }
-        Ok(Accepted::Changed(Outcome::Done, Reveals::Holes))
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Writable))
     }
 
     pub(crate) fn highest_incarnation(&self) -> Incarnation {
@@ -92,10 +93,10 @@ impl Catalog {
     /// This must not ask how far the archive has come. A replay knows that sooner than the cluster
     /// did, and a restore would then put partitions on other shards than those that sealed them.
     pub(crate) fn open_shards(&self) -> Vec<ShardId> {
-        let oldest = self.progress.iter().map(|progress| progress.revived).min();
+        let oldest = self.progress.iter().map(|progress| progress.began).min();
         let mut open = Vec::new();
         for (&id, info) in self.shards.iter() {
-            let is_among_oldest = Some(self.progress(id).revived) == oldest;
+            let is_among_oldest = Some(self.progress(id).began) == oldest;
             let has_started = info.unseeded != info.seed.voters;
             if is_among_oldest || has_started {
                 open.push(id);
@@ -125,7 +126,7 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         self.check_incarnation(shard, incarnation)?;
         // An incarnation that the archive has not heard of would be used again after a restore.
-        if self.progress(shard).revived > self.archive.through {
+        if self.progress(shard).began > self.archive.through {
             return Err(Rejection::NotArchivedYet);
         }
         if !self.shard_mut(shard)?.unseeded.remove(&broker) {

@@ -15,7 +15,7 @@ impl Catalog {
         partitions: u32,
         settings: &[(String, String)],
         validate_only: bool,
-        now: CatalogVersion,
+        version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.topics.check_new(name, partitions)?;
         let given = settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
@@ -28,19 +28,19 @@ impl Catalog {
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
         topics.grow(id, partitions, &shards);
-        self.all_briefed = now;
+        self.all_briefed = version;
         Ok(Accepted::Changed(Outcome::Created(id), Reveals::Nothing))
     }
 
     pub(crate) fn delete_topic(
         &mut self,
         name: &str,
-        now: CatalogVersion,
+        version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         let id = self.topics.existing(name)?.id;
         Arc::make_mut(&mut self.topics).delete(id);
         self.forget_moves(|_, partition| partition.topic == id);
-        self.all_briefed = now;
+        self.all_briefed = version;
         Ok(Accepted::DONE)
     }
 
@@ -49,7 +49,7 @@ impl Catalog {
         name: &str,
         partitions: u32,
         validate_only: bool,
-        now: CatalogVersion,
+        version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         let topic = self.topics.existing(name)?;
         let id = topic.id;
@@ -60,7 +60,7 @@ impl Catalog {
         }
         let shards = self.open_shards();
         Arc::make_mut(&mut self.topics).grow(id, partitions, &shards);
-        self.all_briefed = now;
+        self.all_briefed = version;
         Ok(Accepted::DONE)
     }
 
@@ -87,12 +87,12 @@ impl Catalog {
     pub(crate) fn raise_starts(
         &mut self,
         mut starts: Vec<(PartitionId, Offset)>,
-        now: CatalogVersion,
+        version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         starts.retain(|&(partition, start)| self.start(partition).is_some_and(|old| old < start));
         // Only the shard knows the true end, but no partition is further ahead than this.
         for &(partition, start) in &starts {
-            if start > self.sealed_end(partition) + UNSEALED_OFFSET_LIMIT {
+            if start > self.sealed_end_past_holes(partition) + UNSEALED_OFFSET_LIMIT {
                 return Err(Rejection::StartBeyondEnd { partition, start });
             }
         }
@@ -106,7 +106,7 @@ impl Catalog {
             let index = partition.index as usize;
             topic.numberings[index].start = start.max(topic.numberings[index].start);
             let shard = topic.shards[index];
-            self.rebrief(shard, now);
+            self.rebrief(shard, version);
         }
         Ok(Accepted::DONE)
     }

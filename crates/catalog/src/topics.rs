@@ -13,9 +13,9 @@ use weir_records::{Offset, PartitionId, ShardId, TopicId};
 use crate::numbering::Numbering;
 use crate::{Rejection, Tenure, TopicSettings};
 
-pub const MAX_TOPICS: usize = 10_000;
-pub const MAX_PARTITIONS_PER_TOPIC: u32 = 10_000;
-pub const MAX_PARTITIONS: u32 = 200_000;
+pub(crate) const MAX_TOPICS: usize = 10_000;
+pub(crate) const MAX_PARTITIONS_PER_TOPIC: u32 = 10_000;
+pub(crate) const MAX_PARTITIONS: u32 = 200_000;
 const MAX_NAME_LENGTH: usize = 249;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -188,7 +188,7 @@ fn reweigh(total: &mut usize, old: usize, new: usize) -> Result<(), GroupRefusal
 }
 
 fn bare_weight(name: &str) -> usize {
-    1024 + name.len()
+    limits::GROUP_OVERHEAD + name.len()
 }
 
 fn offset_weight(committed: &Committed) -> usize {

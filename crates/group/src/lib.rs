@@ -31,4 +31,3 @@ pub use outbox::GroupEffect;
 pub use reply::*;
 pub use request::*;
 pub use roster::Roster;
-pub use weir_records::Ticket;

@@ -3,12 +3,14 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-// Every replica must refuse the same changes (I1), so these two are part of the log's format.
+// Every replica must refuse the same changes (I1), so these three are part of the log's format.
 
 /// A shard whose groups weigh this much takes no new ones.
 pub const STORED_BYTES_FOR_NEW_GROUPS: usize = 32 << 20;
 /// Above this nothing grows. The gap keeps a flood of new groups from starving the old ones.
 pub const STORED_BYTES: usize = 48 << 20;
+/// What a group weighs with no name, members or offsets.
+pub const GROUP_OVERHEAD: usize = 1024;
 
 /// The members of all groups that one coordinator holds.
 pub const LIVE_BYTES: usize = 64 << 20;

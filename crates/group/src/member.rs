@@ -48,7 +48,7 @@ impl Member {
     }
 
     /// Answers the held request, if there is one.
-    pub fn release(&mut self, now: Moment, reply: GroupReply, out: &mut Outbox) {
+    pub fn answer(&mut self, now: Moment, reply: GroupReply, out: &mut Outbox) {
         if let Some(ticket) = self.held.take() {
             self.heard = now;
             out.reply(ticket, reply);

@@ -50,8 +50,8 @@ impl GroupRequest {
         }
     }
 
-    /// Whether the answer can say "there is nothing more" without going through the log, so that
-    /// the leader has to be confirmed first (I4). Deleting can: "there is no such group".
+    /// Whether the answer can come from the leader's memory alone, so that the leader has to be
+    /// confirmed first (I4). A refusal to delete can: "the group has members".
     pub fn is_read(&self) -> bool {
         match self {
             Self::FetchOffsets { .. }

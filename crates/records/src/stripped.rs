@@ -25,7 +25,7 @@ pub struct Header {
     record_count: u32,
     pub max_timestamp: Timestamp,
     /// From the first record's timestamp to `max_timestamp`.
-    span: i64,
+    time_spread: i64,
     producer: i64,
     epoch: i16,
     sequence: i32,
@@ -39,7 +39,7 @@ impl Header {
         varint::put(out, self.attributes.into());
         varint::put(out, self.record_count.into());
         put_signed(out, self.max_timestamp.0.wrapping_sub(near.0));
-        put_signed(out, self.span);
+        put_signed(out, self.time_spread);
         put_signed(out, self.producer);
         put_signed(out, self.epoch.into());
         put_signed(out, self.sequence.into());
@@ -52,7 +52,7 @@ impl Header {
             attributes: varint::take(bytes)?.try_into().ok()?,
             record_count: varint::take(bytes)?.try_into().ok().filter(|&count| count > 0)?,
             max_timestamp: Timestamp(near.0.wrapping_add(take_signed(bytes)?)),
-            span: take_signed(bytes)?,
+            time_spread: take_signed(bytes)?,
             producer: take_signed(bytes)?,
             epoch: take_signed(bytes)?.try_into().ok()?,
             sequence: take_signed(bytes)?.try_into().ok()?,
@@ -70,7 +70,7 @@ impl Batch {
             attributes: view.attributes(),
             record_count: view.record_count(),
             max_timestamp: view.max_timestamp(),
-            span: view.max_timestamp().0.wrapping_sub(base_timestamp),
+            time_spread: view.max_timestamp().0.wrapping_sub(base_timestamp),
             producer: i64::from_be_bytes(view.field(at::PRODUCER_ID)),
             epoch: i16::from_be_bytes(view.field(at::PRODUCER_EPOCH)),
             sequence: i32::from_be_bytes(view.field(at::BASE_SEQUENCE)),
@@ -102,7 +102,7 @@ impl Stripped<'_> {
     #[inline]
     pub fn write(&self, out: &mut BytesMut, base: Offset, epoch: LeaderEpoch) {
         let (header, mut bytes) = (self.header, [0; at::RECORDS]);
-        let base_timestamp = header.max_timestamp.0.wrapping_sub(header.span);
+        let base_timestamp = header.max_timestamp.0.wrapping_sub(header.time_spread);
         stamp(&mut bytes, base, epoch);
         put_framing(&mut bytes, self.size());
         put(&mut bytes, at::CRC, header.checksum);

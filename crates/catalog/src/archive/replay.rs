@@ -73,7 +73,7 @@ async fn read_from(
         catalog.replay(slot)?;
     }
     // A snapshot is written after the commands in it are archived, so they cannot be left over.
-    if catalog.backlog.newest().is_some() {
+    if !catalog.is_archived() {
         catalog.replay(archive.existing_slot(end).await?)?;
     }
     Ok((catalog, damage))

@@ -70,7 +70,7 @@ async fn a_full_backlog_refuses_retriably_keeps_room_for_seals_and_drains() {
     cluster.seal(SHARD, 1).await;
     let _keeper = cluster.keeper();
     settle().await;
-    assert_eq!(cluster.now().unarchived_bytes(), 0);
+    assert!(cluster.now().is_archived());
     cluster.apply(Command::ReserveProducerIds).unwrap();
 }
 
@@ -122,7 +122,7 @@ async fn a_pruned_slot_that_a_paused_leader_fills_again_fools_nobody() {
     paused.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
     settle().await;
     assert_eq!(cluster.keys("archive/slots").len(), slots.len() + 1);
-    assert_ne!(paused.now().unarchived_bytes(), 0);
+    assert!(!paused.now().is_archived());
     assert!(paused.trouble("archive").contains("without this catalog"));
     assert_eq!(cluster.restored().await.read(scans).await.len(), 60);
 }

@@ -185,7 +185,7 @@ async fn a_damaged_index_deletes_nothing_below_it_and_does_not_stop_sealing() {
     cluster.seal(SHARD, 1).await;
     settle().await;
     assert!(cluster.trouble("orphans").contains(&index));
-    assert_eq!(cluster.now().unarchived_bytes(), 0);
+    assert!(cluster.now().is_archived());
 
     cluster.bucket.replace(&index, sound);
     assert_eq!(verify(&cluster.bucket, |_| ()).await.records, 10);

@@ -1,10 +1,13 @@
 //! The members of one group, and who may speak for it.
 //!
 //! ```text
-//! Empty ──join──► Joining ──all have joined──► Syncing ──the leader assigns──► Stable
-//!   ▲               │ ▲                           │                              │
-//!   └─nobody is left┘ └───────someone joins, leaves or falls silent──────────────┘
+//! Empty ──a join──► Gathering ──a lull──► Syncing ──the leader assigns──► Stable
+//!                                          ▲   │                            │
+//!                          all have joined │   ▼  someone joins, leaves     │
+//!                                         Joining ◄── or falls silent ──────┘
 //! ```
+//!
+//! Any phase leads back to `Empty` once nobody is left.
 //!
 //! Invariant: a request counts only if it names a current member and the current generation.
 
@@ -119,7 +122,7 @@ impl Membership {
 
     pub fn weight(&self) -> usize {
         let members = self.members.iter().map(|(id, member)| id.len() + member.profile.weight());
-        1024 + self.name.len() + self.agreement.weight() + members.sum::<usize>()
+        limits::GROUP_OVERHEAD + self.name.len() + self.agreement.weight() + members.sum::<usize>()
     }
 
     /// The requests that wait for an answer.
@@ -171,7 +174,7 @@ impl Membership {
 
     fn remove(&mut self, now: Moment, id: &str, why: GroupRefusal, out: &mut Outbox) {
         if let Some(mut member) = self.members.remove(id) {
-            member.release(now, GroupReply::Refused(why), out);
+            member.answer(now, GroupReply::Refused(why), out);
         }
     }
 }

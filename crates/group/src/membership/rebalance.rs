@@ -169,7 +169,7 @@ impl Membership {
         for id in &joined {
             let reply = GroupReply::Joined(self.joined(id));
             if let Some(member) = self.members.get_mut(id) {
-                member.release(now, reply, out);
+                member.answer(now, reply, out);
             }
         }
     }
@@ -211,7 +211,7 @@ impl Membership {
                 protocol: self.agreement.protocol.clone(),
                 assignment: member.profile.assignment.clone(),
             };
-            member.release(now, GroupReply::Synced(synced), out);
+            member.answer(now, GroupReply::Synced(synced), out);
         }
     }
 
@@ -226,7 +226,7 @@ impl Membership {
 
     fn refuse_held(&mut self, now: Moment, refusal: &GroupRefusal, out: &mut Outbox) {
         for member in self.members.values_mut() {
-            member.release(now, GroupReply::Refused(refusal.clone()), out);
+            member.answer(now, GroupReply::Refused(refusal.clone()), out);
         }
     }
 

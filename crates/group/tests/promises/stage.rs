@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_group::*;
 use weir_records::encoding::{decode, encode};
-use weir_records::{Moment, Offset, PartitionId, Term, TopicId};
+use weir_records::{Moment, Offset, PartitionId, Term, Ticket, TopicId};
 
 pub const GROUP: &str = "billing";
 pub const SCANS: PartitionId = PartitionId::new(TopicId(1), 0);

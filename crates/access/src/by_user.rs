@@ -1,7 +1,7 @@
 //! A map by user name, whose copies share what neither has changed.
 //!
 //! The catalog is copied for every command, and a fleet has a user for each van. So users and ACLs
-//! are kept in pages, and a change copies only the pages that it touches.
+//! are kept in bins, and a change copies only the bins that it touches.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,34 +10,34 @@ use serde::{Deserialize, Serialize};
 use weir_records::crc32c;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Pages<T>(BTreeMap<u8, Arc<BTreeMap<String, Arc<T>>>>);
+pub(crate) struct ByUser<T>(BTreeMap<u8, Arc<BTreeMap<String, Arc<T>>>>);
 
-impl<T: Clone + Default> Pages<T> {
+impl<T: Clone + Default> ByUser<T> {
     pub fn get(&self, name: &str) -> Option<&T> {
-        Some(self.0.get(&page_of(name))?.get(name)?)
+        Some(self.0.get(&bin_of(name))?.get(name)?)
     }
 
     pub fn entry(&mut self, name: &str) -> &mut T {
-        Arc::make_mut(self.page(name).entry(name.to_owned()).or_default())
+        Arc::make_mut(self.bin(name).entry(name.to_owned()).or_default())
     }
 
     pub fn remove(&mut self, name: &str) {
-        self.page(name).remove(name);
+        self.bin(name).remove(name);
     }
 
-    fn page(&mut self, name: &str) -> &mut BTreeMap<String, Arc<T>> {
-        Arc::make_mut(self.0.entry(page_of(name)).or_default())
+    fn bin(&mut self, name: &str) -> &mut BTreeMap<String, Arc<T>> {
+        Arc::make_mut(self.0.entry(bin_of(name)).or_default())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&str, &T)> {
-        self.0.values().flat_map(|page| page.iter()).map(|(name, value)| (&**name, &**value))
+        self.0.values().flat_map(|bin| bin.iter()).map(|(name, value)| (&**name, &**value))
     }
 
     pub fn len(&self) -> usize {
-        self.0.values().map(|page| page.len()).sum()
+        self.0.values().map(|bin| bin.len()).sum()
     }
 }
 
-fn page_of(name: &str) -> u8 {
+fn bin_of(name: &str) -> u8 {
     crc32c(name.as_bytes()) as u8
 }
