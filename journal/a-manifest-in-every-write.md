@@ -13,8 +13,8 @@ overwritten; the log is truncated at 7; the segment with the new 7 is freed; a r
    segment still casts doubt on all.
 3. Record each replica's terms, and accept any entry whose term and index fit. No order is needed,
    but the table grows with each election, and an entry larger than a segment needs more machinery.
-4. **Streams, and a manifest in every write.** A replica's entries are a stream of bytes whose offsets
-   are never used twice; an overwrite or a restart begins a new stream. Each write ends with every
+4. **Strands, and a manifest in every write.** A replica's entries are a strand of bytes whose offsets
+   are never used twice; an overwrite or a restart begins a new strand. Each write ends with every
    replica's vote and live ranges. A broker has a handful of replicas, so that is a few hundred bytes,
    mostly in place of padding.
 
@@ -27,7 +27,7 @@ and the manifest grows by some 25 bytes for each restart or overwrite until that
 it. Comparing terms and positions instead would pass an image that had gone further on another
 timeline. The mark does keep votes and positions, but only to tell which replicas a rollback spared.
 
-**The index** has a row for each frame, but joins neighbours: across 8 KiB always, and across 1 MiB
+**The atlas**, which says where the bytes are, has a row for each frame, but joins neighbours: across 8 KiB always, and across 1 MiB
 once it has 750,000 rows. A test extrapolates 64 GiB of 100-byte frames from six replicas to under
 1.2 million rows, about 65 MB by estimate; the memory itself was not measured.
 
@@ -39,5 +39,5 @@ operation, failed syncs, flipped bits, lost files and rollbacks. Its three failu
 it left a failed sync armed across another fault, expected a mark after a kill in the middle of
 erasing it, and aimed a bit flip at an empty file. A named test found that a full disk was reported
 as a full log. Seven planted bugs were each caught: no sync at start, comparing write numbers alone,
-keeping a damaged replica whole, believing stale frames, appending to an overwritten stream, never
+keeping a damaged replica whole, believing stale frames, appending to an overwritten strand, never
 releasing bytes, and not advancing the mark at start.

@@ -18,9 +18,9 @@ pub enum Change {
     Truncate(Checkpoint),
     /// Replaces the whole log, or starts one.
     Reset(Checkpoint),
-    /// The replica has rejoined or was just seeded: its log is whole, and it gets a mark.
+    /// The replica has rejoined or was just seeded: its log is complete, and it gets a mark.
     Prove,
-    /// The replica has found damage: it loses its mark, and its log is not whole until `Prove`.
+    /// The replica has found damage: it loses its mark, and its log is not complete until `Prove`.
     Doubt,
     /// The replica was dismissed from a log that was committed this far. Only `Remove` forgets it.
     Dismiss(Position),
@@ -90,8 +90,8 @@ pub struct Recovered {
     pub membership_entries: Vec<Entry>,
     /// The last entry that can be read, or the checkpoint's position.
     pub last: Position,
-    /// The entries after the checkpoint, in stretches: the last index of each, and the sum of its
-    /// entries' footprints.
+    /// The entries after the checkpoint, a few at a time: the last index of each few, and the sum of
+    /// their footprints.
     pub footprints: Vec<(LogIndex, u64)>,
     /// The highest of any `Dismiss`.
     pub dismissed_at: Position,

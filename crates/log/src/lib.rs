@@ -1,57 +1,44 @@
 //! The one log on disk that all of a broker's replicas share, under a single fsync.
 //!
-//! - A replica's entries, and its checkpoint, are **streams**: bytes that are only ever added to
-//!   and dropped from. An offset in a stream is never used twice, so a copy is as good as the
+//! - A replica's entries, and its checkpoint, are **strands**: bytes that are only ever added to
+//!   and dropped from. An offset in a strand is never used twice, so a copy is as good as the
 //!   original and the order in which copies are found does not matter.
-//! - A **write** is some **frames**, each a stretch of one stream, and then a **manifest**: every
-//!   replica's vote, and which parts of which streams make up its log.
+//! - A **write** is some **frames**, each some bytes of one strand, and then a **manifest**. That has
+//!   a **head** for every replica: its vote, and the **stretches** of strands that make up its log.
 //! - Writes fill **segments**: files of one size, which are used again once nothing in them is live.
 //!
 //! Recovery replays nothing. The newest whole write says what there should be; a replica that then
 //! misses some of it is damaged, and no other is.
 //!
-//! Start with `change` and `log`. An append then goes through `entry`, `writer` and `draft`.
+//! Start with `change` and `log`. Each of these uses only those below it.
 //!
-//! | subject | modules |
+//! | module | its job |
 //! |---|---|
-//! | what a replica asks for | `change`, `log`, `error` |
-//! | how it lies on disk | `entry`, `checkpoint`, `frame`, `manifest`, `identity`, `envelope` |
-//! | writing | `writer`, `draft`, `mark` |
-//! | reading | `reader`, `index` |
-//! | keeping room | `space`, `relocation` |
-//! | starting | `recovery`, `scan`, `survey` |
-//! | the disk, real or simulated | `disk`, `file_disk`, `memory_disk` |
+//! | `log` | what each change does to a replica's head and strands, and keeping room for the next |
+//! | `recovery` | works out at start what the disk holds |
+//! | `writer` | turns bytes of strands into durable writes, and advances the `mark` |
+//! | `reader` | reads entries back, from any thread |
+//! | `atlas` | where each live byte is |
+//! | `format`, `space` | how things lie on disk, and how its capacity is divided |
+//! | `disk` | the disk, real or simulated |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod atlas;
 mod change;
-mod checkpoint;
 mod disk;
-mod draft;
-mod entry;
-mod envelope;
 mod error;
-mod file_disk;
-mod frame;
-mod identity;
-mod index;
+mod format;
 mod log;
-mod manifest;
 mod mark;
-mod memory_disk;
 mod reader;
 mod recovery;
-mod relocation;
-mod scan;
 mod space;
-mod survey;
 mod writer;
 
 pub use change::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Standing, Vote};
-pub use disk::{Disk, DiskFile};
+pub use disk::{Disk, DiskFile, DiskImage, FileDisk, MemoryDisk};
 pub use error::{LogError, ReadError};
-pub use file_disk::FileDisk;
 pub use log::{Log, LogConfig};
-pub use memory_disk::{DiskImage, MemoryDisk};
 pub use reader::LogReader;
 pub use space::{footprint, quota_pool};

@@ -9,13 +9,14 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, LogId, Position};
 
-use crate::manifest::{Head, Manifest, WriteName};
-use crate::{Disk, LogError, Vote, envelope};
+use crate::format::envelope;
+use crate::format::manifest::{Head, Manifest, WriteName};
+use crate::{Disk, LogError, Vote};
 
 #[derive(Serialize, Deserialize)]
 pub struct Mark {
     pub write: WriteName,
-    whole: Vec<Marked>,
+    complete: Vec<Marked>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,9 +31,9 @@ impl Mark {
     pub fn of(write: WriteName, manifest: &Manifest) -> Self {
         let marked = |(&log, head): (&LogId, &Head)| {
             let Head { proven, vote, newest, .. } = *head;
-            head.whole.then_some(Marked { log, proven, vote, newest })
+            head.complete.then_some(Marked { log, proven, vote, newest })
         };
-        Self { write, whole: manifest.heads.iter().filter_map(marked).collect() }
+        Self { write, complete: manifest.heads.iter().filter_map(marked).collect() }
     }
 
     pub fn load(disk: &dyn Disk, broker: BrokerId) -> io::Result<Option<Self>> {
@@ -48,13 +49,13 @@ impl Mark {
     }
 
     pub fn proves(&self, log: LogId) -> bool {
-        self.whole.iter().any(|marked| marked.log == log && marked.proven)
+        self.complete.iter().any(|marked| marked.log == log && marked.proven)
     }
 
     /// On a disk that is behind the mark: did the writes that it lacks leave this replica alone?
     pub fn agrees_with(&self, log: LogId, head: &Head) -> bool {
         let found = (log, head.vote, head.newest);
-        self.whole.iter().any(|marked| (marked.log, marked.vote, marked.newest) == found)
+        self.complete.iter().any(|marked| (marked.log, marked.vote, marked.newest) == found)
     }
 }
 

@@ -40,7 +40,7 @@ pub fn segment_limit(capacity: u64, segment_size: u32) -> Result<usize, LogError
     Ok(((capacity / u64::from(segment_size)).min(MOST_SEGMENTS) - 1) as usize)
 }
 
-/// How many bytes of entries lie between two that the index can find without reading.
+/// How many bytes of entries lie between two that the atlas can find without reading.
 pub fn landmark_spacing(segment_size: usize) -> u64 {
     (segment_size as u64 / 256).clamp(128, 128 << 10)
 }

@@ -1,8 +1,9 @@
-//! What each change does to a replica's head and streams.
+//! What each change does to a replica's head and strands.
 //!
 //! Invariant: after a crash the log holds the changes up to some point, which may lie inside an
 //! `Append`. Only a `Commit` or a `Truncate` may be lost from before that point.
 
+mod relocation;
 mod truncation;
 
 use std::collections::BTreeMap;
@@ -10,11 +11,11 @@ use std::sync::Arc;
 
 use weir_records::{BrokerId, Life, LogId, LogIndex};
 
-use crate::checkpoint::PendingCheckpoint;
-use crate::entry::{self, Landmark};
-use crate::frame::StreamId;
-use crate::manifest::{Head, Stretch};
-use crate::relocation::Relocation;
+use self::relocation::Relocation;
+use crate::format::checkpoint::PendingCheckpoint;
+use crate::format::entry::{self, Landmark};
+use crate::format::frame::StrandId;
+use crate::format::manifest::{Head, Stretch};
 use crate::writer::Writer;
 use crate::{Change, Disk, Entry, LogError, LogReader, Recovered, recovery, space};
 
@@ -36,15 +37,15 @@ pub struct Log {
     relocation: Relocation,
     /// Those of the `Truncate`s that have yet to take effect: at most one for each replica.
     checkpoints: Vec<PendingCheckpoint>,
-    /// The streams that may be appended to. One from an earlier start may not: a torn write can
+    /// The strands that may be appended to. One from an earlier start may not: a torn write can
     /// have left other bytes under its next offsets.
-    growing: BTreeMap<LogId, GrowingStream>,
+    growing: BTreeMap<LogId, GrowingStrand>,
     failed: bool,
 }
 
 #[derive(Clone, Copy)]
-struct GrowingStream {
-    stream: StreamId,
+struct GrowingStrand {
+    strand: StrandId,
     end: u64,
     last_landmark: u64,
 }
@@ -121,15 +122,15 @@ impl Log {
             Change::Truncate(checkpoint) => self.truncate(log, checkpoint)?,
             Change::Reset(checkpoint) => self.reset(log, checkpoint)?,
             Change::Prove => {
-                // The replica may count as whole only because it has truncated its damage away.
+                // The replica may count as complete only because it has truncated its damage away.
                 self.finish_checkpoint(log)?;
                 let head = self.writer.head(log);
-                head.whole = true;
+                head.complete = true;
                 head.proven = true;
             }
             Change::Doubt => {
                 let head = self.writer.head(log);
-                head.whole = false;
+                head.complete = false;
                 head.proven = false;
             }
             Change::Dismiss(position) => {
@@ -175,28 +176,28 @@ impl Log {
             self.write_checkpoints(usize::MAX)?;
         }
 
-        let GrowingStream { stream, end: offset, mut last_landmark } = match self.growing.get(&log)
+        let GrowingStrand { strand, end: offset, mut last_landmark } = match self.growing.get(&log)
         {
             Some(growing) => *growing,
-            None => GrowingStream { stream: self.writer.new_stream(), end: 0, last_landmark: 0 },
+            None => GrowingStrand { strand: self.writer.new_strand(), end: 0, last_landmark: 0 },
         };
-        self.writer.put(stream, offset, &entry::header(stream, entry))?;
-        let end = self.put_data(stream, offset + entry::HEADER as u64, &entry.data)?;
+        self.writer.put(strand, offset, &entry::header(strand, entry))?;
+        let end = self.put_data(strand, offset + entry::HEADER as u64, &entry.data)?;
 
         if offset - last_landmark >= self.writer.reader.landmark_spacing() {
-            self.writer.reader.index().add_landmark(stream, Landmark { index, offset });
+            self.writer.reader.atlas().add_landmark(strand, Landmark { index, offset });
             last_landmark = offset;
         }
-        self.growing.insert(log, GrowingStream { stream, end, last_landmark });
+        self.growing.insert(log, GrowingStrand { strand, end, last_landmark });
         let head = self.writer.head(log);
         head.newest = entry.position;
         match head.stretches.last_mut() {
-            Some(stretch) if stretch.stream == stream => {
+            Some(stretch) if stretch.strand == strand => {
                 stretch.offsets.end = end;
                 stretch.last = index;
             }
             _ => {
-                head.stretches.push(Stretch { stream, offsets: 0..end, first: index, last: index })
+                head.stretches.push(Stretch { strand, offsets: 0..end, first: index, last: index })
             }
         }
         Ok(())
@@ -206,13 +207,13 @@ impl Log {
     /// Returns the offset at which it ends.
     fn put_data(
         &mut self,
-        stream: StreamId,
+        strand: StrandId,
         mut offset: u64,
         data: &[u8],
     ) -> Result<u64, LogError> {
         self.require_reserve()?;
         for slice in data.chunks(self.slice_bytes()) {
-            self.writer.put(stream, offset, slice)?;
+            self.writer.put(strand, offset, slice)?;
             offset += slice.len() as u64;
             self.require_reserve()?;
         }
@@ -236,13 +237,13 @@ impl Log {
         let stretches = std::mem::take(&mut head.stretches);
         for mut stretch in stretches {
             if stretch.first >= from || last_kept == base {
-                self.writer.release(&stretch);
+                self.writer.discard(&stretch);
                 continue;
             }
             if stretch.last >= from {
                 stretch.offsets.end = self.writer.reader.offset_of(&stretch, from);
                 stretch.last = last_kept;
-                self.writer.keep_only(stretch.stream, stretch.offsets.clone());
+                self.writer.keep_only(stretch.strand, stretch.offsets.clone());
             }
             self.writer.head(log).stretches.push(stretch);
         }

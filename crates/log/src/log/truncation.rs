@@ -8,9 +8,9 @@
 use weir_records::LogId;
 
 use super::Log;
-use crate::checkpoint::PendingCheckpoint;
-use crate::entry::Landmark;
-use crate::manifest::Head;
+use crate::format::checkpoint::PendingCheckpoint;
+use crate::format::entry::Landmark;
+use crate::format::manifest::Head;
 use crate::{Checkpoint, LogError};
 
 impl Log {
@@ -24,7 +24,7 @@ impl Log {
             self.abandon_checkpoint(log);
             self.checkpoints.push(PendingCheckpoint::new(
                 log,
-                self.writer.new_stream(),
+                self.writer.new_strand(),
                 checkpoint,
             ));
         }
@@ -34,7 +34,7 @@ impl Log {
     pub(super) fn reset(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
         self.abandon_checkpoint(log);
         self.write_checkpoints(usize::MAX)?;
-        let mut unwritten = PendingCheckpoint::new(log, self.writer.new_stream(), checkpoint);
+        let mut unwritten = PendingCheckpoint::new(log, self.writer.new_strand(), checkpoint);
         self.put_checkpoint(&mut unwritten, usize::MAX)?;
         self.writer.prepare()?;
         self.growing.remove(&log);
@@ -48,7 +48,7 @@ impl Log {
             newest: checkpoint.position,
             ..old
         };
-        old.streams().for_each(|stretch| self.writer.release(stretch));
+        old.strands().for_each(|stretch| self.writer.discard(stretch));
         Ok(())
     }
 
@@ -67,18 +67,18 @@ impl Log {
     }
 
     pub(super) fn finish_checkpoint(&mut self, log: LogId) -> Result<(), LogError> {
-        let Some(mut next) = self.take_checkpoint(log) else { return Ok(()) };
+        let Some(mut next) = self.remove_pending(log) else { return Ok(()) };
         self.put_checkpoint(&mut next, usize::MAX)?;
         self.adopt(next)
     }
 
     pub(super) fn abandon_checkpoint(&mut self, log: LogId) {
-        if let Some(abandoned) = self.take_checkpoint(log) {
-            self.writer.release(&abandoned.stretch);
+        if let Some(abandoned) = self.remove_pending(log) {
+            self.writer.discard(&abandoned.stretch);
         }
     }
 
-    fn take_checkpoint(&mut self, log: LogId) -> Option<PendingCheckpoint> {
+    fn remove_pending(&mut self, log: LogId) -> Option<PendingCheckpoint> {
         let place = self.checkpoints.iter().position(|next| next.log == log)?;
         Some(self.checkpoints.remove(place))
     }
@@ -92,7 +92,7 @@ impl Log {
         while next.bytes_left() > 0 && budget > 0 {
             self.relocation.make_room(&mut self.writer)?;
             let (offset, bytes) = next.take(budget.min(self.slice_bytes()));
-            self.writer.put(next.stretch.stream, offset, &bytes)?;
+            self.writer.put(next.stretch.strand, offset, &bytes)?;
             budget -= bytes.len();
         }
         Ok(budget)
@@ -110,20 +110,20 @@ impl Log {
         let covered = head.stretches.partition_point(|stretch| stretch.last <= position.index);
         let old = head.checkpoint.replace(stretch);
         let dropped: Vec<_> = head.stretches.drain(..covered).chain(old).collect();
-        if let Some(stream) = head.stretches.first().map(|first| first.stream) {
+        if let Some(strand) = head.stretches.first().map(|first| first.strand) {
             // Only at a landmark is it known, without a read, where an entry begins.
             let landmark =
-                self.writer.reader.index().landmark_before(stream, position.index.next());
+                self.writer.reader.atlas().landmark_before(strand, position.index.next());
             if let Some(Landmark { index, offset }) = landmark {
                 let first = &mut self.writer.head(log).stretches[0];
                 first.first = index;
                 first.offsets.start = offset;
-                self.writer.keep_only(stream, offset..u64::MAX);
+                self.writer.keep_only(strand, offset..u64::MAX);
             }
         } else {
             self.growing.remove(&log);
         }
-        dropped.iter().for_each(|stretch| self.writer.release(stretch));
+        dropped.iter().for_each(|stretch| self.writer.discard(stretch));
         Ok(())
     }
 }

@@ -1,9 +1,10 @@
-//! Turns bytes of streams into durable writes, one segment after another.
+//! Turns bytes of strands into durable writes, one segment after another.
 //!
 //! Invariants: a write begins only when the one before it is durable, and on a block of its own.
-//! The index lets go of bytes only when a manifest that does not need them is durable. A write can
+//! The atlas lets go of bytes only when a manifest that does not need them is durable. A write can
 //! end anywhere, so the heads must make sense whenever bytes are put.
 
+mod draft;
 mod segments;
 
 use std::collections::BTreeMap;
@@ -13,9 +14,9 @@ use std::sync::Arc;
 use weir_records::LogId;
 use weir_records::encoding::encode;
 
-use crate::draft::{CHECKSUM, Draft, FRAME_OVERHEAD};
-use crate::frame::{SegmentId, StreamId, WriteNumber};
-use crate::manifest::{Head, Manifest, Stretch, WriteName};
+use self::draft::{Draft, FRAME_OVERHEAD};
+use crate::format::frame::{CHECKSUM, SegmentId, StrandId, WriteNumber};
+use crate::format::manifest::{Head, Manifest, Stretch, WriteName};
 use crate::mark::{self, Mark};
 use crate::{Disk, LogError, LogReader};
 
@@ -42,12 +43,13 @@ pub struct Writer {
     /// The heads differ from the disk in more than hints.
     changed: bool,
     draft: Draft,
-    /// The part of each stream to keep, once the draft is durable.
-    releases: Vec<(StreamId, Range<u64>)>,
+    /// The part of each strand to keep, once the draft is durable.
+    trims: Vec<(StrandId, Range<u64>)>,
     number: WriteNumber,
-    streams_made: u32,
+    strands_made: u32,
     active: Option<SegmentId>,
-    position: usize,
+    /// Where in the active segment the draft will go.
+    at: usize,
     segment_limit: usize,
     /// The disk had no room for a new segment. It is asked again after the next one is filled.
     is_disk_full: bool,
@@ -64,16 +66,16 @@ impl Writer {
             .map_err(|source| LogError::io("map memory for the log", disk.location(), source))?;
         let mut writer = Self {
             active: end.map(|(segment, _)| segment),
-            position: end.map_or(reader.segment_size(), |(_, position)| position),
+            at: end.map_or(reader.segment_size(), |(_, at)| at),
             disk,
             reader,
             manifest,
             manifest_room: 0,
             changed: true,
             draft,
-            releases: Vec::new(),
+            trims: Vec::new(),
             number,
-            streams_made: 0,
+            strands_made: 0,
             segment_limit,
             is_disk_full: false,
         };
@@ -113,27 +115,27 @@ impl Writer {
     pub fn remove_head(&mut self, log: LogId) {
         self.changed = true;
         let head = self.manifest.heads.remove(&log).unwrap_or_default();
-        head.streams().for_each(|stretch| self.release(stretch));
+        head.strands().for_each(|stretch| self.discard(stretch));
     }
 
-    pub fn new_stream(&mut self) -> StreamId {
-        self.streams_made += 1;
-        let stream = StreamId { start: self.number.start, count: self.streams_made };
-        self.reader.index().add_stream(stream, 0..u64::MAX);
-        stream
+    pub fn new_strand(&mut self) -> StrandId {
+        self.strands_made += 1;
+        let strand = StrandId { start: self.number.start, count: self.strands_made };
+        self.reader.atlas().add_strand(strand, 0..u64::MAX);
+        strand
     }
 
-    pub fn keep_only(&mut self, stream: StreamId, kept: Range<u64>) {
+    pub fn keep_only(&mut self, strand: StrandId, kept: Range<u64>) {
         self.changed = true;
-        self.releases.push((stream, kept));
+        self.trims.push((strand, kept));
     }
 
-    pub fn release(&mut self, stretch: &Stretch) {
-        self.keep_only(stretch.stream, 0..0);
+    pub fn discard(&mut self, stretch: &Stretch) {
+        self.keep_only(stretch.strand, 0..0);
     }
 
     /// Adds bytes to the draft, and writes it whenever it is full.
-    pub fn put(&mut self, id: StreamId, mut offset: u64, mut bytes: &[u8]) -> Result<(), LogError> {
+    pub fn put(&mut self, id: StrandId, mut offset: u64, mut bytes: &[u8]) -> Result<(), LogError> {
         while !bytes.is_empty() {
             if self.room() < SMALLEST_FRAME {
                 self.flush()?;
@@ -176,10 +178,10 @@ impl Writer {
         self.describe_segments(active);
         let framing = self.reader.framing(active);
         let manifest = encode(&self.manifest);
-        let (blocks, checksum) = self.draft.close(framing, self.position, self.number, &manifest);
-        file.write_at(self.position as u64, blocks)
+        let (blocks, checksum) = self.draft.close(framing, self.at, self.number, &manifest);
+        file.write_at(self.at as u64, blocks)
             .map_err(|source| mark::sync_failed(&*self.disk, broker, source))?;
-        self.position += blocks.len();
+        self.at += blocks.len();
 
         let name = WriteName { life: self.manifest.life, number: self.number, checksum };
         Mark::of(name, &self.manifest).store(&*self.disk, broker)?;
@@ -187,15 +189,15 @@ impl Writer {
         self.number = self.number.next();
         self.changed = false;
 
-        let mut index = self.reader.index();
-        self.draft.drain().for_each(|frame| index.place(active, &frame));
-        self.releases.drain(..).for_each(|(stream, kept)| index.keep_only(stream, kept));
-        index.heads.clone_from(&self.manifest.heads);
+        let mut atlas = self.reader.atlas();
+        self.draft.drain().for_each(|frame| atlas.place(active, &frame));
+        self.trims.drain(..).for_each(|(strand, kept)| atlas.keep_only(strand, kept));
+        atlas.heads.clone_from(&self.manifest.heads);
         Ok(())
     }
 
     fn write_limit(&self) -> usize {
-        (self.reader.segment_size() - self.position).min(self.draft.capacity())
+        (self.reader.segment_size() - self.at).min(self.draft.capacity())
     }
 
     /// How many more bytes the draft can take.

@@ -1,12 +1,12 @@
 //! The writer's supply of segments: which one comes next, and when one is made or given up.
 //!
-//! Invariant: a segment is written over only when the index finds nothing live in it.
+//! Invariant: a segment is written over only when the atlas finds nothing live in it.
 
 use std::sync::Arc;
 
 use super::Writer;
 use crate::error::is_out_of_space;
-use crate::frame::SegmentId;
+use crate::format::frame::SegmentId;
 use crate::{DiskFile, LogError};
 
 impl Writer {
@@ -15,15 +15,15 @@ impl Writer {
     }
 
     pub(super) fn segment_count(&self) -> usize {
-        self.reader.index().segment_count()
+        self.reader.atlas().segment_count()
     }
 
     /// What can be written before another segment is made or emptied.
     pub fn free_bytes(&self) -> usize {
-        let (index, size) = (self.reader.index(), self.reader.segment_size());
-        let active_is_empty = self.active.is_some_and(|active| index.empty().contains(&active));
-        let free_segments = index.empty().len() - usize::from(active_is_empty);
-        (free_segments + 1) * size - self.position - self.draft.len()
+        let (atlas, size) = (self.reader.atlas(), self.reader.segment_size());
+        let active_is_empty = self.active.is_some_and(|active| atlas.empty().contains(&active));
+        let free_segments = atlas.empty().len() - usize::from(active_is_empty);
+        (free_segments + 1) * size - self.at - self.draft.len()
     }
 
     /// What the segments that have yet to be made would hold.
@@ -40,45 +40,45 @@ impl Writer {
             self.choose_spare();
         }
         let next = self.manifest.spare.take().ok_or_else(|| self.out_of_space())?;
-        self.reader.index().reuse(next);
+        self.reader.atlas().reuse(next);
         self.active = Some(next);
-        self.position = 0;
+        self.at = 0;
         Ok(())
     }
 
     pub(super) fn describe_segments(&mut self, active: SegmentId) {
         self.manifest.spare.take_if(|spare| spare.place() >= self.segment_limit);
         self.choose_spare();
-        let index = self.reader.index();
-        self.manifest.in_use = vec![0; index.segment_count().div_ceil(8)];
-        for (id, _) in index.segments().filter(|(id, segment)| segment.live > 0 || *id == active) {
+        let atlas = self.reader.atlas();
+        self.manifest.in_use = vec![0; atlas.segment_count().div_ceil(8)];
+        for (id, _) in atlas.segments().filter(|(id, segment)| segment.live > 0 || *id == active) {
             self.manifest.in_use[id.place() / 8] |= 1 << (id.0 % 8);
         }
     }
 
     /// The lowest, so that the same few segments go round, and the highest can be given up.
     fn choose_spare(&mut self) {
-        let index = self.reader.index();
-        let free = |id: &SegmentId| Some(*id) != self.active && index.empty().contains(id);
+        let atlas = self.reader.atlas();
+        let free = |id: &SegmentId| Some(*id) != self.active && atlas.empty().contains(id);
         self.manifest.spare =
-            self.manifest.spare.filter(free).or_else(|| index.empty().iter().copied().find(free));
+            self.manifest.spare.filter(free).or_else(|| atlas.empty().iter().copied().find(free));
     }
 
     pub(super) fn file(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>, LogError> {
-        let file = self.reader.index().segment(id).and_then(|segment| segment.file.clone());
+        let file = self.reader.atlas().segment(id).and_then(|segment| segment.file.clone());
         file.map_or_else(|| self.mend(id), Ok)
     }
 
     /// Gives a segment that is missing or short its size back.
     pub(super) fn mend(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>, LogError> {
         let size = self.reader.segment_size() as u64;
-        let file = self.reader.index().segment(id).and_then(|segment| segment.file.clone());
+        let file = self.reader.atlas().segment(id).and_then(|segment| segment.file.clone());
         if let Some(file) = file.filter(|file| file.size().is_ok_and(|found| found >= size)) {
             return Ok(file);
         }
         let file = self.disk.allocate(&id.file_name(), size);
         let file = file.map_err(|source| self.io_error("allocate a segment", source))?;
-        self.reader.index().set_file(id, file.clone());
+        self.reader.atlas().set_file(id, file.clone());
         Ok(file)
     }
 
@@ -90,7 +90,7 @@ impl Writer {
         let name = SegmentId(self.segment_count() as u16).file_name();
         match self.disk.allocate(&name, self.reader.segment_size() as u64) {
             Ok(file) => {
-                self.reader.index().add_segment(Some(file));
+                self.reader.atlas().add_segment(Some(file));
                 self.foresee_growth();
             }
             Err(error) if is_out_of_space(&error) => {
@@ -128,7 +128,7 @@ impl Writer {
     /// recovery takes a segment that is half empty as proof that no later one has been lost.
     pub fn write_filler(&mut self, bytes: usize) -> Result<(), LogError> {
         self.prepare()?;
-        let filler = self.new_stream();
+        let filler = self.new_strand();
         self.put(filler, 0, &vec![0; bytes])?;
         self.keep_only(filler, 0..0);
         self.flush()
@@ -137,9 +137,9 @@ impl Writer {
     /// Gives up the excess segment, if it is free.
     pub fn shrink(&mut self) -> Result<bool, LogError> {
         let is_free =
-            |id: &SegmentId| !self.is_in_line(*id) && self.reader.index().empty().contains(id);
+            |id: &SegmentId| !self.is_in_line(*id) && self.reader.atlas().empty().contains(id);
         let Some(last) = self.excess_segment().filter(is_free) else { return Ok(false) };
-        self.reader.index().drop_last_segment();
+        self.reader.atlas().drop_last_segment();
         let removed = self.disk.remove(&last.file_name());
         removed.map_err(|source| self.io_error("remove a segment", source))?;
         Ok(true)

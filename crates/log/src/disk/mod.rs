@@ -1,11 +1,17 @@
 //! All that the log needs of a disk, so that it runs unchanged on a simulated one.
 
+mod file;
+mod memory;
+
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_records::BrokerId;
+
+pub use self::file::FileDisk;
+pub use self::memory::{DiskImage, MemoryDisk};
 
 /// One data directory, and the mark that is kept for it somewhere else.
 pub trait Disk: Send + Sync {
@@ -42,10 +48,10 @@ pub fn read(file: &dyn DiskFile, block: usize, range: Range<usize>) -> io::Resul
     let len = range.end.next_multiple_of(block) - start;
     let mut memory = vec![0; len + block];
     let aligned = memory.as_ptr().align_offset(block);
-    // A write that arrives meanwhile waits behind one piece at most.
-    let pieces = memory[aligned..aligned + len].chunks_mut(LARGEST_READ);
-    for (at, piece) in (start..).step_by(LARGEST_READ).zip(pieces) {
-        file.read_at(at as u64, piece)?;
+    // A write that arrives meanwhile waits behind one part at most.
+    let parts = memory[aligned..aligned + len].chunks_mut(LARGEST_READ);
+    for (at, part) in (start..).step_by(LARGEST_READ).zip(parts) {
+        file.read_at(at as u64, part)?;
     }
     let first = aligned + range.start - start;
     Ok(Bytes::from(memory).slice(first..first + range.len()))

@@ -1,4 +1,4 @@
-//! How bytes lie in a segment: frames, each a header and a stretch of one stream.
+//! How bytes lie in a segment: frames, each a header and some bytes of one strand.
 //!
 //! A header's checksum covers its own place on disk and a secret of this log. So headers can be
 //! found again after damage by looking for them, and no record that a client sent passes for one.
@@ -8,10 +8,12 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
-use crate::envelope;
+use crate::format::envelope;
 
 pub const HEADER: usize = 40;
 pub const ALIGNMENT: usize = 8;
+/// The last bytes of a manifest's frame are a checksum of its whole write.
+pub const CHECKSUM: usize = 4;
 const MAGIC: [u8; 4] = *b"Weir";
 
 /// A segment's place among the files.
@@ -33,15 +35,15 @@ impl SegmentId {
     }
 }
 
-/// Which start of the log made the stream, and how many that start had made by then. So it is never
+/// Which start of the log made the strand, and how many that start had made by then. So it is never
 /// used twice on one disk. Zero stands for the manifest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct StreamId {
+pub struct StrandId {
     pub start: u32,
     pub count: u32,
 }
 
-impl StreamId {
+impl StrandId {
     pub const MANIFEST: Self = Self { start: 0, count: 0 };
 
     pub fn bits(self) -> u64 {
@@ -68,8 +70,8 @@ pub struct Frame {
     /// Where its header is in the segment.
     pub at: usize,
     pub write: WriteNumber,
-    pub stream: StreamId,
-    /// Where its bytes belong in the stream. For a manifest: where in the segment its write began.
+    pub strand: StrandId,
+    /// Where its bytes belong in the strand. For a manifest: where in the segment its write began.
     pub offset: u64,
     pub len: u32,
 }
@@ -99,8 +101,8 @@ impl Framing {
         out.put_slice(&MAGIC);
         out.put_u32_le(frame.write.start);
         out.put_u64_le(frame.write.count);
-        out.put_u32_le(frame.stream.start);
-        out.put_u32_le(frame.stream.count);
+        out.put_u32_le(frame.strand.start);
+        out.put_u32_le(frame.strand.count);
         out.put_u64_le(frame.offset);
         out.put_u32_le(frame.len);
         out.put_u64_le(self.secret);
@@ -116,7 +118,7 @@ impl Framing {
         let frame = Frame {
             at,
             write: WriteNumber { start: fields.get_u32_le(), count: fields.get_u64_le() },
-            stream: StreamId { start: fields.get_u32_le(), count: fields.get_u32_le() },
+            strand: StrandId { start: fields.get_u32_le(), count: fields.get_u32_le() },
             offset: fields.get_u64_le(),
             len: fields.get_u32_le(),
         };
@@ -133,7 +135,7 @@ impl Framing {
                     Some(frame)
                         if frame.write >= newest && frame.payload().end <= base + bytes.len() =>
                     {
-                        let ends_write = frame.stream == StreamId::MANIFEST;
+                        let ends_write = frame.strand == StrandId::MANIFEST;
                         let alignment = if ends_write { self.block } else { ALIGNMENT };
                         at = frame.payload().end.next_multiple_of(alignment);
                         newest = frame.write;

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::LogError;
-use crate::frame::{SegmentId, StreamId};
-use crate::index::Segment;
+use crate::atlas::Segment;
+use crate::format::frame::{SegmentId, StrandId};
 use crate::writer::Writer;
 
 /// In segments. With less than this free, an append waits while room is made.
@@ -18,7 +18,7 @@ const RESERVE: usize = 2;
 const GROW_BELOW: usize = RESERVE + 1;
 /// With less than this free, a segment that is all but empty is cleared. That costs less than the
 /// slow first writes to a new one, and keeps a healthy log small.
-const SWEEP_BELOW: usize = RESERVE + 2;
+const CLEAR_BELOW: usize = RESERVE + 2;
 /// With less than this free or yet to be made, a segment is cleared even if it is mostly live.
 const SHORT_BELOW: usize = RESERVE + 3;
 
@@ -35,7 +35,7 @@ pub struct Relocation {
 struct Evacuation {
     segment: SegmentId,
     reuses: u64,
-    left: BTreeMap<StreamId, Range<u64>>,
+    left: BTreeMap<StrandId, Range<u64>>,
 }
 
 impl Relocation {
@@ -55,7 +55,7 @@ impl Relocation {
             let Some(mut sparsest) = Evacuation::sparsest(writer, size - size / 32) else {
                 return Ok(false);
             };
-            while sparsest.copy_piece(writer)?.is_some() {}
+            while sparsest.copy_fragment(writer)?.is_some() {}
             writer.flush()?;
             if writer.free_bytes() <= before {
                 return Ok(false);
@@ -79,7 +79,7 @@ impl Relocation {
         let (size, free) = (writer.reader.segment_size(), writer.free_bytes());
         if self.under_way.is_none() {
             if let Some(excess) = writer.excess_segment()
-                && free >= SWEEP_BELOW * size
+                && free >= CLEAR_BELOW * size
             {
                 if writer.is_in_line(excess) {
                     writer.write_filler(STEP_BYTES.min(size / 4))?;
@@ -88,11 +88,11 @@ impl Relocation {
                 if writer.shrink()? {
                     return Ok(true);
                 }
-                let index = writer.reader.index();
-                self.under_way = index.segment(excess).map(|it| Evacuation::of(excess, it));
+                let atlas = writer.reader.atlas();
+                self.under_way = atlas.segment(excess).map(|it| Evacuation::of(excess, it));
             } else if free + writer.unmade_bytes() < SHORT_BELOW * size {
                 self.under_way = Evacuation::sparsest(writer, size / 4 * 3);
-            } else if free < SWEEP_BELOW * size {
+            } else if free < CLEAR_BELOW * size {
                 self.under_way = Evacuation::sparsest(writer, size / 32);
             }
         }
@@ -113,8 +113,8 @@ impl Relocation {
 
 impl Evacuation {
     fn sparsest(writer: &Writer, most_live: usize) -> Option<Self> {
-        let index = writer.reader.index();
-        let (id, segment) = index
+        let atlas = writer.reader.atlas();
+        let (id, segment) = atlas
             .segments()
             .filter(|(id, segment)| segment.live > 0 && Some(*id) != writer.active())
             .min_by_key(|(_, segment)| segment.live)?;
@@ -129,7 +129,7 @@ impl Evacuation {
     fn copy_a_little(&mut self, writer: &mut Writer) -> Result<bool, LogError> {
         let mut read = 0;
         for _ in 0..STEP_READS {
-            let Some(bytes) = self.copy_piece(writer)? else { return Ok(true) };
+            let Some(bytes) = self.copy_fragment(writer)? else { return Ok(true) };
             read += bytes;
             if read >= STEP_BYTES {
                 break;
@@ -138,26 +138,30 @@ impl Evacuation {
         Ok(false)
     }
 
-    /// Copies the next piece as it is, damage and all. Says how much it read; `None` at the end.
-    fn copy_piece(&mut self, writer: &mut Writer) -> Result<Option<usize>, LogError> {
+    /// Copies the next fragment as it is, damage and all. Says how much it read; `None` at the end.
+    fn copy_fragment(&mut self, writer: &mut Writer) -> Result<Option<usize>, LogError> {
         while let Some(mut left) = self.left.first_entry() {
-            let (stream, index) = (*left.key(), writer.reader.index());
-            if index.segment(self.segment).is_none_or(|segment| segment.reuses != self.reuses) {
+            let (strand, atlas) = (*left.key(), writer.reader.atlas());
+            if atlas.segment(self.segment).is_none_or(|segment| segment.reuses != self.reuses) {
                 break;
             }
             let here =
-                index.pieces(stream, left.get().clone()).find(|p| p.1.segment == self.segment);
-            drop(index);
-            let Some((offset, piece)) = here else {
+                atlas.fragments(strand, left.get().clone()).find(|p| p.1.segment == self.segment);
+            drop(atlas);
+            let Some((offset, fragment)) = here else {
                 left.remove();
                 continue;
             };
-            let fetched = writer.reader.fetch(stream, offset, STEP_BYTES);
+            let fetched = writer.reader.fetch(strand, offset, STEP_BYTES);
             let bytes = fetched.map_err(|source| writer.io_error("read a segment", source))?;
-            let bytes = bytes.expect("only this thread changes the index");
+            let bytes = bytes.expect("only this thread changes the atlas");
             left.get_mut().start = offset + bytes.len() as u64;
-            writer.put(stream, offset, &bytes)?;
-            return Ok(Some(if piece.several_frames { piece.span as usize } else { bytes.len() }));
+            writer.put(strand, offset, &bytes)?;
+            return Ok(Some(if fragment.several_frames {
+                fragment.span as usize
+            } else {
+                bytes.len()
+            }));
         }
         Ok(None)
     }

@@ -3,21 +3,25 @@
 //! Invariant: every entry that is reported has passed its checksum, and a replica that is known to
 //! lack anything that it once made durable is `Incomplete`.
 
+mod scan;
+mod survey;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use weir_records::{BrokerId, LogId};
 
-use crate::frame::{SegmentId, StreamId, WriteNumber};
-use crate::identity::Identity;
-use crate::manifest::{Head, Manifest};
+use self::scan::{NewestWrite, WrittenSegment};
+use self::survey::Survey;
+use crate::format::checkpoint;
+use crate::format::frame::{SegmentId, StrandId, WriteNumber};
+use crate::format::identity::Identity;
+use crate::format::manifest::{Head, Manifest};
 use crate::mark::{self, Mark};
-use crate::scan::{self, NewestWrite, WrittenSegment};
-use crate::survey::Survey;
 use crate::writer::Resume;
-use crate::{Disk, LogConfig, LogError, LogReader, Recovered, Standing, checkpoint};
+use crate::{Disk, LogConfig, LogError, LogReader, Recovered, Standing};
 
-type Surveys = BTreeMap<StreamId, Survey>;
+type Surveys = BTreeMap<StrandId, Survey>;
 
 pub fn recover(
     disk: &dyn Disk,
@@ -49,12 +53,12 @@ pub fn recover(
         Some(mark) => {
             tracing::warn!(dir = disk.location(), "the log is not as this machine last left it");
             for (&log, head) in &mut newest.manifest.heads {
-                head.whole &= mark.agrees_with(log, head);
+                head.complete &= mark.agrees_with(log, head);
             }
         }
         None if may_have_lost_writes(&reader, &newest, &broken, &full_size) => {
             tracing::warn!(dir = disk.location(), "the end of the log is damaged");
-            newest.manifest.heads.values_mut().for_each(|head| head.whole = false);
+            newest.manifest.heads.values_mut().for_each(|head| head.complete = false);
         }
         None => {}
     }
@@ -72,7 +76,7 @@ pub fn recover(
     Ok((reader, Resume { manifest, number, end: Some((newest.segment, newest.end)) }, recovered))
 }
 
-/// Gives the index a place for every segment up to the last. Returns those that are not short.
+/// Gives the atlas a place for every segment up to the last. Returns those that are not short.
 fn open_segments(
     disk: &dyn Disk,
     broker: BrokerId,
@@ -99,7 +103,7 @@ fn open_segments(
                 full_size.insert(id);
             }
         }
-        reader.index().add_segment(file);
+        reader.atlas().add_segment(file);
     }
     Ok(full_size)
 }
@@ -120,7 +124,7 @@ fn may_have_lost_writes(
         || (may_have_moved_on && spare_is_lost)
 }
 
-/// Fills the index, and checks every stream that the manifest names.
+/// Fills the atlas, and checks every strand that the manifest names.
 fn survey(
     reader: &LogReader,
     written: &[WrittenSegment],
@@ -130,23 +134,23 @@ fn survey(
     for head in newest.manifest.heads.values() {
         let log = head.stretches.iter().map(|stretch| Survey::of_log(stretch, head.base.index));
         let all = head.checkpoint.iter().map(Survey::of_checkpoint).chain(log);
-        for (stretch, survey) in head.streams().zip(all) {
-            reader.index().add_stream(stretch.stream, stretch.offsets.clone());
-            surveys.insert(stretch.stream, survey);
+        for (stretch, survey) in head.strands().zip(all) {
+            reader.atlas().add_strand(stretch.strand, stretch.offsets.clone());
+            surveys.insert(stretch.strand, survey);
         }
     }
     for segment in written.iter().filter(|segment| newest.manifest.uses(segment.id)) {
         let (bytes, writes) = segment.read(reader)?;
         for write in writes.iter().filter(|write| write.number <= newest.name.number) {
             for frame in &write.frames {
-                let Some(survey) = surveys.get_mut(&frame.stream) else { continue };
+                let Some(survey) = surveys.get_mut(&frame.strand) else { continue };
                 if write.whole.is_some() {
                     survey.offer(reader, frame, &bytes[frame.payload()]);
                 }
                 // A frame of a damaged write may well be intact, but any other copy is better.
-                let mut index = reader.index();
-                if write.whole.is_some() || !index.holds(frame) {
-                    index.place(segment.id, frame);
+                let mut atlas = reader.atlas();
+                if write.whole.is_some() || !atlas.holds(frame) {
+                    atlas.place(segment.id, frame);
                 }
             }
         }
@@ -162,11 +166,11 @@ fn keep_what_is_intact(
     head: &mut Head,
     surveys: &mut Surveys,
 ) -> Option<Recovered> {
-    let found = head.checkpoint.as_ref().and_then(|stretch| surveys.remove(&stretch.stream));
+    let found = head.checkpoint.as_ref().and_then(|stretch| surveys.remove(&stretch.strand));
     let Some(checkpoint) = found.and_then(|survey| checkpoint::from_entries(&survey.entries))
     else {
         tracing::warn!(%log, "the replica has no intact checkpoint, and starts empty");
-        head.streams().for_each(|stretch| reader.index().keep_only(stretch.stream, 0..0));
+        head.strands().for_each(|stretch| reader.atlas().keep_only(stretch.strand, 0..0));
         return None;
     };
 
@@ -175,16 +179,16 @@ fn keep_what_is_intact(
     let mut intact = true;
     head.stretches.retain_mut(|stretch| {
         // Nothing after the first damage is kept, since a log has no gaps.
-        let survey = surveys.remove(&stretch.stream).filter(|_| intact);
+        let survey = surveys.remove(&stretch.strand).filter(|_| intact);
         intact = survey.as_ref().is_some_and(Survey::is_intact);
         let Some(survey @ Survey { last: Some((position, end)), .. }) = survey else {
-            reader.index().keep_only(stretch.stream, 0..0);
+            reader.atlas().keep_only(stretch.strand, 0..0);
             return false;
         };
         last = position;
         stretch.last = position.index;
         stretch.offsets.end = end;
-        reader.index().keep_only(stretch.stream, stretch.offsets.clone());
+        reader.atlas().keep_only(stretch.strand, stretch.offsets.clone());
         term_starts.extend(survey.term_starts);
         membership_entries.extend(survey.entries);
         footprints.extend(survey.footprints);
@@ -195,11 +199,11 @@ fn keep_what_is_intact(
         tracing::warn!(%log, after = %last.index, "the replica's log is damaged");
     }
 
-    head.whole &= intact;
-    head.proven &= head.whole;
+    head.complete &= intact;
+    head.proven &= head.complete;
     head.commit = head.commit.min(last.index).max(checkpoint.position.index);
     head.newest = last;
-    let standing = match (head.whole, head.proven) {
+    let standing = match (head.complete, head.proven) {
         (false, _) => Standing::Incomplete,
         (true, false) => Standing::Unproven,
         (true, true) => Standing::Current,

@@ -11,24 +11,24 @@ use weir_records::{LogId, LogIndex};
 
 use crate::DiskFile;
 use crate::disk::LARGEST_READ;
-use crate::entry::Landmark;
-use crate::frame::{Frame, HEADER, SegmentId, StreamId};
-use crate::manifest::Head;
+use crate::format::entry::Landmark;
+use crate::format::frame::{Frame, HEADER, SegmentId, StrandId};
+use crate::format::manifest::Head;
 
-/// A piece takes about 55 bytes. Beyond this many, a stream gets about one for each MiB of the log.
-const MANY_PIECES: usize = 750_000;
+/// A fragment takes about 55 bytes. Beyond this many, a strand gets about one for each MiB of the log.
+const MANY_FRAGMENTS: usize = 750_000;
 /// Reading over a gap this small is cheaper than a second read.
 const SMALL_GAP: u32 = 8 << 10;
 const SMALL_SPAN: u32 = 256 << 10;
 
 #[derive(Default)]
-pub struct Index {
+pub struct Atlas {
     pub heads: BTreeMap<LogId, Head>,
     segments: Vec<Segment>,
     /// The segments with nothing live. The one being written may be among them.
     empty: BTreeSet<SegmentId>,
-    streams: BTreeMap<StreamId, Stream>,
-    piece_count: usize,
+    strands: BTreeMap<StrandId, Strand>,
+    fragment_count: usize,
 }
 
 #[derive(Default)]
@@ -38,34 +38,34 @@ pub struct Segment {
     /// Tells a reader that the segment was written over while it read.
     pub reuses: u64,
     pub live: u64,
-    /// For each stream, a range that covers all that was written here.
-    pub contents: BTreeMap<StreamId, Range<u64>>,
+    /// For each strand, a range that covers all that was written here.
+    pub contents: BTreeMap<StrandId, Range<u64>>,
 }
 
-struct Stream {
+struct Strand {
     live: Range<u64>,
     /// By offset. They do not overlap.
-    pieces: BTreeMap<u64, Piece>,
+    fragments: BTreeMap<u64, Fragment>,
     landmarks: VecDeque<Landmark>,
 }
 
-/// A stream that is sparser than this is read a piece at a time, to spare the disk.
+/// A strand that is sparser than this is read a fragment at a time, to spare the disk.
 const MOST_READ_PER_BYTE: usize = 4;
 
-/// Consecutive bytes of a stream: those of one frame, or of several that lie close together.
+/// Consecutive bytes of a strand: those of one frame, or of several that lie close together.
 #[derive(Clone, Copy, Debug)]
-pub struct Piece {
+pub struct Fragment {
     pub segment: SegmentId,
     pub several_frames: bool,
     /// From the first frame's header to the last frame's end.
     pub at: u32,
     pub span: u32,
-    /// How many bytes of the first frame come before the piece.
+    /// How many bytes of the first frame come before the fragment.
     pub skipped: u32,
     pub len: u32,
 }
 
-impl Piece {
+impl Fragment {
     /// In its segment.
     pub fn place(&self) -> Range<usize> {
         self.at as usize..(self.at + self.span) as usize
@@ -77,7 +77,7 @@ impl Piece {
         start..start + self.len as usize
     }
 
-    /// The part within `kept`, of a piece that begins at `offset`.
+    /// The part within `kept`, of a fragment that begins at `offset`.
     fn clip(self, offset: u64, kept: &Range<u64>) -> Option<(u64, Self)> {
         let start = offset.max(kept.start);
         let end = offset.saturating_add(self.len.into()).min(kept.end);
@@ -85,7 +85,7 @@ impl Piece {
         Some((start, Self { skipped: self.skipped + (start - offset) as u32, len, ..self }))
     }
 
-    /// Grows to cover the piece that follows it in the stream, if that lies close enough on disk.
+    /// Grows to cover the fragment that follows it in the strand, if that lies close enough on disk.
     fn absorb(&mut self, next: Self, crowded: bool) -> bool {
         let Some(gap) = next.at.checked_sub(self.at + self.span) else { return false };
         let span = self.span + gap + next.span;
@@ -102,7 +102,7 @@ impl Piece {
     }
 }
 
-impl Index {
+impl Atlas {
     pub fn segment_count(&self) -> usize {
         self.segments.len()
     }
@@ -140,110 +140,118 @@ impl Index {
         segment.contents.clear();
     }
 
-    pub fn add_stream(&mut self, id: StreamId, live: Range<u64>) {
-        let stream = Stream { live, pieces: BTreeMap::new(), landmarks: VecDeque::new() };
-        self.streams.insert(id, stream);
+    pub fn add_strand(&mut self, id: StrandId, live: Range<u64>) {
+        let strand = Strand { live, fragments: BTreeMap::new(), landmarks: VecDeque::new() };
+        self.strands.insert(id, strand);
     }
 
     /// Notes a frame, in place of any older copy of its bytes.
     pub fn place(&mut self, segment: SegmentId, frame: &Frame) {
         let (at, span) = (frame.at as u32, (frame.payload().end - frame.at) as u32);
-        let whole = Piece { segment, several_frames: false, at, span, skipped: 0, len: frame.len };
-        let live = self.streams.get(&frame.stream).map(|stream| &stream.live);
-        let Some((start, piece)) = live.and_then(|live| whole.clip(frame.offset, live)) else {
+        let whole =
+            Fragment { segment, several_frames: false, at, span, skipped: 0, len: frame.len };
+        let live = self.strands.get(&frame.strand).map(|strand| &strand.live);
+        let Some((start, fragment)) = live.and_then(|live| whole.clip(frame.offset, live)) else {
             return;
         };
-        let end = start + u64::from(piece.len);
-        self.forget(frame.stream, start..end);
+        let end = start + u64::from(fragment.len);
+        self.forget(frame.strand, start..end);
 
-        let Some(Stream { pieces, .. }) = self.streams.get_mut(&frame.stream) else { return };
-        let crowded = self.piece_count >= MANY_PIECES;
-        let absorbed = pieces.range_mut(..start).next_back().is_some_and(|(offset, before)| {
-            offset + u64::from(before.len) == start && before.absorb(piece, crowded)
+        let Some(Strand { fragments, .. }) = self.strands.get_mut(&frame.strand) else { return };
+        let crowded = self.fragment_count >= MANY_FRAGMENTS;
+        let absorbed = fragments.range_mut(..start).next_back().is_some_and(|(offset, before)| {
+            offset + u64::from(before.len) == start && before.absorb(fragment, crowded)
         });
         if !absorbed {
-            pieces.insert(start, piece);
-            self.piece_count += 1;
+            fragments.insert(start, fragment);
+            self.fragment_count += 1;
         }
         self.empty.remove(&segment);
         let segment = &mut self.segments[segment.place()];
-        segment.live += u64::from(piece.len);
-        let cover = segment.contents.entry(frame.stream).or_insert(start..end);
+        segment.live += u64::from(fragment.len);
+        let cover = segment.contents.entry(frame.strand).or_insert(start..end);
         *cover = cover.start.min(start)..cover.end.max(end);
     }
 
-    /// Lets go of all of a stream that lies outside `kept`.
-    pub fn keep_only(&mut self, id: StreamId, kept: Range<u64>) {
+    /// Lets go of all of a strand that lies outside `kept`.
+    pub fn keep_only(&mut self, id: StrandId, kept: Range<u64>) {
         self.forget(id, 0..kept.start);
         self.forget(id, kept.end..u64::MAX);
-        let Some(Stream { live, landmarks, .. }) = self.streams.get_mut(&id) else { return };
+        let Some(Strand { live, landmarks, .. }) = self.strands.get_mut(&id) else { return };
         *live = live.start.max(kept.start)..live.end.min(kept.end);
         landmarks.truncate(landmarks.partition_point(|landmark| landmark.offset < live.end));
         landmarks.drain(..landmarks.partition_point(|landmark| landmark.offset < live.start));
         if live.is_empty() {
-            self.streams.remove(&id);
+            self.strands.remove(&id);
         }
     }
 
-    fn forget(&mut self, id: StreamId, range: Range<u64>) {
-        let Some(Stream { pieces, .. }) = self.streams.get_mut(&id) else { return };
-        while let Some((&offset, &piece)) = pieces.range(..range.end).next_back()
-            && let Some((_, lost)) = piece.clip(offset, &range)
+    fn forget(&mut self, id: StrandId, range: Range<u64>) {
+        let Some(Strand { fragments, .. }) = self.strands.get_mut(&id) else { return };
+        while let Some((&offset, &fragment)) = fragments.range(..range.end).next_back()
+            && let Some((_, lost)) = fragment.clip(offset, &range)
         {
-            pieces.remove(&offset);
-            self.piece_count -= 1;
+            fragments.remove(&offset);
+            self.fragment_count -= 1;
             for side in [0..range.start, range.end..u64::MAX] {
-                if let Some((offset, rest)) = piece.clip(offset, &side) {
-                    pieces.insert(offset, rest);
-                    self.piece_count += 1;
+                if let Some((offset, rest)) = fragment.clip(offset, &side) {
+                    fragments.insert(offset, rest);
+                    self.fragment_count += 1;
                 }
             }
-            let segment = &mut self.segments[piece.segment.place()];
+            let segment = &mut self.segments[fragment.segment.place()];
             segment.live -= u64::from(lost.len);
             if segment.live == 0 {
-                self.empty.insert(piece.segment);
+                self.empty.insert(fragment.segment);
             }
         }
     }
 
     /// Is there a place for all that is live of a frame's bytes?
     pub fn holds(&self, frame: &Frame) -> bool {
-        let Some(Stream { live, .. }) = self.streams.get(&frame.stream) else { return true };
+        let Some(Strand { live, .. }) = self.strands.get(&frame.strand) else { return true };
         let wanted = frame.offset.max(live.start)..frame.offsets().end.min(live.end);
-        let held = self.pieces(frame.stream, wanted.clone()).map(|(_, piece)| u64::from(piece.len));
+        let held = self
+            .fragments(frame.strand, wanted.clone())
+            .map(|(_, fragment)| u64::from(fragment.len));
         held.sum::<u64>() >= wanted.end.saturating_sub(wanted.start)
     }
 
-    /// The pieces of a stream in order, cut to `range`.
-    pub fn pieces(&self, id: StreamId, range: Range<u64>) -> impl Iterator<Item = (u64, Piece)> {
-        self.streams.get(&id).into_iter().flat_map(move |Stream { pieces, .. }| {
-            let first = pieces.range(..=range.start).next_back().map_or(0, |(&offset, _)| offset);
+    /// The fragments of a strand in order, cut to `range`.
+    pub fn fragments(
+        &self,
+        id: StrandId,
+        range: Range<u64>,
+    ) -> impl Iterator<Item = (u64, Fragment)> {
+        self.strands.get(&id).into_iter().flat_map(move |Strand { fragments, .. }| {
+            let first =
+                fragments.range(..=range.start).next_back().map_or(0, |(&offset, _)| offset);
             let range = range.clone();
-            pieces
+            fragments
                 .range(first..range.end.max(first))
-                .filter_map(move |(&offset, piece)| piece.clip(offset, &range))
+                .filter_map(move |(&offset, fragment)| fragment.clip(offset, &range))
         })
     }
 
-    /// The piece at `from`, and those that continue it less than `gap` further on in its segment,
+    /// The fragment at `from`, and those that continue it less than `gap` further on in its segment,
     /// until they hold `wanted` bytes or fill one read.
-    pub fn neighbours(&self, id: StreamId, from: u64, wanted: usize, gap: u32) -> Vec<Piece> {
-        let mut found: Vec<Piece> = Vec::new();
+    pub fn neighbours(&self, id: StrandId, from: u64, wanted: usize, gap: u32) -> Vec<Fragment> {
+        let mut found: Vec<Fragment> = Vec::new();
         let mut next = from;
-        for (offset, piece) in self.pieces(id, from..u64::MAX) {
+        for (offset, fragment) in self.fragments(id, from..u64::MAX) {
             let len = (next - from) as usize;
             let is_near = found.first().zip(found.last()).is_none_or(|(first, last)| {
                 let close_behind = last.place().end..last.place().end + gap as usize;
-                piece.segment == last.segment
-                    && close_behind.contains(&piece.place().start)
-                    && piece.place().start - first.place().start <= MOST_READ_PER_BYTE * len
-                    && piece.place().end - first.place().start <= LARGEST_READ
+                fragment.segment == last.segment
+                    && close_behind.contains(&fragment.place().start)
+                    && fragment.place().start - first.place().start <= MOST_READ_PER_BYTE * len
+                    && fragment.place().end - first.place().start <= LARGEST_READ
             });
             if offset != next || !is_near {
                 break;
             }
-            found.push(piece);
-            next += u64::from(piece.len);
+            found.push(fragment);
+            next += u64::from(fragment.len);
             if next - from >= wanted as u64 {
                 break;
             }
@@ -251,22 +259,22 @@ impl Index {
         found
     }
 
-    pub fn add_landmark(&mut self, id: StreamId, landmark: Landmark) {
-        if let Some(stream) = self.streams.get_mut(&id) {
-            stream.landmarks.push_back(landmark);
+    pub fn add_landmark(&mut self, id: StrandId, landmark: Landmark) {
+        if let Some(strand) = self.strands.get_mut(&id) {
+            strand.landmarks.push_back(landmark);
         }
     }
 
     /// The last landmark at or before an entry.
-    pub fn landmark_before(&self, id: StreamId, index: LogIndex) -> Option<Landmark> {
-        let landmarks = &self.streams.get(&id)?.landmarks;
+    pub fn landmark_before(&self, id: StrandId, index: LogIndex) -> Option<Landmark> {
+        let landmarks = &self.strands.get(&id)?.landmarks;
         let after = landmarks.partition_point(|landmark| landmark.index <= index);
         landmarks.get(after.checked_sub(1)?).copied()
     }
 
     /// The first landmark after an entry.
-    pub fn landmark_after(&self, id: StreamId, index: LogIndex) -> Option<Landmark> {
-        let landmarks = &self.streams.get(&id)?.landmarks;
+    pub fn landmark_after(&self, id: StrandId, index: LogIndex) -> Option<Landmark> {
+        let landmarks = &self.strands.get(&id)?.landmarks;
         landmarks.get(landmarks.partition_point(|landmark| landmark.index <= index)).copied()
     }
 }
@@ -274,30 +282,30 @@ impl Index {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::frame::WriteNumber;
+    use crate::format::frame::WriteNumber;
 
     #[test]
     fn a_full_log_of_small_frames_far_apart_needs_few_rows() {
-        const STREAMS: u32 = 6;
+        const STRANDS: u32 = 6;
         const WRITE: usize = 16 << 10;
-        let mut index = Index::default();
-        let streams = (1..=STREAMS).map(|count| StreamId { start: 1, count });
-        streams.clone().for_each(|stream| index.add_stream(stream, 0..u64::MAX));
+        let mut atlas = Atlas::default();
+        let strands = (1..=STRANDS).map(|count| StrandId { start: 1, count });
+        strands.clone().for_each(|strand| atlas.add_strand(strand, 0..u64::MAX));
         let mut offset = 0;
-        // 4 GiB here. By then the index is crowded, and the rest of 64 GiB is in proportion.
+        // 4 GiB here. By then the atlas is crowded, and the rest of 64 GiB is in proportion.
         let mut counts = Vec::new();
         for segment in (0..64).map(SegmentId) {
-            index.add_segment(None);
+            atlas.add_segment(None);
             for at in (0..64 << 20).step_by(WRITE) {
-                for stream in streams.clone() {
-                    let (at, write) = (at + 200 * stream.count as usize, WriteNumber::default());
-                    index.place(segment, &Frame { at, write, stream, offset, len: 100 });
+                for strand in strands.clone() {
+                    let (at, write) = (at + 200 * strand.count as usize, WriteNumber::default());
+                    atlas.place(segment, &Frame { at, write, strand, offset, len: 100 });
                 }
                 offset += 100;
             }
-            counts.push(index.piece_count);
+            counts.push(atlas.fragment_count);
         }
         let at_64_gib = counts[63] + (counts[63] - counts[62]) * (1024 - 64);
-        assert!(at_64_gib < 1_200_000, "{at_64_gib} pieces");
+        assert!(at_64_gib < 1_200_000, "{at_64_gib} fragments");
     }
 }

@@ -1,4 +1,4 @@
-//! A checkpoint on disk is a stream of two entries: its position and membership, then its state.
+//! A checkpoint on disk is a strand of two entries: its position and membership, then its state.
 //! It is written a little at a time, and counts for nothing until a head names it.
 
 use std::collections::VecDeque;
@@ -7,9 +7,10 @@ use bytes::Bytes;
 use weir_records::encoding::{decode, encode};
 use weir_records::{LogId, LogIndex, Position, Term};
 
-use crate::frame::StreamId;
-use crate::manifest::Stretch;
-use crate::{Checkpoint, Entry, EntryKind, entry};
+use crate::format::entry;
+use crate::format::frame::StrandId;
+use crate::format::manifest::Stretch;
+use crate::{Checkpoint, Entry, EntryKind};
 
 /// A checkpoint that has not all been written yet.
 pub struct PendingCheckpoint {
@@ -21,16 +22,16 @@ pub struct PendingCheckpoint {
 }
 
 impl PendingCheckpoint {
-    pub fn new(log: LogId, stream: StreamId, checkpoint: &Checkpoint) -> Self {
+    pub fn new(log: LogId, strand: StrandId, checkpoint: &Checkpoint) -> Self {
         let Checkpoint { position, membership, state } = checkpoint;
         let mut parts = VecDeque::new();
         for (index, data) in [(1, encode(&(position, membership))), (2, state.clone())] {
             let position = Position { term: Term(0), index: LogIndex(index) };
             let entry = Entry { position, kind: EntryKind::Command, data };
-            parts.extend([Bytes::copy_from_slice(&entry::header(stream, &entry)), entry.data]);
+            parts.extend([Bytes::copy_from_slice(&entry::header(strand, &entry)), entry.data]);
         }
         let offsets = 0..parts.iter().map(|part| part.len() as u64).sum();
-        let stretch = Stretch { stream, offsets, first: LogIndex(1), last: LogIndex(2) };
+        let stretch = Stretch { strand, offsets, first: LogIndex(1), last: LogIndex(2) };
         Self { log, position: *position, stretch, parts, offset: 0 }
     }
 

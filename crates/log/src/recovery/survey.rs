@@ -6,9 +6,9 @@ use bytes::Bytes;
 use weir_records::{LogIndex, Position};
 
 use crate::disk::LARGEST_READ;
-use crate::entry::{Landmark, Parser};
-use crate::frame::Frame;
-use crate::manifest::Stretch;
+use crate::format::entry::{Landmark, Parser};
+use crate::format::frame::Frame;
+use crate::format::manifest::Stretch;
 use crate::{Entry, EntryKind, LogReader, footprint};
 
 pub struct Survey {
@@ -31,7 +31,7 @@ impl Survey {
     pub fn of_log(stretch: &Stretch, base: LogIndex) -> Self {
         Self {
             stretch: stretch.clone(),
-            parser: Parser::new(stretch.stream, stretch.start(), base.next()),
+            parser: Parser::new(stretch.strand, stretch.start(), base.next()),
             keeps_all: false,
             damaged: false,
             last_landmark: stretch.offsets.start,
@@ -50,7 +50,7 @@ impl Survey {
         self.parser.next().index > self.stretch.last
     }
 
-    /// Frames mostly come in the order of their stream, and then nothing has to be read twice.
+    /// Frames mostly come in the order of their strand, and then nothing has to be read twice.
     pub fn offer(&mut self, reader: &LogReader, frame: &Frame, payload: &[u8]) {
         if !self.is_over() && frame.offsets().contains(&self.parser.fed()) {
             let unseen = &payload[(self.parser.fed() - frame.offset) as usize..];
@@ -61,7 +61,7 @@ impl Survey {
     /// Reads what was not offered, as far as it is intact.
     pub fn finish(&mut self, reader: &LogReader) -> io::Result<()> {
         while !self.is_over() {
-            match reader.fetch(self.stretch.stream, self.parser.fed(), LARGEST_READ)? {
+            match reader.fetch(self.stretch.strand, self.parser.fed(), LARGEST_READ)? {
                 Some(bytes) => self.feed(reader, bytes),
                 None => self.damaged = true,
             }
@@ -87,10 +87,10 @@ impl Survey {
     fn note(&mut self, reader: &LogReader, entry: Entry) {
         let Position { term, index } = entry.position;
         let end = self.parser.next().offset;
-        let offset = end - (crate::entry::HEADER + entry.data.len()) as u64;
+        let offset = end - (crate::format::entry::HEADER + entry.data.len()) as u64;
         let is_landmark = offset - self.last_landmark >= reader.landmark_spacing();
         if is_landmark {
-            reader.index().add_landmark(self.stretch.stream, Landmark { index, offset });
+            reader.atlas().add_landmark(self.stretch.strand, Landmark { index, offset });
             self.last_landmark = offset;
         }
         let bytes = footprint(entry.data.len());

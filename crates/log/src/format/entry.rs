@@ -1,4 +1,4 @@
-//! How entries lie in a stream: a header, then the data.
+//! How entries lie in a strand: a header, then the data.
 //!
 //! The checksums are made once, when the entry is appended, and travel with it through every
 //! relocation. The header has its own, so that a reader can step over damaged data.
@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use weir_records::{LogIndex, Position, Term, crc32c};
 
-use crate::frame::StreamId;
-use crate::{Entry, EntryKind, ReadError, envelope};
+use crate::format::envelope;
+use crate::format::frame::StrandId;
+use crate::{Entry, EntryKind, ReadError};
 
 pub const HEADER: usize = 21;
 
@@ -21,27 +22,27 @@ struct Header {
     data_checksum: u32,
 }
 
-pub fn header(stream: StreamId, entry: &Entry) -> [u8; HEADER] {
+pub fn header(strand: StrandId, entry: &Entry) -> [u8; HEADER] {
     let len = u32::try_from(entry.data.len()).expect("no entry or checkpoint comes near 4 GiB");
     Header { term: entry.position.term, kind: entry.kind, len, data_checksum: crc32c(&entry.data) }
-        .encode(stream, entry.position.index)
+        .encode(strand, entry.position.index)
 }
 
 impl Header {
-    /// The stream and the index are not stored, but the checksum covers them.
-    fn encode(self, stream: StreamId, index: LogIndex) -> [u8; HEADER] {
+    /// The strand and the index are not stored, but the checksum covers them.
+    fn encode(self, strand: StrandId, index: LogIndex) -> [u8; HEADER] {
         let mut covered = [0; HEADER - 4 + 16];
         let mut out = &mut covered[..];
         out.put_u64_le(self.term.0);
         out.put_u8((self.kind == EntryKind::Membership).into());
         out.put_u32_le(self.len);
         out.put_u32_le(self.data_checksum);
-        out.put_u64_le(stream.bits());
+        out.put_u64_le(strand.bits());
         out.put_u64_le(index.0);
         envelope::checked_header(&covered)
     }
 
-    fn decode(bytes: &[u8], stream: StreamId, index: LogIndex) -> Option<Self> {
+    fn decode(bytes: &[u8], strand: StrandId, index: LogIndex) -> Option<Self> {
         let mut fields = bytes;
         let header = Self {
             term: Term(fields.get_u64_le()),
@@ -49,21 +50,21 @@ impl Header {
             len: fields.get_u32_le(),
             data_checksum: fields.get_u32_le(),
         };
-        (header.encode(stream, index) == bytes).then_some(header)
+        (header.encode(strand, index) == bytes).then_some(header)
     }
 }
 
-/// Where an entry begins in its stream.
+/// Where an entry begins in its strand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Landmark {
     pub index: LogIndex,
     pub offset: u64,
 }
 
-/// Turns a stream's bytes back into entries, however they were cut up. It allocates only for bytes
+/// Turns a strand's bytes back into entries, however they were cut up. It allocates only for bytes
 /// that it has been given.
 pub struct Parser {
-    stream: StreamId,
+    strand: StrandId,
     /// Entries before this one are stepped over, and their data is not checked.
     wanted: LogIndex,
     next: Landmark,
@@ -74,9 +75,9 @@ pub struct Parser {
 }
 
 impl Parser {
-    pub fn new(stream: StreamId, start: Landmark, wanted: LogIndex) -> Self {
+    pub fn new(strand: StrandId, start: Landmark, wanted: LogIndex) -> Self {
         let chunks = VecDeque::new();
-        Self { stream, wanted, next: start, header: None, chunks, buffered: 0, fed: start.offset }
+        Self { strand, wanted, next: start, header: None, chunks, buffered: 0, fed: start.offset }
     }
 
     /// The first entry that has not been parsed.
@@ -105,7 +106,7 @@ impl Parser {
         while self.lacks() == 0 {
             let index = self.next.index;
             let Some(Header { term, kind, len, data_checksum }) = self.header.take() else {
-                let header = Header::decode(&self.take(HEADER), self.stream, index);
+                let header = Header::decode(&self.take(HEADER), self.strand, index);
                 self.header = Some(header.ok_or(ReadError::Damaged)?);
                 continue;
             };

@@ -5,11 +5,10 @@ use std::io;
 use memmap2::MmapMut;
 use weir_records::crc32c;
 
-use crate::frame::{ALIGNMENT, Frame, Framing, HEADER, StreamId, WriteNumber};
+use crate::format::frame::{ALIGNMENT, CHECKSUM, Frame, Framing, HEADER, StrandId, WriteNumber};
 
 /// What a frame can cost beyond its bytes.
 pub const FRAME_OVERHEAD: usize = HEADER + ALIGNMENT;
-pub const CHECKSUM: usize = 4;
 
 pub struct Draft {
     memory: MmapMut,
@@ -40,9 +39,9 @@ impl Draft {
     }
 
     /// There must be room for the bytes and [`FRAME_OVERHEAD`].
-    pub fn push(&mut self, stream: StreamId, offset: u64, bytes: &[u8]) {
+    pub fn push(&mut self, strand: StrandId, offset: u64, bytes: &[u8]) {
         match self.frames.last_mut() {
-            Some(last) if last.stream == stream && last.offsets().end == offset => {
+            Some(last) if last.strand == strand && last.offsets().end == offset => {
                 last.len += bytes.len() as u32;
             }
             _ => {
@@ -52,7 +51,7 @@ impl Draft {
                 self.frames.push(Frame {
                     at: self.len,
                     write,
-                    stream,
+                    strand,
                     offset,
                     len: bytes.len() as u32,
                 });
@@ -72,8 +71,8 @@ impl Draft {
         write: WriteNumber,
         manifest: &[u8],
     ) -> (&[u8], u32) {
-        self.push(StreamId::MANIFEST, at as u64, manifest);
-        self.push(StreamId::MANIFEST, (at + manifest.len()) as u64, &[0; CHECKSUM]);
+        self.push(StrandId::MANIFEST, at as u64, manifest);
+        self.push(StrandId::MANIFEST, (at + manifest.len()) as u64, &[0; CHECKSUM]);
         for frame in &mut self.frames {
             let place = frame.at..frame.at + HEADER;
             frame.at += at;
@@ -90,7 +89,7 @@ impl Draft {
     /// Empties a closed draft, and tells where its frames went.
     pub fn drain(&mut self) -> impl Iterator<Item = Frame> {
         self.len = 0;
-        self.frames.drain(..).filter(|frame| frame.stream != StreamId::MANIFEST)
+        self.frames.drain(..).filter(|frame| frame.strand != StrandId::MANIFEST)
     }
 
     fn pad_to(&mut self, alignment: usize) {

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use weir_records::BrokerId;
 use weir_records::encoding::Undecodable;
 
-use crate::frame::SegmentId;
-use crate::{Disk, LogConfig, LogError, disk, envelope, mark, space};
+use crate::format::envelope;
+use crate::format::frame::SegmentId;
+use crate::{Disk, LogConfig, LogError, disk, mark, space};
 
 const FILES: [&str; 2] = ["identity", "identity-copy"];
 

@@ -7,9 +7,8 @@ use bytes::Bytes;
 use weir_records::crc32c;
 use weir_records::encoding::decode;
 
-use crate::draft::CHECKSUM;
-use crate::frame::{Frame, SegmentId, StreamId, WriteNumber};
-use crate::manifest::{Manifest, WriteName};
+use crate::format::frame::{CHECKSUM, Frame, SegmentId, StrandId, WriteNumber};
+use crate::format::manifest::{Manifest, WriteName};
 use crate::{DiskFile, LogReader, disk};
 
 /// A segment that has been written to.
@@ -40,7 +39,7 @@ pub struct NewestWrite {
 impl WrittenSegment {
     /// Oldest first.
     pub fn all(reader: &LogReader) -> io::Result<Vec<Self>> {
-        let files: Vec<_> = (reader.index().segments())
+        let files: Vec<_> = (reader.atlas().segments())
             .filter_map(|(id, segment)| Some((id, segment.file.clone()?)))
             .collect();
         let mut written = Vec::new();
@@ -69,7 +68,7 @@ impl WrittenSegment {
                 frames: Vec::new(),
                 whole: None,
             });
-            if frame.stream == StreamId::MANIFEST {
+            if frame.strand == StrandId::MANIFEST {
                 write.whole = checked(&bytes, &frame).map(|checksum| (frame, checksum));
             } else {
                 write.frames.push(frame);

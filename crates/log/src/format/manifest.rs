@@ -1,4 +1,4 @@
-//! What ends every write: all that there is to know about the log, but for the bytes of its streams.
+//! What ends every write: all that there is to know about the log, but for the bytes of its strands.
 //!
 //! A broker holds a handful of replicas, so this is a few hundred bytes, and mostly takes the place
 //! of padding. In return no vote ever has to be looked for, kept alive or relocated.
@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use weir_records::{Life, LogId, LogIndex, Position};
 
 use crate::Vote;
-use crate::entry::Landmark;
-use crate::frame::{SegmentId, StreamId, WriteNumber};
+use crate::format::entry::Landmark;
+use crate::format::frame::{SegmentId, StrandId, WriteNumber};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -44,7 +44,7 @@ pub struct Head {
     pub vote: Vote,
     pub commit: LogIndex,
     /// It has had a `Prove`, and since then neither a `Doubt` nor damage.
-    pub whole: bool,
+    pub complete: bool,
     /// The mark vouches for it. A disk cannot say that of itself, so this is not stored.
     #[serde(skip)]
     pub proven: bool,
@@ -65,15 +65,15 @@ impl Head {
         self.stretches.last().map_or(self.base.index, |stretch| stretch.last)
     }
 
-    pub fn streams(&self) -> impl Iterator<Item = &Stretch> {
+    pub fn strands(&self) -> impl Iterator<Item = &Stretch> {
         self.checkpoint.iter().chain(&self.stretches)
     }
 }
 
-/// The live part of a stream. It may begin with a few entries that the checkpoint covers.
+/// The live part of a strand. It may begin with a few entries that the checkpoint covers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stretch {
-    pub stream: StreamId,
+    pub strand: StrandId,
     pub offsets: Range<u64>,
     pub first: LogIndex,
     pub last: LogIndex,

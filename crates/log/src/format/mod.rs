@@ -1,0 +1,9 @@
+//! How things lie on disk, from the inside out: an `entry` or a `checkpoint` in its strand, a
+//! `frame` in its segment, the `manifest` that ends each write, and the `identity` of the whole.
+
+pub mod checkpoint;
+pub mod entry;
+pub mod envelope;
+pub mod frame;
+pub mod identity;
+pub mod manifest;
