@@ -15,14 +15,19 @@ use crate::format::entry::Landmark;
 use crate::format::frame::{Frame, HEADER, SegmentId, StrandId};
 use crate::format::manifest::Head;
 
-/// A fragment takes about 55 bytes. Beyond this many, a strand gets about one for each MiB of the log.
+/// A fragment takes about 55 bytes. Beyond this many, a strand gets about one for each MiB of the
+/// log.
 const MANY_FRAGMENTS: usize = 750_000;
 /// Reading over a gap this small is cheaper than a second read.
 const SMALL_GAP: u32 = 8 << 10;
+/// Until there are many, no fragment grows over more of its segment than this.
 const SMALL_SPAN: u32 = 256 << 10;
+/// A strand that is sparser than this is read a fragment at a time, to spare the disk.
+const MOST_READ_PER_BYTE: usize = 4;
 
 #[derive(Default)]
 pub struct Atlas {
+    /// As of the last durable write.
     pub heads: BTreeMap<LogId, Head>,
     segments: Vec<Segment>,
     /// The segments with nothing live. The one being written may be among them.
@@ -37,6 +42,7 @@ pub struct Segment {
     pub file: Option<Arc<dyn DiskFile>>,
     /// Tells a reader that the segment was written over while it read.
     pub reuses: u64,
+    /// How many of its bytes are live.
     pub live: u64,
     /// For each strand, a range that covers all that was written here.
     pub contents: BTreeMap<StrandId, Range<u64>>,
@@ -48,9 +54,6 @@ struct Strand {
     fragments: BTreeMap<u64, Fragment>,
     landmarks: VecDeque<Landmark>,
 }
-
-/// A strand that is sparser than this is read a fragment at a time, to spare the disk.
-const MOST_READ_PER_BYTE: usize = 4;
 
 /// Consecutive bytes of a strand: those of one frame, or of several that lie close together.
 #[derive(Clone, Copy, Debug)]
@@ -85,7 +88,8 @@ impl Fragment {
         Some((start, Self { skipped: self.skipped + (start - offset) as u32, len, ..self }))
     }
 
-    /// Grows to cover the fragment that follows it in the strand, if that lies close enough on disk.
+    /// Grows to cover the fragment that follows it in the strand, if that lies close enough on
+    /// disk.
     fn absorb(&mut self, next: Self, crowded: bool) -> bool {
         let Some(gap) = next.at.checked_sub(self.at + self.span) else { return false };
         let span = self.span + gap + next.span;
@@ -186,6 +190,7 @@ impl Atlas {
         }
     }
 
+    /// Cuts the range out of the strand's fragments.
     fn forget(&mut self, id: StrandId, range: Range<u64>) {
         let Some(Strand { fragments, .. }) = self.strands.get_mut(&id) else { return };
         while let Some((&offset, &fragment)) = fragments.range(..range.end).next_back()
@@ -233,8 +238,8 @@ impl Atlas {
         })
     }
 
-    /// The fragment at `from`, and those that continue it less than `gap` further on in its segment,
-    /// until they hold `wanted` bytes or fill one read.
+    /// The fragment at `from`, and those that continue it less than `gap` further on in its
+    /// segment, until they hold `wanted` bytes or fill one read.
     pub fn neighbours(&self, id: StrandId, from: u64, wanted: usize, gap: u32) -> Vec<Fragment> {
         let mut found: Vec<Fragment> = Vec::new();
         let mut next = from;

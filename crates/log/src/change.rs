@@ -90,8 +90,8 @@ pub struct Recovered {
     pub membership_entries: Vec<Entry>,
     /// The last entry that can be read, or the checkpoint's position.
     pub last: Position,
-    /// The entries after the checkpoint, a few at a time: the last index of each few, and the sum of
-    /// their footprints.
+    /// The entries after the checkpoint, a few at a time: the last index of each few, and the sum
+    /// of their footprints.
     pub footprints: Vec<(LogIndex, u64)>,
     /// The highest of any `Dismiss`.
     pub dismissed_at: Position,

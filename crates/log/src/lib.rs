@@ -3,9 +3,11 @@
 //! - A replica's entries, and its checkpoint, are **strands**: bytes that are only ever added to
 //!   and dropped from. An offset in a strand is never used twice, so a copy is as good as the
 //!   original and the order in which copies are found does not matter.
-//! - A **write** is some **frames**, each some bytes of one strand, and then a **manifest**. That has
-//!   a **head** for every replica: its vote, and the **stretches** of strands that make up its log.
-//! - Writes fill **segments**: files of one size, which are used again once nothing in them is live.
+//! - A **write** is some **frames**, each some bytes of one strand, and then a **manifest**. That
+//!   has a **head** for every replica: its vote, and the **stretches** of strands that make up its
+//!   log.
+//! - Writes fill **segments**: files of one size, which are used again once nothing in them is
+//!   live.
 //!
 //! Recovery replays nothing. The newest whole write says what there should be; a replica that then
 //! misses some of it is damaged, and no other is.
@@ -18,7 +20,7 @@
 //! | `recovery` | works out at start what the disk holds |
 //! | `writer` | turns bytes of strands into durable writes, and advances the `mark` |
 //! | `reader` | reads entries back, from any thread |
-//! | `atlas` | where each live byte is |
+//! | `volume`, `atlas` | the bytes of a strand, and where each live one is |
 //! | `format`, `space` | how things lie on disk, and how its capacity is divided |
 //! | `disk` | the disk, real or simulated |
 
@@ -34,6 +36,7 @@ mod mark;
 mod reader;
 mod recovery;
 mod space;
+mod volume;
 mod writer;
 
 pub use change::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Standing, Vote};

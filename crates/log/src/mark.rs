@@ -16,6 +16,7 @@ use crate::{Disk, LogError, Vote};
 #[derive(Serialize, Deserialize)]
 pub struct Mark {
     pub write: WriteName,
+    /// The replicas whose logs were complete at that write.
     complete: Vec<Marked>,
 }
 

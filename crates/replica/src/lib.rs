@@ -16,7 +16,8 @@
 //! ```
 //!
 //! Each part keeps its own state to itself, and no role calls another. An entry goes from `leader`
-//! into `local`, through `leader/replication` to a peer's `following`, and out as an `Effect::Apply`.
+//! into `local`, through `leader/replication` to a peer's `following`, and out as an
+//! `Effect::Apply`.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -51,7 +51,8 @@ impl StrandId {
     }
 }
 
-/// Orders writes. Each start counts afresh, so what a torn write left is older than all that follows.
+/// Orders writes. Each start counts afresh, so what a torn write left is older than all that
+/// follows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WriteNumber {
     /// How many times the log has been opened.

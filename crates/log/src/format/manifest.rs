@@ -1,4 +1,5 @@
-//! What ends every write: all that there is to know about the log, but for the bytes of its strands.
+//! What ends every write: all that there is to know about the log, but for the bytes of its
+//! strands.
 //!
 //! A broker holds a handful of replicas, so this is a few hundred bytes, and mostly takes the place
 //! of padding. In return no vote ever has to be looked for, kept alive or relocated.
@@ -9,9 +10,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use weir_records::{Life, LogId, LogIndex, Position};
 
-use crate::Vote;
 use crate::format::entry::Landmark;
 use crate::format::frame::{SegmentId, StrandId, WriteNumber};
+use crate::{Standing, Vote};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -65,7 +66,16 @@ impl Head {
         self.stretches.last().map_or(self.base.index, |stretch| stretch.last)
     }
 
-    pub fn strands(&self) -> impl Iterator<Item = &Stretch> {
+    pub fn standing(&self) -> Standing {
+        match (self.complete, self.proven) {
+            (false, _) => Standing::Incomplete,
+            (true, false) => Standing::Unproven,
+            (true, true) => Standing::Current,
+        }
+    }
+
+    /// The checkpoint's stretch, and then the entries'.
+    pub fn all_stretches(&self) -> impl Iterator<Item = &Stretch> {
         self.checkpoint.iter().chain(&self.stretches)
     }
 }

@@ -16,10 +16,12 @@ use crate::format::checkpoint::PendingCheckpoint;
 use crate::format::entry::{self, Landmark};
 use crate::format::frame::StrandId;
 use crate::format::manifest::{Head, Stretch};
+use crate::recovery::{self, Recovery};
 use crate::writer::Writer;
-use crate::{Change, Disk, Entry, LogError, LogReader, Recovered, recovery, space};
+use crate::{Change, Disk, Entry, LogError, LogReader, Recovered, space};
 
-/// How much of the waiting checkpoints rides along with a write, and how much a step of `tidy` writes.
+/// How much of the waiting checkpoints rides along with a write, and how much a step of `tidy`
+/// writes.
 const CHECKPOINT_PER_WRITE: usize = 64 << 10;
 const CHECKPOINT_PER_STEP: usize = 256 << 10;
 
@@ -55,17 +57,17 @@ impl Log {
         disk: Arc<dyn Disk>,
         config: LogConfig,
     ) -> Result<(Self, BTreeMap<LogId, Recovered>), LogError> {
-        let (reader, resume, recovered) = recovery::recover(&*disk, &config)?;
-        let segment_limit = space::segment_limit(config.capacity, reader.identity.segment_size)?;
+        let Recovery { volume, resume, replicas } = recovery::recover(&*disk, &config)?;
+        let segment_limit = space::segment_limit(config.capacity, volume.identity.segment_size)?;
         let mut log = Self {
-            writer: Writer::new(disk, reader, segment_limit, resume)?,
+            writer: Writer::new(disk, volume, segment_limit, resume)?,
             relocation: Relocation::default(),
             checkpoints: Vec::new(),
             growing: BTreeMap::new(),
             failed: false,
         };
         log.relocation.make_room(&mut log.writer)?;
-        Ok((log, recovered))
+        Ok((log, replicas))
     }
 
     /// On return the changes are durable and the mark has advanced. An error must end the process.
@@ -95,7 +97,7 @@ impl Log {
     }
 
     pub fn reader(&self) -> LogReader {
-        self.writer.reader.clone()
+        LogReader::new(self.writer.volume.clone())
     }
 
     fn unless_failed<T>(
@@ -167,14 +169,7 @@ impl Log {
         if self.started_head(log).is_none_or(|head| head.last_index().next() != index) {
             return Err(LogError::Gap { log, index });
         }
-        // The replica already spends the quota that its `Truncate` freed. It must not take the
-        // room that the checkpoint needs to free it in fact.
-        let waiting: usize = self.checkpoints.iter().map(PendingCheckpoint::bytes_left).sum();
-        if waiting > 0
-            && !self.relocation.can_spare(&mut self.writer, waiting + entry.data.len())?
-        {
-            self.write_checkpoints(usize::MAX)?;
-        }
+        self.leave_room_for_checkpoints(entry.data.len())?;
 
         let GrowingStrand { strand, end: offset, mut last_landmark } = match self.growing.get(&log)
         {
@@ -184,8 +179,8 @@ impl Log {
         self.writer.put(strand, offset, &entry::header(strand, entry))?;
         let end = self.put_data(strand, offset + entry::HEADER as u64, &entry.data)?;
 
-        if offset - last_landmark >= self.writer.reader.landmark_spacing() {
-            self.writer.reader.atlas().add_landmark(strand, Landmark { index, offset });
+        if offset - last_landmark >= self.writer.volume.landmark_spacing() {
+            self.writer.volume.atlas().add_landmark(strand, Landmark { index, offset });
             last_landmark = offset;
         }
         self.growing.insert(log, GrowingStrand { strand, end, last_landmark });
@@ -241,7 +236,7 @@ impl Log {
                 continue;
             }
             if stretch.last >= from {
-                stretch.offsets.end = self.writer.reader.offset_of(&stretch, from);
+                stretch.offsets.end = self.reader().offset_of(&stretch, from);
                 stretch.last = last_kept;
                 self.writer.keep_only(stretch.strand, stretch.offsets.clone());
             }
@@ -257,6 +252,6 @@ impl Log {
 
     /// The most to put before looking at the reserve again.
     fn slice_bytes(&self) -> usize {
-        self.writer.reader.segment_size() / 4
+        self.writer.volume.segment_size() / 4
     }
 }

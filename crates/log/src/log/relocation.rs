@@ -34,14 +34,16 @@ pub struct Relocation {
 /// The emptying of one segment.
 struct Evacuation {
     segment: SegmentId,
+    /// If this changes, the segment emptied by itself and has been written again.
     reuses: u64,
+    /// What has yet to be looked at of each strand.
     left: BTreeMap<StrandId, Range<u64>>,
 }
 
 impl Relocation {
     /// Restores the reserve. False if the log is too full for that.
     pub fn make_room(&mut self, writer: &mut Writer) -> Result<bool, LogError> {
-        let size = writer.reader.segment_size();
+        let size = writer.volume.segment_size();
         while writer.free_bytes() < RESERVE * size {
             if writer.grow()? {
                 continue;
@@ -64,37 +66,19 @@ impl Relocation {
         Ok(true)
     }
 
-    /// Can `bytes` be written without clearing a segment? Makes the segments for it, if need be.
-    pub fn can_spare(&self, writer: &mut Writer, bytes: usize) -> Result<bool, LogError> {
-        while writer.free_bytes() < RESERVE * writer.reader.segment_size() + bytes {
-            if !writer.grow()? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     /// A little of what keeps `make_room` from having work. False if there was nothing to do.
     pub fn step(&mut self, writer: &mut Writer) -> Result<bool, LogError> {
-        let (size, free) = (writer.reader.segment_size(), writer.free_bytes());
+        let (size, free) = (writer.volume.segment_size(), writer.free_bytes());
         if self.under_way.is_none() {
-            if let Some(excess) = writer.excess_segment()
-                && free >= CLEAR_BELOW * size
-            {
-                if writer.is_in_line(excess) {
-                    writer.write_filler(STEP_BYTES.min(size / 4))?;
-                    return Ok(true);
+            let excess = writer.excess_segment().filter(|_| free >= CLEAR_BELOW * size);
+            self.under_way = match excess {
+                Some(excess) if writer.is_in_line(excess) => {
+                    return writer.write_filler(STEP_BYTES.min(size / 4)).map(|()| true);
                 }
-                if writer.shrink()? {
-                    return Ok(true);
-                }
-                let atlas = writer.reader.atlas();
-                self.under_way = atlas.segment(excess).map(|it| Evacuation::of(excess, it));
-            } else if free + writer.unmade_bytes() < SHORT_BELOW * size {
-                self.under_way = Evacuation::sparsest(writer, size / 4 * 3);
-            } else if free < CLEAR_BELOW * size {
-                self.under_way = Evacuation::sparsest(writer, size / 32);
-            }
+                Some(_) if writer.shrink()? => return Ok(true),
+                Some(excess) => Evacuation::of(writer, excess),
+                None => Evacuation::worthwhile(writer),
+            };
         }
         let Some(under_way) = &mut self.under_way else {
             return Ok(free < GROW_BELOW * size && writer.grow()?);
@@ -111,18 +95,41 @@ impl Relocation {
     }
 }
 
+/// Makes segments until `bytes` can be written without clearing one. False if it cannot.
+pub fn grow_to_spare(writer: &mut Writer, bytes: usize) -> Result<bool, LogError> {
+    while writer.free_bytes() < RESERVE * writer.volume.segment_size() + bytes {
+        if !writer.grow()? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 impl Evacuation {
-    fn sparsest(writer: &Writer, most_live: usize) -> Option<Self> {
-        let atlas = writer.reader.atlas();
-        let (id, segment) = atlas
-            .segments()
-            .filter(|(id, segment)| segment.live > 0 && Some(*id) != writer.active())
-            .min_by_key(|(_, segment)| segment.live)?;
-        (segment.live <= most_live as u64).then(|| Self::of(id, segment))
+    /// The shorter room is, the more it is worth copying to gain a segment.
+    fn worthwhile(writer: &Writer) -> Option<Self> {
+        let (size, free) = (writer.volume.segment_size(), writer.free_bytes());
+        if free + writer.unmade_bytes() < SHORT_BELOW * size {
+            Self::sparsest(writer, size / 4 * 3)
+        } else if free < CLEAR_BELOW * size {
+            Self::sparsest(writer, size / 32)
+        } else {
+            None
+        }
     }
 
-    fn of(id: SegmentId, segment: &Segment) -> Self {
-        Self { segment: id, reuses: segment.reuses, left: segment.contents.clone() }
+    fn sparsest(writer: &Writer, most_live: usize) -> Option<Self> {
+        let (live, id) = (writer.volume.atlas().segments())
+            .filter(|(id, segment)| segment.live > 0 && Some(*id) != writer.active())
+            .map(|(id, segment)| (segment.live, id))
+            .min()?;
+        if live <= most_live as u64 { Self::of(writer, id) } else { None }
+    }
+
+    fn of(writer: &Writer, id: SegmentId) -> Option<Self> {
+        let atlas = writer.volume.atlas();
+        let Segment { reuses, contents, .. } = atlas.segment(id)?;
+        Some(Self { segment: id, reuses: *reuses, left: contents.clone() })
     }
 
     /// Copies one step's worth. True if it found that nothing is left.
@@ -141,19 +148,20 @@ impl Evacuation {
     /// Copies the next fragment as it is, damage and all. Says how much it read; `None` at the end.
     fn copy_fragment(&mut self, writer: &mut Writer) -> Result<Option<usize>, LogError> {
         while let Some(mut left) = self.left.first_entry() {
-            let (strand, atlas) = (*left.key(), writer.reader.atlas());
+            let (strand, atlas) = (*left.key(), writer.volume.atlas());
             if atlas.segment(self.segment).is_none_or(|segment| segment.reuses != self.reuses) {
                 break;
             }
-            let here =
-                atlas.fragments(strand, left.get().clone()).find(|p| p.1.segment == self.segment);
+            let here = atlas
+                .fragments(strand, left.get().clone())
+                .find(|(_, it)| it.segment == self.segment);
             drop(atlas);
             let Some((offset, fragment)) = here else {
                 left.remove();
                 continue;
             };
-            let fetched = writer.reader.fetch(strand, offset, STEP_BYTES);
-            let bytes = fetched.map_err(|source| writer.io_error("read a segment", source))?;
+            let read = writer.volume.read(strand, offset, STEP_BYTES);
+            let bytes = read.map_err(|source| writer.io_error("read a segment", source))?;
             let bytes = bytes.expect("only this thread changes the atlas");
             left.get_mut().start = offset + bytes.len() as u64;
             writer.put(strand, offset, &bytes)?;

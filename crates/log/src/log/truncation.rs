@@ -7,7 +7,7 @@
 
 use weir_records::LogId;
 
-use super::Log;
+use super::{Log, relocation};
 use crate::format::checkpoint::PendingCheckpoint;
 use crate::format::entry::Landmark;
 use crate::format::manifest::Head;
@@ -48,7 +48,7 @@ impl Log {
             newest: checkpoint.position,
             ..old
         };
-        old.strands().for_each(|stretch| self.writer.discard(stretch));
+        old.all_stretches().for_each(|stretch| self.writer.discard(stretch));
         Ok(())
     }
 
@@ -62,6 +62,16 @@ impl Log {
                 break;
             }
             self.adopt(next)?;
+        }
+        Ok(())
+    }
+
+    /// A replica spends the quota that its `Truncate` frees at once. These bytes must not take the
+    /// room that the checkpoint needs to free it in fact, so it goes first if room is short.
+    pub(super) fn leave_room_for_checkpoints(&mut self, bytes: usize) -> Result<(), LogError> {
+        let waiting: usize = self.checkpoints.iter().map(PendingCheckpoint::bytes_left).sum();
+        if waiting > 0 && !relocation::grow_to_spare(&mut self.writer, waiting + bytes)? {
+            self.write_checkpoints(usize::MAX)?;
         }
         Ok(())
     }
@@ -99,10 +109,8 @@ impl Log {
     }
 
     /// Makes a `Truncate` take effect, now that its checkpoint has been put.
-    fn adopt(
-        &mut self,
-        PendingCheckpoint { log, position, stretch, .. }: PendingCheckpoint,
-    ) -> Result<(), LogError> {
+    fn adopt(&mut self, checkpoint: PendingCheckpoint) -> Result<(), LogError> {
+        let PendingCheckpoint { log, position, stretch, .. } = checkpoint;
         self.writer.prepare()?;
         let head = self.writer.head(log);
         head.base = position;
@@ -113,7 +121,7 @@ impl Log {
         if let Some(strand) = head.stretches.first().map(|first| first.strand) {
             // Only at a landmark is it known, without a read, where an entry begins.
             let landmark =
-                self.writer.reader.atlas().landmark_before(strand, position.index.next());
+                self.writer.volume.atlas().landmark_before(strand, position.index.next());
             if let Some(Landmark { index, offset }) = landmark {
                 let first = &mut self.writer.head(log).stretches[0];
                 first.first = index;

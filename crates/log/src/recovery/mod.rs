@@ -18,69 +18,83 @@ use crate::format::frame::{SegmentId, StrandId, WriteNumber};
 use crate::format::identity::Identity;
 use crate::format::manifest::{Head, Manifest};
 use crate::mark::{self, Mark};
+use crate::volume::Volume;
 use crate::writer::Resume;
-use crate::{Disk, LogConfig, LogError, LogReader, Recovered, Standing};
+use crate::{Disk, LogConfig, LogError, Recovered};
 
 type Surveys = BTreeMap<StrandId, Survey>;
 
-pub fn recover(
-    disk: &dyn Disk,
-    config: &LogConfig,
-) -> Result<(LogReader, Resume, BTreeMap<LogId, Recovered>), LogError> {
+pub struct Recovery {
+    pub volume: Volume,
+    pub resume: Resume,
+    pub replicas: BTreeMap<LogId, Recovered>,
+}
+
+pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError> {
     let unreadable = |source| LogError::io("read the log", disk.location(), source);
-    let reader = LogReader::new(Identity::establish(disk, config)?, disk.block_size());
-    let full_size = open_segments(disk, config.broker, &reader)?;
-    let written = WrittenSegment::all(&reader).map_err(unreadable)?;
-    let (newest, broken) = scan::newest(&reader, &written).map_err(unreadable)?;
+    let volume = Volume::new(Identity::establish(disk, config)?, disk.block_size());
+    let full_size = open_segments(disk, config.broker, &volume)?;
+    let written = WrittenSegment::all(&volume).map_err(unreadable)?;
+    let (newest, broken) = scan::newest(&volume, &written).map_err(unreadable)?;
 
     let starts = broken.iter().chain(newest.iter().map(|newest| &newest.name.number));
     let start = starts.map(|number| number.start).max().unwrap_or(0).saturating_add(1);
     let number = WriteNumber { start, count: 0 };
+    let mut replicas = BTreeMap::new();
     let Some(mut newest) = newest else {
         let manifest = Manifest { life: config.life, ..Manifest::default() };
-        return Ok((reader, Resume { manifest, number, end: None }, BTreeMap::new()));
+        return Ok(Recovery { volume, resume: Resume { manifest, number, end: None }, replicas });
     };
 
-    match Mark::load(disk, config.broker).map_err(unreadable)? {
-        // The disk is level with the mark, or one write ahead of it: the process merely ended.
-        Some(mark) if [newest.name, newest.manifest.previous].contains(&mark.write) => {
-            for (&log, head) in &mut newest.manifest.heads {
-                head.proven = mark.proves(log);
-            }
-            // Or one more crash could leave the disk two writes ahead of the mark.
-            Mark::of(newest.name, &newest.manifest).store(disk, config.broker)?;
-        }
-        Some(mark) => {
-            tracing::warn!(dir = disk.location(), "the log is not as this machine last left it");
-            for (&log, head) in &mut newest.manifest.heads {
-                head.complete &= mark.agrees_with(log, head);
-            }
-        }
-        None if may_have_lost_writes(&reader, &newest, &broken, &full_size) => {
-            tracing::warn!(dir = disk.location(), "the end of the log is damaged");
-            newest.manifest.heads.values_mut().for_each(|head| head.complete = false);
-        }
-        None => {}
+    if let Some(mark) = Mark::load(disk, config.broker).map_err(unreadable)? {
+        hold_against(&mark, &mut newest, disk, config.broker)?;
+    } else if may_have_lost_writes(&volume, &newest, &broken, &full_size) {
+        tracing::warn!(dir = disk.location(), "the end of the log is damaged");
+        newest.manifest.heads.values_mut().for_each(|head| head.complete = false);
     }
 
-    let mut surveys = survey(&reader, &written, &newest).map_err(unreadable)?;
-    let mut recovered = BTreeMap::new();
+    let mut surveys = survey(&volume, &written, &newest).map_err(unreadable)?;
     newest.manifest.heads.retain(|&log, head| {
-        let Some(found) = keep_what_is_intact(&reader, log, head, &mut surveys) else {
+        let Some(found) = keep_what_is_intact(&volume, log, head, &mut surveys) else {
             return false;
         };
-        recovered.insert(log, found);
+        replicas.insert(log, found);
         true
     });
     let manifest = Manifest { life: config.life, previous: newest.name, ..newest.manifest };
-    Ok((reader, Resume { manifest, number, end: Some((newest.segment, newest.end)) }, recovered))
+    let resume = Resume { manifest, number, end: Some((newest.segment, newest.end)) };
+    Ok(Recovery { volume, resume, replicas })
+}
+
+/// Holds the newest write against the mark, and notes in each head what that shows (I12).
+fn hold_against(
+    mark: &Mark,
+    newest: &mut NewestWrite,
+    disk: &dyn Disk,
+    broker: BrokerId,
+) -> Result<(), LogError> {
+    // The disk is level with the mark, or one write ahead of it: the process merely ended.
+    let is_current = [newest.name, newest.manifest.previous].contains(&mark.write);
+    if is_current {
+        for (&log, head) in &mut newest.manifest.heads {
+            head.proven = mark.proves(log);
+        }
+        // Or one more crash could leave the disk two writes ahead of the mark.
+        Mark::of(newest.name, &newest.manifest).store(disk, broker)
+    } else {
+        tracing::warn!(dir = disk.location(), "the log is not as this machine last left it");
+        for (&log, head) in &mut newest.manifest.heads {
+            head.complete &= mark.agrees_with(log, head);
+        }
+        Ok(())
+    }
 }
 
 /// Gives the atlas a place for every segment up to the last. Returns those that are not short.
 fn open_segments(
     disk: &dyn Disk,
     broker: BrokerId,
-    reader: &LogReader,
+    volume: &Volume,
 ) -> Result<BTreeSet<SegmentId>, LogError> {
     let failed = |source| LogError::io("open a segment", disk.location(), source);
     let names = disk.list().map_err(failed)?;
@@ -99,25 +113,26 @@ fn open_segments(
             if size == 0 && id == last {
                 break;
             }
-            if size >= reader.segment_size() as u64 {
+            if size >= volume.segment_size() as u64 {
                 full_size.insert(id);
             }
         }
-        reader.atlas().add_segment(file);
+        volume.atlas().add_segment(file);
     }
     Ok(full_size)
 }
 
-/// With no mark to say so: is there a sign that the newest whole write was not the last durable one?
+/// With no mark to say so: is there a sign that the newest whole write was not the last durable
+/// one?
 fn may_have_lost_writes(
-    reader: &LogReader,
+    volume: &Volume,
     newest: &NewestWrite,
     broken: &[WriteNumber],
     full_size: &BTreeSet<SegmentId>,
 ) -> bool {
     // Only the very next write can be torn, or the first of a later start.
     let not_torn = |number: &WriteNumber| *number != newest.name.number.next() && number.count > 0;
-    let may_have_moved_on = newest.end > reader.segment_size() / 2;
+    let may_have_moved_on = newest.end > volume.segment_size() / 2;
     let spare_is_lost = newest.manifest.spare.is_some_and(|spare| !full_size.contains(&spare));
     broken.iter().any(not_torn)
         || !full_size.contains(&newest.segment)
@@ -126,7 +141,7 @@ fn may_have_lost_writes(
 
 /// Fills the atlas, and checks every strand that the manifest names.
 fn survey(
-    reader: &LogReader,
+    volume: &Volume,
     written: &[WrittenSegment],
     newest: &NewestWrite,
 ) -> io::Result<Surveys> {
@@ -134,34 +149,34 @@ fn survey(
     for head in newest.manifest.heads.values() {
         let log = head.stretches.iter().map(|stretch| Survey::of_log(stretch, head.base.index));
         let all = head.checkpoint.iter().map(Survey::of_checkpoint).chain(log);
-        for (stretch, survey) in head.strands().zip(all) {
-            reader.atlas().add_strand(stretch.strand, stretch.offsets.clone());
+        for (stretch, survey) in head.all_stretches().zip(all) {
+            volume.atlas().add_strand(stretch.strand, stretch.offsets.clone());
             surveys.insert(stretch.strand, survey);
         }
     }
     for segment in written.iter().filter(|segment| newest.manifest.uses(segment.id)) {
-        let (bytes, writes) = segment.read(reader)?;
+        let (bytes, writes) = segment.read(volume)?;
         for write in writes.iter().filter(|write| write.number <= newest.name.number) {
             for frame in &write.frames {
                 let Some(survey) = surveys.get_mut(&frame.strand) else { continue };
                 if write.whole.is_some() {
-                    survey.offer(reader, frame, &bytes[frame.payload()]);
+                    survey.offer(volume, frame, &bytes[frame.payload()]);
                 }
                 // A frame of a damaged write may well be intact, but any other copy is better.
-                let mut atlas = reader.atlas();
+                let mut atlas = volume.atlas();
                 if write.whole.is_some() || !atlas.holds(frame) {
                     atlas.place(segment.id, frame);
                 }
             }
         }
     }
-    surveys.values_mut().try_for_each(|survey| survey.finish(reader))?;
+    surveys.values_mut().try_for_each(|survey| survey.finish(volume))?;
     Ok(surveys)
 }
 
 /// Cuts a head back to what is intact. `None` if that is nothing, for want of its checkpoint.
 fn keep_what_is_intact(
-    reader: &LogReader,
+    volume: &Volume,
     log: LogId,
     head: &mut Head,
     surveys: &mut Surveys,
@@ -170,7 +185,7 @@ fn keep_what_is_intact(
     let Some(checkpoint) = found.and_then(|survey| checkpoint::from_entries(&survey.entries))
     else {
         tracing::warn!(%log, "the replica has no intact checkpoint, and starts empty");
-        head.strands().for_each(|stretch| reader.atlas().keep_only(stretch.strand, 0..0));
+        head.all_stretches().for_each(|stretch| volume.atlas().keep_only(stretch.strand, 0..0));
         return None;
     };
 
@@ -182,13 +197,13 @@ fn keep_what_is_intact(
         let survey = surveys.remove(&stretch.strand).filter(|_| intact);
         intact = survey.as_ref().is_some_and(Survey::is_intact);
         let Some(survey @ Survey { last: Some((position, end)), .. }) = survey else {
-            reader.atlas().keep_only(stretch.strand, 0..0);
+            volume.atlas().keep_only(stretch.strand, 0..0);
             return false;
         };
         last = position;
         stretch.last = position.index;
         stretch.offsets.end = end;
-        reader.atlas().keep_only(stretch.strand, stretch.offsets.clone());
+        volume.atlas().keep_only(stretch.strand, stretch.offsets.clone());
         term_starts.extend(survey.term_starts);
         membership_entries.extend(survey.entries);
         footprints.extend(survey.footprints);
@@ -203,14 +218,9 @@ fn keep_what_is_intact(
     head.proven &= head.complete;
     head.commit = head.commit.min(last.index).max(checkpoint.position.index);
     head.newest = last;
-    let standing = match (head.complete, head.proven) {
-        (false, _) => Standing::Incomplete,
-        (true, false) => Standing::Unproven,
-        (true, true) => Standing::Current,
-    };
     let Head { vote, commit, dismissed_at, .. } = *head;
     Some(Recovered {
-        standing,
+        standing: head.standing(),
         vote,
         commit,
         checkpoint,

@@ -9,7 +9,8 @@ use weir_records::encoding::decode;
 
 use crate::format::frame::{CHECKSUM, Frame, SegmentId, StrandId, WriteNumber};
 use crate::format::manifest::{Manifest, WriteName};
-use crate::{DiskFile, LogReader, disk};
+use crate::volume::Volume;
+use crate::{DiskFile, disk};
 
 /// A segment that has been written to.
 pub struct WrittenSegment {
@@ -38,16 +39,16 @@ pub struct NewestWrite {
 
 impl WrittenSegment {
     /// Oldest first.
-    pub fn all(reader: &LogReader) -> io::Result<Vec<Self>> {
-        let files: Vec<_> = (reader.atlas().segments())
+    pub fn all(volume: &Volume) -> io::Result<Vec<Self>> {
+        let files: Vec<_> = (volume.atlas().segments())
             .filter_map(|(id, segment)| Some((id, segment.file.clone()?)))
             .collect();
         let mut written = Vec::new();
         for (id, file) in files {
-            let (framing, block) = (reader.framing(id), reader.block);
+            let (framing, block) = (volume.framing(id), volume.block);
             let mut first = framing.parse(&disk::read(&*file, block, 0..block)?, 0);
             if first.is_none() {
-                let bytes = disk::read(&*file, block, 0..reader.segment_size())?;
+                let bytes = disk::read(&*file, block, 0..volume.segment_size())?;
                 first = framing.frames(&bytes, 0).next();
             }
             if let Some(first) = first {
@@ -59,10 +60,10 @@ impl WrittenSegment {
     }
 
     /// The segment's bytes, and the writes among them in order.
-    pub fn read(&self, reader: &LogReader) -> io::Result<(Bytes, Vec<Write>)> {
-        let bytes = disk::read(&*self.file, reader.block, 0..reader.segment_size())?;
+    pub fn read(&self, volume: &Volume) -> io::Result<(Bytes, Vec<Write>)> {
+        let bytes = disk::read(&*self.file, volume.block, 0..volume.segment_size())?;
         let mut writes: Vec<Write> = Vec::new();
-        for frame in reader.framing(self.id).frames(&bytes, 0) {
+        for frame in volume.framing(self.id).frames(&bytes, 0) {
             let mut write = writes.pop_if(|write| write.number == frame.write).unwrap_or(Write {
                 number: frame.write,
                 frames: Vec::new(),
@@ -89,18 +90,18 @@ fn checked(segment: &[u8], manifest: &Frame) -> Option<u32> {
 
 /// The newest whole write, and the numbers of the torn or damaged ones that came after it.
 pub fn newest(
-    reader: &LogReader,
+    volume: &Volume,
     written: &[WrittenSegment],
 ) -> io::Result<(Option<NewestWrite>, Vec<WriteNumber>)> {
     let mut broken = Vec::new();
     for segment in written.iter().rev() {
-        let (bytes, writes) = segment.read(reader)?;
+        let (bytes, writes) = segment.read(volume)?;
         for Write { number, whole, .. } in writes.into_iter().rev() {
             let found = whole.and_then(|(frame, checksum)| {
                 let (encoded, _) = bytes[frame.payload()].split_last_chunk::<CHECKSUM>()?;
                 let manifest: Manifest = decode(encoded).ok()?;
                 let name = WriteName { life: manifest.life, number, checksum };
-                let end = frame.payload().end.next_multiple_of(reader.block);
+                let end = frame.payload().end.next_multiple_of(volume.block);
                 Some(NewestWrite { name, manifest, segment: segment.id, end })
             });
             if found.is_some() {

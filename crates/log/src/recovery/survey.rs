@@ -6,17 +6,19 @@ use bytes::Bytes;
 use weir_records::{LogIndex, Position};
 
 use crate::disk::LARGEST_READ;
-use crate::format::entry::{Landmark, Parser};
+use crate::format::entry::{self, Landmark, Parser};
 use crate::format::frame::Frame;
 use crate::format::manifest::Stretch;
-use crate::{Entry, EntryKind, LogReader, footprint};
+use crate::volume::Volume;
+use crate::{Entry, EntryKind};
 
 pub struct Survey {
     stretch: Stretch,
     parser: Parser,
+    /// It is a checkpoint's, whose entries are all wanted.
     keeps_all: bool,
     damaged: bool,
-    /// Where the last landmark is.
+    /// The offset of the last landmark.
     last_landmark: u64,
     /// The last intact entry, and the offset at which it ends.
     pub last: Option<(Position, u64)>,
@@ -51,18 +53,18 @@ impl Survey {
     }
 
     /// Frames mostly come in the order of their strand, and then nothing has to be read twice.
-    pub fn offer(&mut self, reader: &LogReader, frame: &Frame, payload: &[u8]) {
+    pub fn offer(&mut self, volume: &Volume, frame: &Frame, payload: &[u8]) {
         if !self.is_over() && frame.offsets().contains(&self.parser.fed()) {
             let unseen = &payload[(self.parser.fed() - frame.offset) as usize..];
-            self.feed(reader, Bytes::copy_from_slice(unseen));
+            self.feed(volume, Bytes::copy_from_slice(unseen));
         }
     }
 
     /// Reads what was not offered, as far as it is intact.
-    pub fn finish(&mut self, reader: &LogReader) -> io::Result<()> {
+    pub fn finish(&mut self, volume: &Volume) -> io::Result<()> {
         while !self.is_over() {
-            match reader.fetch(self.stretch.strand, self.parser.fed(), LARGEST_READ)? {
-                Some(bytes) => self.feed(reader, bytes),
+            match volume.read(self.stretch.strand, self.parser.fed(), LARGEST_READ)? {
+                Some(bytes) => self.feed(volume, bytes),
                 None => self.damaged = true,
             }
         }
@@ -73,27 +75,27 @@ impl Survey {
         self.damaged || self.is_intact()
     }
 
-    fn feed(&mut self, reader: &LogReader, bytes: Bytes) {
+    fn feed(&mut self, volume: &Volume, bytes: Bytes) {
         self.parser.feed(bytes);
         while !self.is_over() {
             match self.parser.pop() {
-                Ok(Some(entry)) => self.note(reader, entry),
+                Ok(Some(entry)) => self.note(volume, entry),
                 Ok(None) => break,
                 Err(_) => self.damaged = true,
             }
         }
     }
 
-    fn note(&mut self, reader: &LogReader, entry: Entry) {
+    fn note(&mut self, volume: &Volume, entry: Entry) {
         let Position { term, index } = entry.position;
         let end = self.parser.next().offset;
-        let offset = end - (crate::format::entry::HEADER + entry.data.len()) as u64;
-        let is_landmark = offset - self.last_landmark >= reader.landmark_spacing();
+        let offset = end - (entry::HEADER + entry.data.len()) as u64;
+        let is_landmark = offset - self.last_landmark >= volume.landmark_spacing();
         if is_landmark {
-            reader.atlas().add_landmark(self.stretch.strand, Landmark { index, offset });
+            volume.atlas().add_landmark(self.stretch.strand, Landmark { index, offset });
             self.last_landmark = offset;
         }
-        let bytes = footprint(entry.data.len());
+        let bytes = entry.footprint();
         match self.footprints.last_mut() {
             Some((last, sum)) if !is_landmark => {
                 *last = index;

@@ -18,7 +18,8 @@ use self::draft::{Draft, FRAME_OVERHEAD};
 use crate::format::frame::{CHECKSUM, SegmentId, StrandId, WriteNumber};
 use crate::format::manifest::{Head, Manifest, Stretch, WriteName};
 use crate::mark::{self, Mark};
-use crate::{Disk, LogError, LogReader};
+use crate::volume::Volume;
+use crate::{Disk, LogError};
 
 const LARGEST_WRITE: usize = 4 << 20;
 /// No single change adds this much to the manifest.
@@ -36,7 +37,7 @@ pub struct Resume {
 
 pub struct Writer {
     disk: Arc<dyn Disk>,
-    pub reader: LogReader,
+    pub volume: Volume,
     manifest: Manifest,
     /// The room at the end of the draft that is kept for the manifest.
     manifest_room: usize,
@@ -58,17 +59,17 @@ pub struct Writer {
 impl Writer {
     pub fn new(
         disk: Arc<dyn Disk>,
-        reader: LogReader,
+        volume: Volume,
         segment_limit: usize,
         Resume { manifest, number, end }: Resume,
     ) -> Result<Self, LogError> {
-        let draft = Draft::new(reader.segment_size().min(LARGEST_WRITE))
+        let draft = Draft::new(volume.segment_size().min(LARGEST_WRITE))
             .map_err(|source| LogError::io("map memory for the log", disk.location(), source))?;
         let mut writer = Self {
             active: end.map(|(segment, _)| segment),
-            at: end.map_or(reader.segment_size(), |(_, at)| at),
+            at: end.map_or(volume.segment_size(), |(_, at)| at),
             disk,
-            reader,
+            volume,
             manifest,
             manifest_room: 0,
             changed: true,
@@ -102,6 +103,7 @@ impl Writer {
         Ok(())
     }
 
+    /// For a change, which `prepare` must come before. Makes the head if there is none.
     pub fn head(&mut self, log: LogId) -> &mut Head {
         self.changed = true;
         self.manifest.heads.entry(log).or_default()
@@ -115,16 +117,17 @@ impl Writer {
     pub fn remove_head(&mut self, log: LogId) {
         self.changed = true;
         let head = self.manifest.heads.remove(&log).unwrap_or_default();
-        head.strands().for_each(|stretch| self.discard(stretch));
+        head.all_stretches().for_each(|stretch| self.discard(stretch));
     }
 
     pub fn new_strand(&mut self) -> StrandId {
         self.strands_made += 1;
         let strand = StrandId { start: self.number.start, count: self.strands_made };
-        self.reader.atlas().add_strand(strand, 0..u64::MAX);
+        self.volume.atlas().add_strand(strand, 0..u64::MAX);
         strand
     }
 
+    /// The rest of the strand is let go of once the next write is durable.
     pub fn keep_only(&mut self, strand: StrandId, kept: Range<u64>) {
         self.changed = true;
         self.trims.push((strand, kept));
@@ -174,9 +177,9 @@ impl Writer {
         }
         let active = self.active.expect("there is room, so there is a segment");
         let file = self.file(active)?;
-        let broker = self.reader.identity.broker;
+        let broker = self.volume.identity.broker;
         self.describe_segments(active);
-        let framing = self.reader.framing(active);
+        let framing = self.volume.framing(active);
         let manifest = encode(&self.manifest);
         let (blocks, checksum) = self.draft.close(framing, self.at, self.number, &manifest);
         file.write_at(self.at as u64, blocks)
@@ -189,15 +192,16 @@ impl Writer {
         self.number = self.number.next();
         self.changed = false;
 
-        let mut atlas = self.reader.atlas();
+        let mut atlas = self.volume.atlas();
         self.draft.drain().for_each(|frame| atlas.place(active, &frame));
         self.trims.drain(..).for_each(|(strand, kept)| atlas.keep_only(strand, kept));
         atlas.heads.clone_from(&self.manifest.heads);
         Ok(())
     }
 
+    /// The most that the next write may be.
     fn write_limit(&self) -> usize {
-        (self.reader.segment_size() - self.at).min(self.draft.capacity())
+        (self.volume.segment_size() - self.at).min(self.draft.capacity())
     }
 
     /// How many more bytes the draft can take.

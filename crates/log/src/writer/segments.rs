@@ -15,12 +15,12 @@ impl Writer {
     }
 
     pub(super) fn segment_count(&self) -> usize {
-        self.reader.atlas().segment_count()
+        self.volume.atlas().segment_count()
     }
 
     /// What can be written before another segment is made or emptied.
     pub fn free_bytes(&self) -> usize {
-        let (atlas, size) = (self.reader.atlas(), self.reader.segment_size());
+        let (atlas, size) = (self.volume.atlas(), self.volume.segment_size());
         let active_is_empty = self.active.is_some_and(|active| atlas.empty().contains(&active));
         let free_segments = atlas.empty().len() - usize::from(active_is_empty);
         (free_segments + 1) * size - self.at - self.draft.len()
@@ -29,7 +29,7 @@ impl Writer {
     /// What the segments that have yet to be made would hold.
     pub fn unmade_bytes(&self) -> usize {
         let unmade = self.segment_limit.saturating_sub(self.segment_count());
-        if self.is_disk_full { 0 } else { unmade * self.reader.segment_size() }
+        if self.is_disk_full { 0 } else { unmade * self.volume.segment_size() }
     }
 
     /// The draft must be empty.
@@ -40,16 +40,17 @@ impl Writer {
             self.choose_spare();
         }
         let next = self.manifest.spare.take().ok_or_else(|| self.out_of_space())?;
-        self.reader.atlas().reuse(next);
+        self.volume.atlas().reuse(next);
         self.active = Some(next);
         self.at = 0;
         Ok(())
     }
 
+    /// Brings up to date what the manifest says of the segments.
     pub(super) fn describe_segments(&mut self, active: SegmentId) {
         self.manifest.spare.take_if(|spare| spare.place() >= self.segment_limit);
         self.choose_spare();
-        let atlas = self.reader.atlas();
+        let atlas = self.volume.atlas();
         self.manifest.in_use = vec![0; atlas.segment_count().div_ceil(8)];
         for (id, _) in atlas.segments().filter(|(id, segment)| segment.live > 0 || *id == active) {
             self.manifest.in_use[id.place() / 8] |= 1 << (id.0 % 8);
@@ -58,27 +59,27 @@ impl Writer {
 
     /// The lowest, so that the same few segments go round, and the highest can be given up.
     fn choose_spare(&mut self) {
-        let atlas = self.reader.atlas();
+        let atlas = self.volume.atlas();
         let free = |id: &SegmentId| Some(*id) != self.active && atlas.empty().contains(id);
         self.manifest.spare =
             self.manifest.spare.filter(free).or_else(|| atlas.empty().iter().copied().find(free));
     }
 
     pub(super) fn file(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>, LogError> {
-        let file = self.reader.atlas().segment(id).and_then(|segment| segment.file.clone());
+        let file = self.volume.atlas().segment(id).and_then(|segment| segment.file.clone());
         file.map_or_else(|| self.mend(id), Ok)
     }
 
     /// Gives a segment that is missing or short its size back.
     pub(super) fn mend(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>, LogError> {
-        let size = self.reader.segment_size() as u64;
-        let file = self.reader.atlas().segment(id).and_then(|segment| segment.file.clone());
+        let size = self.volume.segment_size() as u64;
+        let file = self.volume.atlas().segment(id).and_then(|segment| segment.file.clone());
         if let Some(file) = file.filter(|file| file.size().is_ok_and(|found| found >= size)) {
             return Ok(file);
         }
         let file = self.disk.allocate(&id.file_name(), size);
         let file = file.map_err(|source| self.io_error("allocate a segment", source))?;
-        self.reader.atlas().set_file(id, file.clone());
+        self.volume.atlas().set_file(id, file.clone());
         Ok(file)
     }
 
@@ -88,9 +89,9 @@ impl Writer {
             return Ok(false);
         }
         let name = SegmentId(self.segment_count() as u16).file_name();
-        match self.disk.allocate(&name, self.reader.segment_size() as u64) {
+        match self.disk.allocate(&name, self.volume.segment_size() as u64) {
             Ok(file) => {
-                self.reader.atlas().add_segment(Some(file));
+                self.volume.atlas().add_segment(Some(file));
                 self.foresee_growth();
             }
             Err(error) if is_out_of_space(&error) => {
@@ -109,7 +110,7 @@ impl Writer {
     fn foresee_growth(&self) {
         if self.unmade_bytes() > 0 {
             let name = SegmentId(self.segment_count() as u16).file_name();
-            self.disk.foresee(&name, self.reader.segment_size() as u64);
+            self.disk.foresee(&name, self.volume.segment_size() as u64);
         }
     }
 
@@ -137,9 +138,9 @@ impl Writer {
     /// Gives up the excess segment, if it is free.
     pub fn shrink(&mut self) -> Result<bool, LogError> {
         let is_free =
-            |id: &SegmentId| !self.is_in_line(*id) && self.reader.atlas().empty().contains(id);
+            |id: &SegmentId| !self.is_in_line(*id) && self.volume.atlas().empty().contains(id);
         let Some(last) = self.excess_segment().filter(is_free) else { return Ok(false) };
-        self.reader.atlas().drop_last_segment();
+        self.volume.atlas().drop_last_segment();
         let removed = self.disk.remove(&last.file_name());
         removed.map_err(|source| self.io_error("remove a segment", source))?;
         Ok(true)

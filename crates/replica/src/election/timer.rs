@@ -1,4 +1,5 @@
-//! When to stand for election, and for how long to be loyal to a leader. No setting of it is unsafe.
+//! When to stand for election, and for how long to be loyal to a leader. No setting of it is
+//! unsafe.
 //!
 //! Silence takes a whole timeout to mean anything. A closed socket is quicker news, but may be
 //! false: the leader is then *suspected*, and has a round trip in which to show that it lives.

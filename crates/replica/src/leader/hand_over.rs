@@ -38,8 +38,8 @@ impl HandOver {
     }
 }
 
-/// Whether a hand-over to this voter would be brief, and last: it could serve at once, it is no more
-/// than a moment behind, and its disk is not much slower than ours.
+/// Whether a hand-over to this voter would be brief, and last: it could serve at once, it is no
+/// more than a moment behind, and its disk is not much slower than ours.
 pub(super) fn is_fit(local: &Local, followers: &Followers, voter: BrokerId, now: Moment) -> bool {
     let timing = local.config.timing;
     followers.heirs(local).any(|(heir, follower)| {

@@ -96,9 +96,10 @@ impl Replication {
         if index <= self.recent_commit { Lane::Bulk } else { Lane::Data }
     }
 
-    /// A learner that is being promoted is sent nothing, and counts for nothing, until a majority of
-    /// the old voters holds the promotion. Otherwise the leader could lose its disk, and then rejoin
-    /// by asking the old voters, none of whom knows of the new one that it has committed with.
+    /// A learner that is being promoted is sent nothing, and counts for nothing, until a majority
+    /// of the old voters holds the promotion. Otherwise the leader could lose its disk, and then
+    /// rejoin by asking the old voters, none of whom knows of the new one that it has committed
+    /// with.
     fn is_withheld(&self, local: &Local, peer: BrokerId) -> bool {
         local.store().promotion_of(peer).is_some_and(|Promotion { at, old_voters }| {
             // As with any commit, only an entry of this term makes sure that they will keep it.

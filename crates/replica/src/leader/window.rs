@@ -4,8 +4,9 @@
 //! are written off only on evidence of loss, never because they are slow: a slow link that is sent
 //! everything twice only gets slower.
 //!
-//! A follower that is far behind is paced, or it would take from the producers whatever share of the
-//! links and disks it could get. It has a small piece on its way, and more only as the log grows.
+//! A follower that is far behind is paced, or it would take from the producers whatever share of
+//! the links and disks it could get. It has a small piece on its way, and more only as the log
+//! grows.
 
 use std::collections::VecDeque;
 use std::time::Duration;

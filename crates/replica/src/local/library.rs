@@ -124,7 +124,8 @@ impl Library {
     pub(super) fn step(&mut self, from: BrokerId, term: Term, input: Input) -> Vec<Entry> {
         let raft = &mut self.0;
         if let Input::Canvass { is_loyal, .. } = input {
-            // The library has no clock. It ignores a candidate if it is told that no time has passed.
+            // The library has no clock. It ignores a candidate if it is told that no time has
+            // passed.
             raft.election_elapsed = if is_loyal { 0 } else { raft.election_timeout() };
         }
         // It looks for unapplied membership entries before it stands. It has none.

@@ -96,7 +96,8 @@ impl Rejoin {
         }
         if let Some(Conditions { copying, term, probation }) = &mut self.conditions {
             if copying.is_done(local) {
-                // An earlier life may have voted in this term. A vote for itself rules out any other.
+                // An earlier life may have voted in this term. A vote for itself rules out any
+                // other.
                 let term = testimony(local).term.max(*term);
                 local.resume_in(Vote { term, voted_for: Some(local.config.me) });
                 return Some(*probation);
@@ -293,7 +294,8 @@ pub(crate) fn answer(local: &mut Local, to: BrokerId, nonce: Nonce) {
     local.send(to, Body::Answer(nonce, testimony(local)));
 }
 
-/// For a replica that is not mute, but may have been removed. It wants a ruling and not the answers.
+/// For a replica that is not mute, but may have been removed. It wants a ruling and not the
+/// answers.
 pub(crate) fn petition(local: &mut Local) {
     for peer in &local.orders.contacts | local.store().voters() {
         if peer != local.config.me {
