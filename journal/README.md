@@ -12,6 +12,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 ## Replication and the disk
 
 - [The Raft library](raft-library.md): why raft-rs, and how little of it is used.
+- [The parts of a replica](the-parts-of-a-replica.md): one struct became three layers, and how that was shown to change nothing.
 - [Rejoining](rejoining.md): how an old or empty disk earns its vote again.
 - [Catching up without holding up](catching-up.md): how a laggard was sent its log ten times over, and bad disks timed.
 - [One log per broker](one-log-per-broker.md): one fsync for all replicas.
