@@ -7,7 +7,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
 use weir_node::Event;
@@ -60,9 +59,6 @@ fn prepare(stream: TcpStream) -> io::Result<std::net::TcpStream> {
 }
 
 fn connection_limit() -> usize {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // If this is not allowed, the limit stays as it is, and so does ours.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20).min(1 << 20);
+    let descriptors = weir_process::allow_many_files();
     (descriptors - DESCRIPTORS_KEPT.min(descriptors / 2)) as usize
 }

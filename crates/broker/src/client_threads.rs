@@ -68,7 +68,7 @@ impl ClientThreads {
             }
         })?;
         self.spawn("consumers", desks, async move |wire| {
-            threads::lower_priority(CONSUMERS_NICER);
+            weir_process::lower_thread_priority(CONSUMERS_NICER);
             while let Some(moved) = moved.recv().await {
                 spawn_local(carry_on(wire.clone(), moved));
             }

@@ -10,12 +10,11 @@ use weir_log::{Log, LogError};
 use weir_node::{Event, Flush};
 
 use crate::node_thread::NodeHandle;
-use crate::threads;
 
 pub(crate) fn spawn(log: Log, node: NodeHandle) -> io::Result<Sender<Flush>> {
     let (sender, flushes) = mpsc::channel();
     std::thread::Builder::new().name("log".into()).spawn(move || {
-        threads::ask_for_short_turns();
+        weir_process::ask_for_short_turns();
         if let Err(error) = run(log, &flushes, &node) {
             // After a failed fsync nobody knows what the disk holds, so nothing more may be said.
             tracing::error!("{error}");

@@ -15,7 +15,6 @@ use crate::clock::Clock;
 use crate::desk::{self, Replies};
 use crate::mailbox::Mailbox;
 use crate::peers::Peers;
-use crate::threads;
 
 /// The node, from any other thread.
 #[derive(Clone)]
@@ -86,7 +85,7 @@ impl NodeThread {
     }
 
     pub async fn run(mut self, mut node: Node, clock: Clock) {
-        threads::ask_for_short_turns();
+        weir_process::ask_for_short_turns();
         let mut inputs = Vec::new();
         let mut timer = std::pin::pin!(sleep_until(clock.instant(clock.now()).into()));
         loop {

@@ -29,38 +29,7 @@ pub(crate) fn pool(name: &str, workers: usize, nicer: i32) -> io::Result<Runtime
         .thread_name(name)
         .worker_threads(workers)
         .max_blocking_threads(8)
-        .on_thread_start(move || lower_priority(nicer))
+        .on_thread_start(move || weir_process::lower_thread_priority(nicer))
         .enable_all()
         .build()
-}
-
-/// Says that this thread runs for moments at a time, so that it need not wait for a busy thread's
-/// turn to end when it wakes. It gets no more of the processor than before, and needs no privilege.
-/// Linux heeds this from 6.12 on.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "neither std nor rustix wraps sched_setattr")]
-pub(crate) fn ask_for_short_turns() {
-    let wish = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_OTHER as u32,
-        sched_flags: 0,
-        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
-        sched_priority: 0,
-        sched_runtime: 100_000,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the call only reads `wish`, which says its own size. Its failure changes nothing.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const wish, 0) };
-}
-
-#[cfg(not(target_os = "linux"))]
-pub(crate) fn ask_for_short_turns() {}
-
-/// Only Linux gives each thread a priority of its own.
-pub(crate) fn lower_priority(nice: i32) {
-    if cfg!(target_os = "linux") {
-        // It fails only if the whole process is already nicer, which is as good.
-        let _ = rustix::process::setpriority_process(None, nice);
-    }
 }

@@ -1,7 +1,8 @@
 //! `weir bench`: offers a workload to any Kafka-compatible cluster, checks every answer, and
 //! reports what it took.
 //!
-//! Invariant: this crate shares no code with the broker, so that the two cannot agree on a mistake.
+//! Invariant: this crate shares no code for records or the protocol with the broker, so that the
+//! two cannot agree on a mistake.
 //!
 //! A `workload` file becomes a `layout`: who writes where, how fast, and who reads it. `run` starts
 //! the threads that `produce` and `consume`; both hand what they saw to `check`, and their timings

@@ -25,7 +25,6 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::{
     Decodable, Encodable, HeaderVersion, decode_request_header_from_buffer,
 };
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -61,9 +60,7 @@ pub struct Args {
 
 /// Prints the bootstrap list, and serves until the process ends.
 pub fn run(args: Args) -> Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // If this is refused, it only serves fewer connections.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    weir_process::allow_many_files();
     let addresses: Vec<_> = start(&args)?.iter().map(SocketAddr::to_string).collect();
     println!("{}", addresses.join(","));
     loop {

@@ -10,7 +10,6 @@ use anyhow::Context;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use s3s::auth::SimpleAuth;
 use s3s::service::S3ServiceBuilder;
 use tokio::net::TcpListener;
@@ -63,10 +62,9 @@ impl Args {
 
 /// Serves until SIGTERM or Ctrl-C. Call it outside any async runtime.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    // Each PUT in flight takes two descriptors.
+    weir_process::allow_many_files();
     // Threads inherit this, so it comes before any is started.
-    // Each PUT in flight takes two descriptors. If this is refused, some will be retried.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     if let Err(error) = rustix::process::nice(NICENESS) {
         eprintln!("the local bucket runs at normal priority, as it could not lower it: {error}");
     }

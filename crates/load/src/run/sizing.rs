@@ -3,7 +3,6 @@
 //! estimate: too few show as end-to-end latency well above the ack's.
 
 use anyhow::{Result, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::Bench;
 use crate::layout::Group;
@@ -53,11 +52,7 @@ fn threads(load: f64) -> usize {
 
 /// Raises the limit on open files, and says at the start if even that will not do.
 pub fn allow_connections(bench: &Bench, part: Part) -> Result<()> {
-    let most = getrlimit(Resource::Nofile).maximum;
-    // Some systems refuse an unlimited soft limit; the check below goes by what was granted.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: most.or(Some(1 << 16)), maximum: most });
-    let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-
+    let allowed = weir_process::allow_many_files();
     let (layout, brokers) = (&bench.layout, bench.leaders.brokers().len());
     let producing = layout.producers.iter().map(|producer| producer.streams.len().min(brokers));
     let consuming = layout.groups.iter().map(|group| {

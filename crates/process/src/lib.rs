@@ -1,0 +1,47 @@
+//! What a process asks of the operating system for itself: open files, and turns on a processor.
+//!
+//! Invariant: each is a wish that needs no privilege. If it is refused, things stay as they were.
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// Stands in for "unlimited", which some systems refuse as a limit.
+const MOST_FILES: u64 = 1 << 20;
+
+/// Raises the limit on open files as far as it will go, and returns how many may now be open.
+pub fn allow_many_files() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(MOST_FILES)), maximum });
+    getrlimit(Resource::Nofile).current.unwrap_or(MOST_FILES).min(MOST_FILES)
+}
+
+/// Says that this thread runs for moments at a time, so that it need not wait for a busy thread's
+/// turn to end when it wakes. It gets no more of the processor than before. Linux heeds this from
+/// 6.12 on.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither std nor rustix wraps sched_setattr")]
+pub fn ask_for_short_turns() {
+    let wish = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: 0,
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+        sched_priority: 0,
+        sched_runtime: 100_000,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the call only reads `wish`, which says its own size. Its failure changes nothing.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const wish, 0) };
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn ask_for_short_turns() {}
+
+/// Makes this thread yield the processor to others, the more the higher `nice` is. Only Linux gives
+/// each thread a priority of its own.
+pub fn lower_thread_priority(nice: i32) {
+    if cfg!(target_os = "linux") {
+        // It fails only if the whole process is already nicer, which is as good.
+        let _ = rustix::process::setpriority_process(None, nice);
+    }
+}
