@@ -40,9 +40,9 @@ def read_to_end(connection):
 
 
 class Secured(Cluster):
-    def __init__(self, directory, **settings):
+    def __init__(self, directory, brokers=3, **settings):
         self.secrets = directory / "secrets"
-        super().__init__(directory / "weir", settings=make_secrets(self.secrets) | settings)
+        super().__init__(directory / "weir", brokers, settings=make_secrets(self.secrets) | settings)
         self.certificate = self.secrets / "certificate.pem"
         self.admin_password = (self.secrets / "admin-password").read_text().strip()
 

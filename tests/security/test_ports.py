@@ -153,8 +153,26 @@ def test_users_and_acls_survive_a_restore_from_a_bucket_that_holds_no_secret(own
     assert weir("resume", "--dir", cluster.dir, "--secret-file", cluster.secrets / "secret").returncode == 0
 
 
-def test_the_load_generator_checks_a_secured_cluster(cluster):
+def bench(cluster, bootstrap):
     login = ["--tls-ca", cluster.certificate, "--password-file", cluster.secrets / "admin-password"]
     small = ["--scale=0.01", "--warmup=0", "--duration=3", "--set=producers.*.count=10"]
-    done = weir("bench", "peak", "--bootstrap", cluster.bootstrap, *small, *login)
+    return weir("bench", "peak", "--bootstrap", bootstrap, *small, *login)
+
+
+def test_the_load_generator_checks_a_secured_cluster(cluster):
+    done = bench(cluster, cluster.bootstrap)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_the_load_generator_holds_a_certificate_against_the_name_that_it_was_given(tmp_path):
+    with Secured(tmp_path, brokers=1) as cluster:
+        for_a_name_alone = """openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=weir
+            -addext subjectAltName=DNS:localhost -addext basicConstraints=critical,CA:FALSE
+            -keyout key.pem -out certificate.pem"""
+        subprocess.run(for_a_name_alone.split(), cwd=cluster.secrets, capture_output=True, check=True)
+        named = f"localhost:{cluster.port}"
+        cluster.start(f"--set=kafka.advertise={named}")
+
+        done = bench(cluster, named)
+        assert done.returncode == 0, done.stdout + done.stderr
+        assert "not valid for name" in bench(cluster, f"127.0.0.1:{cluster.port}").stderr

@@ -2,8 +2,6 @@
 //!
 //! Invariant: after a call fails or is cancelled the connection is dropped, never used again.
 
-use std::net::SocketAddr;
-
 use anyhow::{Context, Result, ensure};
 use bytes::{BufMut, Bytes};
 use kafka_protocol::messages::api_versions_response::ApiVersion;
@@ -14,8 +12,8 @@ use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_rustls::TlsConnector;
 
-use super::CLIENT_ID;
 use super::security::{Security, is_welcome};
+use super::{Address, CLIENT_ID};
 use crate::primitives::put_frame;
 
 /// Large responses share this many bytes. Replay has 1,800 fetches of 10 MB out at once; those
@@ -35,16 +33,15 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn open(address: SocketAddr) -> Result<Connection> {
-        let socket = TcpStream::connect(address).await;
+    pub async fn open(address: &Address) -> Result<Connection> {
+        let socket = TcpStream::connect(address.socket).await;
         let socket = socket.with_context(|| format!("connecting to {address}"))?;
         socket.set_nodelay(true)?;
         let socket: Box<dyn Socket> = match Security::get() {
             Some(Security { tls, .. }) => {
                 let socket = BufReader::with_capacity(64 << 10, socket);
-                Box::new(
-                    TlsConnector::from(tls.clone()).connect(address.ip().into(), socket).await?,
-                )
+                let name = address.certified_name()?;
+                Box::new(TlsConnector::from(tls.clone()).connect(name, socket).await?)
             }
             None => Box::new(socket),
         };

@@ -3,7 +3,6 @@
 //! Invariant: a partition's epoch never goes back, so a deposed broker's Metadata misleads no one.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::Connection;
+use super::{Address, Connection};
 use crate::layout::Partition;
 use crate::run::Bench;
 use crate::topic_names::TopicNames;
@@ -30,7 +29,7 @@ pub struct Leader {
 }
 
 pub struct Leaders {
-    bootstrap: Vec<SocketAddr>,
+    bootstrap: Vec<Address>,
     known: RwLock<Known>,
     changes: watch::Sender<()>,
     doubted: Notify,
@@ -38,13 +37,13 @@ pub struct Leaders {
 
 #[derive(Default)]
 struct Known {
-    addresses: BTreeMap<BrokerId, SocketAddr>,
+    addresses: BTreeMap<BrokerId, Address>,
     leaders: BTreeMap<Partition, Leader>,
     controller: BrokerId,
 }
 
 impl Leaders {
-    pub fn new(bootstrap: Vec<SocketAddr>) -> Leaders {
+    pub fn new(bootstrap: Vec<Address>) -> Leaders {
         let changes = watch::Sender::new(());
         Leaders { bootstrap, known: RwLock::default(), changes, doubted: Notify::new() }
     }
@@ -57,18 +56,18 @@ impl Leaders {
         self.known().leaders.get(&partition).copied()
     }
 
-    pub fn address(&self, broker: BrokerId) -> Option<SocketAddr> {
-        self.known().addresses.get(&broker).copied()
+    pub fn address(&self, broker: BrokerId) -> Option<Address> {
+        self.known().addresses.get(&broker).cloned()
     }
 
-    pub fn controller(&self) -> Option<SocketAddr> {
+    pub fn controller(&self) -> Option<Address> {
         let known = self.known();
-        known.addresses.get(&known.controller).copied()
+        known.addresses.get(&known.controller).cloned()
     }
 
     /// Every broker that has been heard of, or else the bootstrap list.
-    pub fn brokers(&self) -> Vec<SocketAddr> {
-        let heard_of: Vec<_> = self.known().addresses.values().copied().collect();
+    pub fn brokers(&self) -> Vec<Address> {
+        let heard_of: Vec<_> = self.known().addresses.values().cloned().collect();
         if heard_of.is_empty() { self.bootstrap.clone() } else { heard_of }
     }
 
@@ -106,10 +105,7 @@ impl Leaders {
 
         let mut addresses = Vec::new();
         for broker in &metadata.brokers {
-            let host = (broker.host.as_str(), broker.port as u16);
-            let found = tokio::net::lookup_host(host).await.into_iter().flatten();
-            // IPv4, if it has both.
-            if let Some(address) = found.min_by_key(SocketAddr::is_ipv6) {
+            if let Some(address) = Address::look_up(&broker.host, broker.port as u16).await {
                 addresses.push((broker.node_id, address));
             }
         }
@@ -137,13 +133,13 @@ impl Leaders {
     /// Answers doubts for ever, asking the brokers in turn. It does not wait for one before it
     /// asks the next, because the broker in doubt may be the one that is paused.
     pub async fn keep_fresh(bench: Arc<Bench>) {
-        let mut connections = BTreeMap::<SocketAddr, Arc<Mutex<Option<Connection>>>>::new();
+        let mut connections = BTreeMap::<Address, Arc<Mutex<Option<Connection>>>>::new();
         for turn in 0.. {
             bench.leaders.doubted.notified().await;
             let brokers = bench.leaders.brokers();
             let idle = brokers.iter().cycle().skip(turn % brokers.len()).take(brokers.len());
-            let idle = idle.copied().find_map(|address| {
-                let slot = connections.entry(address).or_default().clone();
+            let idle = idle.cloned().find_map(|address| {
+                let slot = connections.entry(address.clone()).or_default().clone();
                 Some((address, slot.try_lock_owned().ok()?))
             });
             if let Some((address, mut slot)) = idle {
@@ -151,7 +147,7 @@ impl Leaders {
                 tokio::spawn(timeout(REFRESH_TIMEOUT, async move {
                     let mut connection = match slot.take() {
                         Some(connection) => connection,
-                        None => Connection::open(address).await?,
+                        None => Connection::open(&address).await?,
                     };
                     bench.leaders.refresh(&mut connection, &bench.layout.topics).await?;
                     *slot = Some(connection);

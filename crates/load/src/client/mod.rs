@@ -1,5 +1,6 @@
 //! The ordinary half of a Kafka client: connections, who leads what, and admin requests.
 
+mod address;
 pub mod admin;
 mod connection;
 mod leaders;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use kafka_protocol::ResponseError;
 use kafka_protocol::error::ParseResponseErrorCode;
 
+pub use address::Address;
 pub use connection::Connection;
 pub use leaders::{BrokerId, Leader, Leaders};
 

@@ -3,7 +3,6 @@
 //! The login is PLAIN: it needs no answer to go on, so it is just bytes sent ahead of the first
 //! request. Once a client is in, a broker treats every mechanism alike.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
@@ -14,13 +13,14 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
 
+use super::Address;
 use crate::primitives::put_frame;
 
 static SECURITY: OnceLock<Security> = OnceLock::new();
 
 #[derive(Debug, clap::Args)]
 pub struct SecurityArgs {
-    /// Uses TLS, trusting these certificates. The brokers' must name their IP addresses
+    /// Uses TLS, trusting these certificates.
     #[arg(long, value_name = "FILE.pem")]
     pub tls_ca: Option<PathBuf>,
     /// Logs in with SASL PLAIN, and the password in this file
@@ -82,8 +82,8 @@ impl Security {
     }
 
     /// For a socket that does not block. What is written to it waits for the handshake.
-    pub fn session(&self, address: SocketAddr) -> std::io::Result<Box<ClientConnection>> {
-        let session = ClientConnection::new(self.tls.clone(), address.ip().into());
+    pub fn session(&self, address: &Address) -> std::io::Result<Box<ClientConnection>> {
+        let session = ClientConnection::new(self.tls.clone(), address.certified_name()?);
         let mut session = session.map_err(std::io::Error::other)?;
         session.set_buffer_limit(None);
         std::io::Write::write_all(&mut session.writer(), &self.login.requests)?;

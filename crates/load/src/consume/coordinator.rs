@@ -190,7 +190,8 @@ impl Coordinator {
     }
 
     async fn find(&self) -> Result<Connection> {
-        let any = *self.bench.leaders.brokers().choose(&mut rand::rng()).context("no brokers")?;
+        let brokers = self.bench.leaders.brokers();
+        let any = brokers.choose(&mut rand::rng()).context("no brokers")?;
         let request = FindCoordinatorRequest::default().with_key(self.group_id.0.clone());
         let found = Connection::open(any).await?.call(&request).await?;
         unless_refused(found.error_code)?;
@@ -198,7 +199,7 @@ impl Coordinator {
         if address.is_none() {
             self.bench.leaders.doubt();
         }
-        Connection::open(address.context("the coordinator is not in Metadata yet")?).await
+        Connection::open(&address.context("the coordinator is not in Metadata yet")?).await
     }
 
     /// Fails if there is an error, and first forgets whatever that shows to be stale.

@@ -151,7 +151,7 @@ impl Fetcher {
         let class = &bench.group(self.group).class;
         self.asked_at.set(Time::now());
         let address = bench.leaders.address(self.broker).context("the leader has no address")?;
-        let mut connection = Connection::open(address).await?;
+        let mut connection = Connection::open(&address).await?;
         let sessions = class.fetch_sessions && connection.version::<FetchRequest>()? >= 7;
         let mut request = FetchRequest::default()
             .with_max_wait_ms(class.fetch_max_wait.as_millis() as i32)

@@ -5,7 +5,6 @@
 //! that 40,000 links cost little more than their sockets.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
 use mio::net::TcpStream;
@@ -17,8 +16,8 @@ use smallvec::SmallVec;
 use super::MAX_IN_FLIGHT;
 use super::routes::RouteNo;
 use super::stream::Attempt;
-use crate::client::BrokerId;
 use crate::client::security::{Security, is_welcome};
+use crate::client::{Address, BrokerId};
 use crate::clock::Time;
 use crate::layout::Partition;
 use crate::primitives::Input;
@@ -86,13 +85,8 @@ impl Link {
         self.socket.is_some()
     }
 
-    pub fn open(
-        &mut self,
-        address: SocketAddr,
-        registry: &Registry,
-        token: Token,
-    ) -> io::Result<()> {
-        let mut socket = TcpStream::connect(address)?;
+    pub fn open(&mut self, address: &Address, registry: &Registry, token: Token) -> io::Result<()> {
+        let mut socket = TcpStream::connect(address.socket)?;
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         if let Some(security) = Security::get() {

@@ -8,7 +8,6 @@ mod sizing;
 mod threads;
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
@@ -20,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::args::Args;
 use crate::check::{BlockSize, Evidence, Offset, Reading, Violation};
-use crate::client::{Leaders, admin};
+use crate::client::{Address, Leaders, admin};
 use crate::clock::{Schedule, Time};
 use crate::consume::{self, Findings, Orders, Progress, Seat};
 use crate::layout::{Group, GroupNo, Layout, Partition};
@@ -74,7 +73,7 @@ impl Bench {
 
 pub fn run(args: &Args, workload: Workload) -> Result<Outcome> {
     let cluster = args.cluster.as_deref().map(ClusterFile::read).transpose()?.unwrap_or_default();
-    let bootstrap = resolve(args.bootstrap.as_ref().unwrap_or(&cluster.bootstrap))?;
+    let bootstrap = Address::of_bootstrap(args.bootstrap.as_ref().unwrap_or(&cluster.bootstrap))?;
     let observer = Observer::new(cluster, &args.pids, args.admin.clone(), args.bucket.clone())?;
     let run_id = args.run_id.clone().unwrap_or_else(|| format!("{:08x}", rand::random::<u32>()));
     let mut outcome = Outcome::new(args, &run_id, workload.clone());
@@ -98,15 +97,6 @@ pub fn run(args: &Args, workload: Workload) -> Result<Outcome> {
     // After a failure, a name may still be being looked up.
     runtime.shutdown_background();
     result.map(|()| outcome)
-}
-
-fn resolve(list: &str) -> Result<Vec<SocketAddr>> {
-    ensure!(!list.is_empty(), "say where the cluster is, with --bootstrap or --cluster");
-    let mut addresses = Vec::new();
-    for host in list.split(',') {
-        addresses.extend(host.to_socket_addrs().with_context(|| format!("{host} in --bootstrap"))?);
-    }
-    Ok(addresses)
 }
 
 struct Run<'a> {

@@ -101,7 +101,7 @@ impl Sender<'_> {
     pub(super) fn open(&mut self, index: usize) -> io::Result<()> {
         let link = &mut self.links[index];
         let address = self.bench.leaders.address(link.broker).ok_or(ErrorKind::NotFound)?;
-        link.open(address, self.poll.registry(), Token(index))
+        link.open(&address, self.poll.registry(), Token(index))
     }
 
     /// Drops the connection. Whatever was in flight goes again, after a back-off.
