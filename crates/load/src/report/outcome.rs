@@ -78,6 +78,17 @@ impl Outcome {
         self.seconds.iter().skip(warmup.as_secs() as usize).take(duration.as_secs() as usize)
     }
 
+    /// For each measured second.
+    pub fn rate(&self, count: u64) -> f64 {
+        count as f64 / self.workload.duration.as_secs_f64()
+    }
+
+    /// Over the measured seconds that have a value.
+    pub fn mean(&self, pick: fn(&Second) -> Option<f64>) -> Option<f64> {
+        let values = self.measured_seconds().filter_map(pick);
+        Some(values.clone().reduce(|a, b| a + b)? / values.count() as f64)
+    }
+
     pub fn merge(&mut self, other: Outcome) -> Result<()> {
         ensure!(
             (&self.run_id, &self.workload, self.part_count)

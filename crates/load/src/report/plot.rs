@@ -22,63 +22,86 @@ const SERIES: [Series; 5] = [
 
 impl Report {
     pub fn plot(&self) -> String {
-        let values = SERIES.iter().flat_map(|(_, _, pick)| self.seconds.iter().filter_map(pick));
-        let highest_decade = values.fold(10.0, f64::max).log10().ceil() as i32;
-        let decades = f64::from(highest_decade - LOWEST_DECADE);
-        let length = self.seconds.len().max(1);
-        let x = |second: usize| LEFT + (RIGHT - LEFT) * second as f64 / length as f64;
-        let y = |ms: f64| {
-            BOTTOM - (BOTTOM - TOP) * (ms.log10() - f64::from(LOWEST_DECADE)).max(0.0) / decades
-        };
-
+        let axes = Axes::around(&self.seconds);
         let name = self.workload.replace('&', "&amp;").replace('<', "&lt;");
         let title = format!("{name} x{}: {:.1} MB/s acknowledged", self.scale, self.acked_mb_per_s);
-        let warm = x(self.warmup_s as usize);
         let mut svg = vec![
             r#"<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 900 390""#.to_owned(),
             r#" font-family="sans-serif" font-size="12">"#.to_owned(),
             r#"<rect width="900" height="390" fill="white"/>"#.to_owned(),
-            format!(r##"<path d="M{LEFT} {TOP}H{warm:.1}V{BOTTOM}H{LEFT}z" fill="#f3f3f3"/>"##),
             text(LEFT, 22.0, r#"font-size="15" font-weight="bold""#, &title),
         ];
         if self.warmup_s > 0 {
-            svg.push(text(LEFT + 4.0, TOP + 14.0, r#"fill="gray""#, "warm-up"));
+            svg.extend(axes.warm_up(self.warmup_s as usize));
         }
-        for ms in (LOWEST_DECADE..=highest_decade).map(|decade| 10f64.powi(decade)) {
-            let label = if ms < 1e3 { format!("{ms} ms") } else { format!("{} s", ms / 1e3) };
-            svg.push(format!(r##"<path d="M{LEFT} {:.1}H{RIGHT}" stroke="#dddddd"/>"##, y(ms)));
-            svg.push(text(LEFT - 6.0, y(ms) + 4.0, r#"text-anchor="end""#, &label));
-        }
-        for second in (0..=length).step_by(length.div_ceil(50) * 5) {
-            svg.push(text(
-                x(second),
-                BOTTOM + 20.0,
-                r#"text-anchor="middle""#,
-                &format!("{second} s"),
-            ));
-        }
+        svg.extend(axes.latency_marks());
+        svg.extend(axes.time_marks());
         for (place, (label, colour, pick)) in SERIES.iter().enumerate() {
-            let (mut path, mut pen) = (String::new(), 'M');
-            for (index, ms) in self.seconds.iter().map(pick).enumerate() {
-                let Some(ms) = ms else {
-                    pen = 'M';
-                    continue;
-                };
-                path += &format!("{pen}{:.1} {:.1}", x(index + 1), y(ms));
-                pen = 'L';
-            }
-            svg.push(format!(
-                r#"<path d="{path}" fill="none" stroke="{colour}" stroke-width="2"/>"#
-            ));
-            svg.push(text(
-                LEFT + 140.0 * place as f64,
-                44.0,
-                &format!(r#"fill="{colour}""#),
-                label,
-            ));
+            svg.push(axes.line(self.seconds.iter().map(pick), colour));
+            let legend_x = LEFT + 140.0 * place as f64;
+            svg.push(text(legend_x, 44.0, &format!(r#"fill="{colour}""#), label));
         }
         svg.push("</svg>\n".to_owned());
         svg.join("\n")
+    }
+}
+
+/// Turns seconds and milliseconds into places on the page.
+struct Axes {
+    seconds: usize,
+    highest_decade: i32,
+}
+
+impl Axes {
+    fn around(seconds: &[Second]) -> Axes {
+        let values = SERIES.iter().flat_map(|(_, _, pick)| seconds.iter().filter_map(pick));
+        let highest_decade = values.fold(10.0, f64::max).log10().ceil() as i32;
+        Axes { seconds: seconds.len().max(1), highest_decade }
+    }
+
+    fn x(&self, second: usize) -> f64 {
+        LEFT + (RIGHT - LEFT) * second as f64 / self.seconds as f64
+    }
+
+    fn y(&self, ms: f64) -> f64 {
+        let decades = (ms.log10() - f64::from(LOWEST_DECADE)).max(0.0);
+        BOTTOM - (BOTTOM - TOP) * decades / f64::from(self.highest_decade - LOWEST_DECADE)
+    }
+
+    fn warm_up(&self, seconds: usize) -> [String; 2] {
+        let end = self.x(seconds);
+        [
+            format!(r##"<path d="M{LEFT} {TOP}H{end:.1}V{BOTTOM}H{LEFT}z" fill="#f3f3f3"/>"##),
+            text(LEFT + 4.0, TOP + 14.0, r#"fill="gray""#, "warm-up"),
+        ]
+    }
+
+    fn latency_marks(&self) -> impl Iterator<Item = String> {
+        (LOWEST_DECADE..=self.highest_decade).flat_map(|decade| {
+            let ms = 10f64.powi(decade);
+            let label = if ms < 1e3 { format!("{ms} ms") } else { format!("{} s", ms / 1e3) };
+            [
+                format!(r##"<path d="M{LEFT} {:.1}H{RIGHT}" stroke="#dddddd"/>"##, self.y(ms)),
+                text(LEFT - 6.0, self.y(ms) + 4.0, r#"text-anchor="end""#, &label),
+            ]
+        })
+    }
+
+    fn time_marks(&self) -> impl Iterator<Item = String> {
+        (0..=self.seconds).step_by(self.seconds.div_ceil(50) * 5).map(|second| {
+            text(self.x(second), BOTTOM + 20.0, r#"text-anchor="middle""#, &format!("{second} s"))
+        })
+    }
+
+    fn line(&self, each_second: impl Iterator<Item = Option<f64>>, colour: &str) -> String {
+        let (mut path, mut pen) = (String::new(), 'M');
+        for (second, ms) in (1..).zip(each_second) {
+            if let Some(ms) = ms {
+                path += &format!("{pen}{:.1} {:.1}", self.x(second), self.y(ms));
+            }
+            pen = if ms.is_some() { 'L' } else { 'M' };
+        }
+        format!(r#"<path d="{path}" fill="none" stroke="{colour}" stroke-width="2"/>"#)
     }
 }
 

@@ -27,7 +27,7 @@ use crate::observe::{ClusterFile, Observer};
 use crate::part::Part;
 use crate::produce::Sender;
 use crate::record::Payloads;
-use crate::report::{Monitor, Outcome, Report};
+use crate::report::{Check, Monitor, Outcome};
 use crate::tally::Tally;
 use crate::workload::Workload;
 use threads::Kind;
@@ -147,7 +147,7 @@ impl Run<'_> {
         outcome.slowest_replay = paces?.into_iter().reduce(f64::min);
         outcome.evidence = std::mem::take(&mut bench.evidence());
 
-        if self.args.delete_topics && Report::new(outcome).check.as_result().is_ok() {
+        if self.args.delete_topics && Check::new(outcome).as_result().is_ok() {
             admin::delete_topics(bench).await?;
         }
         Ok(())
