@@ -1,5 +1,6 @@
 //! Starts and stops the local bucket, as a process of its own or inside a test.
 
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,8 +13,8 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use s3s::auth::SimpleAuth;
 use s3s::service::S3ServiceBuilder;
-use tokio::net::TcpListener;
-use tokio::runtime::{self, Runtime};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::faults::{Faults, Injector};
@@ -86,7 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 pub struct LocalS3 {
     address: SocketAddr,
     front: Arc<Front>,
-    runtime: Option<Runtime>,
+    runtimes: Vec<Runtime>,
 }
 
 impl LocalS3 {
@@ -111,17 +112,12 @@ impl LocalS3 {
         s3.set_auth(SimpleAuth::from_single(args.access_key, args.secret_key));
         let front = Arc::new(Front { s3: s3.build(), store, injector });
 
-        let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(NETWORK_THREADS)
-            .thread_name("local-s3")
-            .enable_all()
-            .build()?;
-        let listener = {
-            let _inside = runtime.enter();
-            TcpListener::from_std(listener)?
-        };
-        runtime.spawn(accept(listener, front.clone()));
-        Ok(Self { address, front, runtime: Some(runtime) })
+        let runtimes = (0..NETWORK_THREADS).map(|_| network_thread());
+        let server = Self { address, front, runtimes: runtimes.collect::<io::Result<_>>()? };
+        let threads = server.runtimes.iter().map(|runtime| runtime.handle().clone()).collect();
+        let _inside = server.runtimes[0].enter();
+        tokio::spawn(accept(TcpListener::from_std(listener)?, threads, server.front.clone()));
+        Ok(server)
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -137,7 +133,7 @@ impl LocalS3 {
         self.front.injector.replace(faults)
     }
 
-    pub fn stats(&self) -> std::io::Result<Stats> {
+    pub fn stats(&self) -> io::Result<Stats> {
         self.front.store.stats()
     }
 }
@@ -145,28 +141,36 @@ impl LocalS3 {
 impl Drop for LocalS3 {
     fn drop(&mut self) {
         // A plain drop would block, which panics inside an async test.
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
+        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
+    }
+}
+
+/// Each is a runtime of its own. Workers that share one wake each other for every chunk of a body.
+fn network_thread() -> io::Result<Runtime> {
+    runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("local-s3")
+        .enable_all()
+        .build()
+}
+
+/// Deals connections out to the threads in turn.
+async fn accept(listener: TcpListener, threads: Vec<Handle>, front: Arc<Front>) {
+    for thread in threads.iter().cycle() {
+        match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+            // A broken connection is the client's to report and retry.
+            Ok(socket) => drop(thread.spawn(serve(socket, front.clone()))),
+            Err(error) => {
+                eprintln!("the local bucket cannot accept a connection; check ulimit -n: {error}");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
         }
     }
 }
 
-async fn accept(listener: TcpListener, front: Arc<Front>) {
-    loop {
-        let socket = match listener.accept().await {
-            Ok((socket, _)) => socket,
-            Err(error) => {
-                eprintln!("the local bucket cannot accept a connection; check ulimit -n: {error}");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-                continue;
-            }
-        };
-        let front = front.clone();
-        tokio::spawn(async move {
-            // A broken connection is the client's to report and retry.
-            let _ = socket.set_nodelay(true);
-            let service = service_fn(|request| front.answer(request));
-            let _ = http1::Builder::new().serve_connection(TokioIo::new(socket), service).await;
-        });
-    }
+async fn serve(socket: std::net::TcpStream, front: Arc<Front>) -> anyhow::Result<()> {
+    socket.set_nodelay(true)?;
+    let socket = TokioIo::new(TcpStream::from_std(socket)?);
+    let service = service_fn(|request| front.answer(request));
+    Ok(http1::Builder::new().serve_connection(socket, service).await?)
 }
