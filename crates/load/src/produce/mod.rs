@@ -3,10 +3,11 @@
 //! A `sender` thread runs many producers. Records fall due at random (`arrivals`), whatever the
 //! cluster is doing. Each waits in the `stream` from its producer to its partition until the
 //! producer's `link` to that partition's leader sends a `request`. A thread's streams lie together
-//! in its `routes`.
+//! in its `routes`. Between passes over them it takes a `nap`.
 
 mod arrivals;
 mod link;
+mod nap;
 mod request;
 mod routes;
 mod sender;

@@ -16,6 +16,7 @@ use mio::{Events, Poll};
 
 use super::arrivals::Arrivals;
 use super::link::Link;
+use super::nap::Nap;
 use super::request::Codec;
 use super::routes::{Route, RouteNo, Routes};
 use super::stream::Batching;
@@ -30,9 +31,6 @@ use crate::run::Bench;
 use crate::tally::Tally;
 use crate::workload::Producers;
 
-/// `poll` cannot wait for less than a millisecond, so shorter waits are naps of this length. An
-/// answer that arrives during one is timed at its end, which errs against the cluster.
-const NAP: Duration = Duration::from_micros(100);
 const PATROL_EVERY: Duration = Duration::from_millis(25);
 /// Before the load, connections are opened this many a millisecond, so that no backlog overflows...
 const OPENED_AT_ONCE: usize = 8;
@@ -43,6 +41,7 @@ pub struct Sender<'a> {
     bench: &'a Bench,
     codec: Codec,
     poll: Poll,
+    nap: Nap,
     arrivals: Arrivals,
     producers: Vec<Producer<'a>>,
     routes: Routes,
@@ -105,6 +104,7 @@ impl<'a> Sender<'a> {
             bench,
             codec: Codec { version: produce_version },
             poll: Poll::new()?,
+            nap: Nap::within(hand.iter().map(|(plan, _)| plan.class.linger)),
             arrivals: Arrivals::new(rates)?,
             producers,
             routes,
@@ -174,7 +174,7 @@ impl<'a> Sender<'a> {
                     return Ok(());
                 }
             }
-            let timeout = self.nap(now, schedule.stop);
+            let timeout = self.nap.take(now, self.next_due(schedule.stop));
             self.listen(&mut events, timeout)?;
         }
     }
@@ -193,18 +193,10 @@ impl<'a> Sender<'a> {
         Ok(())
     }
 
-    /// Naps if something is due too soon for `poll`, and returns how long that may then wait.
-    fn nap(&self, pass_began: Time, stop: Time) -> Duration {
+    /// When it next has something to send or to admit.
+    fn next_due(&self, stop: Time) -> Time {
         let timer = self.timers.peek().map_or(Time::NEVER, |&Reverse((at, _))| at);
-        let arrival = if self.arrivals.next <= stop { self.arrivals.next } else { Time::NEVER };
-        let (now, shortest_poll) = (Time::now(), Duration::from_millis(1));
-        if timer.min(arrival) >= now + shortest_poll {
-            return shortest_poll;
-        }
-        if now < pass_began + NAP {
-            std::thread::sleep(pass_began + NAP - now);
-        }
-        Duration::ZERO
+        if self.arrivals.next <= stop { timer.min(self.arrivals.next) } else { timer }
     }
 
     fn listen(&mut self, events: &mut Events, timeout: Duration) -> Result<()> {
