@@ -1,5 +1,5 @@
-//! Kafka's primitive types, for the two things that are too frequent to go through a general
-//! codec: produce requests and record batches.
+//! Kafka's primitive types, for what is too frequent to go through a general codec: produces,
+//! fetches and record batches.
 //!
 //! Invariant: reading never panics or allocates; bytes that run out give `None`.
 
@@ -83,4 +83,69 @@ pub fn put_frame<T>(out: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>) -> T) -> 
     let length = (out.len() - start) as u32;
     out[start - 4..start].copy_from_slice(&length.to_be_bytes());
     result
+}
+
+/// How lengths are written. Each kind of request turned flexible at a version of its own, and
+/// gained tagged fields with that.
+#[derive(Clone, Copy)]
+pub struct Encoding {
+    pub is_flexible: bool,
+}
+
+impl Encoding {
+    /// Of an array, or of bytes.
+    pub fn put_count(self, out: &mut Vec<u8>, count: usize) {
+        match self.is_flexible {
+            true => put_varint(out, count as u64 + 1),
+            false => out.extend_from_slice(&(count as i32).to_be_bytes()),
+        }
+    }
+
+    pub fn put_string(self, out: &mut Vec<u8>, text: &str) {
+        match self.is_flexible {
+            true => self.put_count(out, text.len()),
+            false => out.extend_from_slice(&(text.len() as i16).to_be_bytes()),
+        }
+        out.extend_from_slice(text.as_bytes());
+    }
+
+    pub fn put_no_tags(self, out: &mut Vec<u8>) {
+        if self.is_flexible {
+            out.push(0);
+        }
+    }
+
+    /// Of an array, or of bytes; a null one is empty.
+    pub fn count(self, input: &mut Input) -> Option<usize> {
+        Some(match self.is_flexible {
+            true => input.varint()?.saturating_sub(1) as usize,
+            false => input.i32()?.max(0) as usize,
+        })
+    }
+
+    pub fn string<'a>(self, input: &mut Input<'a>) -> Option<&'a [u8]> {
+        let length = match self.is_flexible {
+            true => self.count(input)?,
+            false => input.i16()?.max(0) as usize,
+        };
+        input.bytes(length)
+    }
+
+    pub fn skip_tags(self, input: &mut Input) -> Option<()> {
+        self.tagged(input, 0).map(drop)
+    }
+
+    /// Reads past the tagged fields, and returns the one that is wanted: empty, if it is absent.
+    pub fn tagged<'a>(self, input: &mut Input<'a>, wanted: u64) -> Option<Input<'a>> {
+        let mut found = Input(&[]);
+        let count = if self.is_flexible { input.varint()? } else { 0 };
+        for _ in 0..count {
+            let (tag, length) = (input.varint()?, input.varint()?);
+            let field = Input(input.bytes(length as usize)?);
+            if tag == wanted {
+                found = field;
+            }
+        }
+        Some(found)
+    }
 }

@@ -3,6 +3,7 @@
 use kafka_protocol::messages::TopicName;
 
 use crate::layout::Partition;
+use crate::primitives::{Encoding, Input};
 
 /// Translates between `Partition`s and Kafka's topic names and indexes.
 pub struct TopicNames {
@@ -57,7 +58,46 @@ impl TopicNames {
             .then(|| Partition(topic * self.partitions_each + index))
     }
 
-    /// Nests items, sorted by partition, under their topics, as Kafka's requests do.
+    /// Writes items under their topics, each behind its partition's index, as Kafka's requests do.
+    pub fn put_nested<T>(
+        &self,
+        out: &mut Vec<u8>,
+        encoding: Encoding,
+        items: &[(Partition, T)],
+        mut put: impl FnMut(&mut Vec<u8>, &T),
+    ) {
+        let by_topic = || items.chunk_by(|a, b| self.topic(a.0) == self.topic(b.0));
+        encoding.put_count(out, by_topic().count());
+        for items in by_topic() {
+            encoding.put_string(out, self.name(self.topic(items[0].0)));
+            encoding.put_count(out, items.len());
+            for (partition, item) in items {
+                out.extend_from_slice(&self.index(*partition).to_be_bytes());
+                put(out, item);
+            }
+            encoding.put_no_tags(out);
+        }
+    }
+
+    /// The reverse, for responses. `None` if one is malformed or names a stranger.
+    pub fn read_nested<'a>(
+        &self,
+        input: &mut Input<'a>,
+        encoding: Encoding,
+        mut read: impl FnMut(&mut Input<'a>, Partition) -> Option<()>,
+    ) -> Option<()> {
+        for _ in 0..encoding.count(input)? {
+            let name = encoding.string(input)?;
+            for _ in 0..encoding.count(input)? {
+                let partition = self.find(name, input.i32()?)?;
+                read(input, partition)?;
+            }
+            encoding.skip_tags(input)?;
+        }
+        Some(())
+    }
+
+    /// Nests items, sorted by partition, under their topics, for the general codec.
     pub fn nest<T>(
         &self,
         items: impl IntoIterator<Item = (Partition, T)>,

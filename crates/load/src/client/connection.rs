@@ -3,13 +3,13 @@
 //! Invariant: after a call fails or is cancelled the connection is dropped, never used again.
 
 use anyhow::{Context, Result, ensure};
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 use tokio_rustls::TlsConnector;
 
 use super::security::{Security, is_welcome};
@@ -21,15 +21,18 @@ use crate::primitives::put_frame;
 const LARGE_RESPONSES_BYTES: usize = 1 << 30;
 const LARGE_BYTES: usize = 256 << 10;
 static LARGE_RESPONSES: Semaphore = Semaphore::const_new(LARGE_RESPONSES_BYTES);
+/// Responses up to this size all land in one buffer, and are used where they lie.
+const KEPT_BYTES: usize = 16 << 10;
 
 trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for T {}
 
 pub struct Connection {
-    socket: BufReader<Box<dyn Socket>>,
+    socket: Box<dyn Socket>,
     served: Vec<ApiVersion>,
     correlation: i32,
     out: Vec<u8>,
+    received: BytesMut,
 }
 
 impl Connection {
@@ -45,13 +48,13 @@ impl Connection {
             }
             None => Box::new(socket),
         };
-        let socket = BufReader::with_capacity(16 << 10, socket);
-        let mut connection = Connection { socket, served: vec![], correlation: 0, out: vec![] };
+        let (served, correlation, out, received) = Default::default();
+        let mut connection = Connection { socket, served, correlation, out, received };
         if let Some(Security { login, .. }) = Security::get() {
             connection.socket.write_all(&login.requests).await?;
             connection.socket.flush().await?;
             for _ in 0..login.responses {
-                let (response, _) = connection.receive().await?;
+                let response = connection.receive().await?;
                 ensure!(is_welcome(&response), "{address} refused --user and --password-file");
             }
         }
@@ -85,6 +88,16 @@ impl Connection {
     }
 
     async fn call_at<R: Request>(&mut self, request: &R, version: i16) -> Result<R::Response> {
+        let mut body = self.exchange::<R>(version, |out| request.encode(out, version)).await?;
+        R::Response::decode(&mut body, version)
+    }
+
+    /// Sees to the headers, and leaves both bodies to the caller.
+    pub async fn exchange<R: Request>(
+        &mut self,
+        version: i16,
+        write_body: impl FnOnce(&mut Vec<u8>) -> Result<()>,
+    ) -> Result<Bytes> {
         self.correlation = self.correlation.wrapping_add(1);
         let header = RequestHeader::default()
             .with_request_api_key(R::KEY)
@@ -94,28 +107,40 @@ impl Connection {
         self.out.clear();
         put_frame(&mut self.out, |out| {
             header.encode(out, R::header_version(version))?;
-            request.encode(out, version)
+            write_body(out)
         })?;
         self.socket.write_all(&self.out).await?;
         self.socket.flush().await?;
 
-        let (mut frame, _room) = self.receive().await?;
+        let mut frame = self.receive().await?;
         let header = ResponseHeader::decode(&mut frame, R::Response::header_version(version))?;
         ensure!(header.correlation_id == self.correlation, "a response came out of turn");
-        R::Response::decode(&mut frame, version)
+        Ok(frame)
     }
 
-    async fn receive(&mut self) -> Result<(Bytes, Option<SemaphorePermit<'static>>)> {
-        let length = self.socket.read_u32().await? as usize;
+    async fn receive(&mut self) -> Result<Bytes> {
+        self.received.reserve(KEPT_BYTES.saturating_sub(self.received.len()));
+        self.fill(4).await?;
+        let length = self.received.get_u32() as usize;
         ensure!(length <= LARGE_RESPONSES_BYTES, "that port does not speak Kafka's protocol");
-        let room = match length {
+        let _room = match length {
             ..LARGE_BYTES => None,
             _ => Some(LARGE_RESPONSES.acquire_many(length as u32).await?),
         };
-        let mut frame = Vec::with_capacity(length).limit(length);
-        while frame.has_remaining_mut() {
-            ensure!(self.socket.read_buf(&mut frame).await? > 0, "the broker hung up");
+        self.received.reserve(length.saturating_sub(self.received.len()));
+        self.fill(length).await?;
+        let frame = self.received.split_to(length).freeze();
+        if length > KEPT_BYTES {
+            // The grown buffer leaves with the frame, or each connection would keep its largest.
+            self.received = BytesMut::from(&self.received[..]);
         }
-        Ok((frame.into_inner().into(), room))
+        Ok(frame)
+    }
+
+    async fn fill(&mut self, bytes: usize) -> Result<()> {
+        while self.received.len() < bytes {
+            ensure!(self.socket.read_buf(&mut self.received).await? > 0, "the broker hung up");
+        }
+        Ok(())
     }
 }

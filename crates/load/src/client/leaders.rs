@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Address, Connection};
 use crate::layout::Partition;
+use crate::primitives::Input;
 use crate::run::Bench;
 use crate::topic_names::TopicNames;
 
@@ -26,6 +27,13 @@ pub use kafka_protocol::messages::BrokerId;
 pub struct Leader {
     pub broker: BrokerId,
     pub epoch: i32,
+}
+
+impl Leader {
+    /// From the tagged field in which a refusal may name the new one (KIP-951).
+    pub fn from_hint(mut field: Input) -> Option<Leader> {
+        Some(Leader { broker: BrokerId(field.i32()?), epoch: field.i32()? })
+    }
 }
 
 pub struct Leaders {

@@ -12,14 +12,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kafka_protocol::ResponseError;
 use kafka_protocol::error::ParseResponseErrorCode;
-use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic, ForgottenTopic};
-use kafka_protocol::messages::fetch_response::PartitionData;
-use kafka_protocol::messages::{FetchRequest, FetchResponse};
+use kafka_protocol::messages::FetchRequest;
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
 
 use super::Reader;
 use super::cursor::{Cursor, Pace};
+use super::request::{Answer, Position, Request};
 use crate::check::{Offset, Wrong};
 use crate::client::{
     BACK_OFF, BrokerId, Connection, Leader, OVERDUE, REQUEST_TIMEOUT, admin, unless_refused,
@@ -29,7 +28,6 @@ use crate::layout::{GroupNo, Partition};
 use crate::tally::cause;
 
 const PATROL_EVERY: Duration = Duration::from_millis(100);
-const NO_SESSION: i32 = -1;
 
 pub type Cursors = BTreeMap<Partition, Rc<RefCell<Cursor>>>;
 
@@ -148,16 +146,12 @@ impl Fetcher {
 
     async fn fetch_until_broken(&mut self) -> Result<Infallible> {
         let bench = self.reader.bench.clone();
-        let class = &bench.group(self.group).class;
+        let (class, topics) = (&bench.group(self.group).class, &bench.layout.topics);
         self.asked_at.set(Time::now());
         let address = bench.leaders.address(self.broker).context("the leader has no address")?;
         let mut connection = Connection::open(&address).await?;
-        let sessions = class.fetch_sessions && connection.version::<FetchRequest>()? >= 7;
-        let mut request = FetchRequest::default()
-            .with_max_wait_ms(class.fetch_max_wait.as_millis() as i32)
-            .with_min_bytes(class.fetch_min_bytes)
-            .with_max_bytes(class.fetch_max_bytes)
-            .with_session_epoch(if sessions { 0 } else { NO_SESSION });
+        let version = connection.version::<FetchRequest>()?;
+        let mut request = Request::new(version, class);
 
         let mut round = 0;
         loop {
@@ -168,42 +162,38 @@ impl Fetcher {
                 sleep(BACK_OFF).await;
                 continue;
             }
-            self.fill(&mut request, round, now, class.partition_max_bytes);
-            let response = connection.call(&request).await?;
+            self.fill(&mut request, round, now);
+            let write = |out: &mut _| {
+                request.write(out, topics);
+                Ok(())
+            };
+            let body = connection.exchange::<FetchRequest>(version, write).await?;
+            let response = request.read_response(&body, topics).context("a malformed response")?;
             unless_refused(response.error_code)?;
-            if sessions {
-                let next = request.session_epoch.checked_add(1).unwrap_or(1);
-                request.session_epoch = if response.session_id == 0 { 0 } else { next };
-                request.session_id = response.session_id;
-            }
-            self.on_response(response).await?;
+            request.follow(response.session_id);
+            self.on_answers(&response.answers).await?;
         }
     }
 
     /// Takes all the records before it deals with any refusal, which may take a while.
-    async fn on_response(&self, response: FetchResponse) -> Result<()> {
+    async fn on_answers(&self, answers: &[Answer<'_>]) -> Result<()> {
         let bench = &self.reader.bench;
         let now = Time::now();
         self.reader.tally.borrow_mut().flow.fetch_requests += 1;
         let mut refusals = Vec::new();
-        for topic in response.responses {
-            for data in topic.partitions {
-                let partition =
-                    bench.layout.topics.find(topic.topic.as_bytes(), data.partition_index);
-                let at = self.slots.binary_search_by_key(&partition, |slot| Some(slot.partition));
-                let slot = &self.slots[at.ok().context("fetched a partition not asked for")?];
-                match data.error_code.err() {
-                    None => self.take(slot, &data, now),
-                    Some(code) => refusals.push((slot, code, data.current_leader)),
-                }
+        for answer in answers {
+            let at = self.slots.binary_search_by_key(&answer.partition, |slot| slot.partition);
+            let slot = &self.slots[at.ok().context("fetched a partition not asked for")?];
+            match answer.error_code.err() {
+                None => self.take(slot, answer, now),
+                Some(code) => refusals.push((slot, code, answer.hint)),
             }
         }
         if refusals.is_empty() {
             return Ok(());
         }
         for (slot, code, hint) in refusals {
-            let hint = Leader { broker: hint.leader_id, epoch: hint.leader_epoch };
-            bench.leaders.learn([(slot.partition, hint)]);
+            bench.leaders.learn(hint.map(|hint| (slot.partition, hint)));
             self.on_refusal(slot, code).await?;
         }
         bench.leaders.doubt();
@@ -219,42 +209,28 @@ impl Fetcher {
     }
 
     /// Lists every partition, or in a session only those that have moved or paused (KIP-227).
-    fn fill(&mut self, request: &mut FetchRequest, round: usize, now: Time, max_bytes: i32) {
-        let topics = &self.reader.bench.layout.topics;
-        let (mut listed, mut forgotten) = (Vec::new(), Vec::new());
+    fn fill(&mut self, request: &mut Request, round: usize, now: Time) {
+        request.listed.clear();
+        request.forgotten.clear();
         // Brokers fill a response in the order asked, so the first place goes round.
         let first = round % self.slots.len();
         for at in (first..self.slots.len()).chain(0..first) {
             let wanted = self.wanted(&self.slots[at], now);
             let slot = &mut self.slots[at];
-            let told = if request.session_id == 0 { None } else { slot.told };
+            let told = slot.told.filter(|_| request.is_in_session());
             slot.told = wanted;
-            let index = topics.index(slot.partition);
-            match wanted {
+            match wanted.map(|offset| Position { offset, leader_epoch: slot.epoch }) {
                 _ if wanted == told => {}
-                None => forgotten.push((slot.partition, index)),
-                Some(offset) => {
-                    let entry = FetchPartition::default()
-                        .with_partition(index)
-                        .with_current_leader_epoch(slot.epoch)
-                        .with_fetch_offset(offset.0 as i64)
-                        .with_partition_max_bytes(max_bytes);
-                    listed.push((slot.partition, entry));
-                }
+                None => request.forgotten.push((slot.partition, ())),
+                Some(position) => request.listed.push((slot.partition, position)),
             }
         }
-        request.topics.clear();
-        request.topics.extend(topics.nest(listed).map(|(name, partitions)| {
-            FetchTopic::default().with_topic(name).with_partitions(partitions)
-        }));
-        request.forgotten_topics_data.clear();
-        request.forgotten_topics_data.extend(topics.nest(forgotten).map(|(name, partitions)| {
-            ForgottenTopic::default().with_topic(name).with_partitions(partitions)
-        }));
     }
 
-    fn take(&self, slot: &Slot, data: &PartitionData, now: Time) {
-        let Some(records) = data.records.as_ref().filter(|bytes| !bytes.is_empty()) else { return };
+    fn take(&self, slot: &Slot, &Answer { records, end, .. }: &Answer, now: Time) {
+        if records.is_empty() {
+            return;
+        }
         let Cursor { reading, fresh_from, reached, is_stuck } = &mut *slot.cursor.borrow_mut();
         let mut tally = self.reader.tally.borrow_mut();
         let checked =
@@ -267,7 +243,7 @@ impl Fetcher {
                     tally.end_to_end.record(now - stamp.due);
                 }
             });
-        if Offset::from_wire(data.high_watermark) == Some(reading.stretch.end) {
+        if end == Some(reading.stretch.end) {
             *reached = now;
         }
         if let Err(violation) = checked {

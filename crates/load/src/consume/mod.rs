@@ -1,12 +1,13 @@
 //! Consumer groups that behave like Java's on its defaults, and check all that they read.
 //!
 //! A thread runs many `member`s. Each talks to its group's `coordinator`, and has a `fetcher` for
-//! each broker that leads any of its partitions.
+//! each broker that leads any of its partitions, which sends one `request` after another.
 
 mod coordinator;
 mod cursor;
 mod fetcher;
 mod member;
+mod request;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

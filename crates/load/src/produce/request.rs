@@ -2,9 +2,9 @@
 
 use kafka_protocol::messages::ApiKey;
 
-use crate::client::{BrokerId, CLIENT_ID, Leader, REQUEST_TIMEOUT};
+use crate::client::{CLIENT_ID, Leader, REQUEST_TIMEOUT};
 use crate::layout::Partition;
-use crate::primitives::{Input, put_frame, put_varint};
+use crate::primitives::{Encoding, Input, put_frame};
 use crate::topic_names::TopicNames;
 
 const ACKS_ALL: i16 = -1;
@@ -30,8 +30,8 @@ pub struct Response {
 }
 
 impl Codec {
-    fn is_flexible(self) -> bool {
-        self.version >= 9
+    fn encoding(self) -> Encoding {
+        Encoding { is_flexible: self.version >= 9 }
     }
 
     /// Appends a request for `batches`, which are sorted by partition and index into `bytes`.
@@ -43,49 +43,26 @@ impl Codec {
         batches: &[(Partition, std::ops::Range<usize>)],
         bytes: &[u8],
     ) {
-        let by_topic = || batches.chunk_by(|a, b| topics.topic(a.0) == topics.topic(b.0));
+        let encoding = self.encoding();
         put_frame(out, |out| {
             out.extend_from_slice(&(ApiKey::Produce as i16).to_be_bytes());
             out.extend_from_slice(&self.version.to_be_bytes());
             out.extend_from_slice(&correlation.to_be_bytes());
             out.extend_from_slice(&(CLIENT_ID.len() as i16).to_be_bytes());
             out.extend_from_slice(CLIENT_ID.as_bytes());
-            self.put_no_tags(out);
+            encoding.put_no_tags(out);
 
             // No transactional id.
-            out.extend_from_slice(if self.is_flexible() { &[0] } else { &[0xff, 0xff] });
+            out.extend_from_slice(if encoding.is_flexible { &[0] } else { &[0xff, 0xff] });
             out.extend_from_slice(&ACKS_ALL.to_be_bytes());
             out.extend_from_slice(&(REQUEST_TIMEOUT.as_millis() as i32).to_be_bytes());
-            self.put_length::<4>(out, by_topic().count());
-            for batches in by_topic() {
-                let name = topics.name(topics.topic(batches[0].0));
-                self.put_length::<2>(out, name.len());
-                out.extend_from_slice(name.as_bytes());
-                self.put_length::<4>(out, batches.len());
-                for (partition, place) in batches {
-                    out.extend_from_slice(&topics.index(*partition).to_be_bytes());
-                    self.put_length::<4>(out, place.len());
-                    out.extend_from_slice(&bytes[place.clone()]);
-                    self.put_no_tags(out);
-                }
-                self.put_no_tags(out);
-            }
-            self.put_no_tags(out);
+            topics.put_nested(out, encoding, batches, |out, place| {
+                encoding.put_count(out, place.len());
+                out.extend_from_slice(&bytes[place.clone()]);
+                encoding.put_no_tags(out);
+            });
+            encoding.put_no_tags(out);
         });
-    }
-
-    fn put_length<const BYTES: usize>(self, out: &mut Vec<u8>, length: usize) {
-        if self.is_flexible() {
-            put_varint(out, length as u64 + 1);
-        } else {
-            out.extend_from_slice(&(length as u32).to_be_bytes()[4 - BYTES..]);
-        }
-    }
-
-    fn put_no_tags(self, out: &mut Vec<u8>) {
-        if self.is_flexible() {
-            out.push(0);
-        }
     }
 
     /// Replaces `answers` with the response's. `None` if it is malformed or names a stranger.
@@ -98,63 +75,28 @@ impl Codec {
         answers.clear();
         let input = &mut Input(frame);
         let correlation = input.i32()?;
-        self.tags(input)?;
-        for _ in 0..self.count(input)? {
-            let name = self.string(input)?;
-            for _ in 0..self.count(input)? {
-                answers.push(self.answer(input, topics, name)?);
-            }
-            self.tags(input)?;
-        }
+        self.encoding().skip_tags(input)?;
+        topics.read_nested(input, self.encoding(), |input, partition| {
+            self.answer(input, partition).map(|answer| answers.push(answer))
+        })?;
         Some(Response { correlation, throttle_millis: input.i32()? })
     }
 
-    fn answer(self, input: &mut Input, topics: &TopicNames, name: &[u8]) -> Option<Answer> {
-        let partition = topics.find(name, input.i32()?)?;
+    fn answer(self, input: &mut Input, partition: Partition) -> Option<Answer> {
+        let encoding = self.encoding();
         let (error_code, base_offset, _append_time) = (input.i16()?, input.i64()?, input.i64()?);
         if self.version >= 5 {
             let _log_start = input.i64()?;
         }
         if self.version >= 8 {
-            for _ in 0..self.count(input)? {
-                let _record_error = (input.i32()?, self.string(input)?, self.tags(input)?);
+            for _ in 0..encoding.count(input)? {
+                let _record_error = (input.i32()?, encoding.string(input)?);
+                encoding.skip_tags(input)?;
             }
-            let _message = self.string(input)?;
+            let _message = encoding.string(input)?;
         }
-        let hint = self.tags(input)?.and_then(|mut field| {
-            Some(Leader { broker: BrokerId(field.i32()?), epoch: field.i32()? })
-        });
+        let hint = Leader::from_hint(encoding.tagged(input, CURRENT_LEADER_TAG)?);
         Some(Answer { partition, error_code, base_offset, hint })
-    }
-
-    /// Of an array; a null one is empty.
-    fn count(self, input: &mut Input) -> Option<usize> {
-        Some(match self.is_flexible() {
-            true => input.varint()?.saturating_sub(1) as usize,
-            false => input.i32()?.max(0) as usize,
-        })
-    }
-
-    fn string<'a>(self, input: &mut Input<'a>) -> Option<&'a [u8]> {
-        let length = match self.is_flexible() {
-            true => self.count(input)?,
-            false => input.i16()?.max(0) as usize,
-        };
-        input.bytes(length)
-    }
-
-    /// Skips tagged fields, and returns the one that in a partition's answer names the leader.
-    fn tags<'a>(self, input: &mut Input<'a>) -> Option<Option<Input<'a>>> {
-        let mut found = None;
-        let count = if self.is_flexible() { input.varint()? } else { 0 };
-        for _ in 0..count {
-            let (tag, length) = (input.varint()?, input.varint()?);
-            let field = Input(input.bytes(length as usize)?);
-            if tag == CURRENT_LEADER_TAG {
-                found = Some(field);
-            }
-        }
-        Some(found)
     }
 }
 
@@ -170,6 +112,7 @@ mod tests {
     };
 
     use super::*;
+    use crate::client::BrokerId;
     use crate::layout::Layout;
     use crate::workload::Workload;
 
