@@ -1,7 +1,7 @@
 """Libraries manage topics, and are told at once of what Weir will not do."""
 
 import pytest
-from confluent_kafka import KafkaError, KafkaException, Producer
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer
 from confluent_kafka.admin import ConfigResource
 
 from cluster import wait_until
@@ -42,6 +42,14 @@ def test_a_transaction_is_refused_and_not_left_to_time_out(topic, client, tmp_pa
     print(said := "\n".join(line for line in lines if not line.startswith((" ", "\t"))))
     assert "transaction" in said
     assert "timeout" not in said and "timed out" not in said
+
+
+@pytest.mark.weir_only
+def test_the_new_group_protocol_is_refused_and_not_left_to_wait(topic):
+    consumer = Consumer(topic.observer.settings | {"group.id": topic.group, "group.protocol": "consumer"})
+    consumer.subscribe([topic.name])
+    (said,) = wait_until(lambda: consumer.consume(timeout=0.1), "the consumer to be told")
+    assert "version not supported" in said.error().str()
 
 
 @pytest.mark.weir_only

@@ -69,6 +69,8 @@ apis! {
     DeleteGroups:            0..=2,   2,   MIB;
     IncrementalAlterConfigs: 0..=1,   1,   MIB;
     OffsetDelete:            0..=0,   i16::MAX, MIB;
+    // Only ever refused. If it is not advertised, librdkafka waits for it in silence.
+    ConsumerGroupHeartbeat:  0..=1,   0,   MIB;
     // From here on, advertised only where clients log in.
     SaslHandshake:           0..=1,   i16::MAX, 64 * KIB;
     SaslAuthenticate:        0..=2,   2,  64 * KIB;

@@ -16,6 +16,9 @@ use crate::produce::Unfit;
 /// The only answer to InitProducerId at which every client gives up at once.
 pub const NO_TRANSACTIONS: Code = Code::TransactionalIdAuthorizationFailed;
 
+/// Kafka's own answer when KIP-848 is switched off, at which clients give up at once.
+pub const NO_NEW_GROUP_PROTOCOL: Code = Code::UnsupportedVersion;
+
 /// For a batch that is out of order only because the one before it was refused.
 pub const BEHIND_A_REFUSAL: (Code, &str) =
     (Code::NotEnoughReplicas, "the batch before this one was refused; send both again");

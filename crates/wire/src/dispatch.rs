@@ -38,6 +38,7 @@ fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::SyncGroup => run(call, membership::sync),
         Api::Heartbeat => run(call, membership::heartbeat),
         Api::LeaveGroup => run(call, membership::leave),
+        Api::ConsumerGroupHeartbeat => run(call, membership::refuse_the_new_protocol),
         Api::OffsetCommit => run(call, commits::commit),
         Api::OffsetFetch => offset_fetch::fetch(call).boxed_local(),
         Api::OffsetDelete => run(call, commits::delete),

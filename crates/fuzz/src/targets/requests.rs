@@ -80,6 +80,7 @@ impl Frames {
         let assignments = vec![with!(SyncGroupRequestAssignment { member_id: name("m") })];
         self.add(with!(SyncGroupRequest { group_id: name("g"), member_id: name("m"), assignments: assignments }));
         self.add(with!(HeartbeatRequest { group_id: name("g"), member_id: name("m") }));
+        self.add(with!(ConsumerGroupHeartbeatRequest { group_id: name("g"), member_id: name("m") }));
         self.add(with!(LeaveGroupRequest { group_id: name("g"), member_id: name("m") }));
         let member = with!(leave_group_request::MemberIdentity { group_instance_id: Some(name("i")) });
         self.add(with!(LeaveGroupRequest { group_id: name("g"), members: vec![member] }));

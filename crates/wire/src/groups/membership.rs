@@ -3,8 +3,9 @@
 use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
 use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::{
-    HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest,
-    LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
+    ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, HeartbeatRequest,
+    HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse,
+    SyncGroupRequest, SyncGroupResponse,
 };
 use kafka_protocol::protocol::StrBytes;
 use weir_group::{
@@ -133,6 +134,17 @@ pub async fn leave<B: Backend>(
         Ok(codes) => response.with_error_code(codes.first().copied().unwrap_or(0)),
         Err(code) => response.with_error_code(code.code()),
     }
+}
+
+/// A member of KIP-848's protocol begins with this request.
+pub async fn refuse_the_new_protocol<B: Backend>(
+    _: &Call<'_, B>,
+    _: ConsumerGroupHeartbeatRequest,
+) -> ConsumerGroupHeartbeatResponse {
+    let message = "Weir has only the classic group protocol; set group.protocol=classic";
+    ConsumerGroupHeartbeatResponse::default()
+        .with_error_code(codes::NO_NEW_GROUP_PROTOCOL.code())
+        .with_error_message(Some(text(message)))
 }
 
 pub(super) fn caller(member: &StrBytes, instance: &Option<StrBytes>, generation: i32) -> Caller {

@@ -111,6 +111,7 @@ fn needs(api: ApiKey) -> Vec<(Kind, Operation)> {
             vec![(Cluster, Alter)]
         }
         Api::DescribeClientQuotas => vec![(Cluster, DescribeConfigs)],
+        Api::ConsumerGroupHeartbeat => Vec::new(),
         other => panic!("say what {other:?} needs"),
     }
 }

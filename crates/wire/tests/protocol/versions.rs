@@ -95,6 +95,7 @@ impl Tour {
         self.visit(0..=9, JoinGroupRequest::default(), |r| &*r.member_id == "m").await;
         self.visit(0..=5, SyncGroupRequest::default(), |r| r.assignment == "yours").await;
         self.visit(0..=4, HeartbeatRequest::default(), |r| r.error_code == 0).await;
+        self.visit(0..=1, ConsumerGroupHeartbeatRequest::default(), |r| r.error_code == 35).await;
         self.visit(0..=2, LeaveGroupRequest::default(), |r| r.error_code == 0).await;
         self.visit(
             3..=5,
