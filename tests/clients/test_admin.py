@@ -2,7 +2,7 @@
 
 import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer
-from confluent_kafka.admin import ConfigResource
+from confluent_kafka.admin import ConfigResource, NewTopic
 
 from cluster import wait_until
 from stock import LIBRDKAFKA, each_client
@@ -26,6 +26,13 @@ def test_a_topic_deleted_and_created_again_is_a_new_topic(absent_topic, client):
         topic.wait_for_partitions(0)
         topic.given.clear()
         topic.acks.clear()
+
+
+def test_a_topic_that_one_request_describes_twice_is_not_created(absent_topic):
+    name, observer = absent_topic.name, absent_topic.observer
+    refusal = observer.admin.create_topics([NewTopic(name, 1), NewTopic(name, 2)])[name].exception()
+    assert refusal.args[0].code() == KafkaError.INVALID_REQUEST
+    assert not observer.leaders(name)
 
 
 def test_a_development_cluster_creates_a_topic_on_first_use(absent_topic):

@@ -1,5 +1,7 @@
 //! Creating, growing and deleting topics.
 
+use std::collections::BTreeMap;
+
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
@@ -27,8 +29,13 @@ pub async fn create<B: Backend>(
     request: CreateTopicsRequest,
 ) -> CreateTopicsResponse {
     let deadline = deadline(request.timeout_ms);
-    let results = request.topics.into_iter().map(async |topic| {
-        let created = create_one(call, &topic, request.validate_only, deadline).await;
+    let mut mentions = BTreeMap::<_, usize>::new();
+    request.topics.iter().for_each(|topic| *mentions.entry(topic.name.clone()).or_default() += 1);
+    let results = distinct(request.topics, |it| it.name.clone()).into_iter().map(async |topic| {
+        let created = match mentions[&topic.name] {
+            1 => create_one(call, &topic, request.validate_only, deadline).await,
+            _ => Err(Failure::new(Code::InvalidRequest, "the request names this topic twice")),
+        };
         let (code, message) = verdict(&created);
         created
             .unwrap_or_default()
