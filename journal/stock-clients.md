@@ -94,3 +94,18 @@ took its shard back, a heartbeat rightly got NOT_COORDINATOR, and the test close
 followed. franz-go then counts its partitions as lost and sends no last commit, which the test waited for. No answer of the
 broker's could have changed that, so the test was wrong. It now waits for the same commits while the client still runs, and
 checks them again after the close. The commit on a calm close is held by `test_a_group_resumes_from_its_commits`.
+
+## aiokafka, stopped just after its coordinator moved
+
+Its leader-change test hung twice, both times on a busy machine. We suspected an answer of Weir's, such as "not available" where
+Kafka would say "load in progress", which aiokafka retries in place. So we made the hang happen at will, on both: kill the coordinator,
+wait for the consumer to find the next, restart the broker, and call `stop()` as soon as the group has moved back. On Kafka 4.4 the last
+commit was answered NOT_COORDINATOR, and `stop()` had not returned 30 s later. It hung on Weir too. aiokafka forgets its coordinator at that
+code, looks for none once it is closing, and retries the commit without end. A heartbeat that gets the code, or a refused connection, does
+the same (read in its source), so no other answer to the commit would cure it.
+
+Weir differs only in when the group moves back: a few seconds after the restart, where Kafka looks every five minutes. That is just when the
+test closed its client. Waiting as long would leave one broker with two shards for minutes, and only move the window.
+
+So the test asked for what no broker can give. For aiokafka it now waits until every shard is back with its preferred broker and a commit has
+landed there. Then it goes on as before: more records, the close, and the last commit, which only the close sends.

@@ -29,15 +29,29 @@ def keep_sending(topic, client, producer, stop):
 
 @each_client()
 def test_a_client_survives_the_death_of_each_broker(start_cluster, client):
-    def ordeal(cluster, _topic, wait_for_progress):
+    def ordeal(cluster, topic, wait_for_progress):
         # Killing all three is sure to hit each partition's leader and the group's coordinator.
         for broker in cluster.brokers:
             broker.kill()
             wait_for_progress()
             broker.restart()
             cluster.wait_in_sync()
+        if client.name == "aiokafka":
+            # It never returns from `stop()` if it has yet to find a coordinator that has moved.
+            wait_for_a_commit_at_the_last_coordinator(cluster, topic)
 
     carry_on_through(ordeal, start_cluster(settings=SMALL_LOG), client)
+
+
+def wait_for_a_commit_at_the_last_coordinator(cluster, topic):
+    """A restarted broker takes its shard back a few seconds later, and that shard's groups too."""
+
+    def all_are_back(status):
+        return all(shard["leader"] == shard["replicas"][0] for shard in status["shards"])
+
+    cluster.wait_for_all(all_are_back, "each shard to be led by its preferred broker")
+    before = topic.committed()
+    wait_until(lambda: topic.committed() != before, "a commit at the last coordinator")
 
 
 @each_client()
