@@ -1,6 +1,6 @@
 # The parts of a replica
 
-**Problem.** `Replica` was one struct of 26 fields, whose methods lay in a dozen files. Each file could touch every field, so none
+**Problem.** `Replica` was one struct of 27 fields, whose methods lay in a dozen files. Each file could touch every field, so none
 could be read alone. The worst of it was the border with raft-rs. Whatever the library decided, the same call went on to start or stop
 leading, enrol followers, book their windows and reset the election timer.
 
