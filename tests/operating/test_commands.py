@@ -154,6 +154,20 @@ def test_dev_stops_all_its_children_and_reuses_its_data(start_cluster, how, brok
     topic.check()
 
 
+def test_a_second_dev_in_the_same_folder_changes_nothing_there(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL)
+
+    def files():
+        return [(cluster.dir / name).read_text() for name in ("cluster.json", "broker-0.toml")]
+
+    before = files()
+    claim, port = claim_ports()
+    with claim:
+        said = weir("dev", f"--dir={cluster.dir}", f"--port={port}", succeeds=False)
+    assert files() == before
+    assert "already runs" in said
+
+
 def test_dev_neither_restarts_a_child_nor_exits_with_it(start_cluster):
     cluster = start_cluster(settings=SMALL)
     for process in [cluster.brokers[0], cluster.bucket]:

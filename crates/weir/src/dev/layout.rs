@@ -1,9 +1,10 @@
 //! Where `weir dev` puts each process's files and ports.
 
+use std::fs::{File, TryLockError};
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use weir_broker::{Overrides, Settings};
 use weir_local_s3::{ACCESS_KEY, BUCKET, LocalS3, SECRET_KEY};
 use weir_tier::BucketConfig;
@@ -53,6 +54,16 @@ impl Layout {
             ..config.clone()
         };
         Ok(served)
+    }
+
+    /// Holds the folder for as long as the result is kept. A second `weir dev` there would rewrite the
+    /// files by which the first one's brokers are found and started again.
+    pub fn lock(&self) -> Result<File> {
+        let (folder, dir) = (File::open(&self.dir)?, self.dir.display());
+        if let Err(TryLockError::WouldBlock) = folder.try_lock() {
+            bail!("`weir dev` already runs in {dir}; stop it, or give another --dir and --port");
+        }
+        Ok(folder)
     }
 
     pub fn check_ports(&self) -> Result<()> {

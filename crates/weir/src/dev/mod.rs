@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
     brokers: Option<u16>,
     /// For a new cluster [default: one for each broker]
-    #[arg(long)]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     shards: Option<u16>,
     /// Where everything is kept. It is used again at the next start
     #[arg(long, default_value = ".weir")]
@@ -54,6 +54,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let layout = Layout::new(&args.dir, args.brokers, args.port)?;
+    let _lock = layout.lock()?;
     let mut children = Children::default();
     let outcome = tokio::select! {
         _ = terminate.recv() => Ok(()),
