@@ -109,3 +109,25 @@ test closed its client. Waiting as long would leave one broker with two shards f
 
 So the test asked for what no broker can give. For aiokafka it now waits until every shard is back with its preferred broker and a commit has
 landed there. Then it goes on as before: more records, the close, and the last commit, which only the close sends.
+
+## A topic created again under an idempotent producer
+
+Some sixty ordinary uses of the libraries and tools were tried on Weir, and the doubtful ones on Kafka 4.4 too. This is the
+difference that hurts. A producer that knows a topic only by its name goes on with its sequence numbers. Kafka takes an unknown producer
+at any sequence. Weir does not (I2), since it refuses batches at every election, and a first batch that was overtaken could never be retried.
+
+| the next sends | on Kafka | on Weir | on Weir, answering UNKNOWN_PRODUCER_ID |
+|---|---|---|---|
+| Java | succeed | succeed | |
+| kafka-python | succeed | one fails | one fails |
+| aiokafka, idempotent | succeed | all fail | all fail |
+| librdkafka, idempotent | succeed | a fatal error | a fatal error |
+
+The last column was built, for names that had lately been deleted, because librdkafka is known to survive that code. It does so only
+at a batch's first attempt, and here it did not: probably the batch had first gone to the old topic's leader. So it was taken out again.
+
+Only accepting the batch would cure it. Reasoned about and not built: the leader could refuse such a batch once, and then log a command that lets its producer
+begin there. That gives up I2 on those topics, for good. The failure is loud and loses nothing that was acknowledged, so the README tells of it instead.
+
+The same round found that librdkafka, told to use KIP-848's protocol, waits without a word if the broker does not advertise it. Weir now
+advertises that one request and refuses it, and the consumer reports a fatal error at once.
