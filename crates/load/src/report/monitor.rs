@@ -1,5 +1,6 @@
 //! Once a second, gathers the threads' tallies, looks at the cluster, and prints a line.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -46,32 +47,22 @@ impl Monitor {
             }
             let (was_done, now) = (*is_done.borrow(), Time::now());
             let (sample, ()) = tokio::join!(self.observer.sample(), (now + GRACE).reached());
-            let mut tally = Tally::default();
-            for more in self.tallies.try_iter() {
-                tally.merge(&more);
-                self.bench.evidence().add_acked(more.acked);
+            let tally = self.gather();
+            let phase = Phase::of_second_to(end, schedule);
+            phase.count(&tally, &mut outcome.tally);
+            match phase {
+                Phase::Warm => bucket_before = sample.bucket.clone().or(bucket_before),
+                Phase::Run => {
+                    if let (Some(from), Some(to)) = (&bucket_before, &sample.bucket) {
+                        outcome.bucket = Some(growth(from, to));
+                    }
+                }
+                Phase::Drain => {}
             }
 
-            outcome.tally.merge_troubles(&tally);
-            let phase = if end <= schedule.measure_from {
-                bucket_before = sample.bucket.clone().or(bucket_before);
-                "warm"
-            } else if end <= schedule.stop {
-                outcome.tally.flow.merge(&tally.flow);
-                outcome.tally.merge_timings(&tally);
-                if let (Some(from), Some(to)) = (&bucket_before, &sample.bucket) {
-                    let growth =
-                        |(name, n): (&String, &u64)| (name.clone(), n.saturating_sub(from[name]));
-                    outcome.bucket = Some(to.iter().map(growth).collect());
-                }
-                "run"
-            } else {
-                outcome.tally.merge_timings(&tally);
-                "drain"
-            };
             let second = second(&tally, &before, &sample, now - before_at);
             let violations = self.bench.evidence().violations.len();
-            eprintln!("{number:>4}s {phase:<5} {}", line(&second, violations));
+            eprintln!("{number:>4}s {:<5} {}", phase.name(), line(&second, violations));
             outcome.seconds.push(second);
             before = sample;
             before_at = now;
@@ -80,6 +71,57 @@ impl Monitor {
             }
         }
     }
+
+    /// Adds up what the threads have handed in, and passes their sums on to the evidence.
+    fn gather(&self) -> Tally {
+        let mut tally = Tally::default();
+        for more in self.tallies.try_iter() {
+            tally.merge(&more);
+            self.bench.evidence().add_acked(more.acked);
+        }
+        tally
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    Warm,
+    Run,
+    Drain,
+}
+
+impl Phase {
+    fn of_second_to(end: Time, schedule: Schedule) -> Phase {
+        match end {
+            _ if end <= schedule.measure_from => Phase::Warm,
+            _ if end <= schedule.stop => Phase::Run,
+            _ => Phase::Drain,
+        }
+    }
+
+    /// Adds to a run's tally as much of a second's as counts in this phase.
+    fn count(self, second: &Tally, run: &mut Tally) {
+        match self {
+            Phase::Warm => run.merge_troubles(second),
+            Phase::Run => run.merge(second),
+            Phase::Drain => {
+                run.merge_troubles(second);
+                run.merge_timings(second);
+            }
+        }
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Phase::Warm => "warm",
+            Phase::Run => "run",
+            Phase::Drain => "drain",
+        }
+    }
+}
+
+fn growth(from: &BTreeMap<String, u64>, to: &BTreeMap<String, u64>) -> BTreeMap<String, u64> {
+    to.iter().map(|(name, count)| (name.clone(), count.saturating_sub(from[name]))).collect()
 }
 
 fn second(tally: &Tally, before: &Sample, after: &Sample, span: Duration) -> Second {

@@ -1,0 +1,59 @@
+//! What every thread of a run shares, and how each hands in what it counted and saw.
+
+use std::sync::{Mutex, MutexGuard, mpsc};
+
+use crate::check::{BlockSize, Evidence, Offset, Reading, Violation};
+use crate::client::{Address, Leaders};
+use crate::layout::{Group, GroupNo, Layout, Partition};
+use crate::record::Payloads;
+use crate::report::Outcome;
+use crate::tally::Tally;
+use crate::workload::Workload;
+
+pub struct Bench {
+    pub workload: Workload,
+    pub layout: Layout,
+    pub leaders: Leaders,
+    pub payloads: Payloads,
+    pub block: BlockSize,
+    /// Holds at most a second's tallies, one from each thread.
+    tallies: mpsc::Sender<Tally>,
+    evidence: Mutex<Evidence>,
+}
+
+impl Bench {
+    /// For the run that will fill in `outcome`.
+    pub fn new(outcome: &Outcome, bootstrap: Vec<Address>, tallies: mpsc::Sender<Tally>) -> Bench {
+        let Outcome { workload, run_id, .. } = outcome;
+        Bench {
+            workload: workload.clone(),
+            layout: Layout::new(workload, run_id),
+            leaders: Leaders::new(bootstrap),
+            payloads: Payloads::new(run_id, workload.random_share),
+            block: outcome.block_size(),
+            tallies,
+            evidence: Mutex::default(),
+        }
+    }
+
+    pub fn group(&self, no: GroupNo) -> &Group {
+        &self.layout.groups[no.0 as usize]
+    }
+
+    pub fn reading(&self, group: GroupNo, partition: Partition, start: Offset) -> Reading {
+        Reading::new(group, partition, start, self.block, self.payloads)
+    }
+
+    pub fn submit(&self, tally: Tally) {
+        // With no monitor left, the run has already failed for some other reason.
+        let _ = self.tallies.send(tally);
+    }
+
+    pub fn accuse(&self, violation: Violation) {
+        self.evidence().accuse(violation);
+    }
+
+    pub fn evidence(&self) -> MutexGuard<'_, Evidence> {
+        self.evidence.lock().expect("no holder panics")
+    }
+}
