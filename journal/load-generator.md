@@ -16,9 +16,9 @@ Unless a figure is given, the other option was reasoned about and not built.
   waiting record costs 8 bytes and a retry makes the same batch again. `peak` runs in 52 MB; with
   the brokers paused for 3 s and 4M records waiting, 103 MB.
 - **Naps, not timers.** `mio` and `tokio` wait in whole milliseconds, a fifth of the linger. When
-  something is due sooner the loop sleeps 100 µs and polls. `timerfd` would be exact but Linux only.
-  The price: an ack is timed up to a nap late, and a broker's reply seldom has to wake a thread.
-- **Consumers are plain async code** on the general codec. They pace themselves: a busier thread
+  something is due sooner the loop sleeps 100 to 250 µs and polls. `timerfd` would be exact but Linux
+  only. The price: an ack is timed up to a nap late, and a broker's reply seldom has to wake a thread.
+- **Consumers are plain async code.** They pace themselves: a busier thread
   sends fewer, fuller fetches. Checking costs 120 ns a 150 B record in batches of 2, 80 ns in 100s.
 - **One Metadata view for a process**, refreshed within 40 ms of an error or of an answer 200 ms
   overdue, with a 25 ms back-off. Java has one for each client, and waits 100 ms. So a gap here
@@ -85,6 +85,48 @@ produces/s of 2.24 records a batch before, 12,079 and 12,002 of 2.23 after.
 misses overlap. It saved 1.2% of the samples, for a file of code that does nothing. (The last two
 rows above still had it.)
 **Not tried:** io_uring, the only way left to make fewer system calls for the same requests.
+
+## Making it cheaper
+
+It still took 9.5 of the EPYC's 32 processors, and sent 9 ms late at p99. **We got 9% of its CPU back, and no
+lower lag.** These figures are from 20 processors of a Xeon that was also compiling, with nine brokers whose files were in memory.
+
+At half of `peak` (150 producers), senders took 3.0 cores, readers 1.3 and the bucket 0.5. Of a sender's samples 69% were in
+the kernel, mostly TCP for both ends, and no line of ours had over 1.3%. Of a reader's, 58% were outside it.
+
+Runs one after another differed by more than any change did. So two generators ran *at once* against one cluster, each with
+a fifth of `peak`, and we read their threads' time from the scheduler. Before and after, in three such pairs:
+
+| load average | senders' cores | their turns/s | readers' cores | produces/s | fetches/s | lag p50, p99 | ack p50, p99 |
+|---|---|---|---|---|---|---|---|
+| 13, before | 1.64 | 14,500 | 0.49 | 78,480 | 9,014 | 0.12, 0.65 | 5.53, 8.80 |
+| after | 1.52 | 10,000 | 0.43 | 77,523 | 9,005 | 0.21, 0.76 | 5.68, 9.06 |
+| 13, before | 1.62 | 14,600 | 0.50 | 78,371 | 9,008 | 0.12, 0.73 | 5.57, 9.34 |
+| after | 1.50 | 9,900 | 0.44 | 77,587 | 9,010 | 0.21, 0.81 | 5.71, 9.39 |
+| 20, before | 0.98 | 6,100 | 0.30 | 66,794 | 6,001 | 0.44, 12.6 | 12.4, 50.8 |
+| after | 0.94 | 4,700 | 0.27 | 65,388 | 6,091 | 0.55, 13.8 | 12.7, 53.0 |
+
+- **Longer naps,** a twentieth of the linger. A waking costs about 30 µs, as much as two requests. The price is 0.15 ms more
+  in every latency of `peak`, and 1 to 2% fewer requests. `bulk` keeps its 100 µs. On a crowded machine threads oversleep anyway, so it saves little there.
+- **Fetches by hand,** as produces already were, into a buffer that the connection keeps. The general codec allocated for every partition.
+  The tests hold ours against it in every version, and a run against Kafka 4.4 matched every record.
+
+**Tried and dropped.**
+
+| against four threads | senders' CPU | lag p99, ms |
+|---|---|---|
+| two threads, quiet machine | 23% less | 0.42 against 0.34 |
+| two threads, crowded (four pairs) | 23 to 25% less | 20 to 45, against 6 to 18 |
+| eight threads with naps of 500 µs, crowded (two pairs) | 27% more | 3.8 and 3.7, against 12 and 10 |
+
+So the lag is a thread's wait for its fair share, and follows the load *on each thread*, not the total. We had expected cheaper code to cure it.
+More threads only take that share from the brokers: with `--threads` doubled for a whole run, ack p99 was 10.2, 11.9 and 10.7 ms against 9.8, 10.3
+and 11.2. That machine was 80% busy, but its lag was under 1.2 ms either way; the EPYC was not tried. The sure cure is another machine, with `--part`.
+
+A reader's map of each producer's last record had 6% of its samples, so we kept the first four producers inline. That saved nothing
+that three pairs could show, probably because most records are for partitions with more.
+
+**A wrong lead:** `perf record -p` put 13% of a sender's samples in switching threads. Recording whole processors put 2% there. The rest was `perf`'s own doing.
 
 ## Against Kafka's producer-perf
 

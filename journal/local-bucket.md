@@ -46,6 +46,18 @@ and reads with `RWF_NOWAIT`; only a cache miss goes to the pool. With 16 readers
 
 `mmap` would save one of the two copies. We did not try it: it needs `unsafe`, and tests cut files short on purpose.
 
+## A runtime for each network thread
+
+Uploads are paced, and arrive 64 KiB at a time. With six workers on one runtime, a profile again showed threads waking each other.
+Now each thread is its own runtime, and connections are dealt out in turn. Two clusters ran at once, one on each version, at 100 MB/s with their files in memory:
+
+| three pairs | cores | turns on a processor, a second |
+|---|---|---|
+| one runtime | 0.29, 0.25, 0.31 | 4,760, 4,870, 4,610 |
+| one for each thread | 0.25, 0.23, 0.26 | 3,100, 3,200, 2,810 |
+
+A tenth of `replay` kept its pace on both. The rates in the table of downloads were not measured again.
+
 ## Deletes
 
 Deleting 32 objects of 32 MiB, one after another, took 0.24 to 0.33 s. It raised the probe's p99 from about
