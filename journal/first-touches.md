@@ -10,7 +10,7 @@ touch of a huge page takes 0.3 ms at the median and 4 to 7 ms for one in ten. A 
 - *Small pages* spread the same cost more thinly: 0.9 ms for each 2 MiB, always. Only probed.
 - *Touch the allocator's arena ahead of it.* That covers every allocation, but memory would never go back, and an idle broker would look
   64 MB larger. Reasoned about.
-- **Carve the tail from 4 MiB slabs that a job has touched** (`shard/stock.rs`). The tail is all that grows on that thread. A quiet
+- **Carve the tail from 4 MiB slabs that a job has touched** (`shard/tail/stock.rs`). The tail is all that grows on that thread. A quiet
   shard orders none, and nothing ever waits for one.
 
 **The wrong guess.** Slabs alone changed nothing that we could see. The stages showed the *log's* writes at 30 ms. That run kept its logs in

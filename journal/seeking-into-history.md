@@ -14,7 +14,7 @@ A 64 MiB range fills in two seconds, so it is hardly ever dropped before it is s
 
 **Two changes.** Either cures this run, but each covers a case that the other does not.
 
-- **The range that is next to be sealed stays in the tail** (`shard/tail.rs`). That also serves a consumer that is some seconds behind, which had the same wait. It costs memory only
+- **The range that is next to be sealed stays in the tail** (`shard/tail/mod.rs`). That also serves a consumer that is some seconds behind, which had the same wait. It costs memory only
   between the end of an upload and its seal. Keeping every range that the sealer holds was not built: the two would have to tell each other, for a gain only in a backlog.
 - **A time is looked for in the bucket first** (`wire/offsets.rs`), and the node is asked only if it is not there. That also holds for a new leader, which has nothing in memory. Such a seek
   into the tail costs one more confirmed read, and searches the index again, because a range may have been sealed in between.

@@ -4,10 +4,10 @@ use weir_catalog::Catalog;
 use weir_records::Moment;
 
 use crate::NodeConfig;
+use crate::catalog_copy::proposals::Proposals;
 use crate::directory::Directory;
-use crate::outbox::Output;
+use crate::interface::outbox::Output;
 use crate::produces::Produces;
-use crate::proposals::Proposals;
 use crate::reads::Reads;
 
 pub(crate) struct Context<'a> {

@@ -9,36 +9,29 @@
 //! | subject | modules |
 //! |---|---|
 //! | making an entry | `intake`, `packing`, `command` |
-//! | applying it, on every replica | `shard`, `ledger`, `partition`, `producers`, `departures` |
+//! | applying it, on every replica | `shard`, `ledger` |
 //! | what a client is told | `answer` |
-//! | the leader's records in memory | `tail`, `contents`, `run`, `stock`, `read_back` |
+//! | the leader's records in memory | `tail` |
 //! | the way to the bucket | `sealer` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod answer;
 mod command;
-mod contents;
-mod departures;
 mod intake;
 mod ledger;
 mod packing;
-mod partition;
-mod producers;
-mod read_back;
-mod run;
 mod sealer;
 mod shard;
-mod stock;
 mod tail;
 
 pub use answer::{Appended, Bounds, Records, Refusal, Slices, Verdict};
 pub use command::Command;
-pub use contents::Contents;
-pub use departures::{Departure, Departures};
 pub use intake::{Intake, Packed, Room};
-pub use read_back::ReadBack;
+pub use ledger::departures::{Departure, Departures};
 pub use sealer::{SealRules, SealStep, Sealer};
 pub use shard::{Applied, Range, Shard};
-pub use stock::Slab;
+pub use tail::contents::Contents;
+pub use tail::read_back::ReadBack;
+pub use tail::stock::Slab;
 pub use tail::{Loading, Tail};

@@ -15,9 +15,9 @@ use weir_records::encoding::{self, Undecodable};
 use weir_records::{CatalogVersion, LogIndex, Offset, PartitionId, Position, Stripped};
 
 use crate::command::{self, Decoded};
+use crate::ledger::partition::Span;
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger, PRODUCERS_KEPT};
 use crate::packing::Unpacker;
-use crate::partition::Span;
 use crate::{Bounds, Command, Departure, Departures, Verdict};
 
 pub struct Shard {

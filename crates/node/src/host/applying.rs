@@ -10,8 +10,8 @@ use weir_shard::{Applied, Shard, Verdict};
 use super::Host;
 use crate::Refusal;
 use crate::context::Context;
+use crate::interface::outbox::Committed;
 use crate::lead::Lead;
-use crate::outbox::Committed;
 use crate::produces::Asker;
 
 impl Host {

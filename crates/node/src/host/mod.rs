@@ -4,6 +4,7 @@
 //! shard's leader needs is kept apart, in a [`Lead`].
 
 mod applying;
+mod in_flight;
 mod proposing;
 
 use std::time::Duration;
@@ -13,9 +14,9 @@ use weir_records::{Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
 use weir_replica::Replica;
 use weir_shard::{Intake, Shard};
 
+use self::in_flight::InFlight;
 use crate::context::Context;
-use crate::in_flight::InFlight;
-use crate::job::{Finished, ReadBackError};
+use crate::interface::job::{Finished, ReadBackError};
 use crate::lead::Lead;
 use crate::produces::Asker;
 use crate::reads::ReadKey;

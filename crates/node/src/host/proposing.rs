@@ -8,10 +8,10 @@ use weir_records::{Batch, Moment, PartitionId};
 use weir_shard::Packed;
 
 use super::Host;
+use super::in_flight::OwnEntry;
 use crate::Refusal;
 use crate::context::Context;
-use crate::in_flight::OwnEntry;
-use crate::meters::Proposed;
+use crate::figures::meters::Proposed;
 use crate::produces::Asker;
 
 /// Some clients retry only three times, 100 ms apart, so an instant refusal would exhaust them.

@@ -6,7 +6,7 @@ use weir_catalog::Command;
 use weir_records::Moment;
 
 use super::Node;
-use crate::proposals::Purpose;
+use crate::catalog_copy::proposals::Purpose;
 
 /// Deadlines that need no precision are checked this often, and have no timers of their own.
 const CHORES_EVERY: Duration = Duration::from_millis(50);

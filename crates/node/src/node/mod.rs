@@ -10,20 +10,20 @@ use weir_log::Recovered;
 use weir_records::{Batch, BrokerId, LogId, Moment, PartitionId, Ticket};
 use weir_replica::Replica;
 
+use crate::catalog_copy::producer_ids::ProducerIds;
+use crate::catalog_copy::proposals::Purpose;
 use crate::catalog_copy::{CatalogCopy, Settled};
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::hosting::Hosting;
-use crate::job::Finished;
-use crate::message::Body;
-use crate::outbox::Output;
+use crate::hosting::seeds::Claim;
+use crate::interface::job::Finished;
+use crate::interface::message::Body;
+use crate::interface::outbox::Output;
 use crate::planner::Planner;
-use crate::producer_ids::ProducerIds;
 use crate::produces::Produces;
-use crate::proposals::Purpose;
-use crate::query::Query;
 use crate::reads::Reads;
-use crate::seeds::Claim;
+use crate::reads::query::Query;
 use crate::{Done, Event, LogReport, NodeConfig, Outbox, Refusal, Reply, Request, Sample};
 
 pub struct Node {

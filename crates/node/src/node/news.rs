@@ -7,7 +7,7 @@ use weir_records::{LogId, Moment};
 
 use super::Node;
 use crate::directory::{ANNOUNCE_EVERY, Announcement};
-use crate::message::Body;
+use crate::interface::message::Body;
 use crate::{BrokerReport, LogReport, View};
 
 impl Node {

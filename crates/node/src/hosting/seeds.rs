@@ -16,10 +16,10 @@ use weir_records::{Incarnation, LogId, Moment, Position};
 use weir_shard::Shard;
 use weir_tier::ReadFailure;
 
+use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
-use crate::job::Transfer;
-use crate::outbox::Output;
-use crate::proposals::Purpose;
+use crate::interface::job::Transfer;
+use crate::interface::outbox::Output;
 use crate::{BucketJob, FlushId};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::{PartitionBrief, Passage, Tenure};
 use weir_records::{Offset, Timestamp, encoding};
 
-use crate::producers::{Producers, Uptime};
+use super::producers::{Producers, Uptime};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Partition {

@@ -4,9 +4,9 @@ use rustc_hash::FxHashMap;
 use weir_records::{PartitionId, Stripped, Term, TopicId};
 use weir_tier::FinishedRun;
 
+use super::run::Run;
+use super::stock::Stock;
 use crate::Verdict;
-use crate::run::Run;
-use crate::stock::Stock;
 
 #[derive(Default)]
 pub struct Contents {

@@ -9,7 +9,7 @@ use weir_records::Position;
 
 use crate::Refusal;
 use crate::context::Context;
-use crate::meters::Proposed;
+use crate::figures::meters::Proposed;
 use crate::produces::Asker;
 
 /// In the log's order.

@@ -8,8 +8,8 @@ use weir_records::LogId;
 use weir_records::encoding::{self, Undecodable};
 use weir_replica::{Lane, Message};
 
+use crate::catalog_copy::proposals::Forwarded;
 use crate::directory::Announcement;
-use crate::proposals::Forwarded;
 
 #[derive(Clone, Debug)]
 pub struct PeerMessage(pub(crate) Body);

@@ -13,9 +13,9 @@ use weir_replica::Replica;
 use weir_shard::{Command, Departure, Room, Shard};
 
 use crate::Refusal;
+use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
 use crate::produces::Asker;
-use crate::proposals::Purpose;
 
 /// If sealing takes longer than this, the producers get their partition back for a while.
 const LONGEST_FREEZE: Duration = Duration::from_secs(2);

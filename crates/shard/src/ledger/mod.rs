@@ -3,6 +3,10 @@
 //! Invariant (I1): the ledger is a pure function of the committed log. So every replica, and a
 //! read-back days later, gives each batch the same offset.
 
+pub(crate) mod departures;
+pub(crate) mod partition;
+mod producers;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -17,8 +21,8 @@ use weir_records::{
     UNSEALED_OFFSET_LIMIT,
 };
 
-use crate::partition::{Partition, Span};
-use crate::producers::{Admission, Uptime};
+use self::partition::{Partition, Span};
+use self::producers::{Admission, Uptime};
 use crate::{Appended, Bounds, Departures, Refusal, Verdict};
 
 /// A day, as in Kafka.

@@ -2,6 +2,9 @@
 //!
 //! The copy only ever shows committed facts, but may show old ones.
 
+pub(crate) mod producer_ids;
+pub(crate) mod proposals;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,10 +13,10 @@ use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote
 use weir_records::{BrokerId, ClusterId, LogId, LogIndex, Moment, Position, Term, encoding};
 use weir_replica::Replica;
 
-use crate::job::Work;
-use crate::message::Body;
-use crate::outbox::{Committed, Output};
-use crate::proposals::{Forwarded, Proposal, Proposals, Purpose, Taken};
+use self::proposals::{Forwarded, Proposal, Proposals, Purpose, Taken};
+use crate::interface::job::Work;
+use crate::interface::message::Body;
+use crate::interface::outbox::{Committed, Output};
 use crate::{BlockingJob, LogReport, NodeConfig, Refusal};
 
 /// The catalog's log is dropped behind a checkpoint as often as this much has been added.

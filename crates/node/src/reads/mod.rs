@@ -3,6 +3,9 @@
 //! Invariant (I4): no partition is looked at before a quorum has confirmed its leader since the
 //! read arrived. So a read sees everything that was acknowledged before it began (P6).
 
+mod fetch_pace;
+pub(crate) mod query;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -12,11 +15,11 @@ use smallvec::SmallVec;
 use weir_catalog::Catalog;
 use weir_records::{Moment, PartitionId, ShardId, Ticket};
 
-use crate::fetch_pace::{Beat, FetchPace, end_of_wait};
+use self::fetch_pace::{Beat, FetchPace, end_of_wait};
+use self::query::{Query, Source, Wait};
 use crate::host::Host;
 use crate::hosting::Hosts;
-use crate::outbox::Output;
-use crate::query::{Query, Source, Wait};
+use crate::interface::outbox::Output;
 
 /// How often to look again at a read whose range is on its way from the disk.
 const LOOK_WHILE_LOADING: Duration = Duration::from_millis(10);

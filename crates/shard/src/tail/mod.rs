@@ -4,6 +4,11 @@
 //! Invariant (I9): an offset that exists is served, sent to the bucket or waited for. It is never
 //! skipped, and never called out of range.
 
+pub(crate) mod contents;
+pub(crate) mod read_back;
+mod run;
+pub(crate) mod stock;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -11,7 +16,7 @@ use weir_records::{
     Limit, LogIndex, Moment, Offset, PartitionId, RecordTime, Stripped, Term, Timestamp,
 };
 
-use crate::run::{Run, Scraps};
+use self::run::{Run, Scraps};
 use crate::{Contents, ReadBack, Records, Shard, Slab, Verdict};
 
 /// A closed range is dropped once nobody has read it for this long. Until then, consumers that

@@ -4,6 +4,12 @@
 //! A lead begins when the first entry of its term is applied, and ends with that term. None of it
 //! needs to outlive it.
 
+mod confirmations;
+mod coordination;
+mod mover;
+mod takeover;
+pub(crate) mod traffic;
+
 use std::time::Duration;
 
 use weir_catalog::Command as CatalogCommand;
@@ -13,15 +19,15 @@ use weir_replica::Replica;
 use weir_shard::{Applied, Command, Room, SealStep, Sealer, Shard, Tail};
 use weir_tier::{Attempt, BucketError, RangeName, Seal};
 
-use crate::confirmations::Confirmations;
+use self::confirmations::Confirmations;
+use self::coordination::Coordination;
+use self::mover::Mover;
+use self::takeover::Takeover;
+use self::traffic::TrafficGauge;
+use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
-use crate::coordination::Coordination;
-use crate::job::{Transfer, Work};
-use crate::mover::Mover;
-use crate::proposals::Purpose;
+use crate::interface::job::{Transfer, Work};
 use crate::reads::ReadKey;
-use crate::takeover::Takeover;
-use crate::traffic::TrafficGauge;
 use crate::{BlockingJob, BucketJob, Refusal, Reply};
 
 pub(crate) struct Lead {

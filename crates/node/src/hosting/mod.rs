@@ -7,6 +7,9 @@
 //! Invariant (I11): the replicas share one budget, so a new one starts only once the others have
 //! shrunk to the smaller share.
 
+pub(crate) mod seeds;
+mod tombstones;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -15,12 +18,12 @@ use weir_log::{Membership, Recovered};
 use weir_records::{BrokerId, Incarnation, Life, LogId, Moment, ShardId};
 use weir_replica::{Replica, ReplicaConfig};
 
+use self::seeds::{Claim, Seeds};
+use self::tombstones::Tombstones;
 use crate::NodeConfig;
 use crate::context::Context;
 use crate::host::Host;
-use crate::outbox::Output;
-use crate::seeds::{Claim, Seeds};
-use crate::tombstones::Tombstones;
+use crate::interface::outbox::Output;
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
 const LEAD_AT_LEAST: Duration = Duration::from_secs(3);

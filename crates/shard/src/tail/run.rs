@@ -12,8 +12,8 @@ use weir_records::{
 };
 use weir_tier::Chunk;
 
+use super::stock::Stock;
 use crate::Slices;
-use crate::stock::Stock;
 
 /// Chunks start small, for the many quiet partitions, and grow with the run.
 const CHUNK_SIZES: RangeInclusive<usize> = (4 << 10)..=(128 << 10);

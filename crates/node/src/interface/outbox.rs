@@ -7,8 +7,8 @@ use weir_log::{Change, Checkpoint, Entry};
 use weir_records::{BrokerId, LogId, Moment, Ticket};
 use weir_replica::{Effect, Replica, WriteId};
 
-use crate::job::Work;
-use crate::message::Body;
+use super::job::Work;
+use super::message::Body;
 use crate::{BlockingJob, BucketJob, Meters, PeerMessage, Reply, View};
 
 /// The driver empties this after each poll.
