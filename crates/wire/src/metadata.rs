@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kafka_protocol::messages::MetadataRequest;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Topic};
@@ -24,6 +24,10 @@ use crate::{Backend, Closed, leaders};
 
 /// Clients need Metadata to fail over, so it does not wait long for a catalog that is down.
 const CREATION_WAIT: Duration = Duration::from_secs(1);
+
+/// A new topic's leaders hear of it a few milliseconds after this broker may. kafka-go's `Conn` writes
+/// as soon as it is answered, and does not retry.
+const TIME_TO_SPREAD: Duration = Duration::from_millis(25);
 
 /// The rest are created when the client asks again.
 const CREATIONS_PER_REQUEST: usize = 64;
@@ -135,8 +139,12 @@ async fn create_missing<B: Backend>(
         };
         match timeout(CREATION_WAIT, call.ask_catalog(command)).await {
             Ok(Ok(Err(rejection))) => Some((name.to_owned(), codes::auto_creation(&rejection))),
-            // It was created, or the catalog did not answer.
-            _ => None,
+            Ok(Ok(Ok(_created))) => {
+                sleep(TIME_TO_SPREAD).await;
+                None
+            }
+            // The catalog did not answer.
+            Ok(Err(_)) | Err(_) => None,
         }
     });
     join_all(creations).await.into_iter().flatten().collect()

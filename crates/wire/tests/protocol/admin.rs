@@ -139,6 +139,17 @@ async fn metadata_creates_a_topic_only_if_broker_and_client_both_allow_it() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn a_topic_that_is_created_on_first_use_is_given_time_to_reach_its_leaders() {
+    let config = WireConfig { auto_create_topics: true, ..WireConfig::default() };
+    let mut client = Client::on(&Wire::new(Fake::new(), config));
+    for is_new in [true, false] {
+        let asked = tokio::time::Instant::now();
+        client.call(&metadata(&["new"]).with_allow_auto_topic_creation(true), 9).await;
+        assert_eq!(asked.elapsed().as_millis() >= 10, is_new);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn metadata_sends_nobody_to_a_broker_that_is_down() {
     let fake = Fake::new();
     fake.edit(|view| view.brokers.remove(&BrokerId(0)));
