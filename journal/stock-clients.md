@@ -132,3 +132,21 @@ begin there. That gives up I2 on those topics, for good. The failure is loud and
 
 The same round found that librdkafka, told to use KIP-848's protocol, waits without a word if the broker does not advertise it. Weir now
 advertises that one request and refuses it, and the consumer reports a fatal error at once.
+
+## A KafkaJS group that retention had overtaken never read again
+
+KafkaJS recovers from OFFSET_OUT_OF_RANGE by committing -1 or -2, and then asking the coordinator where it is. Weir took that for one more
+backward commit: success, and no change. So the consumer went back to the same deleted offset, for ever and without an error. We found it only by
+wondering why `admin.resetOffsets` had reported success, and then reading what else commits a negative offset.
+
+- *Delete the stored offset,* which is what Kafka's behaviour amounts to. Any member could then rewind its group, against P7.
+- *Answer OffsetFetch with the log start* when the stored offset is below it. That would hide the loss from consumers that ask to be told of it.
+- **Take that commit as one of the log start, if the stored offset is below it.** It goes forward, and only past records that are gone. A consumer
+  that asked for "latest" reads what is left instead of skipping it.
+
+The first two were only reasoned about. KafkaJS's other rewinds are commits too, and stay without effect.
+
+## The first write to a topic that was created on first use
+
+kafka-go's `DialLeader` writes as soon as Metadata names a leader, and does not retry. In 14 tries of 100 that leader had not yet heard of the topic,
+for up to 4 ms. Metadata now waits 25 ms after it has created one, and none of 100 failed.

@@ -21,6 +21,23 @@ def test_a_group_resumes_from_its_commits(topic, client):
     check_read_once(stored, first, topic.start(client, "consume"))
 
 
+@each_client()
+def test_a_group_whose_next_records_are_gone_goes_on_from_the_log_start(topic, client):
+    read = topic.produce(LIBRDKAFKA)
+    first = topic.start(client, "consume")
+    check_read_once(read, first)
+    first.finish()
+    topic.wait_committed(read)
+
+    gone = topic.produce(LIBRDKAFKA)
+    ends = {record.partition: record.offset + 1 for record in gone}
+    starts = [TopicPartition(topic.name, *end) for end in ends.items()]
+    kept = set(topic.produce(LIBRDKAFKA)) - set(gone)
+    for deleted in topic.observer.admin.delete_records(starts).values():
+        deleted.result()
+    check_read_once(kept, topic.start(client, "consume"))
+
+
 def rebalance(topic, client, assignor):
     """A second member comes and goes. Returns what the first gave up for it, and what it took."""
 

@@ -12,13 +12,13 @@ use kafka_protocol::messages::{
 };
 use weir_access::{Operation, Resource};
 use weir_catalog::Topic;
-use weir_group::{Commit, Committed, GroupRefusal, GroupRequest};
+use weir_group::{Commit, Committed, GroupRefusal, GroupReply, GroupRequest};
 use weir_records::{Offset, PartitionId};
 
-use super::ask_each;
 use super::membership::caller;
+use super::{ask, ask_each};
 use crate::Backend;
-use crate::call::Call;
+use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
 use crate::names::locate;
 
@@ -37,7 +37,7 @@ pub async fn commit<B: Backend>(
     // A negative offset is below any other, so it fares like every commit that goes backward.
     let backward = if caller.is_some() { 0 } else { codes::group(&GroupRefusal::Backward).code() };
 
-    let mut offsets = Vec::new();
+    let (mut offsets, mut resets) = (Vec::new(), Vec::new());
     let mut settled = Settled::new();
     for topic in &request.topics {
         let known = view.catalog.topic(&topic.name);
@@ -45,7 +45,10 @@ pub async fn commit<B: Backend>(
         for asked in &topic.partitions {
             match allowed.and(partition_of(known, asked.partition_index)) {
                 Err(code) => settled.push(Some(code.code())),
-                Ok(_) if asked.committed_offset < 0 => settled.push(Some(backward)),
+                Ok(partition) if asked.committed_offset < 0 => {
+                    resets.extend(caller.is_some().then_some(partition));
+                    settled.push(Some(backward));
+                }
                 Ok(partition) => {
                     offsets.push((partition, committed(asked)));
                     settled.push(None);
@@ -53,8 +56,13 @@ pub async fn commit<B: Backend>(
             }
         }
     }
-    let commit = Commit { group: request.group_id.to_string(), caller, offsets };
-    let mut codes = match ask_each(call, GroupRequest::Commit(commit)).await {
+    let group = request.group_id.to_string();
+    let answered = async {
+        // These come last, so that their codes are the ones that `merge` leaves over.
+        offsets.extend(starts_ahead_of_the_group(call, &group, resets).await?);
+        ask_each(call, GroupRequest::Commit(Commit { group, caller, offsets })).await
+    };
+    let mut codes = match answered.await {
         Ok(answered) => merge(settled, answered).into_iter(),
         Err(code) => vec![code.code(); settled.len()].into_iter(),
     };
@@ -69,6 +77,34 @@ pub async fn commit<B: Backend>(
             .with_name(topic.name)
     });
     OffsetCommitResponse::default().with_topics(topics.collect())
+}
+
+/// For those of `partitions` whose committed offset has been deleted from under the group: the log start.
+///
+/// KafkaJS recovers from "out of range" by committing a negative offset, and then asking where it is.
+/// An offset cannot go back (P7), so it would be out of range for ever. It goes forward instead, past
+/// records that nobody can read any more.
+async fn starts_ahead_of_the_group<B: Backend>(
+    call: &Call<'_, B>,
+    group: &str,
+    partitions: Vec<PartitionId>,
+) -> Result<Vec<(PartitionId, Committed)>, Code> {
+    if partitions.is_empty() {
+        return Ok(Vec::new());
+    }
+    let question =
+        GroupRequest::FetchOffsets { group: group.to_owned(), partitions: Some(partitions) };
+    let stored = match ask(call, question).await? {
+        GroupReply::Offsets(stored) => stored,
+        other => mismatched(other),
+    };
+    let view = call.view();
+    let raised = stored.into_iter().filter_map(|(partition, stored)| {
+        let (stored, start) = (stored?, view.catalog.start(partition)?);
+        let raised = Committed { offset: start, leader_epoch: None, metadata: stored.metadata };
+        (stored.offset < start).then_some((partition, raised))
+    });
+    Ok(raised.collect())
 }
 
 pub async fn delete<B: Backend>(

@@ -165,3 +165,21 @@ async fn a_member_that_asks_its_former_coordinator_for_offsets_is_hung_up_on() {
     ask(&mut tool).await;
     assert_eq!(tool.receive::<OffsetFetchResponse>().await.error_code, 16);
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_members_negative_commit_skips_what_is_deleted_and_nothing_else() {
+    let fake = Fake::by_hand();
+    fake.apply(Command::RaiseStart(vec![(fake.partition("scans", 0), Offset(50))])).unwrap();
+    let mut client = Client::of(&fake);
+    for (stored, committed) in [(42, vec![Offset(50)]), (50, vec![]), (60, vec![])] {
+        client.send(&commit(&[(0, -1)]).with_generation_id_or_member_epoch(1), 5).await;
+        fake.answer(offset_of(&fake, "scans", stored)).await;
+        let done = Reply::Group(Ok(GroupReply::Each(vec![Ok(()); committed.len()])));
+        let Request::Group(_, GroupRequest::Commit(asked)) = fake.answer(done).await else {
+            panic!()
+        };
+        assert_eq!(Vec::from_iter(asked.offsets.iter().map(|(_, it)| it.offset)), committed);
+        let response: OffsetCommitResponse = client.receive().await;
+        assert_eq!(response.topics[0].partitions[0].error_code, 0);
+    }
+}
