@@ -51,6 +51,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 
 ## Running it
 
+- [Room to drain](room-to-drain.md): five ways in which a log could stay full.
 - [Placement](placement.md): repair, joining, draining and even load.
 - [Moving partitions](moving-partitions.md): seal first, then hand over.
 - [Scale](scale.md): floods, a thousand consumers, ninety brokers, and the limits at ten times Quillmark.

@@ -32,7 +32,8 @@ const SLOW_OVER: Duration = Duration::from_secs(1);
 pub enum Room {
     Records,
     Groups,
-    Topics,
+    /// Those that free nothing.
+    Briefs,
 }
 
 impl Room {
@@ -40,13 +41,18 @@ impl Room {
     pub const SLOW_FROM: f64 = 0.70;
 
     /// The share of the quota that is still free for this kind of entry.
-    pub fn left(self, fullness: f64) -> f64 {
+    fn left(self, fullness: f64) -> f64 {
         let limit = match self {
             Self::Records => 0.88,
             Self::Groups => 0.92,
-            Self::Topics => 0.95,
+            Self::Briefs => 0.95,
         };
         (limit - fullness).max(0.0)
+    }
+
+    /// `fullness` is a share of `quota`, which is the smallest among the log's voters.
+    pub fn bytes_left(self, fullness: f64, quota: u64) -> u64 {
+        (self.left(fullness) * quota as f64) as u64
     }
 }
 

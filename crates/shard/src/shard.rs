@@ -39,6 +39,8 @@ pub struct Range {
     pub record_bytes: u64,
     /// How long it took to fill. Only the sealer's own cuts say.
     pub age: Option<Duration>,
+    /// What its entries take of the quota.
+    footprint: u64,
     pub(crate) spans: FxHashMap<PartitionId, Span>,
 }
 
@@ -159,10 +161,19 @@ impl Shard {
     fn cut(&mut self, to: Position, age: Duration) -> Applied {
         let spans = self.ledger.cut(to.index, age);
         let after = encoding::encode_with_size_hint(self.open.before.len(), &self.ledger);
-        let OpenRange { from, before, record_bytes, .. } =
+        let OpenRange { from, before, record_bytes, footprint, .. } =
             std::mem::replace(&mut self.open, OpenRange::after(to.index, after.clone()));
         let age = Some(age).filter(|age| !age.is_zero());
-        self.unsealed.push_back(Range { from, to, before, after, record_bytes, age, spans });
+        self.unsealed.push_back(Range {
+            from,
+            to,
+            before,
+            after,
+            record_bytes,
+            age,
+            footprint,
+            spans,
+        });
         Applied::Cut(to.index)
     }
 
@@ -233,6 +244,12 @@ impl Shard {
 
     pub fn unsealed_bytes(&self) -> u64 {
         self.open.record_bytes + self.unsealed.iter().map(|range| range.record_bytes).sum::<u64>()
+    }
+
+    /// How much of the quota a brief would free, if it said that the log is `sealed` so far.
+    pub fn footprint_through(&self, sealed: LogIndex) -> u64 {
+        let freed = self.unsealed.iter().take_while(|range| range.to.index <= sealed);
+        freed.map(|range| range.footprint).sum()
     }
 
     pub(crate) fn open_footprint(&self) -> u64 {

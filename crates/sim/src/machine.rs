@@ -51,7 +51,7 @@ impl Machine {
     }
 
     pub fn open_log(&self, world: &World) -> Result<(Log, BTreeMap<LogId, Recovered>), LogError> {
-        let (capacity, life) = (world.plan.log_capacity, Life(world.dice.number()));
+        let (capacity, life) = (world.plan.log_capacity_of(self.id), Life(world.dice.number()));
         Log::open(Arc::new(self.disk.clone()), LogConfig { broker: self.id, capacity, life })
     }
 

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use weir_node::{PlanRules, SealRules};
+use weir_records::BrokerId;
 
 use crate::Fault;
 use crate::dice::Dice;
@@ -28,6 +29,8 @@ pub struct Plan {
     /// Of the first topic.
     pub partitions: u32,
     pub log_capacity: u64,
+    /// All but broker 2 have this many times as much.
+    pub larger_logs: u64,
     pub seal: SealRules,
     pub planner: PlanRules,
     pub fanout: usize,
@@ -84,6 +87,7 @@ impl Plan {
             shards: dice.within(1..=4),
             partitions: dice.within(1..=6),
             log_capacity: dice.pick(&[1 << 20, 1 << 20, 2 << 20, 4 << 20]),
+            larger_logs: 1,
             seal: SealRules {
                 size: dice.pick(&[4 << 10, 16 << 10, 64 << 10]),
                 interval: dice.millis(200..=2000),
@@ -127,6 +131,10 @@ impl Plan {
             }
         }
         plan
+    }
+
+    pub(crate) fn log_capacity_of(&self, broker: BrokerId) -> u64 {
+        self.log_capacity * if broker == BrokerId(2) { 1 } else { self.larger_logs }
     }
 }
 

@@ -72,7 +72,7 @@ impl Process {
             me: machine.id,
             info: BrokerInfo { peer: format!("broker-{}", machine.id), ..BrokerInfo::default() },
             life: Life(world.dice.number()),
-            log_capacity: world.plan.log_capacity,
+            log_capacity: world.plan.log_capacity_of(machine.id),
             seal: world.plan.seal,
             timing: Timing::default(),
             plan: world.plan.planner,
@@ -240,7 +240,8 @@ impl Threads {
                 Ok(more) => is_untidy = more,
                 Err(error) => return self.machine.fail(&self.world, &self.cluster, &error),
             }
-            let (used, capacity) = (self.machine.disk.used_bytes(), self.world.plan.log_capacity);
+            let used = self.machine.disk.used_bytes();
+            let capacity = self.world.plan.log_capacity_of(self.machine.id);
             assert!(used <= capacity, "I11: broker {} takes {used} bytes of disk", self.machine.id);
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_node::{PlanRules, SealRules};
 use weir_sim::Act::{CatchUp, LoseTheBucket, Recover, Revive, Storm, Strike, Wait};
 use weir_sim::Fault::*;
-use weir_sim::{Act, Fault, Plan, run_many};
+use weir_sim::{Act, Fault, Plan, run, run_many};
 
 fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -83,4 +83,30 @@ fn a_founder_rolled_back_to_when_it_was_alone_starts_no_second_catalog() {
 fn a_removed_voter_finds_out_from_a_leader_that_it_never_knew() {
     let faults = [MoveReplicas, MoveReplicas, Kill];
     passes(40, |seed| quiet(seed, &faults, &[Recover, Storm(ms(3000))]));
+}
+
+/// One follower's log is far smaller than its leader's.
+fn lopsided(seed: u64, acts: &[Act]) -> Plan {
+    let (log_capacity, larger_logs) = (1 << 20, 64);
+    let plan = quiet(seed, &[], acts);
+    Plan { brokers: 3, shards: 1, client_rest_ms: 60, log_capacity, larger_logs, ..plan }
+}
+
+#[test]
+fn a_catalog_whose_leader_has_the_largest_log_takes_commands_for_good() {
+    passes(4, |seed| Plan {
+        seal: SealRules { size: 4096, interval: ms(200) },
+        largest_record: 3000,
+        ..lopsided(seed, &[Recover, Wait(ms(60_000))])
+    });
+}
+
+#[test]
+fn a_shard_whose_leader_has_the_largest_log_cuts_before_the_others_are_full() {
+    for seed in 0..4 {
+        let seal = SealRules { size: 64 << 20, interval: ms(15_000) };
+        let acts = [Recover, Wait(ms(15_000))];
+        let run = run(Plan { seal, largest_record: 6000, ..lopsided(seed, &acts) }, false);
+        assert_eq!((run.failure, run.counts.refused_as_full), (None, 0), "with seed {seed}");
+    }
 }

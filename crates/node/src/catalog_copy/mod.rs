@@ -39,7 +39,6 @@ pub(crate) struct CatalogCopy {
     taken: Taken,
     applied: Position,
     since_checkpoint: u64,
-    checkpoint_every: u64,
 }
 
 /// What founds a cluster, once written to the empty log of broker `me`: a catalog with one voter.
@@ -54,8 +53,7 @@ pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
 
 impl CatalogCopy {
     pub fn open(now: Moment, config: &NodeConfig, recovered: Option<Recovered>) -> Self {
-        let quota = config.catalog_quota();
-        let replica = config.replica(config.life, quota);
+        let replica = config.replica(config.life, config.catalog_quota());
         let mut replica = Replica::open(replica, recovered, now);
         // Until its checkpoint says how many brokers there are.
         replica.expect_peers(usize::MAX);
@@ -70,7 +68,6 @@ impl CatalogCopy {
             taken: Taken::default(),
             applied: Position::default(),
             since_checkpoint: 0,
-            checkpoint_every: CHECKPOINT_EVERY.min(quota / 4),
         }
     }
 
@@ -91,7 +88,8 @@ impl CatalogCopy {
             self.taken = Taken::default();
             self.has_news = true;
         }
-        if self.since_checkpoint >= self.checkpoint_every {
+        // A leader takes no command once the smallest voter is full, so it must not wait for more.
+        if self.since_checkpoint >= CHECKPOINT_EVERY.min(self.replica.smallest_quota() / 4) {
             self.since_checkpoint = 0;
             let job = Work::EncodeCatalog { at: self.applied, catalog: self.catalog.clone() };
             out.outbox.blocking_jobs.push(BlockingJob(job));

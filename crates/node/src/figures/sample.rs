@@ -28,7 +28,8 @@ impl Sample {
     pub(crate) fn take(meters: &Meters, catalog: &Catalog, hosts: &mut Hosts) -> Self {
         let (mut led, mut ends) = (Vec::new(), Vec::new());
         for (&id, host) in hosts {
-            let room = Room::Records.left(host.replica.fullness()) * host.quota() as f64;
+            let room =
+                Room::Records.bytes_left(host.replica.fullness(), host.replica.smallest_quota());
             let Some((shard, _)) = host.led() else { continue };
             for topic in catalog.topics() {
                 for (index, _) in (0..).zip(&topic.shards).filter(|&(_, &on)| on == id) {
@@ -38,7 +39,7 @@ impl Sample {
                     }
                 }
             }
-            led.push(LedShard { id, room: room as u64, groups: shard.groups().clone() });
+            led.push(LedShard { id, room, groups: shard.groups().clone() });
         }
         Self { meters: meters.clone(), led, ends }
     }

@@ -31,7 +31,6 @@ pub(crate) struct Host {
     pub replica: Replica,
     /// Something changed that the other brokers should hear of at once.
     pub has_news: bool,
-    quota: u64,
     shard: Shard,
     lead: Option<Lead>,
     intake: Intake<Asker>,
@@ -43,13 +42,12 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    pub fn new(id: ShardId, incarnation: Incarnation, replica: Replica, quota: u64) -> Self {
+    pub fn new(id: ShardId, incarnation: Incarnation, replica: Replica) -> Self {
         Self {
             id,
             incarnation,
             replica,
             has_news: false,
-            quota,
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
             lead: None,
             intake: Intake::default(),
@@ -62,15 +60,6 @@ impl Host {
 
     pub fn log(&self) -> LogId {
         LogId::Shard(self.id, self.incarnation)
-    }
-
-    pub fn quota(&self) -> u64 {
-        self.quota
-    }
-
-    pub fn set_quota(&mut self, quota: u64) {
-        self.quota = quota;
-        self.replica.set_quota(quota);
     }
 
     /// The shard's state and its lead, if this broker leads it.
@@ -129,7 +118,7 @@ impl Host {
         self.step_down_if_outdated(cx);
         if let Some(lead) = &mut self.lead {
             // Before any batch, so that a partition exists by the time that its first one applies.
-            lead.poll(cx, self.id, self.incarnation, self.quota, &self.shard, &mut self.replica);
+            lead.poll(cx, self.id, self.incarnation, &self.shard, &mut self.replica);
             self.propose_batches(cx);
             self.apply_committed(cx);
         }

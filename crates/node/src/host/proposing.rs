@@ -42,13 +42,13 @@ impl Host {
     pub(super) fn propose_batches(&mut self, cx: &mut Context) {
         while self.may_propose(cx.now) {
             let Some(lead) = &mut self.lead else { return };
+            let (fullness, quota) = (self.replica.fullness(), self.replica.smallest_quota());
             // It would hold up every batch behind it, and its producer would send it for ever.
-            if let Some(asker) = self.intake.drop_too_large(self.replica.smallest_quota()) {
+            if let Some(asker) = self.intake.drop_too_large(quota) {
                 cx.produces.settle(asker, Err(Refusal::TooLarge), cx.out);
                 continue;
             }
-            let fullness = self.replica.fullness();
-            let Some(packed) = self.intake.pack(cx.now, fullness, self.quota) else { break };
+            let Some(packed) = self.intake.pack(cx.now, fullness, quota) else { break };
             // The commit of this entry will confirm the leader to the readers who are waiting.
             lead.confirmations.ask(&mut self.replica);
             // If everything was sealed until now, the other brokers must hear that it is not.

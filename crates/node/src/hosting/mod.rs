@@ -203,14 +203,14 @@ impl Hosting {
         let life = Life(config.life.0.wrapping_add(self.replicas_started << 32));
         let quota = config.shard_quota(self.shares.max(self.hosts.len() + 1));
         let replica = replica(config.replica(life, quota));
-        self.hosts.insert(id, Host::new(id, incarnation, replica, quota));
+        self.hosts.insert(id, Host::new(id, incarnation, replica));
         self.share_quota(config);
         self.hosts.get_mut(&id).expect("just inserted")
     }
 
     fn share_quota(&mut self, config: &NodeConfig) {
         let quota = config.shard_quota(self.shares.max(self.hosts.len()));
-        self.hosts.values_mut().for_each(|host| host.set_quota(quota));
+        self.hosts.values_mut().for_each(|host| host.replica.set_quota(quota));
     }
 }
 

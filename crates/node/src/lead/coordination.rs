@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use weir_group::{ChangeId, Coordinator, GroupEffect, GroupOutcome, GroupRequest};
+use weir_log::footprint;
 use weir_records::{Moment, Term, Ticket};
 use weir_replica::Replica;
 use weir_shard::{Command, Room, Shard};
@@ -34,14 +35,24 @@ impl Coordination {
         self.coordinator.applied(now, shard.groups(), change, Some(outcome), &mut self.effects);
     }
 
-    pub fn poll(&mut self, cx: &mut Context, shard: &Shard, replica: &mut Replica) {
+    /// Changes are refused unless the log `is_briefed` as far as the catalog here can tell.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        is_briefed: bool,
+        shard: &Shard,
+        replica: &mut Replica,
+    ) {
         self.coordinator.poll(cx.now, shard.groups(), &mut self.effects);
         for effect in std::mem::take(&mut self.effects) {
             match effect {
                 GroupEffect::Reply(ticket, reply) => cx.out.reply(ticket, Reply::Group(Ok(reply))),
                 GroupEffect::Propose(id, change) => {
-                    let has_room = Room::Groups.left(replica.fullness()) > 0.0;
-                    if has_room && replica.propose(Command::Group(change).encode()).is_ok() {
+                    let entry = Command::Group(change).encode();
+                    let room =
+                        Room::Groups.bytes_left(replica.fullness(), replica.smallest_quota());
+                    let fits = footprint(entry.len()) <= room;
+                    if is_briefed && fits && replica.propose(entry).is_ok() {
                         self.proposed.push_back(id);
                     } else {
                         let effects = &mut self.effects;

@@ -4,6 +4,7 @@
 //! A lead begins when the first entry of its term is applied, and ends with that term. None of it
 //! needs to outlive it.
 
+mod briefing;
 mod confirmations;
 mod coordination;
 mod mover;
@@ -14,11 +15,12 @@ use std::time::Duration;
 
 use weir_catalog::Command as CatalogCommand;
 use weir_group::GroupRequest;
-use weir_records::{CatalogVersion, Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
+use weir_records::{Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
 use weir_replica::Replica;
-use weir_shard::{Applied, Command, Room, SealStep, Sealer, Shard, Tail};
+use weir_shard::{Applied, Room, SealStep, Sealer, Shard, Tail};
 use weir_tier::{Attempt, BucketError, RangeName, Seal};
 
+use self::briefing::Briefing;
 use self::confirmations::Confirmations;
 use self::coordination::Coordination;
 use self::mover::Mover;
@@ -43,7 +45,7 @@ pub(crate) struct Lead {
     uploads: u64,
     /// Why the last upload failed, and the cut that ends its range.
     upload_error: Option<(LogIndex, BucketError)>,
-    brief_proposed: CatalogVersion,
+    briefing: Briefing,
     coordination: Coordination,
 }
 
@@ -69,7 +71,7 @@ impl Lead {
             sealer: Sealer::new(now, config.seal, shard),
             uploads: 0,
             upload_error: None,
-            brief_proposed: shard.adopted(),
+            briefing: Briefing::new(shard),
             coordination: Coordination::new(now, term, shard),
         }
     }
@@ -118,7 +120,6 @@ impl Lead {
         cx: &mut Context,
         id: ShardId,
         incarnation: Incarnation,
-        quota: u64,
         shard: &Shard,
         replica: &mut Replica,
     ) {
@@ -134,9 +135,10 @@ impl Lead {
             self.seal(cx, id, incarnation, shard);
         }
         // After the brief, so that whoever leads next knows every topic that has a commit.
-        self.coordination.poll(cx, shard, replica);
+        let is_briefed = self.briefing.withheld_bytes().is_none();
+        self.coordination.poll(cx, is_briefed, shard, replica);
         if replica.takes_proposals()
-            && let Some(cut) = self.sealer.cut_if_due(cx.now, shard, quota)
+            && let Some(cut) = self.sealer.cut_if_due(cx.now, shard, replica.smallest_quota())
             && replica.propose(cut.encode()).is_err()
         {
             self.sealer.cut_refused();
@@ -168,7 +170,10 @@ impl Lead {
         match (&self.upload_error, effect) {
             (Some((_, error)), Some(effect)) => Some(format!("cannot seal, and {effect}: {error}")),
             (Some((_, error)), None) => Some(format!("cannot seal: {error}")),
-            (None, effect) => effect.map(|effect| format!("sealing is behind, and {effect}")),
+            (None, Some(effect)) => Some(format!("sealing is behind, and {effect}")),
+            (None, None) => self.briefing.withheld_bytes().map(|bytes| {
+                format!("its log has no room for a brief of {bytes} bytes; raise log.capacity")
+            }),
         }
     }
 
@@ -210,16 +215,11 @@ impl Lead {
         shard: &Shard,
         replica: &mut Replica,
     ) {
-        if cx.catalog.brief_version(id) <= self.brief_proposed || !replica.takes_proposals() {
-            return;
-        }
-        let brief = cx.catalog.brief(id);
-        self.takeover.follow(cx.now, &brief);
-        let frees_room = shard.unsealed().front().is_some_and(|r| r.to.index <= brief.sealed);
-        let has_room = Room::Topics.left(replica.fullness()) > 0.0;
-        let version = brief.version;
-        if (frees_room || has_room) && replica.propose(Command::Adopt(brief).encode()).is_ok() {
-            self.brief_proposed = version;
+        if replica.takes_proposals()
+            && let Some(brief) = self.briefing.due(cx.now, cx.catalog, id)
+        {
+            self.takeover.follow(cx.now, &brief);
+            self.briefing.offer(cx.now, brief, shard, replica);
         }
     }
 

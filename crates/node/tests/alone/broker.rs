@@ -1,0 +1,183 @@
+//! A node with its log and a bucket, turned by hand. It has no keeper: a test archives if it needs to.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_catalog::{Catalog, Command, Founding, Rejection, SlotNumber};
+use weir_group::{Commit, Committed, GroupReply, GroupRequest};
+use weir_log::{Change, Log, LogConfig, MemoryDisk};
+use weir_node::*;
+use weir_records::*;
+use weir_tier::MemoryBucket;
+
+pub const ME: BrokerId = BrokerId(0);
+const CAPACITY: u64 = 1 << 20;
+pub const SHARD: ShardId = ShardId(0);
+pub const SCANS: PartitionId = PartitionId::new(TopicId(0), 0);
+
+pub struct Broker {
+    pub disk: MemoryDisk,
+    pub log: Log,
+    node: Node,
+    now: Moment,
+    pub view: Option<Arc<View>>,
+    pub written: Vec<(LogId, Change)>,
+    replies: BTreeMap<Ticket, Reply>,
+    /// No upload ends, and no read of the log.
+    pub jobs_hang: bool,
+    /// While this is `Some`, the bucket is down, and uploads wait here.
+    pub held_uploads: Option<VecDeque<BucketJob>>,
+}
+
+pub fn open(disk: &MemoryDisk, life: Life) -> (Log, BTreeMap<LogId, weir_log::Recovered>) {
+    Log::open(Arc::new(disk.clone()), LogConfig { broker: ME, capacity: CAPACITY, life }).unwrap()
+}
+
+pub fn founded_disk() -> MemoryDisk {
+    let founding = Founding { cluster: ClusterId(1), brokers: 1, shards: 1, replicas: 1 };
+    let disk = MemoryDisk::new(1);
+    open(&disk, Life(1)).0.write(&first_changes(ME, &Catalog::found(founding))).unwrap();
+    disk
+}
+
+pub fn creation(name: &str, partitions: u32) -> Request {
+    let (name, settings) = (name.into(), Vec::new());
+    Request::Catalog(Command::CreateTopic { name, partitions, settings, validate_only: false })
+}
+
+impl Broker {
+    pub async fn found() -> Self {
+        let mut broker = Self::start(founded_disk(), Life(2)).await;
+        broker.create("scans", 1).await;
+        broker
+    }
+
+    pub async fn start(disk: MemoryDisk, life: Life) -> Self {
+        let mut broker = Self::new(disk, life);
+        broker.run().await;
+        broker
+    }
+
+    /// It has not run yet.
+    pub fn new(disk: MemoryDisk, life: Life) -> Self {
+        let (log, recovered) = open(&disk, life);
+        let config = NodeConfig {
+            me: ME,
+            info: Default::default(),
+            life,
+            log_capacity: CAPACITY,
+            seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
+            timing: Timing::default(),
+            plan: weir_node::PlanRules::default(),
+            entry_pace: Duration::ZERO,
+            fetch_pace: Duration::ZERO,
+        };
+        Self {
+            disk,
+            log,
+            node: Node::new(Moment::START, config, recovered),
+            now: Moment::START,
+            view: None,
+            written: Vec::new(),
+            replies: BTreeMap::new(),
+            jobs_hang: false,
+            held_uploads: None,
+        }
+    }
+
+    /// For long enough that every request is answered, and every range recorded.
+    pub async fn run(&mut self) {
+        for _ in 0..500 {
+            self.turn().await;
+        }
+    }
+
+    pub async fn turn(&mut self) {
+        self.now = self.now + Duration::from_millis(10);
+        let outbox = std::mem::take(self.node.poll(self.now));
+        self.view = outbox.view.or(self.view.take());
+        self.replies.extend(outbox.replies);
+        if let Some(flush) = outbox.flush {
+            self.log.write(&flush.changes).unwrap();
+            self.written.extend(flush.changes);
+            self.node.handle(self.now, Event::Flushed(flush.id));
+        }
+        if self.jobs_hang {
+            return;
+        }
+        for job in outbox.blocking_jobs {
+            self.node.handle(self.now, Event::Done(job.run(&self.log.reader())));
+        }
+        for job in outbox.bucket_jobs {
+            match &mut self.held_uploads {
+                Some(held) => held.push_back(job),
+                None => self.upload(job).await,
+            }
+        }
+    }
+
+    async fn upload(&mut self, job: BucketJob) {
+        self.node.handle(self.now, Event::Done(job.run(&MemoryBucket::new(1)).await));
+    }
+
+    /// The bucket comes back, and so slowly that each range is archived before the next is recorded.
+    pub async fn seal_one_by_one(&mut self) {
+        while let Some(job) = self.held_uploads.as_mut().and_then(VecDeque::pop_front) {
+            self.upload(job).await;
+            self.run().await;
+            self.archive().await;
+        }
+    }
+
+    async fn archive(&mut self) {
+        let through = self.view.as_ref().unwrap().catalog.version();
+        let archived = |slot| Request::Catalog(Command::Archived { slot, through });
+        let reply = self.ask(archived(SlotNumber(0))).await;
+        if let Reply::Catalog(Ok(Err(Rejection::WrongSlot { next }))) = reply {
+            self.ask(archived(next)).await;
+        }
+    }
+
+    /// Nobody waits for the reply.
+    pub fn tell(&mut self, request: Request) {
+        self.node.handle(self.now, Event::Request(Ticket(1), request));
+    }
+
+    pub async fn ask(&mut self, request: Request) -> Reply {
+        self.node.handle(self.now, Event::Request(Ticket(0), request));
+        self.run().await;
+        self.replies.remove(&Ticket(0)).expect("every request is answered")
+    }
+
+    pub async fn create(&mut self, name: &str, partitions: u32) {
+        assert!(matches!(self.ask(creation(name, partitions)).await, Reply::Catalog(Ok(Ok(_)))));
+    }
+
+    /// Whether an outsider's commit is stored. Each partition has so many bytes of metadata.
+    pub async fn commit(&mut self, partitions: &[PartitionId], metadata: usize) -> bool {
+        let committed = Committed { metadata: "m".repeat(metadata), ..Committed::default() };
+        let offsets = partitions.iter().map(|&id| (id, committed.clone())).collect();
+        let commit =
+            GroupRequest::Commit(Commit { group: "readers".into(), caller: None, offsets });
+        let reply = self.ask(Request::Group(SHARD, commit)).await;
+        matches!(reply, Reply::Group(Ok(GroupReply::Each(each))) if each.iter().all(Result::is_ok))
+    }
+
+    pub async fn produce(&mut self) -> Result<Offset, Refusal> {
+        self.send(BatchBuilder::default().record(Timestamp(1), b"scan").build()).await
+    }
+
+    pub async fn produce_as(&mut self, id: u64, epoch: i16, first: i32) -> Result<Offset, Refusal> {
+        let sequence = Sequence { producer: ProducerId(id), epoch, first };
+        self.send(BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build())
+            .await
+    }
+
+    pub async fn send(&mut self, batch: Batch) -> Result<Offset, Refusal> {
+        match self.ask(Request::Produce(vec![(SCANS, batch)])).await {
+            Reply::Produced(results) => results[0].map(|appended| appended.base),
+            other => panic!("{other:?}"),
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! A cluster of one broker, for what needs no second one to go wrong.
+
+mod broker;
+mod gaps;
+mod old_disks;
+mod reading;
+mod room;
