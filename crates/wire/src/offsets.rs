@@ -3,6 +3,7 @@
 //! Invariant: a search that could not read the bucket is an error to retry, never an answer from
 //! the tail alone.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -75,6 +76,7 @@ pub async fn list<B: Backend>(
             }
         }));
     }
+    refuse_repeated_searches(&mut questions);
     let mut answers = answer(call, &questions).await.into_iter();
     let topics = request.topics.into_iter().map(|topic| {
         let partitions = topic.partitions.iter().zip(&mut answers).map(|(asked, answer)| {
@@ -86,6 +88,19 @@ pub async fn list<B: Backend>(
             .with_name(topic.name)
     });
     ListOffsetsResponse::default().with_topics(topics.collect())
+}
+
+/// A search may inflate a batch on the node's thread, so one small request could keep that busy for
+/// minutes. Kafka too refuses a partition that is named twice.
+fn refuse_repeated_searches(questions: &mut [Question]) {
+    let mut searched = BTreeSet::new();
+    for question in questions {
+        if let Ok((partition, Lookup::Time(_) | Lookup::Newest)) = *question
+            && !searched.insert(partition)
+        {
+            *question = Err(Code::InvalidRequest);
+        }
+    }
 }
 
 /// A time is looked for in the bucket first. Every unsealed record is usually late enough, so the

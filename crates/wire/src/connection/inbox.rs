@@ -28,11 +28,13 @@ impl Default for ReadBuffer {
 #[derive(Default)]
 pub struct Inbox {
     unread: BytesMut,
+    /// The size of the buffer of which `unread` is the end, and which it keeps alive.
+    allocated: usize,
 }
 
 impl Inbox {
     pub fn bytes(&self) -> usize {
-        self.unread.capacity()
+        self.allocated
     }
 
     pub fn is_empty(&self) -> bool {
@@ -58,10 +60,15 @@ impl Inbox {
         let Some((api, size)) = self.front()?.filter(|&(_, size)| size <= self.unread.len()) else {
             return Ok(None);
         };
-        let bytes = match size == self.unread.len() {
-            true => std::mem::take(&mut self.unread),
+        // Only a produce is sure to be answered soon, and so may keep more alive than it counts for.
+        let is_copied = api != Api::Produce && size < self.allocated;
+        let mut bytes = match size == self.unread.len() {
+            true => std::mem::take(self).unread,
             false => self.unread.split_to(size),
         };
+        if is_copied {
+            bytes = bytes[..].into();
+        }
         let frame = Frame::parse(api, bytes.freeze());
         frame.map(Some).map_err(|_| Closed::Malformed { api: api.key() })
     }
@@ -91,7 +98,7 @@ impl Inbox {
         if needed > self.unread.capacity() {
             let mut larger = BytesMut::with_capacity(self.front_size().clamp(needed, 4 * needed));
             larger.extend_from_slice(&self.unread);
-            self.unread = larger;
+            *self = Self { allocated: larger.capacity(), unread: larger };
         }
         self.unread.extend_from_slice(bytes);
     }

@@ -17,11 +17,13 @@ use crate::connection::Budget;
 /// whichever comes first: one of them, news of a warm partition, or the deadline.
 pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], limits: Limits) {
     let taken = parts.iter().map(Part::record_bytes).sum();
-    let mut allowance = Allowance { max_bytes: limits.max_bytes, taken, budget: &call.wire.budget };
+    let first_served = parts.iter().position(|part| !part.records().is_empty());
+    let (max_bytes, budget) = (limits.max_bytes, &call.wire.budget);
+    let mut allowance = Allowance { max_bytes, taken, first_served, budget };
     let mut reads = Vec::new();
     for (place, part) in parts.iter_mut().enumerate().filter(|(_, part)| part.is_cold()) {
         let Ok(Served { asked, .. }) = part.outcome else { continue };
-        if allowance.taken > 0 && allowance.left() == 0 {
+        if allowance.left() == 0 && !allowance.is_first_in_line(place) {
             break;
         }
         let backend = &call.wire.backend;
@@ -31,10 +33,11 @@ pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], lim
         // Even if we do not wait for it, this poll starts the download for the client's next fetch.
         let mut read = Box::pin(read);
         match read.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(records) => allowance.give(part, records),
+            Poll::Ready(records) => allowance.give(place, part, records),
             Poll::Pending => reads.push((place, read)),
         }
     }
+    allowance.take_back_the_excess(parts);
     if allowance.taken > 0 || parts.iter().any(|part| part.outcome.is_err()) {
         return;
     }
@@ -64,7 +67,7 @@ fn poll_reads(
 ) -> Poll<()> {
     reads.retain_mut(|(place, read)| match read.as_mut().poll(cx) {
         Poll::Ready(records) => {
-            allowance.give(&mut parts[*place], records);
+            allowance.give(*place, &mut parts[*place], records);
             false
         }
         Poll::Pending => true,
@@ -76,6 +79,8 @@ fn poll_reads(
 struct Allowance<'a> {
     max_bytes: usize,
     taken: usize,
+    /// The place of the first part that has records.
+    first_served: Option<usize>,
     /// Asked again each time: hundreds of readers may have begun to wait while it was still empty.
     budget: &'a Budget,
 }
@@ -85,19 +90,39 @@ impl Allowance<'_> {
         self.max_bytes.min(self.budget.room_for_response()).saturating_sub(self.taken)
     }
 
+    /// It goes by the order of the request, although warm parts are served first. Otherwise a busy
+    /// one would have the first batch of every response, wherever the client put it.
+    fn is_first_in_line(&self, place: usize) -> bool {
+        self.first_served.is_none_or(|first| place < first)
+    }
+
+    /// A cold batch that was first in line may have needed room that later, warm parts had taken.
+    fn take_back_the_excess(&mut self, parts: &mut [Part]) {
+        let Some(first) = self.first_served else { return };
+        for part in parts[first + 1..].iter_mut().rev() {
+            if self.taken <= self.max_bytes {
+                break;
+            }
+            self.taken -= part.record_bytes();
+            part.outcome.iter_mut().for_each(|served| served.records.clear());
+        }
+    }
+
     /// Gives the part the whole batches that fit. The first of a response always does, or a
     /// consumer whose limit is smaller than a batch would never get past it.
-    fn give(&mut self, part: &mut Part, records: Option<Vec<Bytes>>) {
+    fn give(&mut self, place: usize, part: &mut Part, records: Option<Vec<Bytes>>) {
         let Ok(served) = &mut part.outcome else { return };
         let mut left = served.asked.max_bytes.min(self.left());
         for mut piece in records.into_iter().flatten() {
             let whole = piece.len();
-            let size = Limit { bytes: left, at_least_one: self.taken == 0 }.take(&piece);
+            let at_least_one = self.is_first_in_line(place);
+            let size = Limit { bytes: left, at_least_one }.take(&piece);
             piece.truncate(size);
             left = left.saturating_sub(size);
             self.taken += size;
             if size > 0 {
                 served.records.push(piece);
+                self.first_served = Some(self.first_served.map_or(place, |first| first.min(place)));
             }
             if size < whole {
                 return;

@@ -12,6 +12,7 @@ mod session;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep_until};
 use weir_access::{Operation, Resource};
 use weir_catalog::Topic;
@@ -47,7 +48,8 @@ struct Served {
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let request = FetchRequest::decode(&call.frame).map_err(|_| call.malformed())?;
-    let deadline = Instant::now() + request.max_wait.min(LONGEST_WAIT);
+    let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
+    let deadline = Instant::now() + max_wait.min(LONGEST_WAIT);
     let room = call.wire.budget.room_for_response();
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
     let limits = Limits { min_bytes: request.min_bytes.min(max_bytes), max_bytes, deadline };
@@ -89,12 +91,15 @@ impl Limits {
 }
 
 /// Turns the client's names into ids, and refuses what it may not read or this broker does not know.
+/// A partition that is named again is left out: the node's work grows with the square of repeats.
 fn resolve(view: &View, client: &Client, wanted: Vec<(TopicKey, Wanted)>) -> Vec<Part> {
     let mut parts: Vec<Part> = Vec::with_capacity(wanted.len());
-    let mut known = Ok(None);
+    let mut named = FxHashSet::with_capacity_and_hasher(wanted.len(), Default::default());
+    let (mut last_topic, mut known) = (None, Ok(None));
     for (topic, wanted) in wanted {
-        if parts.last().is_none_or(|last| last.topic != topic) {
+        if last_topic.as_ref() != Some(&topic) {
             known = readable(view, client, &topic);
+            last_topic = Some(topic.clone());
         }
         let outcome = known.and_then(|known| {
             let partition = locate_at(view, known, wanted.index, wanted.epoch)?;
@@ -103,7 +108,10 @@ fn resolve(view: &View, client: &Client, wanted: Vec<(TopicKey, Wanted)>) -> Vec
             let asked = FetchPartition { partition, offset, max_bytes: wanted.max_bytes };
             Ok(Served { asked, start: offset, end: offset, records: Slices::new(), is_cold: false })
         });
-        parts.push(Part { topic, wanted, outcome });
+        let is_repeat = outcome.as_ref().is_ok_and(|served| !named.insert(served.asked.partition));
+        if !is_repeat {
+            parts.push(Part { topic, wanted, outcome });
+        }
     }
     parts
 }

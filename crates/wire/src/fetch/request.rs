@@ -69,6 +69,11 @@ impl FetchRequest {
             forgotten,
         })
     }
+
+    /// The Java consumer sends this as it closes, with its usual wait, and waits for the answer.
+    pub fn only_ends_a_session(&self) -> bool {
+        self.session_id != 0 && self.session_epoch < 0 && self.wanted.is_empty()
+    }
 }
 
 impl TopicKey {

@@ -275,3 +275,38 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
     assert_eq!((empty.base_offset(), empty.record_count()), (Offset(end - 1), 0));
     assert!(empty.checksum_holds());
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_cold_batch_over_its_limit_is_not_starved_by_a_busy_partition_behind_it() {
+    let fake = Fake::by_hand();
+    let (mut client, large) = (Client::of(&fake), batch(1 << 20));
+    fake.cold_read.replace((Duration::ZERO, Some(vec![large.clone(); 2])));
+    for (max_bytes, warm) in [(1, Bytes::new()), (50 << 20, batch(2))] {
+        client.send(&fetch(&[(0, 20), (1, 89)]).with_max_bytes(max_bytes), 11).await;
+        serve(&fake, vec![cold(), tail(&[batch(2)])]).await;
+        assert!(said(&client.receive().await) == [(0, 0, 90, large.clone()), (1, 0, 90, warm)]);
+
+        // Behind that partition, it has to wait until it is first in line.
+        client.send(&fetch(&[(1, 89), (0, 20)]).with_max_bytes(max_bytes), 11).await;
+        serve(&fake, vec![tail(&[batch(2)]), cold()]).await;
+        assert!(said(&client.receive().await) == [(1, 0, 90, batch(2)), (0, 0, 90, Bytes::new())]);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_partition_that_is_named_again_and_again_is_fetched_once() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&fetch(&[(0, 60), (1, 60)].repeat(1000)), 11).await;
+    assert!(serve(&fake, vec![tail(&[]); 2]).await == [(0, 60), (1, 60)]);
+    assert_eq!(partitions(&client.receive().await).len(), 2);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_consumer_that_closes_its_session_is_not_kept_waiting() {
+    let mut client = Client::of(&Fake::new());
+    let id = client.call(&in_session(0, 0, &[(0, 90)]), 12).await.session_id;
+    let began = Instant::now();
+    assert_eq!(client.call(&in_session(id, -1, &[]), 12).await.session_id, 0);
+    assert!(began.elapsed() < SLOW);
+}

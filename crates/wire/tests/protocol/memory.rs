@@ -129,3 +129,18 @@ async fn many_readers_of_history_leave_room_for_a_producer() {
     flood(&mut producer).await;
     assert!(fake.asked.borrow().len() * 10_000 > 4 * MIB);
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_byte_that_keeps_a_large_read_alive_counts_as_all_of_it() {
+    let fake = Fake::new();
+    let wire = tight(&fake);
+    let mut said = frame(&produce(&[("scans", 0, batch(60_000))]), 9, 0);
+    said.push(0);
+    let mut clients: Vec<_> = (0..100).map(|_| Client::on(&wire)).collect();
+    for client in &mut clients {
+        client.write(&said).await;
+        settle().await;
+    }
+    sleep(Duration::from_secs(4)).await;
+    assert!(clients.iter().any(|client| client.server.is_finished()));
+}

@@ -94,3 +94,14 @@ async fn a_search_by_time_does_not_wait_for_a_hole_to_be_sealed() {
     let response: ListOffsetsResponse = client.receive().await;
     assert_eq!(response.topics[0].partitions[0].error_code, 0);
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn one_request_searches_a_partition_only_once() {
+    let mut request = list_offsets(5);
+    for time in [6, -3, -1] {
+        request.topics.extend(list_offsets(time).topics);
+    }
+    let response = Client::of(&Fake::new()).call(&request, 7).await;
+    let codes = response.topics.iter().map(|topic| topic.partitions[0].error_code);
+    assert_eq!(codes.collect::<Vec<_>>(), [0, 42, 42, 0]);
+}
