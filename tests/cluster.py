@@ -126,6 +126,9 @@ class Broker(Process):
                     total += Path(folder, name).stat().st_size
         return total
 
+    def open_files(self):
+        return len(os.listdir(f"/proc/{self.pid}/fd"))
+
     def peak_memory(self):
         lines = Path(f"/proc/{self.pid}/status").read_text().splitlines()
         return next(int(line.split()[1]) << 10 for line in lines if line.startswith("VmHWM"))

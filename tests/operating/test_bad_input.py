@@ -129,3 +129,14 @@ def test_bad_input_on_the_peer_port_closes_its_connection(start_cluster):
         for _ in range(3000):
             body = bytes(noise.choices([0, 0, 1, 1, 2, 3, 5, 0x7F, 0xFF], k=noise.randrange(40)))
             is_closed_after(address, greeting + message(body), hang_up=True)
+
+
+def test_fetches_whose_clients_hang_up_do_not_pile_up(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL)
+    wide = Topic(cluster, "wide", partitions=2000)
+    partitions = b"".join(struct.pack(">iqi", index, 0, 1000) for index in wide.partitions)
+    head = struct.pack(">iiiibi", -1, 30_000, 1, 1000, 0, 1) + string(wide.name)
+    fetch = frame(kafka.FETCH, 4, head + struct.pack(">i", len(wide.partitions)) + partitions)
+    with unharmed(cluster):
+        for _ in range(3000):
+            assert is_closed_after(cluster.bootstrap, fetch, hang_up=True)

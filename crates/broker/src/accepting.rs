@@ -13,18 +13,17 @@ use weir_node::Event;
 use weir_wire::ConnectionId;
 
 use crate::client_threads::Accepted;
+use crate::descriptors;
 use crate::node_thread::NodeHandle;
 
 const BACKLOG: u32 = 4096;
-/// Clients may not take the descriptors that the log, the peers and the bucket need.
-const DESCRIPTORS_KEPT: u64 = 2048;
 
 pub(crate) async fn accept(
     socket: TcpSocket,
     node: NodeHandle,
     threads: Vec<mpsc::Sender<Accepted>>,
 ) -> io::Result<()> {
-    let limit = connection_limit();
+    let limit = descriptors::for_clients();
     let seats = Arc::new(Semaphore::new(limit));
     node.wait_for(|view| view.caught_up).await;
     let listener = socket.listen(BACKLOG)?;
@@ -33,7 +32,7 @@ pub(crate) async fn accept(
     let mut was_full = false;
     for (id, thread) in (0..).map(ConnectionId).zip(threads.iter().cycle()) {
         let Ok((stream, from)) = listener.accept().await else {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+            tokio::time::sleep(descriptors::ACCEPT_AGAIN_AFTER).await;
             continue;
         };
         let seat = seats.clone().try_acquire_owned();
@@ -56,9 +55,4 @@ fn prepare(stream: TcpStream) -> io::Result<std::net::TcpStream> {
     let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(300));
     socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
     stream.into_std()
-}
-
-fn connection_limit() -> usize {
-    let descriptors = weir_process::allow_many_files();
-    (descriptors - DESCRIPTORS_KEPT.min(descriptors / 2)) as usize
 }

@@ -1,22 +1,33 @@
 //! The admin port: what an operator may see, and the few decisions that only an operator can make.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
 use weir_catalog::Command;
 use weir_node::{Event, Reply, Request};
 use weir_records::{BrokerId, Incarnation, LogId, PartitionId, ShardId};
 
-use crate::Status;
 use crate::node_thread::NodeHandle;
+use crate::{Status, descriptors};
 
-/// The operator's word that this broker's disk is current.
+/// Longer than an election takes, or than a broker that has just started needs to hear of a leader.
+const LEADERLESS_BEFORE_A_REVIVAL: Duration = Duration::from_secs(1);
+
+/// The operator's word that a broker's disk is current.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Vouch {
+    /// Any other refuses, since an address may lead to another broker than was meant.
+    pub broker: BrokerId,
     /// `None` for every log on the disk.
     pub log: Option<LogId>,
 }
@@ -54,6 +65,15 @@ pub struct MovePartition {
 
 type Answer = (StatusCode, String);
 
+/// Not `axum::serve`, which has no limit on its connections.
+pub(crate) async fn serve(listener: TcpListener, routes: Router) {
+    let start = |stream| {
+        let service = TowerToHyperService::new(routes.clone());
+        tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service))
+    };
+    descriptors::accept_strangers(listener, start).await;
+}
+
 pub(crate) fn routes(node: NodeHandle) -> Router {
     Router::new()
         .route("/healthz", get(|| async { "ok\n" }))
@@ -77,7 +97,7 @@ async fn ready(State(node): State<NodeHandle>) -> Answer {
 }
 
 async fn status(State(node): State<NodeHandle>) -> Json<Status> {
-    Json(Status::of(&node.view()))
+    Json(Status::of(node.me, &node.view()))
 }
 
 async fn resume(State(node): State<NodeHandle>) -> Answer {
@@ -86,11 +106,21 @@ async fn resume(State(node): State<NodeHandle>) -> Answer {
 
 async fn revive(State(node): State<NodeHandle>, Json(revive): Json<Revive>) -> Answer {
     let Revive { shard, incarnation, among } = revive;
+    let is_led = node.wait_for(|view| view.leader(shard).is_some());
+    if timeout(LEADERLESS_BEFORE_A_REVIVAL, is_led).await.is_ok() {
+        return (StatusCode::CONFLICT, format!("shard {shard} has a leader, and needs no revival"));
+    }
     propose(&node, Command::Revive { shard, incarnation, among }).await
 }
 
-async fn vouch(State(node): State<NodeHandle>, Json(Vouch { log }): Json<Vouch>) {
+async fn vouch(State(node): State<NodeHandle>, Json(Vouch { broker, log }): Json<Vouch>) -> Answer {
+    let me = node.me;
+    if broker != me {
+        let advice = format!("this is broker {me}; give --admin the admin port of broker {broker}");
+        return (StatusCode::CONFLICT, advice);
+    }
     node.tell(Event::Vouch(log));
+    (StatusCode::OK, String::new())
 }
 
 async fn drain(

@@ -129,7 +129,7 @@ impl<'a> Broker<'a> {
         config: NodeConfig,
         views: watch::Receiver<Arc<View>>,
     ) -> Result<Self> {
-        let node = NodeHandle { inbox: Arc::default(), views };
+        let node = NodeHandle { me: config.me, inbox: Arc::default(), views };
         let bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
         let cold_bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
         let cold_threads = pools.cold.handle().clone();
@@ -157,7 +157,6 @@ impl<'a> Broker<'a> {
 
     fn admin_routes(&self, log: LogReader) -> Result<Router> {
         let observed = observe::routes(observe::Parts {
-            me: self.config.me,
             node: self.node.clone(),
             log,
             log_capacity: self.config.log_capacity,
@@ -193,27 +192,25 @@ impl<'a> Broker<'a> {
         outlets: Outlets,
         listener: std::net::TcpListener,
     ) -> Result<()> {
-        let me = self.config.me;
         let address = self.config.info.peer.clone();
         let join = self.settings.join.clone();
         let trust = Trust::new(self.settings.secret()?, self.settings.auth.encrypt_peers);
         let handle = self.node.clone();
         threads::dedicated("node".into(), None, move || async move {
             let listener = TcpListener::from_std(listener).expect("this thread has a reactor");
-            let peers = Peers::start(me, address, listener, join, trust, handle.clone());
+            let peers = Peers::start(address, listener, join, trust, handle.clone());
             NodeThread::new(handle, outlets, peers).run(node, clock).await;
         })?;
         Ok(())
     }
 
     fn start_background(&self, admin: TcpListener, routes: Router) {
-        let NodeConfig { me, seal, .. } = self.config;
         let background = &self.pools.background;
         let chores = keeper_config(self.settings);
-        background.spawn(keeper::run(me, self.node.clone(), self.bucket.clone(), chores));
-        background.spawn(troubles::log(me, self.node.clone()));
-        background.spawn(watch_cold_reads(me, self.node.clone(), self.cold.clone(), seal));
-        background.spawn(axum::serve(admin, routes).into_future());
+        background.spawn(keeper::run(self.node.clone(), self.bucket.clone(), chores));
+        background.spawn(troubles::log(self.node.clone()));
+        background.spawn(watch_cold_reads(self.node.clone(), self.cold.clone(), self.config.seal));
+        background.spawn(admin::serve(admin, routes));
     }
 
     /// Returns once the broker has been told to stop, and has handed over.
@@ -225,12 +222,12 @@ impl<'a> Broker<'a> {
         let accepting = tokio::spawn(accepting::accept(kafka, self.node.clone(), client_threads));
         tokio::select! {
             failed = accepting => failed?.context("cannot serve Kafka clients; check kafka.listen"),
-            stopped = leave_when_told(self.config.me, &self.node) => stopped,
+            stopped = leave_when_told(&self.node) => stopped,
         }
     }
 }
 
-async fn leave_when_told(me: BrokerId, node: &NodeHandle) -> Result<()> {
+async fn leave_when_told(node: &NodeHandle) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
         _ = terminate.recv() => {}
@@ -238,7 +235,7 @@ async fn leave_when_told(me: BrokerId, node: &NodeHandle) -> Result<()> {
     }
     tracing::info!("handing over, then stopping");
     node.tell(Event::Leave);
-    let leads_nothing = |view: &View| view.logs.values().all(|log| log.leader != Some(me));
+    let leads_nothing = |view: &View| view.logs.values().all(|log| log.leader != Some(node.me));
     // If no other broker can take over, the shards must elect as after a crash.
     let _ = timeout(HAND_OVER_WITHIN, node.wait_for(leads_nothing)).await;
     sleep(REDIRECT_FOR).await;
@@ -246,14 +243,14 @@ async fn leave_when_told(me: BrokerId, node: &NodeHandle) -> Result<()> {
 }
 
 /// Tells the cold reader when to give way to sealing, and the node what is wrong with cold reads.
-async fn watch_cold_reads(me: BrokerId, node: NodeHandle, cold: ColdReader, rules: SealRules) {
+async fn watch_cold_reads(node: NodeHandle, cold: ColdReader, rules: SealRules) {
     let behind_ms =
         (rules.interval + rules.longest_pace() + SEALING_IS_BEHIND_AFTER).as_millis() as u64;
     let is_behind =
         |log: &LogReport| log.unsealed_ms > behind_ms || log.fullness > SEALING_IS_BEHIND_ABOVE;
     loop {
         let view = node.view();
-        let mut led = view.logs.values().filter(|log| log.leader == Some(me));
+        let mut led = view.logs.values().filter(|log| log.leader == Some(node.me));
         cold.set_sealing_behind(led.any(is_behind));
         node.tell(Event::Alarm("cold reads", cold.alarm()));
         sleep(Duration::from_millis(500)).await;

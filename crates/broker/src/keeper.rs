@@ -6,19 +6,14 @@ use std::sync::{Arc, Mutex};
 use async_trait::async_trait;
 use weir_catalog::{Catalog, Command, KeeperConfig, Outcome, Rejection, Seat, keep};
 use weir_node::{Event, Reply, Request, View};
-use weir_records::{BrokerId, CatalogVersion, Timestamp};
+use weir_records::{CatalogVersion, Timestamp};
 use weir_tier::Bucket;
 
 use crate::clock;
 use crate::node_thread::NodeHandle;
 
-pub(crate) async fn run(
-    me: BrokerId,
-    node: NodeHandle,
-    bucket: Arc<dyn Bucket>,
-    config: KeeperConfig,
-) {
-    let leads = |view: &View| view.catalog_leader() == Some(me);
+pub(crate) async fn run(node: NodeHandle, bucket: Arc<dyn Bucket>, config: KeeperConfig) {
+    let leads = |view: &View| view.catalog_leader() == Some(node.me);
     loop {
         node.wait_for(leads).await;
         let seat = Arc::new(NodeSeat { node: node.clone(), raised: Mutex::default() });

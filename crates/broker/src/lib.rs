@@ -15,7 +15,7 @@
 //! | a client's way to the node | `accepting`, `client_threads`, `desk` |
 //! | the node, and where its outbox goes | `node_thread`, `peers`, `log_thread`, `keeper` |
 //! | the admin port | `admin`, `status`, `observe` |
-//! | who gets in | `security` |
+//! | who gets in, and how many | `security`, `descriptors` |
 //! | what threads are made of | `threads`, `mailbox`, `nap`, `clock` |
 //!
 //! Nothing here decides anything that a promise depends on. It only carries events to the node and
@@ -26,6 +26,7 @@ mod admin;
 mod broker;
 mod client_threads;
 mod clock;
+mod descriptors;
 mod desk;
 mod founding;
 mod keeper;

@@ -8,7 +8,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
 use weir_log::LogReader;
 use weir_node::{Event, Flush, Node, Outbox, Reply, Request, Sample, View};
-use weir_records::{Moment, Ticket};
+use weir_records::{BrokerId, Moment, Ticket};
 use weir_tier::Bucket;
 
 use crate::clock::Clock;
@@ -19,6 +19,7 @@ use crate::peers::Peers;
 /// The node, from any other thread.
 #[derive(Clone)]
 pub(crate) struct NodeHandle {
+    pub me: BrokerId,
     pub inbox: Arc<Mailbox<Input>>,
     pub views: watch::Receiver<Arc<View>>,
 }

@@ -25,7 +25,7 @@ pub struct VouchArgs {
     #[command(flatten)]
     admin: AdminArgs,
     /// The broker whose disk has not been replaced or rolled back [default: the one at --admin]
-    #[arg(long)]
+    #[arg(long, required_unless_present = "admin")]
     broker: Option<u16>,
     /// Vouch for this shard's log alone
     #[arg(long)]
@@ -62,17 +62,19 @@ pub async fn revive(args: ReviveArgs) -> Result<()> {
 
 pub async fn vouch(args: VouchArgs) -> Result<()> {
     let (mut admin, status) = args.admin.reach().await?;
-    if let Some(id) = args.broker.map(BrokerId) {
-        let broker = status.broker(id).with_context(|| format!("there is no broker {id}"))?;
-        admin = admin.at(&broker.admin)?;
+    let broker = args.broker.map_or(status.me, BrokerId);
+    if broker != status.me {
+        let other =
+            status.broker(broker).with_context(|| format!("there is no broker {broker}"))?;
+        admin = admin.at(&other.admin)?;
     }
     let mut log = None;
     if let Some(id) = args.shard.map(ShardId) {
         let shard = status.shard(id).with_context(|| format!("there is no shard {id}"))?;
         log = Some(LogId::Shard(id, shard.incarnation));
     }
-    admin.post("vouch", &Vouch { log }).await?;
-    println!("Vouched. `weir status` shows whether the broker still waits for anyone.");
+    admin.post("vouch", &Vouch { broker, log }).await?;
+    println!("Vouched for broker {broker}. `weir status` shows whether it still waits for anyone.");
     Ok(())
 }
 

@@ -60,7 +60,10 @@ pub async fn drain(DrainArgs { watch, broker, undo }: DrainArgs) -> Result<()> {
     let broker = BrokerId(broker);
     let (mut admin, status) = watch.admin.reach().await?;
     // A retired broker no longer follows the catalog, so it is not the one to ask.
-    if let Some(other) = status.brokers_in_service().find(|other| other.id != broker) {
+    let others = || status.brokers_in_service().filter(|other| other.id != broker);
+    if !others().any(|other| other.id == status.me)
+        && let Some(other) = others().next()
+    {
         admin = admin.at(&other.admin)?;
     }
     admin.post("drain", &Drain { broker, undo }).await?;

@@ -12,6 +12,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Notify, watch};
@@ -32,6 +33,13 @@ pub(crate) type Replies = Mailbox<(Ticket, Reply)>;
 
 /// A ticket holds the number of a desk, above this many bits for the key of a request there.
 const KEY_BITS: u32 = 48;
+
+/// A fetch weighs as much as its partitions, and this many more.
+const FETCH_WEIGHT: usize = 32;
+/// A fetch whose client has hung up is in no connection's budget, but the node holds it until its
+/// wait is over. While such fetches weigh more than this, new ones wait only briefly (I5).
+const MOST_ABANDONED: usize = 1 << 19;
+const BRIEF_WAIT: Duration = Duration::from_millis(50);
 
 pub(crate) fn ticket(desk: usize, key: usize) -> Ticket {
     Ticket((desk as u64) << KEY_BITS | key as u64)
@@ -148,8 +156,15 @@ impl Backend for Desk {
                 pending.await_produce(batches.len());
                 self.bundle(key, batches);
             }
-            request => {
-                pending.await_reply();
+            mut request => {
+                let mut weight = 0;
+                if let Request::Fetch(fetch) = &mut request {
+                    weight = FETCH_WEIGHT + fetch.partitions.len();
+                    if pending.abandoned > MOST_ABANDONED {
+                        fetch.max_wait = fetch.max_wait.min(BRIEF_WAIT);
+                    }
+                }
+                pending.await_reply(weight);
                 let event = Event::Request(ticket(self.number, key), request);
                 self.shared.unposted.borrow_mut().push(Input::Event(event));
             }

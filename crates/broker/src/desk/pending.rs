@@ -11,7 +11,11 @@ use weir_node::{Refusal, Reply};
 use super::bundles::{Origin, Results};
 
 #[derive(Default)]
-pub(super) struct Pending(Slab<Place>);
+pub(super) struct Pending {
+    places: Slab<Place>,
+    /// The weight of the requests that the node still holds, though nobody waits for them.
+    pub abandoned: usize,
+}
 
 enum Place {
     Request(Awaited),
@@ -25,33 +29,38 @@ struct Awaited {
     /// The parts that have yet to come: one for each batch of a produce, or else the whole reply.
     missing: usize,
     waker: Option<Waker>,
+    weight: usize,
     is_abandoned: bool,
 }
 
 impl Pending {
     /// The key of the next place to be taken.
     pub fn vacant_key(&self) -> usize {
-        self.0.vacant_key()
+        self.places.vacant_key()
     }
 
-    pub fn await_reply(&mut self) {
-        self.0.insert(Place::Request(Awaited { missing: 1, ..Awaited::default() }));
+    pub fn await_reply(&mut self, weight: usize) {
+        self.places.insert(Place::Request(Awaited { missing: 1, weight, ..Awaited::default() }));
     }
 
     pub fn await_produce(&mut self, batches: usize) {
         let reply = Some(Reply::Produced(vec![Err(Refusal::FateUnknown); batches]));
-        self.0.insert(Place::Request(Awaited { reply, missing: batches, ..Awaited::default() }));
+        self.places.insert(Place::Request(Awaited {
+            reply,
+            missing: batches,
+            ..Awaited::default()
+        }));
     }
 
     pub fn await_bundle(&mut self, origins: Vec<Origin>) -> usize {
-        self.0.insert(Place::Bundle(origins))
+        self.places.insert(Place::Bundle(origins))
     }
 
     pub fn deliver(&mut self, key: usize, reply: Reply) {
-        match (&mut self.0[key], reply) {
+        match (&mut self.places[key], reply) {
             (Place::Bundle(origins), Reply::Produced(results)) => {
                 let origins = std::mem::take(origins);
-                self.0.remove(key);
+                self.places.remove(key);
                 self.unbundle(origins, results);
             }
             (_, reply) => self.add_part(key, |whole| *whole = Some(reply)),
@@ -68,7 +77,7 @@ impl Pending {
             return Poll::Pending;
         }
         let reply = awaited.reply.take().expect("nothing is missing");
-        self.0.remove(key);
+        self.places.remove(key);
         Poll::Ready(reply)
     }
 
@@ -76,7 +85,9 @@ impl Pending {
         let awaited = self.awaited(key);
         awaited.is_abandoned = true;
         if awaited.missing == 0 {
-            self.0.remove(key);
+            self.places.remove(key);
+        } else {
+            self.abandoned += awaited.weight;
         }
     }
 
@@ -98,14 +109,15 @@ impl Pending {
             return;
         }
         if awaited.is_abandoned {
-            self.0.remove(key);
+            self.abandoned -= awaited.weight;
+            self.places.remove(key);
         } else if let Some(waker) = awaited.waker.take() {
             waker.wake();
         }
     }
 
     fn awaited(&mut self, key: usize) -> &mut Awaited {
-        match &mut self.0[key] {
+        match &mut self.places[key] {
             Place::Request(awaited) => awaited,
             Place::Bundle(_) => unreachable!("a bundle is answered as the produce that it is"),
         }

@@ -3,7 +3,6 @@
 //! Invariant: the number of series is bounded. No label names a topic, a partition or a client.
 
 use weir_node::{Refusal, View};
-use weir_records::BrokerId;
 use weir_tier::BucketCounts;
 
 use super::Parts;
@@ -18,8 +17,8 @@ const MOST_GROUPS: usize = 1000;
 pub(super) fn render(parts: &Parts, own: &Reading, others: &[Reading]) -> String {
     let view = parts.node.view();
     let mut out = Exposition::default();
-    let status = Status::of(&view);
-    health(&mut out, parts.me, &view, &status);
+    let status = Status::of(parts.node.me, &view);
+    health(&mut out, &view, &status);
     requests(&mut out, own);
     logs(&mut out, parts, &status, own);
     bucket(&mut out, parts);
@@ -28,7 +27,7 @@ pub(super) fn render(parts: &Parts, own: &Reading, others: &[Reading]) -> String
     out.text
 }
 
-fn health(out: &mut Exposition, me: BrokerId, view: &View, status: &Status) {
+fn health(out: &mut Exposition, view: &View, status: &Status) {
     out.family("weir_build_info", "Always 1.").by("version", [(env!("CARGO_PKG_VERSION"), 1)]);
     out.family("weir_ready", "This broker has caught up, and serves clients.")
         .is(u8::from(status.caught_up));
@@ -37,7 +36,7 @@ fn health(out: &mut Exposition, me: BrokerId, view: &View, status: &Status) {
     let down = status.brokers.iter().filter(|broker| !broker.up).count();
     out.family("weir_brokers_down", "Brokers that this one does not hear from.").is(down);
     out.family("weir_troubles", "What is wrong on this broker; `weir status` has the words.")
-        .is(view.brokers.get(&me).map_or(0, |report| report.troubles.len()));
+        .is(view.brokers.get(&status.me).map_or(0, |report| report.troubles.len()));
 }
 
 fn requests(out: &mut Exposition, own: &Reading) {
@@ -67,7 +66,7 @@ fn requests(out: &mut Exposition, own: &Reading) {
 fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
     let shards = status.shards.iter().map(|shard| (shard.id.to_string(), &shard.log));
     let all: Vec<_> = shards.chain([("catalog".into(), &status.catalog)]).collect();
-    let leads = |log: &LogStatus| log.leader == Some(parts.me);
+    let leads = |log: &LogStatus| log.leader == Some(status.me);
     let led = || all.iter().filter(|(_, log)| leads(log));
     let led_shards = || status.shards.iter().filter(|shard| leads(&shard.log));
 

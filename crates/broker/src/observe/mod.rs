@@ -20,7 +20,6 @@ use axum::{Json, Router};
 use tokio::sync::Mutex;
 use weir_cold::ColdReader;
 use weir_log::LogReader;
-use weir_records::BrokerId;
 use weir_tier::S3Bucket;
 
 use self::overview::Overview;
@@ -33,7 +32,6 @@ const PAGE_POLICY: &str = "default-src 'self'; img-src data:";
 
 /// The parts of this broker that have something to show.
 pub(crate) struct Parts {
-    pub me: BrokerId,
     pub node: NodeHandle,
     pub log: LogReader,
     pub log_capacity: u64,
@@ -81,7 +79,7 @@ async fn scrape(State(observer): Shared) -> impl IntoResponse {
 async fn overview(State(observer): Shared) -> Json<Overview> {
     let mut readings = observer.others(Detail::Groups).await;
     readings.push(Reading::clone(&*observer.own().await));
-    Json(Overview::of(observer.parts.me, &observer.parts.node.view(), readings))
+    Json(Overview::of(observer.parts.node.me, &observer.parts.node.view(), readings))
 }
 
 async fn without_groups(State(observer): Shared) -> Json<Reading> {
@@ -109,7 +107,7 @@ impl Observer {
         let view = self.parts.node.view();
         let brokers = view.catalog.brokers().iter();
         let asked = brokers
-            .filter(|&(&id, _)| id != self.parts.me && view.is_up(id))
+            .filter(|&(&id, _)| id != self.parts.node.me && view.is_up(id))
             .map(|(&id, info)| Reading::fetch(&self.client, id, &info.admin, detail));
         futures::future::join_all(asked).await.into_iter().flatten().collect()
     }

@@ -46,7 +46,7 @@ impl Overview {
         Self {
             me,
             version: env!("CARGO_PKG_VERSION"),
-            status: Status::of(view),
+            status: Status::of(me, view),
             bounds_us: &Histogram::BOUNDS_US,
             full_in: readings.iter().flat_map(|reading| &reading.full_in).copied().collect(),
             topic_count,

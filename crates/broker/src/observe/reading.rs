@@ -68,7 +68,7 @@ impl Reading {
         let uptime = uptime.as_secs_f64();
         let cold_bytes = parts.cold.stats().served_bytes;
         Self {
-            totals: Totals { broker: parts.me, uptime, meters, cold_bytes },
+            totals: Totals { broker: parts.node.me, uptime, meters, cold_bytes },
             full_in: full_in.collect(),
             ends,
             groups: Arc::new(groups.collect()),

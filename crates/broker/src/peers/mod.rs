@@ -36,6 +36,7 @@ use self::lineage::Lineage;
 use self::link::Link;
 use self::socket::Socket;
 use self::trust::Side;
+use crate::descriptors;
 use crate::node_thread::NodeHandle;
 
 const ASK_AROUND_EVERY: Duration = Duration::from_millis(200);
@@ -47,7 +48,6 @@ pub(crate) struct Peers {
 }
 
 struct Shared {
-    me: BrokerId,
     address: String,
     /// A broker with an empty disk takes that of the first peer that has one, and keeps to it.
     lineage: Cell<Option<Lineage>>,
@@ -72,7 +72,6 @@ struct Peer {
 impl Peers {
     /// `join` holds addresses at which to ask for the other brokers.
     pub fn start(
-        me: BrokerId,
         address: String,
         listener: TcpListener,
         join: Vec<String>,
@@ -80,7 +79,6 @@ impl Peers {
         node: NodeHandle,
     ) -> Self {
         let shared = Shared {
-            me,
             address,
             lineage: Cell::new(Lineage::of(&node.view().catalog)),
             refused_at: Cell::default(),
@@ -114,7 +112,7 @@ impl Peers {
     }
 
     fn meet(&self, broker: BrokerId, address: &str, is_first_hand: bool) {
-        if broker == self.shared.me {
+        if broker == self.shared.node.me {
             return;
         }
         let mut known = self.shared.known.borrow_mut();
@@ -152,16 +150,24 @@ impl Peers {
     }
 
     async fn greet(&self, stream: &mut Socket, side: Side) -> io::Result<BrokerId> {
-        let Shared { me, address, lineage, known, .. } = &*self.shared;
+        let Shared { address, lineage, known, node, .. } = &*self.shared;
         let others = known.borrow().iter().map(|(&id, peer)| (id, peer.address.clone())).collect();
         let ours =
-            Greeting { lineage: lineage.get(), broker: *me, address: address.clone(), others };
+            Greeting { lineage: lineage.get(), broker: node.me, address: address.clone(), others };
         let theirs = greeting::exchange(stream, side, &ours).await?;
+        if (ours.broker, &ours.address) == (theirs.broker, &theirs.address) {
+            // That is no twin, and no cause for alarm: every broker may be given the same `join`.
+            return Err(io::Error::other("this broker has dialled itself, by another name"));
+        }
         self.admit(&theirs)?;
 
         self.meet(theirs.broker, &theirs.address, true);
         for (broker, address) in &theirs.others {
             self.meet(*broker, address, false);
+        }
+        if ours.lineage.is_none() && theirs.lineage.is_none() {
+            // Each could yet take another lineage, and this connection would then join the two.
+            return Err(io::Error::other("neither broker belongs to a cluster yet"));
         }
         Ok(theirs.broker)
     }
@@ -187,7 +193,7 @@ impl Peers {
         {
             return Some(complaint);
         }
-        let is_twin = peer.broker == self.shared.me;
+        let is_twin = peer.broker == self.shared.node.me;
         is_twin.then_some("has this broker's id; give each broker its own")
     }
 
@@ -202,17 +208,19 @@ impl Peers {
     }
 
     async fn accept(self, listener: TcpListener) {
-        loop {
-            match listener.accept().await {
-                Ok((stream, _)) => drop(spawn_local(self.clone().receive(stream))),
-                Err(_) => sleep(ASK_AROUND_EVERY).await,
-            }
-        }
+        let start = |stream| spawn_local(self.clone().answer(stream));
+        descriptors::accept_strangers(listener, start).await;
     }
 
-    async fn receive(self, stream: TcpStream) -> io::Result<()> {
+    /// Once it is known to be a peer's, the connection gets a task that no stranger can push out.
+    async fn answer(self, stream: TcpStream) -> io::Result<()> {
         let mut stream = self.shared.trust.establish(stream, Side::Answering).await?;
         let from = self.greet(&mut stream, Side::Answering).await?;
+        spawn_local(self.receive(from, stream));
+        Ok(())
+    }
+
+    async fn receive(self, from: BrokerId, mut stream: Socket) -> io::Result<()> {
         let _calling = self.shared.known.borrow()[&from].callers.clone();
         // It is evidently back, so there is no need to wait before dialling it.
         self.shared.known.borrow()[&from].links.iter().for_each(|link| link.hurry());

@@ -12,7 +12,9 @@ pub use changes::MoveStatus;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
-    /// The broker that answered has caught up with the catalog.
+    /// The broker that answered.
+    pub me: BrokerId,
+    /// It has caught up with the catalog.
     pub caught_up: bool,
     pub generation: Generation,
     /// False after a restore, until it is resumed.
@@ -66,7 +68,7 @@ pub struct BrokerStatus {
 }
 
 impl Status {
-    pub(crate) fn of(view: &View) -> Self {
+    pub(crate) fn of(me: BrokerId, view: &View) -> Self {
         let catalog = &view.catalog;
         let shards = catalog.shards().iter().map(|(&id, info)| {
             let report = view.shard(id).cloned().unwrap_or_default();
@@ -91,6 +93,7 @@ impl Status {
         });
         let report = view.logs.get(&LogId::Catalog).cloned().unwrap_or_default();
         let mut status = Self {
+            me,
             caught_up: view.caught_up,
             generation: catalog.generation(),
             writable: catalog.is_writable(),

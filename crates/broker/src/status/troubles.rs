@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_records::BrokerId;
 
 use crate::Status;
 use crate::node_thread::NodeHandle;
@@ -17,16 +16,16 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Each trouble's text, by what it is about.
 type Troubles = BTreeMap<String, String>;
 
-pub(crate) async fn log(me: BrokerId, node: NodeHandle) {
+pub(crate) async fn log(node: NodeHandle) {
     let mut logged = Troubles::new();
     let mut general_before = Vec::new();
     loop {
         sleep(LOOK_EVERY).await;
         let view = node.view();
-        let general = Status::of(&view).general_troubles(&view);
+        let general = Status::of(node.me, &view).general_troubles(&view);
         // An election or a start is over by the next look, and is no trouble.
         let lasting = general.iter().filter(|&trouble| general_before.contains(trouble));
-        let own = view.brokers.get(&me).into_iter().flat_map(|report| &report.troubles);
+        let own = view.brokers.get(&node.me).into_iter().flat_map(|report| &report.troubles);
         let present: Troubles =
             own.chain(lasting).map(|trouble| (subject(trouble), trouble.clone())).collect();
 

@@ -1,0 +1,54 @@
+//! Shares out the process's file descriptors.
+//!
+//! Invariant (I5): nobody who can reach a port can take those that the log and the bucket need. A
+//! log that cannot open its next segment ends the broker.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+/// From Kafka's clients, unless that is over half of all.
+const KEPT: u64 = 2048;
+/// The strangers on one port may have this fraction of what is kept.
+const STRANGERS_SHARE: u64 = 8;
+
+/// After a failure to accept, which would otherwise repeat at once.
+pub(crate) const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
+
+pub(crate) fn for_clients() -> usize {
+    (weir_process::allow_many_files() - kept()) as usize
+}
+
+/// Accepts for ever on a port that anybody may dial. `start` spawns the task that owns a connection.
+///
+/// When there are too many, the oldest is ended. If the newest were refused, a few idle sockets could
+/// lock out the operator or a peer.
+pub(crate) async fn accept_strangers<T>(
+    listener: TcpListener,
+    start: impl Fn(TcpStream) -> JoinHandle<T>,
+) {
+    let most = (kept() / STRANGERS_SHARE) as usize;
+    let mut strangers = VecDeque::<JoinHandle<T>>::new();
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(ACCEPT_AGAIN_AFTER).await;
+            continue;
+        };
+        strangers.retain(|task| !task.is_finished());
+        if strangers.len() >= most
+            && let Some(oldest) = strangers.pop_front()
+        {
+            oldest.abort();
+            // Its socket is closed only once it has ended.
+            let _ = oldest.await;
+        }
+        strangers.push_back(start(stream));
+    }
+}
+
+fn kept() -> u64 {
+    KEPT.min(weir_process::allow_many_files() / 2)
+}
