@@ -233,7 +233,9 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
+    use weir_catalog::PartitionBrief;
     use weir_group::{Committed, GroupChange};
+    use weir_records::{BatchBuilder, Sequence, Timestamp};
 
     use super::*;
 
@@ -256,5 +258,20 @@ mod tests {
         ledger.adopt(brief(3, &[1]));
         ledger.adopt(brief(4, &[]));
         assert_eq!(ledger.groups.offsets("g").count(), 0);
+    }
+
+    #[test]
+    fn a_disaster_forgets_the_producers_of_a_partition_that_no_checkpoint_knew_of() {
+        let (id, start) = (PartitionId::new(TopicId(0), 0), Offset(0));
+        let floor = Offset(UNSEALED_OFFSET_LIMIT);
+        let partitions = vec![PartitionBrief { id, start, floor, tenure: Tenure::default() }];
+        let mut ledger = Ledger::default();
+        ledger.adopt(Brief { writable: true, partitions, ..brief(1, &[0]) });
+
+        let sequence = Sequence { producer: ProducerId(7), epoch: 0, first: 5 };
+        let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
+        let forgotten = Verdict::Refused(Refusal::UnknownProducer { start });
+        assert_eq!(ledger.append(id, &batch.strip()), forgotten);
+        assert_eq!(ledger.bounds(id), Some(Bounds { start, end: floor }));
     }
 }

@@ -33,8 +33,8 @@ impl Partition {
             unknown
         });
         producers.seen_at(now);
-        // A hole since it arrived is left to `adopt`, which then forgets the producers.
-        let open = Span::empty(if told.tenure.moves > 0 { told.tenure.from } else { told.floor });
+        // A hole since it began here is left to `adopt`, which then forgets the producers.
+        let open = Span::empty(told.tenure.from);
         Self { start: told.start, open, producers, tenure: told.tenure, bytes_taken: 0 }
     }
 }
