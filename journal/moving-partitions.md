@@ -37,11 +37,11 @@ same connection sent to other partitions.
 
 ## Two traps, found on paper
 
-*Released* (frozen, and all sealed) was first going to be read from the shard's list of unsealed
+*Final* (frozen, and all sealed) was first going to be read from the shard's list of unsealed
 ranges. A replica that starts from a checkpoint has a shorter list at the same entry, so it would judge
 a `Thaw` differently (I1). It is now a field of the ledger, set by a brief.
 
-A frozen source may go on serving reads, but a released one may not: the target may already have later
+A frozen source may go on serving reads, but one whose departure is final may not: the target may already have later
 records, and "nothing more" would be wrong (I4). Either end also refuses a read unless its ledger and
 its catalog agree on how many times the partition has moved.
 
@@ -58,7 +58,7 @@ would be at risk.
 
 The simulator found nothing in the move itself: 3,000 seeds of `--reshaping`, with 17,861 moves and 1,520
 restores and revivals. To see that it could, three bugs were planted, each for 200 seeds: no shift of the
-epoch failed 100, producers left behind 88, and a released source that still answers reads only 1.
+epoch failed 100, producers left behind 88, and a source that still answers reads once it is final only 1.
 
 Eight stock clients followed their partitions round the shards at the first try. KafkaJS lost records
 every time, with no gap in what its consumer read. The cause is in its producer: a retry passes over

@@ -6,7 +6,7 @@ use weir_records::Moment;
 use crate::NodeConfig;
 use crate::catalog_copy::proposals::Proposals;
 use crate::directory::Directory;
-use crate::interface::outbox::Output;
+use crate::output::Output;
 use crate::produces::Produces;
 use crate::reads::Reads;
 

@@ -27,7 +27,9 @@ pub(crate) struct Announcement {
 #[derive(Default)]
 pub(crate) struct Directory {
     pub logs: BTreeMap<LogId, LogReport>,
+    /// Those that are up.
     pub brokers: BTreeMap<BrokerId, BrokerReport>,
+    /// See [`View::lingering`](crate::View::lingering).
     pub lingering: BTreeSet<BrokerId>,
     /// Something changed, so a new view should be published at once.
     pub has_news: bool,

@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `interface` | what goes in and out |
 //! | `node` | the whole, and `context` the part of it that a shard's code may touch |
+//! | `output` | the outbox as the parts fill it |
 //! | `produces`, `reads` | the clients' requests that are waiting |
 //! | `host` | one shard's replica, and the batches on their way through it |
 //! | `lead` | what only a shard's leader does |
@@ -31,6 +32,7 @@ mod hosting;
 mod interface;
 mod lead;
 mod node;
+mod output;
 mod planner;
 mod produces;
 mod reads;

@@ -3,7 +3,7 @@
 use slab::Slab;
 use weir_records::Ticket;
 
-use crate::interface::outbox::Output;
+use crate::output::Output;
 use crate::{Appended, Refusal, Reply};
 
 #[derive(Default)]

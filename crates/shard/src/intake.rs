@@ -10,6 +10,7 @@ use bytes::Bytes;
 use weir_log::footprint;
 use weir_records::{Batch, Moment, PartitionId};
 
+use crate::Room;
 use crate::command::BATCHES;
 use crate::packing::Packer;
 
@@ -26,35 +27,6 @@ const SHARE_OF_ROOM: f64 = 1.0 / 16.0;
 /// A slowed producer may use up the room that is left at a rate that would take this long. The
 /// log then settles where that rate equals the rate of sealing.
 const SLOW_OVER: Duration = Duration::from_secs(1);
-
-/// How far each kind of entry may fill the log. What is left is for sealing's own entries.
-#[derive(Clone, Copy, Debug)]
-pub enum Room {
-    Records,
-    Groups,
-    /// Those that free nothing.
-    Briefs,
-}
-
-impl Room {
-    /// Below this share of the quota, a slow bucket changes nothing for producers.
-    pub const SLOW_FROM: f64 = 0.70;
-
-    /// The share of the quota that is still free for this kind of entry.
-    fn left(self, fullness: f64) -> f64 {
-        let limit = match self {
-            Self::Records => 0.88,
-            Self::Groups => 0.92,
-            Self::Briefs => 0.95,
-        };
-        (limit - fullness).max(0.0)
-    }
-
-    /// `fullness` is a share of `quota`, which is the smallest among the log's voters.
-    pub fn bytes_left(self, fullness: f64, quota: u64) -> u64 {
-        (self.left(fullness) * quota as f64) as u64
-    }
-}
 
 /// `T` says whom to answer.
 pub struct Intake<T> {

@@ -8,7 +8,7 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | making an entry | `intake`, `packing`, `command` |
+//! | making an entry | `intake`, `packing`, `command`, `room` |
 //! | applying it, on every replica | `shard`, `ledger` |
 //! | what a client is told | `answer` |
 //! | the leader's records in memory | `tail` |
@@ -21,14 +21,16 @@ mod command;
 mod intake;
 mod ledger;
 mod packing;
+mod room;
 mod sealer;
 mod shard;
 mod tail;
 
 pub use answer::{Appended, Bounds, Records, Refusal, Slices, Verdict};
 pub use command::Command;
-pub use intake::{Intake, Packed, Room};
+pub use intake::{Intake, Packed};
 pub use ledger::departures::{Departure, Departures};
+pub use room::Room;
 pub use sealer::{SealRules, SealStep, Sealer};
 pub use shard::{Applied, Range, Shard};
 pub use tail::contents::Contents;

@@ -181,12 +181,11 @@ impl Shard {
         self.ledger.bounds(partition)
     }
 
-    /// Which of the partition's stays on this shard the ledger holds, if any. `None` also once it is
-    /// released, since another shard may then have later records.
+    /// Which of the partition's stays on this shard the ledger holds, if any. `None` also once its
+    /// departure is final, since another shard may then have later records.
     pub fn tenure(&self, partition: PartitionId) -> Option<Tenure> {
-        let is_released =
-            matches!(self.departures().get(partition), Some((_, Departure::Released)));
-        self.ledger.tenure(partition).filter(|_| !is_released)
+        let is_final = matches!(self.departures().get(partition), Some((_, Departure::Final)));
+        self.ledger.tenure(partition).filter(|_| !is_final)
     }
 
     pub fn departures(&self) -> &Departures {
@@ -205,6 +204,11 @@ impl Shard {
     /// What a partition takes to another shard: its next offset and its producers.
     pub fn to_hand_over(&self, partition: PartitionId) -> Option<(Offset, Bytes)> {
         self.ledger.to_hand_over(partition)
+    }
+
+    /// Each partition's next offset, in no particular order.
+    pub fn ends(&self) -> impl Iterator<Item = (PartitionId, Offset)> {
+        self.ledger.ends()
     }
 
     /// A count for each partition that only rises, from no particular start.

@@ -16,8 +16,8 @@ use weir_replica::Replica;
 use self::proposals::{Forwarded, Proposal, Proposals, Purpose, Taken};
 use crate::interface::job::Work;
 use crate::interface::message::Body;
-use crate::interface::outbox::{Committed, Output};
-use crate::{BlockingJob, LogReport, NodeConfig, Refusal};
+use crate::output::{Committed, Output};
+use crate::{LogReport, NodeConfig, Refusal};
 
 /// The catalog's log is dropped behind a checkpoint as often as this much has been added.
 const CHECKPOINT_EVERY: u64 = 16 << 20;
@@ -36,8 +36,10 @@ pub(crate) struct CatalogCopy {
     pub leading: Option<Term>,
     pub has_news: bool,
     me: BrokerId,
+    /// What this broker has proposed for others, in the term that it leads.
     taken: Taken,
     applied: Position,
+    /// The footprint of the entries applied since the last checkpoint was begun.
     since_checkpoint: u64,
 }
 
@@ -91,8 +93,7 @@ impl CatalogCopy {
         // A leader takes no command once the smallest voter is full, so it must not wait for more.
         if self.since_checkpoint >= CHECKPOINT_EVERY.min(self.replica.smallest_quota() / 4) {
             self.since_checkpoint = 0;
-            let job = Work::EncodeCatalog { at: self.applied, catalog: self.catalog.clone() };
-            out.outbox.blocking_jobs.push(BlockingJob(job));
+            out.start(Work::EncodeCatalog { at: self.applied, catalog: self.catalog.clone() });
         }
         settled
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use weir_records::{Moment, ProducerId, Ticket};
 
-use crate::interface::outbox::Output;
+use crate::output::Output;
 use crate::{Refusal, Reply};
 
 /// A rejection is an entry in the catalog's log too, so asking again at once would flood it.

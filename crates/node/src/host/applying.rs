@@ -10,8 +10,8 @@ use weir_shard::{Applied, Shard, Verdict};
 use super::Host;
 use crate::Refusal;
 use crate::context::Context;
-use crate::interface::outbox::Committed;
 use crate::lead::Lead;
+use crate::output::Committed;
 use crate::produces::Asker;
 
 impl Host {
@@ -68,7 +68,7 @@ impl Host {
     fn begin_lead(&mut self, cx: &mut Context, term: Term) {
         tracing::info!(log = %self.log(), %term, "leading");
         cx.out.meters.elections += 1;
-        self.lead = Some(Lead::new(cx, self.id, term, &self.shard));
+        self.lead = Some(Lead::new(cx, self.id, self.incarnation, term, &self.shard));
         self.has_news = true;
     }
 }

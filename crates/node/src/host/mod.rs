@@ -10,14 +10,15 @@ mod proposing;
 use std::time::Duration;
 
 use weir_group::GroupRequest;
+use weir_log::ReadError;
 use weir_records::{Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
 use weir_replica::Replica;
 use weir_shard::{Intake, Shard};
 
 use self::in_flight::InFlight;
 use crate::context::Context;
-use crate::interface::job::{Finished, ReadBackError};
-use crate::lead::Lead;
+use crate::interface::job::{ForLead, ReadBackError};
+use crate::lead::{Lead, Reader};
 use crate::produces::Asker;
 use crate::reads::ReadKey;
 use crate::{LogReport, NodeConfig, Refusal, Reply};
@@ -35,6 +36,7 @@ pub(crate) struct Host {
     lead: Option<Lead>,
     intake: Intake<Asker>,
     in_flight: InFlight,
+    /// When `entry_pace` allows the next entry.
     next_entry_at: Moment,
     stepped_down_at: Moment,
     /// A term that it won with a log that ends before the shard's recorded history.
@@ -48,6 +50,7 @@ impl Host {
             incarnation,
             replica,
             has_news: false,
+            // A stand-in: the replica hands over its checkpoint before its first entry.
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
             lead: None,
             intake: Intake::default(),
@@ -71,44 +74,31 @@ impl Host {
         self.lead.as_ref().map(|lead| lead.since)
     }
 
-    /// False if this broker does not lead, so that no confirmation will come.
+    /// False if this broker does not lead, so that no confirmation will come. A read `is_patient`
+    /// if it would be held until its beat anyway.
     pub fn confirm_read(&mut self, now: Moment, is_patient: bool, key: ReadKey) -> bool {
         let may_wait = is_patient || self.is_busy(now);
         let Some(lead) = &mut self.lead else { return false };
-        lead.confirm_read(now, may_wait, key);
+        lead.confirmations.wait(now, may_wait, Reader::Records(key));
         true
     }
 
     pub fn group(&mut self, cx: &mut Context, ticket: Ticket, request: GroupRequest) {
-        let busy = self.is_busy(cx.now);
+        let is_busy = self.is_busy(cx.now);
         match &mut self.lead {
-            Some(lead) => lead.group(cx.now, busy, &self.shard, ticket, request),
+            Some(lead) => lead.group(cx.now, is_busy, &self.shard, ticket, request),
             None => cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
         }
     }
 
-    pub fn finished(&mut self, now: Moment, finished: Finished) {
-        match finished {
-            Finished::Entries(id, entries) => self.replica.read_done(now, id, entries),
-            Finished::ReadBack { term, to, contents } => {
-                if let Err(ReadBackError::Log(weir_log::ReadError::Damaged)) = contents {
-                    self.replica.report_damage(now);
-                }
-                if let Some(lead) = self.lead_of(term) {
-                    lead.tail.read_back(now, to, contents.ok());
-                }
-            }
-            Finished::Slab(term, slab) => {
-                if let Some(lead) = self.lead_of(term) {
-                    lead.tail.add_slab(slab);
-                }
-            }
-            Finished::Uploaded { term, to, seal } => {
-                if let Some(lead) = self.lead_of(term) {
-                    lead.uploaded(now, to, seal);
-                }
-            }
-            Finished::CatalogEncoded(..) | Finished::SeedDownloaded(_) => {}
+    pub fn finished(&mut self, now: Moment, term: Term, finished: ForLead) {
+        if let ForLead::ReadBack { contents: Err(ReadBackError::Log(ReadError::Damaged)), .. } =
+            finished
+        {
+            self.replica.report_damage(now);
+        }
+        if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) {
+            lead.finished(now, finished);
         }
     }
 
@@ -118,7 +108,7 @@ impl Host {
         self.step_down_if_outdated(cx);
         if let Some(lead) = &mut self.lead {
             // Before any batch, so that a partition exists by the time that its first one applies.
-            lead.poll(cx, self.id, self.incarnation, &self.shard, &mut self.replica);
+            lead.poll(cx, &self.shard, &mut self.replica);
             self.propose_batches(cx);
             self.apply_committed(cx);
         }
@@ -148,7 +138,7 @@ impl Host {
         }
         match self.replica.trouble() {
             Some(trouble) => Some(trouble.to_string()),
-            None => self.lead.as_ref()?.trouble(self.replica.fullness()),
+            None => self.lead.as_ref()?.trouble(&self.shard, self.replica.fullness()),
         }
     }
 
@@ -172,13 +162,9 @@ impl Host {
     fn step_down(&mut self, cx: &mut Context) {
         let Some(lead) = self.lead.take() else { return };
         tracing::info!(log = %self.log(), term = %lead.term, "no longer leading");
-        lead.abdicate(cx, self.id);
+        lead.abdicate(cx);
         self.stepped_down_at = cx.now;
         self.has_news = true;
-    }
-
-    fn lead_of(&mut self, term: Term) -> Option<&mut Lead> {
-        self.lead.as_mut().filter(|lead| lead.term == term)
     }
 
     /// Whether another entry is likely soon, whose commit would confirm a read at no cost.

@@ -13,7 +13,7 @@ mod tombstones;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_catalog::ShardInfo;
+use weir_catalog::{Catalog, ShardInfo};
 use weir_log::{Membership, Recovered};
 use weir_records::{BrokerId, Incarnation, Life, LogId, Moment, ShardId};
 use weir_replica::{Replica, ReplicaConfig};
@@ -23,7 +23,7 @@ use self::tombstones::Tombstones;
 use crate::NodeConfig;
 use crate::context::Context;
 use crate::host::Host;
-use crate::interface::outbox::Output;
+use crate::output::Output;
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
 const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
@@ -39,6 +39,7 @@ pub(crate) struct Hosting {
     tombstones: Tombstones,
     /// How many replicas share the budget: those that run, and those that are about to.
     shares: usize,
+    /// A new replica cannot start until the others have shrunk.
     awaits_room: bool,
     replicas_started: u64,
     next_hand_over: Moment,
@@ -212,6 +213,12 @@ impl Hosting {
         let quota = config.shard_quota(self.shares.max(self.hosts.len()));
         self.hosts.values_mut().for_each(|host| host.replica.set_quota(quota));
     }
+}
+
+/// Whether the catalog has started a later incarnation of the log's shard.
+fn is_replaced(catalog: &Catalog, log: &LogId) -> bool {
+    let LogId::Shard(id, ours) = *log else { return false };
+    catalog.shards().get(&id).is_some_and(|info| info.incarnation > ours)
 }
 
 /// The broker that the catalog wants to lead the shard, if that is another, and it could do so now.

@@ -16,11 +16,12 @@ use weir_records::{Incarnation, LogId, Moment, Position};
 use weir_shard::Shard;
 use weir_tier::ReadFailure;
 
+use super::is_replaced;
+use crate::FlushId;
 use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
 use crate::interface::job::Transfer;
-use crate::interface::outbox::Output;
-use crate::{BucketJob, FlushId};
+use crate::output::Output;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
@@ -169,15 +170,10 @@ impl Seeds {
     }
 }
 
-pub(crate) fn is_replaced(catalog: &Catalog, log: &LogId) -> bool {
-    let LogId::Shard(id, ours) = *log else { return false };
-    catalog.shards().get(&id).is_some_and(|info| info.incarnation > ours)
-}
-
 fn download(cx: &mut Context, log: LogId, info: &ShardInfo) -> Step {
     let Some(checkpoint) = info.seed.checkpoint else {
         return Step::Downloaded(Shard::first_checkpoint());
     };
-    cx.out.outbox.bucket_jobs.push(BucketJob(Transfer::DownloadSeed { log, checkpoint }));
+    cx.out.transfer(Transfer::DownloadSeed { log, checkpoint });
     Step::Downloading
 }

@@ -12,8 +12,8 @@ use weir_catalog::Catalog;
 use weir_log::{Change, Checkpoint, Membership, Recovered};
 use weir_records::{LogId, Position};
 
-use super::seeds::is_replaced;
-use crate::interface::outbox::Output;
+use super::is_replaced;
+use crate::output::Output;
 
 /// On the disk, each is a checkpoint without voters or state.
 #[derive(Default)]

@@ -25,6 +25,7 @@ pub struct BlockingJob(pub(crate) Work);
 /// Work that waits for the bucket.
 pub struct BucketJob(pub(crate) Transfer);
 
+/// The result of either kind of job.
 pub struct Done(pub(crate) LogId, pub(crate) Finished);
 
 pub(crate) enum Work {
@@ -52,11 +53,17 @@ pub(crate) enum Transfer {
 
 pub(crate) enum Finished {
     Entries(ReadId, Result<Vec<Entry>, ReadError>),
-    ReadBack { term: Term, to: LogIndex, contents: Result<Contents, ReadBackError> },
-    Slab(Term, Slab),
     CatalogEncoded(Position, Bytes),
-    Uploaded { term: Term, to: LogIndex, seal: Result<Seal, BucketError> },
     SeedDownloaded(Result<Bytes, ReadFailure>),
+    /// Of use only to the lead of this term, which may have ended meanwhile.
+    ForLead(Term, ForLead),
+}
+
+/// A range is named by its cut, `to`.
+pub(crate) enum ForLead {
+    ReadBack { to: LogIndex, contents: Result<Contents, ReadBackError> },
+    Slab(Slab),
+    Uploaded { to: LogIndex, seal: Result<Seal, BucketError> },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -76,9 +83,11 @@ impl BlockingJob {
             Work::ReadBack { log, term, range } => {
                 let to = range.to;
                 let contents = range.run(|from| Ok(reader.read(log, from, to, READ_BACK_STEP)?));
-                Done(log, Finished::ReadBack { term, to, contents })
+                Done(log, Finished::ForLead(term, ForLead::ReadBack { to, contents }))
             }
-            Work::TouchSlab { log, term } => Done(log, Finished::Slab(term, Slab::touch())),
+            Work::TouchSlab { log, term } => {
+                Done(log, Finished::ForLead(term, ForLead::Slab(Slab::touch())))
+            }
             Work::EncodeCatalog { at, catalog } => {
                 Done(LogId::Catalog, Finished::CatalogEncoded(at, catalog.encode()))
             }
@@ -93,7 +102,7 @@ impl BucketJob {
                 let (bucket, layout) = (&pace.govern(bucket), Layout::new(runs, age));
                 let seal = weir_tier::upload(bucket, name, attempt, layout, checkpoint).await;
                 let log = LogId::Shard(name.shard, name.incarnation);
-                Done(log, Finished::Uploaded { term, to: name.to, seal })
+                Done(log, Finished::ForLead(term, ForLead::Uploaded { to: name.to, seal }))
             }
             Transfer::DownloadSeed { log, checkpoint } => {
                 let sealed = weir_tier::download_checkpoint(bucket, &checkpoint).await;

@@ -1,15 +1,11 @@
 //! Everything that a node wants done.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use weir_log::{Change, Checkpoint, Entry};
-use weir_records::{BrokerId, LogId, Moment, Ticket};
-use weir_replica::{Effect, Replica, WriteId};
+use weir_log::Change;
+use weir_records::{BrokerId, LogId, Ticket};
 
-use super::job::Work;
-use super::message::Body;
-use crate::{BlockingJob, BucketJob, Meters, PeerMessage, Reply, View};
+use crate::{BlockingJob, BucketJob, PeerMessage, Reply, View};
 
 /// The driver empties this after each poll.
 #[derive(Default)]
@@ -30,106 +26,4 @@ pub struct Flush {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct FlushId(u64);
-
-/// The outbox from the inside: it also knows which replica waits for which flush.
-#[derive(Default)]
-pub(crate) struct Output {
-    pub outbox: Outbox,
-    pub meters: Meters,
-    last_flush: FlushId,
-    flushed: FlushId,
-    unflushed: VecDeque<Unflushed>,
-    /// Empty between polls, and kept only for its memory.
-    effects: Vec<Effect>,
-}
-
-/// A replica's write that is not yet durable.
-struct Unflushed {
-    flush: FlushId,
-    log: LogId,
-    write: WriteId,
-    asked: Moment,
-}
-
-/// What a replica hands to its state machine.
-pub(crate) enum Committed {
-    Restore(Checkpoint),
-    Apply(Entry),
-}
-
-impl Output {
-    pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
-        if let Reply::Group(Err(why)) | Reply::Catalog(Err(why)) | Reply::ProducerId(Err(why)) =
-            &reply
-        {
-            self.meters.refused(*why);
-        }
-        self.outbox.replies.push((ticket, reply));
-    }
-
-    pub fn send(&mut self, to: BrokerId, body: Body) {
-        self.outbox.messages.push((to, PeerMessage(body)));
-    }
-
-    /// Passes on a replica's messages, writes and reads, and returns what it has committed.
-    pub fn poll_replica(
-        &mut self,
-        now: Moment,
-        log: LogId,
-        replica: &mut Replica,
-    ) -> Vec<Committed> {
-        let mut effects = std::mem::take(&mut self.effects);
-        let mut committed = Vec::new();
-        replica.poll(now, &mut effects);
-        for effect in effects.drain(..) {
-            match effect {
-                Effect::Send(to, message) => self.send(to, Body::Replica(log, message)),
-                Effect::Write(write, change) => {
-                    let flush = self.write(log, change);
-                    self.unflushed.push_back(Unflushed { flush, log, write, asked: now });
-                }
-                Effect::Read { id, from, through, max_bytes } => {
-                    let read = Work::Entries { log, id, from, through, max_bytes };
-                    self.outbox.blocking_jobs.push(BlockingJob(read));
-                }
-                Effect::Restore(checkpoint) => committed.push(Committed::Restore(checkpoint)),
-                Effect::Apply(entry) => committed.push(Committed::Apply(entry)),
-            }
-        }
-        self.effects = effects;
-        committed
-    }
-
-    /// A later replica of the same log must not take this one's writes for its own.
-    pub fn disown_writes(&mut self, log: LogId) {
-        self.unflushed.retain(|write| write.log != log);
-    }
-
-    pub fn remove(&mut self, log: LogId) {
-        self.disown_writes(log);
-        self.write(log, Change::Remove);
-    }
-
-    /// The next write that `through` has made durable.
-    pub fn next_flushed(&mut self, now: Moment, through: FlushId) -> Option<(LogId, WriteId)> {
-        self.flushed = through;
-        let Unflushed { log, write, asked, .. } =
-            self.unflushed.pop_front_if(|write| write.flush <= through)?;
-        self.meters.log_write.record(now - asked, 1);
-        Some((log, write))
-    }
-
-    pub fn is_flushed(&self, flush: FlushId) -> bool {
-        flush <= self.flushed
-    }
-
-    pub fn write(&mut self, log: LogId, change: Change) -> FlushId {
-        let flush = self.outbox.flush.get_or_insert_with(|| {
-            self.last_flush.0 += 1;
-            Flush { id: self.last_flush, changes: Vec::new() }
-        });
-        flush.changes.push((log, change));
-        flush.id
-    }
-}
+pub struct FlushId(pub(crate) u64);

@@ -6,25 +6,35 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use weir_records::Moment;
+use weir_group::GroupRequest;
+use weir_records::{Moment, Ticket};
 use weir_replica::{Replica, Round};
+
+use crate::reads::ReadKey;
 
 const WAIT_FOR_AN_ENTRY: Duration = Duration::from_millis(2);
 
-pub(crate) struct Confirmations<T> {
-    unasked: Vec<T>,
-    ask_at: Moment,
-    asked: VecDeque<(Round, Vec<T>)>,
+pub(crate) enum Reader {
+    /// A fetch or a lookup.
+    Records(ReadKey),
+    Group(Ticket, Box<GroupRequest>),
 }
 
-impl<T> Confirmations<T> {
+pub(crate) struct Confirmations {
+    /// Those for whom no round has been started, and when one must be.
+    unasked: Vec<Reader>,
+    ask_at: Moment,
+    asked: VecDeque<(Round, Vec<Reader>)>,
+}
+
+impl Confirmations {
     pub fn new() -> Self {
         Self { unasked: Vec::new(), ask_at: Moment::NEVER, asked: VecDeque::new() }
     }
 
     /// A reader `may_wait` if the shard is likely to propose an entry soon, or if it is in no hurry
     /// and can share its round with those who come next.
-    pub fn wait(&mut self, now: Moment, may_wait: bool, reader: T) {
+    pub fn wait(&mut self, now: Moment, may_wait: bool, reader: Reader) {
         let ask_by = if may_wait { now + WAIT_FOR_AN_ENTRY } else { now };
         self.ask_at = self.ask_at.min(ask_by);
         self.unasked.push(reader);
@@ -46,12 +56,14 @@ impl<T> Confirmations<T> {
         self.asked.front().is_some_and(|(round, _)| *round <= replica.confirmed())
     }
 
-    pub fn next_confirmed(&mut self, replica: &Replica) -> Option<Vec<T>> {
-        let (_, readers) = self.asked.pop_front_if(|(round, _)| *round <= replica.confirmed())?;
-        Some(readers)
+    pub fn take_confirmed(&mut self, replica: &Replica) -> impl Iterator<Item = Reader> {
+        let confirmed = replica.confirmed();
+        let next = move || self.asked.pop_front_if(|(round, _)| *round <= confirmed);
+        std::iter::from_fn(next).flat_map(|(_, readers)| readers)
     }
 
-    pub fn abandon(self) -> impl Iterator<Item = T> {
+    /// All who are still waiting.
+    pub fn abdicate(self) -> impl Iterator<Item = Reader> {
         self.asked.into_iter().flat_map(|(_, readers)| readers).chain(self.unasked)
     }
 }

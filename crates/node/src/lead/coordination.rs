@@ -9,7 +9,7 @@ use weir_replica::Replica;
 use weir_shard::{Command, Room, Shard};
 
 use crate::context::Context;
-use crate::interface::outbox::Output;
+use crate::output::Output;
 use crate::{Refusal, Reply};
 
 pub(crate) struct Coordination {

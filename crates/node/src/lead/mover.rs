@@ -26,6 +26,8 @@ const HOLD_REFUSALS_FOR: Duration = Duration::from_millis(700);
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Mover {
+    here: ShardId,
+    term: Term,
     stage: Stage,
     /// When the catalog may be told of each partition again.
     tell_at: BTreeMap<PartitionId, Moment>,
@@ -51,13 +53,13 @@ enum Stage {
 }
 
 impl Mover {
-    pub fn new(now: Moment, shard: &Shard) -> Self {
+    pub fn new(now: Moment, here: ShardId, term: Term, shard: &Shard) -> Self {
         let frozen = shard.departures().stages().find_map(|stage| match stage {
             Departure::Frozen(cut) => Some(Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE }),
-            Departure::Open | Departure::Released => None,
+            Departure::Open | Departure::Final => None,
         });
         let stage = frozen.unwrap_or(Stage::Idle { until: now });
-        Self { stage, tell_at: BTreeMap::new(), held: Vec::new() }
+        Self { here, term, stage, tell_at: BTreeMap::new(), held: Vec::new() }
     }
 
     /// The batch was refused because its partition is leaving, or has left.
@@ -77,20 +79,17 @@ impl Mover {
         };
     }
 
-    pub fn poll(
-        &mut self,
-        cx: &mut Context,
-        id: ShardId,
-        term: Term,
-        shard: &Shard,
-        replica: &mut Replica,
-    ) {
+    pub fn poll(&mut self, cx: &mut Context, shard: &Shard, replica: &mut Replica) {
         self.advance(cx.now, shard, replica);
-        self.tell_the_catalog(cx, id, term, shard);
+        self.tell_the_catalog(cx, shard);
+        self.send_held_refusals(cx, shard);
+    }
 
+    /// Those whose partition has left or thawed, or that have waited for long enough.
+    fn send_held_refusals(&mut self, cx: &mut Context, shard: &Shard) {
         let (now, catalog) = (cx.now, cx.catalog);
         let is_over = |held: &mut HeldRefusal| {
-            let is_here = catalog.shard_of(held.partition) == Some(id);
+            let is_here = catalog.shard_of(held.partition) == Some(self.here);
             now >= held.until || !is_here || shard.takes_records_of(held.partition)
         };
         let askers = self.held.extract_if(.., is_over).map(|held| held.asker);
@@ -117,8 +116,8 @@ impl Mover {
         self.stage = next.unwrap_or(self.stage);
     }
 
-    fn tell_the_catalog(&mut self, cx: &mut Context, here: ShardId, term: Term, shard: &Shard) {
-        let (now, catalog) = (cx.now, cx.catalog);
+    fn tell_the_catalog(&mut self, cx: &mut Context, shard: &Shard) {
+        let (now, catalog, here, term) = (cx.now, cx.catalog, self.here, self.term);
         self.tell_at.retain(|partition, at| now < *at && catalog.moves().contains_key(partition));
         for (&partition, &Move { id, from, to, ref producers }) in catalog.moves() {
             let is_handed_over = producers.is_some();
@@ -132,7 +131,7 @@ impl Mover {
             }
             let departure = shard.departures().get(partition).filter(|&(known, _)| known == id);
             let command = match departure {
-                Some((_, Departure::Released)) => {
+                Some((_, Departure::Final)) => {
                     shard.to_hand_over(partition).map(|(end, producers)| {
                         CatalogCommand::HandOver(HandOver { partition, id, end, term, producers })
                     })

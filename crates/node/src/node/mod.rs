@@ -19,7 +19,7 @@ use crate::hosting::Hosting;
 use crate::hosting::seeds::Claim;
 use crate::interface::job::Finished;
 use crate::interface::message::Body;
-use crate::interface::outbox::Output;
+use crate::output::Output;
 use crate::planner::Planner;
 use crate::produces::Produces;
 use crate::reads::Reads;
@@ -205,12 +205,14 @@ impl Node {
         match finished {
             Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state),
             Finished::SeedDownloaded(state) => self.hosting.seeds.downloaded(now, log, state),
-            Finished::Entries(id, entries) if log == LogId::Catalog => {
-                self.copy.replica.read_done(now, id, entries);
+            Finished::Entries(id, entries) => {
+                if let Some(replica) = self.replica(log) {
+                    replica.read_done(now, id, entries);
+                }
             }
-            finished => {
+            Finished::ForLead(term, finished) => {
                 if let Some(host) = self.hosting.host_of(log) {
-                    host.finished(now, finished);
+                    host.finished(now, term, finished);
                 }
             }
         }

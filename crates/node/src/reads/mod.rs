@@ -19,7 +19,7 @@ use self::fetch_pace::{Beat, FetchPace, end_of_wait};
 use self::query::{Query, Source, Wait};
 use crate::host::Host;
 use crate::hosting::Hosts;
-use crate::interface::outbox::Output;
+use crate::output::Output;
 
 /// How often to look again at a read whose range is on its way from the disk.
 const LOOK_WHILE_LOADING: Duration = Duration::from_millis(10);
@@ -42,14 +42,17 @@ struct Read {
     query: Query,
     arrived: Moment,
     beat: Beat,
+    /// Until then, a few records are not enough to answer it.
     paced_until: Moment,
     /// When to look first, if its shards have been confirmed by then.
     first_look: Moment,
+    /// How many of its shards have yet to be confirmed, and which have been.
     unconfirmed: usize,
     confirmed: SmallVec<[ShardId; 4]>,
     /// `NEVER` until no confirmation is outstanding.
     due: Moment,
     last_look: Moment,
+    /// It may be among the `watchers`, and must be taken out when it is answered.
     is_watching: bool,
 }
 

@@ -1,14 +1,14 @@
 //! The partitions that are leaving a shard, and how far each has come. A part of the ledger.
 //!
 //! ```text
-//! Open ── Freeze ──► Frozen ── a brief says that cut is sealed ──► Released
+//! Open ── Freeze ──► Frozen ── a brief says that cut is sealed ──► Final
 //!   ▲                  │
 //!   └────── Thaw ──────┘
 //! ```
 //!
-//! Invariant (P3, I4): only a released partition is handed over, and it then neither takes a record
-//! nor answers a read until a brief says what came of that. Before that the shard may change its
-//! mind by itself, so a bucket or a catalog that fails cannot keep a partition frozen (I3).
+//! Invariant (P3, I4): a partition is handed over only once its departure is final. It then neither
+//! takes a record nor answers a read until a brief says what came of that. Until then the shard may
+//! thaw it by itself, so a bucket or a catalog that fails cannot keep a partition frozen (I3).
 
 use std::collections::BTreeMap;
 
@@ -21,10 +21,12 @@ pub struct Departures(BTreeMap<PartitionId, (MoveId, Departure)>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Departure {
+    /// It is to leave, but still takes records.
     Open,
     /// It has taken no record since this cut.
     Frozen(LogIndex),
-    Released,
+    /// All its records are sealed, and only the catalog can give it back.
+    Final,
 }
 
 impl Departures {
@@ -50,7 +52,7 @@ impl Departures {
     }
 
     pub(crate) fn thaw(&mut self) {
-        for (_, stage) in self.0.values_mut().filter(|(_, stage)| *stage != Departure::Released) {
+        for (_, stage) in self.0.values_mut().filter(|(_, stage)| *stage != Departure::Final) {
             *stage = Departure::Open;
         }
     }
@@ -61,7 +63,7 @@ impl Departures {
         let leaving = passages.iter().filter_map(|(&partition, passage)| {
             let &Passage::Leaving(id) = passage else { return None };
             let stage = match self.get(partition).filter(|&(known, _)| known == id) {
-                Some((_, Departure::Frozen(cut))) if cut <= sealed => Departure::Released,
+                Some((_, Departure::Frozen(cut))) if cut <= sealed => Departure::Final,
                 Some((_, stage)) => stage,
                 None => Departure::Open,
             };

@@ -3,11 +3,11 @@
 //! Invariant (I1): the ledger is a pure function of the committed log. So every replica, and a
 //! read-back days later, gives each batch the same offset.
 
+mod allowance;
 pub(crate) mod departures;
 pub(crate) mod partition;
 mod producers;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,11 +16,9 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::{Brief, Tenure};
 use weir_group::Groups;
 use weir_records::encoding::{self, Undecodable};
-use weir_records::{
-    CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, Stripped, TopicId,
-    UNSEALED_OFFSET_LIMIT,
-};
+use weir_records::{CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, Stripped, TopicId};
 
+use self::allowance::Allowance;
 use self::partition::{Partition, Span};
 use self::producers::{Admission, Uptime};
 use crate::{Appended, Bounds, Departures, Refusal, Verdict};
@@ -37,18 +35,18 @@ pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
+    /// The version of the last brief.
     pub adopted: CatalogVersion,
     pub writable: bool,
     pub groups: Groups,
+    /// Summed over the partitions.
     pub producer_count: usize,
     pub departures: Departures,
+    /// The whole cluster's, sorted.
     topics: Vec<TopicId>,
     partitions: FxHashMap<PartitionId, Partition>,
     uptime: Uptime,
-    /// How many records the shard had taken: by now, by its sealed end, and by each later cut.
-    records: u64,
-    records_sealed: u64,
-    records_at_cuts: VecDeque<(LogIndex, u64)>,
+    allowance: Allowance,
 }
 
 impl Ledger {
@@ -56,11 +54,8 @@ impl Ledger {
     pub fn decode(checkpoint: &[u8]) -> Result<Self, Undecodable> {
         let mut ledger: Self = encoding::decode(checkpoint)?;
         ledger.count_producers();
-        let at_cuts = ledger.records_at_cuts.iter().map(|&(_, records)| records);
-        let counts = [ledger.records_sealed].into_iter().chain(at_cuts);
-        // The counts only rise, and must leave room to go on rising.
-        let is_sound = counts.chain([ledger.records, u64::MAX / 2]).is_sorted();
-        if is_sound && ledger.groups.adds_up() { Ok(ledger) } else { Err(Undecodable::Malformed) }
+        let is_sound = ledger.allowance.adds_up() && ledger.groups.adds_up();
+        if is_sound { Ok(ledger) } else { Err(Undecodable::Malformed) }
     }
 
     pub fn bounds(&self, id: PartitionId) -> Option<Bounds> {
@@ -105,8 +100,7 @@ impl Ledger {
         }
         let (start, base) = (partition.start, partition.open.end);
         let count = batch.record_count();
-        // A restore skips this many offsets. To hand out more would let it reuse some.
-        if self.records - self.records_sealed + u64::from(count) > UNSEALED_OFFSET_LIMIT {
+        if !self.allowance.covers(count) {
             return Verdict::Refused(Refusal::LogFull);
         }
         if let Some(sequence) = batch.sequence() {
@@ -129,9 +123,13 @@ impl Ledger {
         }
         partition.open.end = base + count.into();
         partition.open.newest = partition.open.newest.max(batch.header.max_timestamp);
-        self.records += u64::from(count);
+        self.allowance.take(count);
         partition.bytes_taken += batch.size() as u64;
         Verdict::Appended(Appended { base, start }, partition.tenure.shift)
+    }
+
+    pub fn ends(&self) -> impl Iterator<Item = (PartitionId, Offset)> {
+        self.partitions.iter().map(|(&id, partition)| (id, partition.open.end))
     }
 
     pub fn bytes_taken(&self) -> impl Iterator<Item = (PartitionId, u64)> {
@@ -159,7 +157,7 @@ impl Ledger {
 
     /// Ends the open range at `index`, and says what it holds.
     pub fn cut(&mut self, index: LogIndex, age: Duration) -> FxHashMap<PartitionId, Span> {
-        self.records_at_cuts.push_back((index, self.records));
+        self.allowance.cut(index);
         // Rounding down only keeps producers for longer, and their number has a bound of its own.
         self.uptime.0 = self.uptime.0.saturating_add(age.as_secs().min(3600) as u32);
         self.forget_old_producers();
@@ -196,29 +194,31 @@ impl Ledger {
         }
         self.adopted = brief.version;
         self.writable = brief.writable;
+        self.allowance.sealed(brief.sealed);
+        self.departures.adopt(&brief.passages, brief.sealed);
+        self.adopt_partitions(&brief);
+        self.adopt_topics(brief.topics);
+    }
 
-        let is_sealed = |(cut, _): &mut (LogIndex, u64)| *cut <= brief.sealed;
-        while let Some((_, records)) = self.records_at_cuts.pop_front_if(is_sealed) {
-            self.records_sealed = records;
-        }
-
+    /// Forgets the groups' offsets in the topics that have been deleted.
+    fn adopt_topics(&mut self, topics: Vec<TopicId>) {
         // A commit can be ahead of the briefs, so a topic that is newer than any in them may exist.
-        let newest = self.topics.last().max(brief.topics.last()).copied();
-        let live = |topic| Some(topic) > newest || brief.topics.binary_search(&topic).is_ok();
+        let newest = self.topics.last().max(topics.last()).copied();
+        let live = |topic| Some(topic) > newest || topics.binary_search(&topic).is_ok();
         if !self.topics.iter().copied().all(live) {
             self.groups.retain_topics(live);
         }
-        self.topics = brief.topics;
+        self.topics = topics;
+    }
 
+    fn adopt_partitions(&mut self, brief: &Brief) {
         // One with another tenure has left and come back, between two briefs or two checkpoints.
         self.partitions.retain(|id, partition| {
             let told = brief.partitions.binary_search_by_key(id, |told| told.id);
             told.is_ok_and(|at| brief.partitions[at].tenure == partition.tenure)
         });
-        self.departures.adopt(&brief.passages, brief.sealed);
-
-        for told in brief.partitions {
-            let new = || Partition::new(&told, brief.passages.get(&told.id), self.uptime);
+        for told in &brief.partitions {
+            let new = || Partition::new(told, brief.passages.get(&told.id), self.uptime);
             let partition = self.partitions.entry(told.id).or_insert_with(new);
             // A hole: a log that was lost may have used the offsets up to the floor.
             if told.floor > partition.open.end {
@@ -235,7 +235,7 @@ impl Ledger {
 mod tests {
     use weir_catalog::PartitionBrief;
     use weir_group::{Committed, GroupChange};
-    use weir_records::{BatchBuilder, Sequence, Timestamp};
+    use weir_records::{BatchBuilder, Sequence, Timestamp, UNSEALED_OFFSET_LIMIT};
 
     use super::*;
 

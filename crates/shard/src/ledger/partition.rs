@@ -9,6 +9,7 @@ use super::producers::{Producers, Uptime};
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Partition {
     pub start: Offset,
+    /// Its share of the open range. That ends at its next offset.
     pub open: Span,
     pub producers: Producers,
     pub tenure: Tenure,

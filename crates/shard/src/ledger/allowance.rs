@@ -1,0 +1,46 @@
+//! How many more records a shard may take before it must seal some. A part of the ledger.
+//!
+//! After a disaster nobody knows which offsets the lost log had used, so each partition skips
+//! [`UNSEALED_OFFSET_LIMIT`] of them. Invariant (P3): a shard never has more records than that
+//! unsealed, so the skip is always enough.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use weir_records::{LogIndex, UNSEALED_OFFSET_LIMIT};
+
+/// How many records the shard had taken: by now, by its sealed end, and by each later cut.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Allowance {
+    taken: u64,
+    sealed: u64,
+    at_cuts: VecDeque<(LogIndex, u64)>,
+}
+
+impl Allowance {
+    #[inline]
+    pub fn covers(&self, records: u32) -> bool {
+        self.taken - self.sealed + u64::from(records) <= UNSEALED_OFFSET_LIMIT
+    }
+
+    #[inline]
+    pub fn take(&mut self, records: u32) {
+        self.taken += u64::from(records);
+    }
+
+    pub fn cut(&mut self, at: LogIndex) {
+        self.at_cuts.push_back((at, self.taken));
+    }
+
+    pub fn sealed(&mut self, through: LogIndex) {
+        while let Some((_, taken)) = self.at_cuts.pop_front_if(|(cut, _)| *cut <= through) {
+            self.sealed = taken;
+        }
+    }
+
+    /// For one that was decoded: its counts must only rise, and leave room to go on rising.
+    pub fn adds_up(&self) -> bool {
+        let at_cuts = self.at_cuts.iter().map(|&(_, taken)| taken);
+        [self.sealed].into_iter().chain(at_cuts).chain([self.taken, u64::MAX / 2]).is_sorted()
+    }
+}
