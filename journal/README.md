@@ -57,6 +57,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Scale](scale.md): floods, a thousand consumers, ninety brokers, and the limits at ten times Quillmark.
 - [The read side](the-read-side.md): fetches on a beat, and what a replay spent its time on.
 - [Fair turns](fair-turns.md): a turnstile for floods, twice the load that brokers can take, and the first minute's balance.
+- [What nobody counted](what-nobody-counted.md): strangers, fetches whose clients had gone, and a vouch for the wrong disk.
 - [Security](security.md): one secret, and a login before the request loop.
 - [Observability](observability.md): latency and lag, without slowing the node.
 

@@ -8,13 +8,13 @@
 //! | `resume`, `revive`, `vouch` | `recover` |
 //! | `broker`, `settings`, `bucket`, `bench`, `null-broker` | other crates |
 //!
-//! They share `config`, which reads a broker's settings; `admin`, which calls its admin port; and
-//! `logging`.
+//! They share `config`, which reads a broker's settings; `admin_client`, which calls its admin port;
+//! and `logging`.
 //!
 //! All printing uses `anstream`'s macros, which ignore a closed pipe where the standard ones panic.
 //! So a command whose reader has gone still does its work, and its exit status still tells how.
 
-mod admin;
+mod admin_client;
 mod begin;
 mod config;
 mod dev;
@@ -78,7 +78,7 @@ enum Command {
     Restore(begin::RestoreArgs),
     /// Let a restored cluster take writes, past a hole in every partition
     #[command(after_help = "Example:\n  weir resume --admin http://127.0.0.1:9142")]
-    Resume(admin::AdminArgs),
+    Resume(admin_client::AdminArgs),
     /// Start a shard again from the bucket, giving up whatever of it was not sealed
     #[command(after_help = "Example:\n  weir revive --shard 4 --lose-unsealed-records")]
     Revive(recover::ReviveArgs),

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use weir_broker::{Revive, Status, Vouch};
 use weir_records::{BrokerId, LogId, ShardId};
 
-use crate::admin::{Admin, AdminArgs};
+use crate::admin_client::{Admin, AdminArgs};
 
 #[derive(clap::Args)]
 pub struct ReviveArgs {

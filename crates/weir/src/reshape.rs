@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use weir_broker::{AddShards, Drain, MovePartition, Status};
 use weir_records::{BrokerId, ShardId};
 
-use crate::admin::{Admin, AdminArgs};
+use crate::admin_client::{Admin, AdminArgs};
 
 #[derive(clap::Args)]
 pub struct DrainArgs {

@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use weir_broker::{LogStatus, Status};
 use weir_records::BrokerId;
 
-use crate::admin::AdminArgs;
+use crate::admin_client::AdminArgs;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, Rejection};
@@ -17,6 +18,7 @@ use crate::codec::{self, put_size};
 use crate::codes::Code;
 use crate::fetch::Session;
 use crate::frame::Frame;
+use crate::names::NamedTopic;
 use crate::security::Pass;
 use crate::{Backend, Closed, ConnectionId, Wire};
 
@@ -71,6 +73,12 @@ impl<B: Backend> Call<'_, B> {
 
     pub fn may(&self, operation: Operation, on: Resource) -> Result<(), Code> {
         self.client.may(&self.view(), operation, on)
+    }
+
+    /// The way to the partitions of a topic that the request names in order to do `operation`.
+    pub fn topic<'v>(&self, view: &'v View, operation: Operation, name: &str) -> NamedTopic<'v> {
+        let allowed = self.client.may(view, operation, Resource::Topic(name));
+        NamedTopic { view, topic: allowed.map(|()| view.catalog.topic(name)) }
     }
 
     pub fn may_create(&self, topic: &str) -> Result<(), Code> {
@@ -170,6 +178,14 @@ pub fn text(text: impl Into<String>) -> StrBytes {
 /// A negative time is none at all.
 pub fn millis(millis: i32) -> Duration {
     Duration::from_millis(millis.try_into().unwrap_or(0))
+}
+
+/// Runs up to `at_once` of the items at a time, and returns their results in order.
+pub async fn side_by_side<T>(
+    at_once: usize,
+    items: impl Iterator<Item = impl Future<Output = T>>,
+) -> Vec<T> {
+    stream::iter(items).buffered(at_once).collect().await
 }
 
 /// Drops the later of equal items. Otherwise a small request could ask for the same large answer

@@ -9,7 +9,7 @@ use crate::admin::{acls, configs, records, topics, users};
 use crate::api::Api;
 use crate::call::{Call, Response};
 use crate::codes::Code;
-use crate::groups::{commits, directory, membership, offset_fetch};
+use crate::groups::{self, commits, find_coordinator, membership, offset_fetch};
 use crate::{Backend, Closed, fetch, metadata, offsets, producer_id, security};
 
 pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
@@ -30,10 +30,10 @@ fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::ListOffsets => run(call, offsets::list),
         Api::OffsetForLeaderEpoch => run(call, offsets::for_leader_epoch),
 
-        Api::FindCoordinator => run(call, directory::find_coordinator),
-        Api::ListGroups => run(call, directory::list),
-        Api::DescribeGroups => run(call, directory::describe),
-        Api::DeleteGroups => run(call, directory::delete),
+        Api::FindCoordinator => run(call, find_coordinator::find),
+        Api::ListGroups => run(call, groups::admin::list),
+        Api::DescribeGroups => run(call, groups::admin::describe),
+        Api::DeleteGroups => run(call, groups::admin::delete),
         Api::JoinGroup => run(call, membership::join),
         Api::SyncGroup => run(call, membership::sync),
         Api::Heartbeat => run(call, membership::heartbeat),

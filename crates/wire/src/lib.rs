@@ -3,8 +3,8 @@
 //! This is the only crate that speaks Kafka's types. Names become ids here, `-1` becomes `None`,
 //! and refusals become error codes. It decides nothing that must be remembered.
 //!
-//! Start at [`serve`]. A produce goes from there to `produce`; any other request goes through
-//! `dispatch` to the module that answers it.
+//! Start at [`serve_unless_consumer`]. A produce goes from there to `produce`; any other request goes
+//! through `dispatch` to the module that answers it.
 //!
 //! | subject | modules |
 //! |---|---|
@@ -44,7 +44,7 @@ use weir_records::BrokerId;
 
 pub use backend::{Backend, ConnectionId};
 pub use closed::Closed;
-pub use connection::{Consumer, Turnstile, serve, serve_unless_consumer};
+pub use connection::{Consumer, Turnstile, serve_unless_consumer};
 pub use groups::hang_ups::HangUps;
 pub use security::Security;
 

@@ -8,6 +8,24 @@ use weir_records::{PartitionId, ShardId, TopicId};
 use crate::codes::Code;
 use crate::leaders::epoch;
 
+/// A topic that a request names, or the code for a client that may not use it. That comes first,
+/// since whether a name is taken is itself not for everybody to know.
+pub struct NamedTopic<'a> {
+    pub view: &'a View,
+    pub topic: Result<Option<&'a Topic>, Code>,
+}
+
+impl NamedTopic<'_> {
+    pub fn partition(&self, index: i32) -> Result<PartitionId, Code> {
+        self.partition_at(index, -1)
+    }
+
+    /// For a request that says which leader epoch its client believes in.
+    pub fn partition_at(&self, index: i32, believed: i32) -> Result<PartitionId, Code> {
+        locate_at(self.view, self.topic?, index, believed)
+    }
+}
+
 /// The partition of a topic, if this view knows both.
 pub fn locate(topic: Option<&Topic>, index: i32) -> Option<(PartitionId, ShardId)> {
     let (topic, index) = (topic?, u32::try_from(index).ok()?);

@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
@@ -18,15 +17,14 @@ use kafka_protocol::messages::{
     OffsetForLeaderEpochResponse,
 };
 use tokio::time::{Instant, timeout_at};
-use weir_access::{Operation, Resource};
+use weir_access::Operation;
 use weir_node::{Found, Lookup};
 use weir_records::{PartitionId, RecordTime, Timestamp};
 
 use crate::Backend;
-use crate::call::Call;
+use crate::call::{Call, side_by_side};
 use crate::codes::{self, Code};
 use crate::leaders::epoch;
-use crate::names::locate_at;
 
 /// Times that stand for something else.
 const LATEST: i64 = -1;
@@ -62,12 +60,10 @@ pub async fn list<B: Backend>(
     let view = call.view();
     let mut questions = Vec::new();
     for topic in &request.topics {
-        let known = view.catalog.topic(&topic.name);
-        let allowed = call.may(Operation::Describe, Resource::Topic(&topic.name));
+        let named = call.topic(&view, Operation::Describe, &topic.name);
         questions.extend(topic.partitions.iter().map(|asked| {
-            allowed?;
             let partition =
-                locate_at(&view, known, asked.partition_index, asked.current_leader_epoch)?;
+                named.partition_at(asked.partition_index, asked.current_leader_epoch)?;
             match asked.timestamp {
                 LATEST | EARLIEST => Ok((partition, Lookup::Bounds)),
                 NEWEST => Ok((partition, Lookup::Newest)),
@@ -142,7 +138,7 @@ async fn search_all<B: Backend>(
         let Ok(Some(record)) = search.await else { return Err(codes::COLD_SEARCH_FAILED) };
         Ok(Found { record, ..found })
     });
-    stream::iter(searches).buffered(SEARCHES_AT_ONCE).collect().await
+    side_by_side(SEARCHES_AT_ONCE, searches).await
 }
 
 /// Completes the node's answer with the sealed part of the partition. `None` if that failed.
@@ -197,11 +193,9 @@ pub async fn for_leader_epoch<B: Backend>(
     let view = call.view();
     let mut questions = Vec::new();
     for topic in &request.topics {
-        let known = view.catalog.topic(&topic.topic);
-        let allowed = call.may(Operation::Describe, Resource::Topic(&topic.topic));
+        let named = call.topic(&view, Operation::Describe, &topic.topic);
         questions.extend(topic.partitions.iter().map(|asked| {
-            allowed?;
-            let partition = locate_at(&view, known, asked.partition, asked.current_leader_epoch)?;
+            let partition = named.partition_at(asked.partition, asked.current_leader_epoch)?;
             Ok((partition, Lookup::Bounds))
         }));
     }

@@ -43,8 +43,8 @@ impl Trust {
         let Some((secret, encryption)) = &self.keys else { return Ok(Socket::Plain(stream)) };
         let address = stream.peer_addr()?;
         match in_time(side, self.prove(secret, &mut stream, side)).await {
-            Ok(is_encrypted) if is_encrypted => in_time(side, encryption.start(stream, side)).await,
-            Ok(_) => Ok(Socket::Plain(stream)),
+            Ok(true) => in_time(side, encryption.start(stream, side)).await,
+            Ok(false) => Ok(Socket::Plain(stream)),
             Err(error) => {
                 let is_due = self.complained.get().is_none_or(|at| at.elapsed() > COMPLAIN_EVERY);
                 if error.kind() == io::ErrorKind::PermissionDenied && is_due {

@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use weir_node::{Refusal, Reply, Request, View};
 use weir_records::{Offset, PartitionId, RecordTime, Timestamp};
-use weir_wire::{Backend, Closed, ConnectionId, Wire, WireConfig, serve};
+use weir_wire::{Backend, Closed, ConnectionId, Wire, WireConfig, serve_unless_consumer};
 
 use crate::Target;
 use crate::brokers::Brokers;
@@ -46,7 +46,13 @@ impl Target for Kafka {
     fn feed(&mut self, _: usize, input: Vec<u8>) -> bool {
         let frame = [&(input.len() as u32).to_be_bytes()[..], &input].concat();
         let (mut ours, theirs) = duplex(1 << 20);
-        let server = serve(self.wire.clone(), theirs, ConnectionId(0), ([10, 0, 0, 9], 1).into());
+        let (wire, peer) = (self.wire.clone(), ([10, 0, 0, 9], 1).into());
+        let server = async {
+            match serve_unless_consumer(wire.clone(), theirs, ConnectionId(0), peer).await? {
+                Some(consumer) => consumer.serve(wire).await,
+                None => Ok(()),
+            }
+        };
         let client = async {
             ours.write_all(&frame).await.ok()?;
             timeout(Duration::from_secs(60), ours.read_u32()).await.ok()?.ok()

@@ -22,7 +22,7 @@ pub use self::layout::Layout;
 
 use self::children::Children;
 use self::cluster_file::{BrokerEntry, BucketEntry};
-use crate::admin::Admin;
+use crate::admin_client::Admin;
 
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 /// Ten seconds.

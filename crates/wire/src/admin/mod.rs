@@ -11,14 +11,13 @@ pub mod users;
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use kafka_protocol::protocol::StrBytes;
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome};
 use weir_node::Refusal;
 
-use crate::call::{Call, millis, text};
+use crate::call::{Call, millis, side_by_side, text};
 use crate::codes::{self, Code};
 use crate::{Backend, Security};
 
@@ -79,9 +78,9 @@ fn deadline(timeout_ms: i32) -> Instant {
     Instant::now() + if timeout_ms > 0 { millis(timeout_ms).min(LONGEST_WAIT) } else { USUAL_WAIT }
 }
 
-/// Runs the items of one request side by side, and returns their results in order.
+/// The result of each item of one request, in order.
 async fn each<T>(items: impl Iterator<Item = impl Future<Output = T>>) -> Vec<T> {
-    stream::iter(items).buffered(COMMANDS_AT_ONCE).collect().await
+    side_by_side(COMMANDS_AT_ONCE, items).await
 }
 
 /// Offers the command to the catalog until it is applied or rejected, or the deadline passes.

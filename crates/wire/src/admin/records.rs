@@ -9,7 +9,7 @@ use kafka_protocol::messages::delete_records_response::{
 };
 use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 use tokio::time::{Instant, sleep};
-use weir_access::{Operation, Resource};
+use weir_access::Operation;
 use weir_catalog::Command;
 use weir_node::{Found, Lookup};
 use weir_records::{Offset, PartitionId};
@@ -18,7 +18,6 @@ use super::{RETRY_PAUSE, deadline, submit};
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::{self, Code};
-use crate::names::locate_at;
 use crate::offsets::{Question, look_up};
 
 /// Stands for the partition's end.
@@ -35,10 +34,9 @@ pub async fn delete<B: Backend>(
     let deadline = deadline(request.timeout_ms);
     let (mut questions, mut offsets) = (Vec::new(), Vec::new());
     for topic in &request.topics {
-        let known = view.catalog.topic(&topic.name);
-        let allowed = call.may(Operation::Delete, Resource::Topic(&topic.name));
+        let named = call.topic(&view, Operation::Delete, &topic.name);
         for asked in &topic.partitions {
-            let partition = allowed.and(locate_at(&view, known, asked.partition_index, -1));
+            let partition = named.partition(asked.partition_index);
             questions.push(partition.map(|partition| (partition, Lookup::Bounds)));
             offsets.push(asked.offset);
         }

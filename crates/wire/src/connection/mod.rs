@@ -49,20 +49,8 @@ const REQUEST_OVERHEAD: usize = 512;
 /// The next response is not built while this much is unsent.
 const UNSENT_LIMIT: usize = 64 << 10;
 
-/// Serves one client until it hangs up (`Ok`) or has to be cut off.
-pub async fn serve<B: Backend>(
-    wire: Rc<Wire<B>>,
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    connection: ConnectionId,
-    peer: SocketAddr,
-) -> Result<(), Closed> {
-    match serve_unless_consumer(wire.clone(), stream, connection, peer).await? {
-        Some(consumer) => consumer.serve(wire).await,
-        None => Ok(()),
-    }
-}
-
-/// Like [`serve`], but gives back a client that has come to consume, for another thread to serve.
+/// Serves one client until it hangs up (`None`) or has to be cut off. One that has come to consume
+/// is given back, for another thread to [serve](Consumer::serve).
 pub async fn serve_unless_consumer<B: Backend, S: AsyncRead + AsyncWrite + Unpin>(
     wire: Rc<Wire<B>>,
     mut stream: S,

@@ -10,17 +10,15 @@ use kafka_protocol::messages::offset_delete_response::{
 use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse,
 };
-use weir_access::{Operation, Resource};
-use weir_catalog::Topic;
+use weir_access::Operation;
 use weir_group::{Commit, Committed, GroupRefusal, GroupReply, GroupRequest};
 use weir_records::{Offset, PartitionId};
 
 use super::membership::caller;
 use super::{ask, ask_each};
 use crate::Backend;
-use crate::call::{Call, mismatched};
+use crate::call::{Call, distinct, mismatched};
 use crate::codes::{self, Code};
-use crate::names::locate;
 
 /// For each partition of a request: its code, or `None` if that is for the coordinator to say.
 type Settled = Vec<Option<i16>>;
@@ -40,10 +38,9 @@ pub async fn commit<B: Backend>(
     let (mut offsets, mut resets) = (Vec::new(), Vec::new());
     let mut settled = Settled::new();
     for topic in &request.topics {
-        let known = view.catalog.topic(&topic.name);
-        let allowed = call.may(Operation::Read, Resource::Topic(&topic.name));
+        let named = call.topic(&view, Operation::Read, &topic.name);
         for asked in &topic.partitions {
-            match allowed.and(partition_of(known, asked.partition_index)) {
+            match named.partition(asked.partition_index) {
                 Err(code) => settled.push(Some(code.code())),
                 Ok(partition) if asked.committed_offset < 0 => {
                     resets.extend(caller.is_some().then_some(partition));
@@ -92,8 +89,9 @@ async fn starts_ahead_of_the_group<B: Backend>(
     if partitions.is_empty() {
         return Ok(Vec::new());
     }
-    let question =
-        GroupRequest::FetchOffsets { group: group.to_owned(), partitions: Some(partitions) };
+    // Each repeat would call up its metadata again, and have it written to the log again.
+    let partitions = Some(distinct(partitions, |&partition| partition));
+    let question = GroupRequest::FetchOffsets { group: group.to_owned(), partitions };
     let stored = match ask(call, question).await? {
         GroupReply::Offsets(stored) => stored,
         other => mismatched(other),
@@ -115,10 +113,9 @@ pub async fn delete<B: Backend>(
     let mut partitions = Vec::new();
     let mut settled = Settled::new();
     for topic in &request.topics {
-        let known = view.catalog.topic(&topic.name);
-        let allowed = call.may(Operation::Read, Resource::Topic(&topic.name));
+        let named = call.topic(&view, Operation::Read, &topic.name);
         for asked in &topic.partitions {
-            match allowed.and(partition_of(known, asked.partition_index)) {
+            match named.partition(asked.partition_index) {
                 Err(code) => settled.push(Some(code.code())),
                 Ok(partition) => {
                     partitions.push((topic.name.to_string(), partition));
@@ -143,11 +140,6 @@ pub async fn delete<B: Backend>(
             .with_name(topic.name)
     });
     OffsetDeleteResponse::default().with_topics(topics.collect())
-}
-
-fn partition_of(topic: Option<&Topic>, index: i32) -> Result<PartitionId, Code> {
-    let (partition, _) = locate(topic, index).ok_or(Code::UnknownTopicOrPartition)?;
-    Ok(partition)
 }
 
 fn committed(asked: &OffsetCommitRequestPartition) -> Committed {

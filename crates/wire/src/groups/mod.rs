@@ -1,8 +1,9 @@
 //! Consumer groups. Each request goes to the coordinator of the group's shard as it is, with names
 //! turned into ids; nothing about a group is decided here.
 
+pub mod admin;
 pub mod commits;
-pub mod directory;
+pub mod find_coordinator;
 pub mod hang_ups;
 pub mod membership;
 pub mod offset_fetch;

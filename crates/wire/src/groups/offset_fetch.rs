@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
 use kafka_protocol::messages::offset_fetch_response::{
     OffsetFetchResponseGroup, OffsetFetchResponsePartition, OffsetFetchResponsePartitions,
     OffsetFetchResponseTopic, OffsetFetchResponseTopics,
@@ -18,7 +17,7 @@ use weir_node::View;
 use weir_records::PartitionId;
 
 use super::{GROUPS_AT_ONCE, authorize};
-use crate::call::{Call, Response, distinct, mismatched, text};
+use crate::call::{Call, Response, distinct, mismatched, side_by_side, text};
 use crate::codes::{self, Code};
 use crate::names::locate;
 use crate::{Backend, Closed};
@@ -56,8 +55,7 @@ async fn fetch_groups<B: Backend>(
                 .map(|all| all.into_iter().map(|t| (t.name, t.partition_indexes)).collect());
             fetch_group(call, &group.group_id, asked).await.with_group_id(group.group_id)
         });
-    OffsetFetchResponse::default()
-        .with_groups(stream::iter(groups).buffered(GROUPS_AT_ONCE).collect().await)
+    OffsetFetchResponse::default().with_groups(side_by_side(GROUPS_AT_ONCE, groups).await)
 }
 
 async fn fetch_group<B: Backend>(

@@ -183,3 +183,16 @@ async fn a_members_negative_commit_skips_what_is_deleted_and_nothing_else() {
         assert_eq!(response.topics[0].partitions[0].error_code, 0);
     }
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_negative_commit_that_is_repeated_calls_up_its_offset_once() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&commit(&[(0, -1); 1000]).with_generation_id_or_member_epoch(1), 5).await;
+    let (Request::Group(_, GroupRequest::FetchOffsets { partitions, .. }), _reply) =
+        fake.next().await
+    else {
+        panic!()
+    };
+    assert_eq!(partitions.unwrap().len(), 1);
+}

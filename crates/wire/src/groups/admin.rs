@@ -1,80 +1,21 @@
-//! Finding, listing, describing and deleting groups.
+//! What tools ask of groups: listing, describing and deleting them.
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
 use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
-use kafka_protocol::messages::find_coordinator_response::Coordinator;
 use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::{
     DeleteGroupsRequest, DeleteGroupsResponse, DescribeGroupsRequest, DescribeGroupsResponse,
-    FindCoordinatorRequest, FindCoordinatorResponse, GroupId, ListGroupsRequest,
-    ListGroupsResponse,
+    GroupId, ListGroupsRequest, ListGroupsResponse,
 };
 use kafka_protocol::protocol::StrBytes;
 use weir_access::{Operation, Resource};
 use weir_group::{Description, GroupReply, GroupRequest};
-use weir_node::View;
 
 use super::{GROUPS_AT_ONCE, ask};
-use crate::call::{Call, distinct, mismatched, text};
-use crate::codes::{self, Code};
-use crate::{Backend, leaders};
-
-/// The kinds of key that have a coordinator.
-const GROUP: i8 = 0;
-const TRANSACTION: i8 = 1;
-
-pub async fn find_coordinator<B: Backend>(
-    call: &Call<'_, B>,
-    request: FindCoordinatorRequest,
-) -> FindCoordinatorResponse {
-    let view = call.view();
-    let find = |key| coordinator(call, &view, request.key_type, key);
-    let response = FindCoordinatorResponse::default();
-    if call.version() >= 4 {
-        return response
-            .with_coordinators(request.coordinator_keys.into_iter().map(find).collect());
-    }
-    let only = find(request.key);
-    response
-        .with_node_id(only.node_id)
-        .with_host(only.host)
-        .with_port(only.port)
-        .with_error_code(only.error_code)
-        .with_error_message(only.error_message)
-}
-
-fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes) -> Coordinator {
-    let found = match kind {
-        GROUP if let Err(forbidden) = call.may(Operation::Describe, Resource::Group(&key)) => {
-            Err((forbidden, "no ACL lets this user describe the group"))
-        }
-        GROUP => {
-            let shard = view.catalog.shard_of_group(&key);
-            let leader = shard.and_then(|shard| leaders::reachable(view, shard));
-            leader.ok_or((Code::CoordinatorNotAvailable, "the group's shard has no leader yet"))
-        }
-        TRANSACTION => Err((
-            codes::transaction_coordinator(call.version()),
-            "Weir does not support transactions; remove transactional.id",
-        )),
-        _ => Err((Code::InvalidRequest, "Weir coordinates classic consumer groups only")),
-    };
-    let coordinator = Coordinator::default().with_key(key);
-    match found {
-        Ok((leader, broker)) => coordinator
-            .with_node_id(i32::from(leader.broker.0).into())
-            .with_host(text(&broker.kafka.host))
-            .with_port(broker.kafka.port.into())
-            .with_error_message(None),
-        Err((code, message)) => coordinator
-            .with_node_id((-1).into())
-            .with_port(-1)
-            .with_error_code(code.code())
-            .with_error_message(Some(text(message))),
-    }
-}
+use crate::Backend;
+use crate::call::{Call, distinct, mismatched, side_by_side, text};
+use crate::codes;
 
 /// Lists the groups of the shards that this broker leads. Clients ask every broker, and merge.
 pub async fn list<B: Backend>(
@@ -131,8 +72,7 @@ pub async fn describe<B: Backend>(
         };
         described.with_group_id(group)
     });
-    DescribeGroupsResponse::default()
-        .with_groups(stream::iter(groups).buffered(GROUPS_AT_ONCE).collect().await)
+    DescribeGroupsResponse::default().with_groups(side_by_side(GROUPS_AT_ONCE, groups).await)
 }
 
 fn described(group: Description) -> DescribedGroup {
@@ -160,6 +100,5 @@ pub async fn delete<B: Backend>(
         let reply = ask(call, GroupRequest::Delete { group: group.to_string() }).await;
         DeletableGroupResult::default().with_group_id(group).with_error_code(codes::of(reply))
     });
-    DeleteGroupsResponse::default()
-        .with_results(stream::iter(results).buffered(GROUPS_AT_ONCE).collect().await)
+    DeleteGroupsResponse::default().with_results(side_by_side(GROUPS_AT_ONCE, results).await)
 }

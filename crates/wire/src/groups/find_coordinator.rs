@@ -1,0 +1,66 @@
+//! FindCoordinator: a group's coordinator is the leader of the shard that its name hashes to.
+
+use kafka_protocol::messages::find_coordinator_response::Coordinator;
+use kafka_protocol::messages::{FindCoordinatorRequest, FindCoordinatorResponse};
+use kafka_protocol::protocol::StrBytes;
+use weir_access::{Operation, Resource};
+use weir_node::View;
+
+use crate::call::{Call, text};
+use crate::codes::{self, Code};
+use crate::{Backend, leaders};
+
+/// The kinds of key that have a coordinator.
+const GROUP: i8 = 0;
+const TRANSACTION: i8 = 1;
+
+pub async fn find<B: Backend>(
+    call: &Call<'_, B>,
+    request: FindCoordinatorRequest,
+) -> FindCoordinatorResponse {
+    let view = call.view();
+    let find = |key| coordinator(call, &view, request.key_type, key);
+    let response = FindCoordinatorResponse::default();
+    if call.version() >= 4 {
+        return response
+            .with_coordinators(request.coordinator_keys.into_iter().map(find).collect());
+    }
+    let only = find(request.key);
+    response
+        .with_node_id(only.node_id)
+        .with_host(only.host)
+        .with_port(only.port)
+        .with_error_code(only.error_code)
+        .with_error_message(only.error_message)
+}
+
+fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes) -> Coordinator {
+    let found = match kind {
+        GROUP if let Err(forbidden) = call.may(Operation::Describe, Resource::Group(&key)) => {
+            Err((forbidden, "no ACL lets this user describe the group"))
+        }
+        GROUP => {
+            let shard = view.catalog.shard_of_group(&key);
+            let leader = shard.and_then(|shard| leaders::reachable(view, shard));
+            leader.ok_or((Code::CoordinatorNotAvailable, "the group's shard has no leader yet"))
+        }
+        TRANSACTION => Err((
+            codes::transaction_coordinator(call.version()),
+            "Weir does not support transactions; remove transactional.id",
+        )),
+        _ => Err((Code::InvalidRequest, "Weir coordinates classic consumer groups only")),
+    };
+    let coordinator = Coordinator::default().with_key(key);
+    match found {
+        Ok((leader, broker)) => coordinator
+            .with_node_id(i32::from(leader.broker.0).into())
+            .with_host(text(&broker.kafka.host))
+            .with_port(broker.kafka.port.into())
+            .with_error_message(None),
+        Err((code, message)) => coordinator
+            .with_node_id((-1).into())
+            .with_port(-1)
+            .with_error_code(code.code())
+            .with_error_message(Some(text(message))),
+    }
+}
