@@ -1,7 +1,7 @@
 # What nobody counted
 
 We read the protocol's code, the broker and the command once more, asking what one client, one stranger or one wrong
-address could do. Each finding below first failed a test. The alternatives were reasoned about, and not measured.
+address could do. The findings have tests, and all but the turns of a search were seen to fail first. The alternatives were reasoned about, and not measured.
 
 ## Descriptors
 
@@ -33,7 +33,8 @@ to be first. We served warm partitions before cold ones whatever the order, so a
   could follow a survivor and the other the new cluster, with a connection between them that no greeting would check again. They now
   trade addresses and hang up. The test shows the hang-up; we did not stage the race itself.
 
-## Left as it is
+## Searches by time
 
-A search by time inflates a batch on the node's thread. A request may now search a partition only once, but one that searches
-thousands of partitions with large compressed batches still does them all in one turn.
+A search by time inflates a batch on the node's thread, and one request could ask for 65,000 in one turn: long enough to cost
+elections (reasoned, not timed). A request may now search a partition only once, and the node finds four records in a turn. Batches that are
+made to inflate to the 64 MiB limit can still slow it.

@@ -157,6 +157,7 @@ impl Reads {
             let is_paced = now < paced_until;
             match read.query.answer(&mut source, now - arrived, is_paced) {
                 Ok(reply) => out.reply(self.finish(key), reply),
+                Err(Wait::NextTurn) => return self.look_by(key, now),
                 Err(Wait::Loading) => self.look_by(key, deadline.min(now + LOOK_WHILE_LOADING)),
                 // On a busy partition the second look finds records, and nothing is ever watched.
                 Err(Wait::Records) if is_paced => {

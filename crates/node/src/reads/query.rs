@@ -11,6 +11,8 @@ use crate::{Fetch, FetchPartition, Fetched, Found, Lookup, Meters, Records, Refu
 
 /// A consumer that is this far behind is catching up, and is never paced.
 const PLENTY: usize = 256 << 10;
+/// Finding a record by time inflates its batch, and one lookup may name thousands of partitions.
+const RECORDS_FOUND_IN_A_TURN: usize = 4;
 const LONGEST_FETCH_WAIT: Duration = Duration::from_secs(30);
 const LONGEST_LOOKUP_WAIT: Duration = Duration::from_secs(5);
 
@@ -29,6 +31,8 @@ pub(crate) struct Search {
 pub(crate) enum Wait {
     Records,
     Loading,
+    /// It has more to do, but has had the thread for long enough.
+    NextTurn,
 }
 
 /// The shards that one read may look at.
@@ -92,8 +96,15 @@ impl Query {
                 Ok(Reply::Fetched(source.fetch(fetch)))
             }
             Self::Lookup(searches) => {
+                let mut records = 0;
                 for search in searches.iter_mut().filter(|search| search.found.is_none()) {
+                    if records == RECORDS_FOUND_IN_A_TURN {
+                        return Err(Wait::NextTurn);
+                    }
                     search.found = source.look_up(search.partition, search.lookup).transpose();
+                    if let Some(Ok(Found { record: Some(_), .. })) = search.found {
+                        records += 1;
+                    }
                 }
                 if may_wait && searches.iter().any(|search| search.found.is_none()) {
                     return Err(Wait::Loading);

@@ -144,6 +144,16 @@ impl Broker {
         self.node.handle(self.now, Event::Request(Ticket(1), request));
     }
 
+    pub async fn turns_to_answer(&mut self, request: Request) -> usize {
+        self.node.handle(self.now, Event::Request(Ticket(0), request));
+        let mut turns = 0;
+        while self.replies.remove(&Ticket(0)).is_none() {
+            self.turn().await;
+            turns += 1;
+        }
+        turns
+    }
+
     pub async fn ask(&mut self, request: Request) -> Reply {
         self.node.handle(self.now, Event::Request(Ticket(0), request));
         self.run().await;
