@@ -62,7 +62,10 @@ impl Catalog {
             Command::CreateTopic { name, partitions, settings, validate_only } => {
                 self.create_topic(&name, partitions, &settings, validate_only, version)
             }
-            Command::DeleteTopic { name } => self.delete_topic(&name, version),
+            Command::DeleteTopic { name } => {
+                Ok(self.delete_topic(self.topics.existing(&name)?.id, version))
+            }
+            Command::DeleteTopicById(id) => Ok(self.delete_topic(id, version)),
             Command::GrowTopic { name, partitions, validate_only } => {
                 self.grow_topic(&name, partitions, validate_only, version)
             }

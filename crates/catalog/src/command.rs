@@ -120,6 +120,8 @@ pub enum Command {
         id: MoveId,
     },
     Access(weir_access::Change),
+    /// Never takes a later topic of the same name. One that is gone already is passed over.
+    DeleteTopicById(TopicId),
 }
 
 impl Command {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_records::{CatalogVersion, Offset, PartitionId, UNSEALED_OFFSET_LIMIT};
+use weir_records::{CatalogVersion, Offset, PartitionId, TopicId, UNSEALED_OFFSET_LIMIT};
 
 use crate::apply::Accepted;
 use crate::backlog::Reveals;
@@ -32,16 +32,14 @@ impl Catalog {
         Ok(Accepted::Changed(Outcome::Created(id), Reveals::Nothing))
     }
 
-    pub(crate) fn delete_topic(
-        &mut self,
-        name: &str,
-        version: CatalogVersion,
-    ) -> Result<Accepted, Rejection> {
-        let id = self.topics.existing(name)?.id;
+    pub(crate) fn delete_topic(&mut self, id: TopicId, version: CatalogVersion) -> Accepted {
+        if self.topics.get(id).is_none() {
+            return Accepted::Unchanged;
+        }
         Arc::make_mut(&mut self.topics).delete(id);
         self.forget_moves(|_, partition| partition.topic == id);
         self.all_briefed = version;
-        Ok(Accepted::DONE)
+        Accepted::DONE
     }
 
     pub(crate) fn grow_topic(

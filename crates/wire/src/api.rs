@@ -59,7 +59,7 @@ apis! {
     ListGroups:              0..=5,   3,  64 * KIB;
     ApiVersions:             0..=3,   3,  64 * KIB;
     CreateTopics:            2..=7,   5,   MIB;
-    DeleteTopics:            1..=5,   4,   MIB;
+    DeleteTopics:            1..=6,   4,   MIB;
     DeleteRecords:           0..=2,   2,   MIB;
     InitProducerId:          0..=4,   2,  64 * KIB;
     OffsetForLeaderEpoch:    2..=4,   4,   2 * MIB;

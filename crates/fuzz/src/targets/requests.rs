@@ -105,6 +105,7 @@ impl Frames {
         let topic = with!(CreatableTopic { name: name("new"), num_partitions: 1, replication_factor: -1, configs: configs });
         self.add(with!(CreateTopicsRequest { topics: vec![topic] }));
         self.add(with!(DeleteTopicsRequest { topic_names: vec![name("new")] }));
+        self.add(with!(DeleteTopicsRequest { topics: vec![Default::default()] }));
         let topic = with!(CreatePartitionsTopic { name: name("new"), count: 2, assignments: None });
         self.add(with!(CreatePartitionsRequest { topics: vec![topic] }));
         let topic = with!(DeleteRecordsTopic { name: name("scans"), partitions: vec![Default::default()] });

@@ -14,6 +14,7 @@ use kafka_protocol::messages::{
     DeleteTopicsRequest, DeleteTopicsResponse, TopicName,
 };
 use tokio::time::Instant;
+use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, TopicSettings};
 
@@ -22,7 +23,7 @@ use super::{Failure, authorize, deadline, each, submit, verdict};
 use crate::Backend;
 use crate::call::{Call, distinct, text};
 use crate::codes::Code;
-use crate::names::topic_uuid;
+use crate::names::{topic_by_uuid, topic_uuid};
 
 pub async fn create<B: Backend>(
     call: &Call<'_, B>,
@@ -124,18 +125,44 @@ pub async fn delete<B: Backend>(
     request: DeleteTopicsRequest,
 ) -> DeleteTopicsResponse {
     let deadline = deadline(request.timeout_ms);
-    let delete_one = async |name: &str| {
-        authorize(call, Operation::Delete, Resource::Topic(name))?;
-        submit(call, Command::DeleteTopic { name: name.to_owned() }, deadline).await
-    };
-    let results = distinct(request.topic_names, TopicName::clone).into_iter().map(async |name| {
-        let (code, message) = verdict(&delete_one(&name).await);
+    // From v6 on, a topic is given by its name or by its id.
+    let early = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
+    let asked = early.chain(request.topics.into_iter().map(|topic| (topic.name, topic.topic_id)));
+    let results = distinct(asked.collect(), Clone::clone).into_iter().map(async |(name, id)| {
+        let (code, message) = verdict(&delete_one(call, name.as_ref(), id, deadline).await);
         DeletableTopicResult::default()
-            .with_name(Some(name))
+            .with_name(name)
+            .with_topic_id(id)
             .with_error_code(code)
             .with_error_message(message)
     });
     DeleteTopicsResponse::default().with_responses(each(results).await)
+}
+
+async fn delete_one<B: Backend>(
+    call: &Call<'_, B>,
+    name: Option<&TopicName>,
+    id: Uuid,
+    deadline: Instant,
+) -> Result<Outcome, Failure> {
+    let (name, command) = match name {
+        Some(name) if id.is_nil() => {
+            (name.to_string(), Command::DeleteTopic { name: name.to_string() })
+        }
+        Some(_) => {
+            return Err(Failure::new(Code::InvalidRequest, "give a name or an id, not both"));
+        }
+        None => {
+            let view = call.view();
+            let unknown = || Failure::new(Code::UnknownTopicId, "no topic has this id");
+            let topic = topic_by_uuid(&view, id).ok_or_else(unknown)?;
+            (topic.name.clone(), Command::DeleteTopicById(topic.id))
+        }
+    };
+    // The message leaves out the name, which whoever gave an id may not be allowed to learn.
+    let forbidden = |code| Failure::new(code, "no ACL allows this user to delete that topic");
+    call.may(Operation::Delete, Resource::Topic(&name)).map_err(forbidden)?;
+    submit(call, command, deadline).await
 }
 
 fn no_assignments() -> Failure {

@@ -124,6 +124,20 @@ async fn a_topic_that_is_created_again_has_another_id() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn deleting_by_id_never_takes_a_later_topic_of_the_same_name() {
+    let mut client = Client::of(&Fake::new());
+    let old = client.call(&metadata(&["scans"]), 12).await.topics[0].topic_id;
+    let by_id = delete_topics_request::DeleteTopicState::default().with_topic_id(old);
+    let request = DeleteTopicsRequest::default().with_topics(vec![by_id]);
+    for code in [0, 100] {
+        let said = &client.call(&request, 6).await.responses[0];
+        assert_eq!((said.error_code, said.topic_id), (code, old));
+        let again = client.call(&create(topic("scans")), 7).await.topics[0].error_code;
+        assert_eq!(again, if code == 0 { 0 } else { 36 });
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn metadata_creates_a_topic_only_if_broker_and_client_both_allow_it() {
     for (broker, client, expected) in
         [(true, true, [0, 17]), (true, false, [3, 3]), (false, true, [3, 3])]

@@ -150,6 +150,11 @@ impl Tour {
             |r| r.responses[0].error_code == 3,
         )
         .await;
+        let named = delete_topics_request::DeleteTopicState::default().with_name(Some(name("new")));
+        self.visit(6..=6, DeleteTopicsRequest::default().with_topics(vec![named]), |r| {
+            r.responses[0].error_code == 3
+        })
+        .await;
         let grown = create_partitions_request::CreatePartitionsTopic::default()
             .with_name(name("scans"))
             .with_count(9);
