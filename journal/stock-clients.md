@@ -127,6 +127,10 @@ at any sequence. Weir does not (I2), since it refuses batches at every election,
 The last column was built, for names that had lately been deleted, because librdkafka is known to survive that code. It does so only
 at a batch's first attempt, and here it did not: probably the batch had first gone to the old topic's leader. So it was taken out again.
 
+Their sources say why no answer will do. aiokafka never resets a sequence or raises an epoch, whatever it is told. librdkafka ignores
+`log_start_offset`. It survives 45 only for a batch that is not its oldest, and 59 only if the batch has had no error before. So even a broker that does
+not lead the new partition would have to say 59 in place of "not leader", and that broker cannot know whether the producer is unknown.
+
 Only accepting the batch would cure it. Reasoned about and not built: the leader could refuse such a batch once, and then log a command that lets its producer
 begin there. That gives up I2 on those topics, for good. The failure is loud and loses nothing that was acknowledged, so the README tells of it instead.
 

@@ -24,8 +24,9 @@ SMALL_JVM = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx512m"
 class Client:
     name: str
     command: list
-    # Of: admin, transactions, cooperative, static, timestamps (it takes them from its caller), and
-    # patience (on default settings it retries for as long as a leader change may take).
+    # Of: admin, transactions, cooperative, static, timestamps (it takes them from its caller),
+    # patience (on default settings it retries for as long as a leader change may take), and
+    # namesakes (it goes on in a topic that has taken the name of the one that it was reading).
     lacks: str = ""
     codecs: tuple = ("gzip", "snappy", "lz4", "zstd")
     idempotent: bool = False
@@ -49,7 +50,7 @@ CLIENTS = [
     Client("kcat", python("with_kcat.py"), lacks="admin transactions timestamps"),
     Client("kafka-python", python("with_kafka_python.py"), idempotent=True),
     Client("aiokafka", python("with_aiokafka.py"), lacks="cooperative"),
-    Client("franz-go", go("franz-go"), idempotent=True),
+    Client("franz-go", go("franz-go"), lacks="namesakes", idempotent=True),
     SARAMA := Client("sarama", go("sarama"), lacks="patience"),
     Client("kafka-go", go("kafka-go"), lacks="transactions cooperative static patience"),
     Client(
@@ -61,8 +62,8 @@ CLIENTS = [
 ]
 
 
-def each_client(able_to=None):
-    clients = [client for client in CLIENTS if client.has(able_to)]
+def each_client(able_to=""):
+    clients = [client for client in CLIENTS if all(map(client.has, able_to.split()))]
     return pytest.mark.parametrize("client", clients, ids=lambda client: client.name)
 
 

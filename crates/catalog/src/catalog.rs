@@ -138,6 +138,10 @@ impl Catalog {
         self.topics.named(name)
     }
 
+    pub fn next_topic_id(&self) -> TopicId {
+        self.topics.next_id
+    }
+
     pub fn topic_by_id(&self, id: TopicId) -> Option<&Topic> {
         self.topics.get(id)
     }

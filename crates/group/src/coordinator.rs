@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use weir_records::{Moment, PartitionId, Term, Ticket};
 
+use crate::horizon::Horizon;
 use crate::member_id::MemberIds;
 use crate::membership::Membership;
 use crate::outbox::{Awaited, Outbox};
 use crate::{
-    ChangeId, Commit, GroupChange, GroupEffect, GroupOutcome, GroupRefusal, GroupReply,
-    GroupRequest, Groups, Join, Leave, Roster, inspection, limits,
+    ChangeId, Commit, Committed, GroupChange, GroupEffect, GroupOutcome, GroupRefusal, GroupReply,
+    GroupRequest, Groups, Join, Leave, Roster, Topics, inspection, limits,
 };
 
 pub struct Coordinator {
@@ -55,11 +56,12 @@ impl Coordinator {
         &mut self,
         now: Moment,
         groups: &Groups,
+        topics: &dyn Topics,
         ticket: Ticket,
         request: GroupRequest,
         out: &mut Vec<GroupEffect>,
     ) {
-        match self.serve(now, groups, ticket, request) {
+        match self.serve(now, groups, topics, ticket, request) {
             Ok(None) => {}
             Ok(Some(reply)) => self.outbox.reply(ticket, reply),
             Err(refusal) => self.outbox.refuse(ticket, refusal),
@@ -111,6 +113,7 @@ impl Coordinator {
         &mut self,
         now: Moment,
         groups: &Groups,
+        topics: &dyn Topics,
         ticket: Ticket,
         request: GroupRequest,
     ) -> Result<Option<GroupReply>, GroupRefusal> {
@@ -125,7 +128,7 @@ impl Coordinator {
             }
             GroupRequest::Sync(sync) => {
                 self.with_group(now, groups, &sync.group, |membership, this| {
-                    membership.sync(now, ticket, &sync, room, &mut this.outbox)
+                    membership.sync(now, ticket, &sync, topics, room, &mut this.outbox)
                 })?;
                 None
             }
@@ -135,7 +138,7 @@ impl Coordinator {
                 Some(GroupReply::Done)
             }
             GroupRequest::Leave(leave) => Some(self.leave(now, groups, &leave)),
-            GroupRequest::Commit(commit) => self.commit(now, ticket, commit)?,
+            GroupRequest::Commit(commit) => self.commit(now, groups, ticket, commit)?,
             GroupRequest::FetchOffsets { group, partitions } => {
                 Some(GroupReply::Offsets(inspection::offsets(groups, &group, partitions)))
             }
@@ -176,6 +179,7 @@ impl Coordinator {
     fn commit(
         &mut self,
         now: Moment,
+        groups: &Groups,
         ticket: Ticket,
         commit: Commit,
     ) -> Result<Option<GroupReply>, GroupRefusal> {
@@ -188,10 +192,24 @@ impl Coordinator {
             }
             None => {}
         }
-        let (screened, offsets) =
-            screen(offsets, GroupRefusal::MetadataTooLarge, |(_, committed)| {
-                committed.metadata.len() > limits::OFFSET_METADATA_BYTES
+        let horizon =
+            self.membership(&group).map_or(Horizon::NONE, |it| it.horizon(caller.as_ref()));
+        let mut in_doubt = Vec::new();
+        let (screened, mut offsets) = screen(offsets, |(partition, committed)| {
+            if horizon.excludes(partition.topic) {
+                in_doubt.push(*partition);
+                return Some(GroupRefusal::UnknownMember);
+            }
+            let is_too_long = committed.metadata.len() > limits::OFFSET_METADATA_BYTES;
+            is_too_long.then_some(GroupRefusal::MetadataTooLarge)
+        });
+        if let Some(caller) = caller.as_ref().filter(|_| !in_doubt.is_empty()) {
+            self.with_group(now, groups, &group, |membership, this| {
+                membership.expel(now, &caller.member, &mut this.outbox);
             });
+            // Told "nowhere", it might start at the end, past records that it has not read.
+            offsets.extend(in_doubt.into_iter().map(|partition| (partition, Committed::default())));
+        }
         if offsets.is_empty() {
             return Ok(Some(GroupReply::Each(screened)));
         }
@@ -207,8 +225,8 @@ impl Coordinator {
         partitions: &[(String, PartitionId)],
     ) -> Result<Option<GroupReply>, GroupRefusal> {
         let subscribed = inspection::subscribed(self.membership(&group))?;
-        let (screened, free) = screen(partitions, GroupRefusal::Subscribed, |(topic, _)| {
-            subscribed.contains(topic.as_bytes())
+        let (screened, free) = screen(partitions, |(topic, _)| {
+            subscribed.contains(topic.as_bytes()).then_some(GroupRefusal::Subscribed)
         });
         let partitions = free.into_iter().map(|(_, partition)| *partition).collect();
         let change = GroupChange::DeleteOffsets { group, partitions };
@@ -275,13 +293,12 @@ fn check_join(groups: &Groups, join: &Join) -> Result<(), GroupRefusal> {
 /// A result for every item, and the items that passed.
 fn screen<T>(
     items: impl IntoIterator<Item = T>,
-    refusal: GroupRefusal,
-    is_refused: impl Fn(&T) -> bool,
+    mut refusal_of: impl FnMut(&T) -> Option<GroupRefusal>,
 ) -> (Vec<Result<(), GroupRefusal>>, Vec<T>) {
     let (mut results, mut passed) = (Vec::new(), Vec::new());
     for item in items {
-        if is_refused(&item) {
-            results.push(Err(refusal.clone()));
+        if let Some(refusal) = refusal_of(&item) {
+            results.push(Err(refusal));
         } else {
             results.push(Ok(()));
             passed.push(item);

@@ -13,6 +13,7 @@
 mod change;
 mod coordinator;
 mod groups;
+mod horizon;
 mod inspection;
 mod limits;
 mod member;
@@ -27,6 +28,7 @@ mod subscription;
 pub use change::{ChangeId, GroupChange, GroupOutcome};
 pub use coordinator::Coordinator;
 pub use groups::Groups;
+pub use horizon::Topics;
 pub use outbox::GroupEffect;
 pub use reply::*;
 pub use request::*;

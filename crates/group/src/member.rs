@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_records::{Moment, Ticket};
 
+use crate::horizon::Horizon;
 use crate::outbox::Outbox;
 use crate::roster::Profile;
 use crate::{GroupRefusal, GroupReply, Join, Protocol, limits};
@@ -14,14 +15,15 @@ use crate::{GroupRefusal, GroupReply, Join, Protocol, limits};
 pub(crate) struct Member {
     /// Shared with the roster, so that a new coordinator has little to copy.
     pub profile: Arc<Profile>,
+    pub horizon: Horizon,
     heard: Moment,
     /// Its join while the group gathers joins, and its sync at any other time.
     held: Option<Ticket>,
 }
 
 impl Member {
-    pub fn new(profile: Arc<Profile>, now: Moment) -> Self {
-        Self { profile, heard: now, held: None }
+    pub fn new(profile: Arc<Profile>, horizon: Horizon, now: Moment) -> Self {
+        Self { profile, horizon, heard: now, held: None }
     }
 
     pub fn assign(&mut self, assignment: Bytes) {

@@ -28,7 +28,7 @@ pub(crate) enum Awaited {
         group: String,
     },
     Whole(Ticket),
-    /// The change holds only the items that are still `Ok` in `screened`.
+    /// The change begins with the items that are still `Ok` in `screened`.
     Items {
         ticket: Ticket,
         screened: Vec<Result<(), GroupRefusal>>,

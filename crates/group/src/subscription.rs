@@ -1,20 +1,35 @@
-//! Reads the topics out of a consumer's join metadata, the only part that a coordinator opens.
+//! Reads the topics out of a consumer's subscription and assignment: all that a coordinator opens.
+//!
+//! Every version of either starts with a version number and a list of topics.
 
 use std::collections::BTreeSet;
 
 /// The protocol type whose metadata is a subscription.
 pub(crate) const CONSUMER: &str = "consumer";
 
-/// Every version starts with a version number and the topics. `None` if these bytes do not.
+/// `None` if these bytes are no subscription.
 pub(crate) fn topics(metadata: &[u8]) -> Option<BTreeSet<&[u8]>> {
-    let (_version, rest) = metadata.split_first_chunk::<2>()?;
-    let (count, mut rest) = rest.split_first_chunk()?;
-    let mut topics = BTreeSet::new();
-    for _ in 0..u32::from_be_bytes(*count) {
-        let (length, after) = rest.split_first_chunk()?;
-        let (topic, after) = after.split_at_checked(u16::from_be_bytes(*length).into())?;
-        topics.insert(topic);
-        rest = after;
-    }
-    Some(topics)
+    let mut rest = metadata.get(2..)?;
+    (0..count(&mut rest)?).map(|_| name(&mut rest)).collect()
+}
+
+/// `None` if these bytes are no assignment.
+pub(crate) fn assigned_topics(assignment: &[u8]) -> Option<Vec<&str>> {
+    let mut rest = assignment.get(2..)?;
+    let topics = (0..count(&mut rest)?).map(|_| {
+        let topic = name(&mut rest)?;
+        let partitions = count(&mut rest)?;
+        rest.split_off(..partitions.checked_mul(size_of::<i32>())?)?;
+        str::from_utf8(topic).ok()
+    });
+    topics.collect()
+}
+
+fn count(bytes: &mut &[u8]) -> Option<usize> {
+    u32::from_be_bytes(*bytes.split_off(..4)?.first_chunk()?).try_into().ok()
+}
+
+fn name<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = u16::from_be_bytes(*bytes.split_off(..2)?.first_chunk()?);
+    bytes.split_off(..usize::from(length))
 }

@@ -5,6 +5,7 @@
 use weir_records::{Moment, Ticket};
 
 use super::{Membership, Phase};
+use crate::horizon::Horizon;
 use crate::member::Member;
 use crate::member_id::MemberIds;
 use crate::outbox::Outbox;
@@ -28,6 +29,7 @@ impl Membership {
 
         let mut profile = Profile::from(join);
         let old = former.as_ref().map(|former| self.members[former].profile.clone());
+        let horizon = former.as_ref().map_or(Horizon::NONE, |former| self.members[former].horizon);
         if let Some(old) = &old {
             profile.assignment = old.assignment.clone();
             profile.instance.clone_from(&old.instance);
@@ -42,7 +44,7 @@ impl Membership {
             self.supersede(now, former, &id, out);
         }
         self.agreement.protocol_type.clone_from(&join.protocol_type);
-        let mut member = Member::new(profile.into(), now);
+        let mut member = Member::new(profile.into(), horizon, now);
 
         if changes_nothing {
             self.members.insert(id.clone(), member);

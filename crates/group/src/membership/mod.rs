@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use weir_records::{Moment, Ticket};
 
+use crate::horizon::Horizon;
 use crate::member::Member;
 use crate::member_id::birth;
 use crate::outbox::Outbox;
@@ -31,6 +32,9 @@ pub(crate) struct Membership {
     pub members: BTreeMap<String, Member>,
     phase: Phase,
     save: Save,
+    /// The horizon of the last member that was expelled, and when its session would have ended.
+    /// aiokafka commits once more before it joins again, and then as an outsider.
+    expelled: Option<(Horizon, Moment)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,11 +65,15 @@ enum Save {
 impl Membership {
     /// Everyone on the roster gets a whole session in which to find this coordinator.
     pub fn new(name: Arc<str>, roster: &Roster, now: Moment) -> Self {
-        let members: BTreeMap<_, _> = (roster.members.iter())
-            .map(|(id, profile)| (id.clone(), Member::new(profile.clone(), now)))
+        let horizons = roster.horizons.iter().copied().chain(std::iter::repeat(Horizon::NONE));
+        let members: BTreeMap<_, _> = (roster.members.iter().zip(horizons))
+            .map(|((id, profile), horizon)| {
+                (id.clone(), Member::new(profile.clone(), horizon, now))
+            })
             .collect();
         let phase = if members.is_empty() { Phase::Empty } else { Phase::Stable };
-        Self { name, agreement: roster.agreement.clone(), members, phase, save: Save::Done }
+        let agreement = roster.agreement.clone();
+        Self { name, agreement, members, phase, save: Save::Done, expelled: None }
     }
 
     pub fn heartbeat(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
@@ -89,6 +97,21 @@ impl Membership {
             Phase::Syncing { .. } => Err(GroupRefusal::RebalanceInProgress),
             _ => Ok(()),
         }
+    }
+
+    /// An outsider is taken at its word, unless it may be a member that has just been expelled.
+    pub fn horizon(&self, caller: Option<&Caller>) -> Horizon {
+        let member = caller.and_then(|caller| self.members.get(&caller.member));
+        let outsiders = self.expelled.map_or(Horizon::NONE, |(horizon, _)| horizon);
+        member.map_or(outsiders, |member| member.horizon)
+    }
+
+    /// Nothing less makes a cooperative consumer drop its positions, and ask where the group is.
+    pub fn expel(&mut self, now: Moment, id: &str, out: &mut Outbox) {
+        let Some(member) = self.members.get(id) else { return };
+        self.expelled = Some((member.horizon, now + member.profile.session_timeout));
+        self.remove(now, id, GroupRefusal::UnknownMember, out);
+        self.rebalance(now, out);
     }
 
     pub fn leave(
@@ -117,7 +140,7 @@ impl Membership {
 
     /// Whether it holds nothing that the log does not.
     pub fn is_spent(&self) -> bool {
-        self.phase == Phase::Empty && self.save == Save::Done
+        self.phase == Phase::Empty && self.save == Save::Done && self.expelled.is_none()
     }
 
     pub fn weight(&self) -> usize {

@@ -5,6 +5,7 @@
 //! Invariant: a sync is answered with an assignment only while the log has the latest roster.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,11 +13,12 @@ use bytes::Bytes;
 use weir_records::{Moment, Ticket};
 
 use super::{Membership, Phase, Save};
+use crate::horizon::Horizon;
 use crate::member::Member;
 use crate::outbox::{Awaited, Outbox};
 use crate::{
     ChangeId, GroupChange, GroupGeneration, GroupOutcome, GroupRefusal, GroupReply, Joined,
-    JoinedMember, Roster, SyncGroup, Synced, limits,
+    JoinedMember, Roster, SyncGroup, Synced, Topics, limits, subscription,
 };
 
 impl Membership {
@@ -26,6 +28,7 @@ impl Membership {
         now: Moment,
         ticket: Ticket,
         sync: &SyncGroup,
+        topics: &dyn Topics,
         room: usize,
         out: &mut Outbox,
     ) -> Result<(), GroupRefusal> {
@@ -38,7 +41,7 @@ impl Membership {
         if matches!(self.phase, Phase::Syncing { .. })
             && sync.caller.member == self.agreement.leader
         {
-            self.assign(&sync.assignments, room)?;
+            self.assign(&sync.assignments, topics, room)?;
             self.phase = Phase::Stable;
             self.save(out);
         }
@@ -48,6 +51,7 @@ impl Membership {
 
     /// Takes every step that the last event, or the time, has made possible.
     pub fn advance(&mut self, now: Moment, out: &mut Outbox) {
+        self.expelled.take_if(|(_, until)| *until <= now);
         self.evict(now, |member| member.expiry() <= now, out);
         if let Phase::Syncing { deadline } = self.phase
             && deadline <= now
@@ -84,7 +88,8 @@ impl Membership {
             (Phase::Empty, Save::RetryAt(at)) => at,
             (Phase::Empty | Phase::Stable, _) => Moment::NEVER,
         };
-        self.members.values().map(Member::expiry).fold(due, Moment::min)
+        let expelled = self.expelled.map(|(_, until)| until);
+        self.members.values().map(Member::expiry).chain(expelled).fold(due, Moment::min)
     }
 
     /// The log has applied or refused one of this group's rosters.
@@ -113,8 +118,11 @@ impl Membership {
 
     pub(super) fn save(&mut self, out: &mut Outbox) {
         let members = self.members.iter().map(|(id, member)| (id.clone(), member.profile.clone()));
-        let roster =
-            Arc::new(Roster { agreement: self.agreement.clone(), members: members.collect() });
+        let roster = Arc::new(Roster {
+            agreement: self.agreement.clone(),
+            members: members.collect(),
+            horizons: self.members.values().map(|member| member.horizon).collect(),
+        });
         let group = self.name.to_string();
         let change = GroupChange::Roster { group: group.clone(), roster };
         self.save = Save::Proposed(out.propose(change, Awaited::Roster { group }));
@@ -165,7 +173,6 @@ impl Membership {
         self.agreement.generation = next(self.agreement.generation);
         self.agreement.protocol = self.elect_protocol().unwrap_or_default();
         self.phase = Phase::Syncing { deadline };
-        self.members.values_mut().for_each(|member| member.assign(Bytes::new()));
         for id in &joined {
             let reply = GroupReply::Joined(self.joined(id));
             if let Some(member) = self.members.get_mut(id) {
@@ -193,13 +200,27 @@ impl Membership {
         Some(shared[winner].clone())
     }
 
-    fn assign(&mut self, assignments: &[(String, Bytes)], room: usize) -> Result<(), GroupRefusal> {
-        let growth: usize = assignments.iter().map(|(_, assignment)| assignment.len()).sum();
-        self.check_growth(growth, room)?;
-        for (id, assignment) in assignments {
-            if let Some(member) = self.members.get_mut(id) {
-                member.assign(Bytes::copy_from_slice(assignment));
-            }
+    /// Replaces every member's assignment. One that the leader leaves out gets an empty one.
+    fn assign(
+        &mut self,
+        assignments: &[(String, Bytes)],
+        topics: &dyn Topics,
+        room: usize,
+    ) -> Result<(), GroupRefusal> {
+        let assignments: BTreeMap<_, _> =
+            assignments.iter().map(|(id, it)| (id, &it[..])).collect();
+        let old: usize = self.members.values().map(|member| member.profile.assignment.len()).sum();
+        let new: usize = assignments.values().map(|assignment| assignment.len()).sum();
+        self.check_growth(new.saturating_sub(old), room)?;
+        for (id, member) in &mut self.members {
+            let assigned = assignments.get(id).copied().unwrap_or_default();
+            member.horizon = match &*self.agreement.protocol_type {
+                subscription::CONSUMER => {
+                    member.horizon.after(&member.profile.assignment, assigned, topics)
+                }
+                _ => Horizon::NONE,
+            };
+            member.assign(Bytes::copy_from_slice(assigned));
         }
         Ok(())
     }

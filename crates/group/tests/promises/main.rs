@@ -1,6 +1,7 @@
 //! What groups promise, told as stories against a coordinator and a log that is a queue.
 
 mod chaos;
+mod namesakes;
 mod offsets;
 mod rebalances;
 mod stage;

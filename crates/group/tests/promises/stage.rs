@@ -15,8 +15,31 @@ pub const SESSION: Duration = Duration::from_secs(10);
 pub const REBALANCE: Duration = Duration::from_secs(6);
 pub const LULL: Duration = Duration::from_millis(300);
 
+/// Every topic that there has been, by id. A name means the last that took it.
+pub struct Created(Vec<&'static str>);
+
+impl Created {
+    /// Returns the new topic's first partition.
+    pub fn create(&mut self, name: &'static str) -> PartitionId {
+        let id = self.next_id();
+        self.0.push(name);
+        PartitionId::new(id, 0)
+    }
+}
+
+impl Topics for Created {
+    fn named(&self, name: &str) -> Option<TopicId> {
+        self.0.iter().rposition(|it| *it == name).map(|id| TopicId(id as u32))
+    }
+
+    fn next_id(&self) -> TopicId {
+        TopicId(self.0.len() as u32)
+    }
+}
+
 pub struct Stage {
     pub groups: Groups,
+    pub topics: Created,
     pub replies: BTreeMap<Ticket, GroupReply>,
     pub log: VecDeque<(ChangeId, GroupChange)>,
     /// Proposals wait in `log` until the story applies them.
@@ -32,13 +55,23 @@ impl Stage {
         let (groups, term, now) = (Groups::default(), Term(1), Moment::START);
         let coordinator = Coordinator::new(&groups, term, now);
         let (replies, log) = Default::default();
-        Self { groups, replies, log, is_slow: false, tickets: 0, coordinator, now, term }
+        Self {
+            groups,
+            topics: Created(vec!["", "scans", "routes"]),
+            replies,
+            log,
+            is_slow: false,
+            tickets: 0,
+            coordinator,
+            now,
+            term,
+        }
     }
 
     pub fn send(&mut self, request: GroupRequest) -> Ticket {
         self.tickets += 1;
         let (ticket, mut out) = (Ticket(self.tickets), Vec::new());
-        self.coordinator.request(self.now, &self.groups, ticket, request, &mut out);
+        self.coordinator.request(self.now, &self.groups, &self.topics, ticket, request, &mut out);
         self.perform(out);
         ticket
     }

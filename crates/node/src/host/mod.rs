@@ -86,7 +86,7 @@ impl Host {
     pub fn group(&mut self, cx: &mut Context, ticket: Ticket, request: GroupRequest) {
         let is_busy = self.is_busy(cx.now);
         match &mut self.lead {
-            Some(lead) => lead.group(cx.now, is_busy, &self.shard, ticket, request),
+            Some(lead) => lead.group(cx, is_busy, &self.shard, ticket, request),
             None => cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
         }
     }

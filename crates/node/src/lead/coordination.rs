@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
-use weir_group::{ChangeId, Coordinator, GroupEffect, GroupOutcome, GroupRequest};
+use weir_catalog::Catalog;
+use weir_group::{ChangeId, Coordinator, GroupEffect, GroupOutcome, GroupRequest, Topics};
 use weir_log::footprint;
-use weir_records::{Moment, Term, Ticket};
+use weir_records::{Moment, Term, Ticket, TopicId};
 use weir_replica::Replica;
 use weir_shard::{Command, Room, Shard};
 
@@ -26,8 +27,22 @@ impl Coordination {
         Self { coordinator, effects: Vec::new(), proposed: VecDeque::new() }
     }
 
-    pub fn request(&mut self, now: Moment, shard: &Shard, ticket: Ticket, request: GroupRequest) {
-        self.coordinator.request(now, shard.groups(), ticket, request, &mut self.effects);
+    pub fn request(
+        &mut self,
+        now: Moment,
+        catalog: &Catalog,
+        shard: &Shard,
+        ticket: Ticket,
+        request: GroupRequest,
+    ) {
+        self.coordinator.request(
+            now,
+            shard.groups(),
+            &TopicsOf(catalog),
+            ticket,
+            request,
+            &mut self.effects,
+        );
     }
 
     pub fn applied(&mut self, now: Moment, shard: &Shard, outcome: GroupOutcome) {
@@ -77,5 +92,17 @@ impl Coordination {
         for ticket in self.coordinator.abdicate() {
             out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)));
         }
+    }
+}
+
+struct TopicsOf<'a>(&'a Catalog);
+
+impl Topics for TopicsOf<'_> {
+    fn named(&self, name: &str) -> Option<TopicId> {
+        Some(self.0.topic(name)?.id)
+    }
+
+    fn next_id(&self) -> TopicId {
+        self.0.next_topic_id()
     }
 }

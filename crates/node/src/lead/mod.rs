@@ -85,16 +85,16 @@ impl Lead {
     /// A read waits to be confirmed first (I4). A change is confirmed by its own commit.
     pub fn group(
         &mut self,
-        now: Moment,
+        cx: &Context,
         is_busy: bool,
         shard: &Shard,
         ticket: Ticket,
         request: GroupRequest,
     ) {
         if request.is_read() {
-            self.confirmations.wait(now, is_busy, Reader::Group(ticket, Box::new(request)));
+            self.confirmations.wait(cx.now, is_busy, Reader::Group(ticket, Box::new(request)));
         } else {
-            self.coordination.request(now, shard, ticket, request);
+            self.coordination.request(cx.now, cx.catalog, shard, ticket, request);
         }
     }
 
@@ -189,7 +189,7 @@ impl Lead {
                     cx.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
                 }
                 Reader::Group(ticket, request) => {
-                    self.coordination.request(cx.now, shard, ticket, *request);
+                    self.coordination.request(cx.now, cx.catalog, shard, ticket, *request);
                 }
             }
         }

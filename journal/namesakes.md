@@ -1,0 +1,51 @@
+# Namesakes
+
+A topic is deleted and created again while a group reads it. Consumers know it by name, and keep their positions. The next commit
+gave the new topic the old one's offsets. Kafka does the same, but there the next lower commit mends it. Here an offset never
+goes back (P7), so it stayed, and the group skipped that many records.
+
+We reproduced it by pausing a consumer that had read 100 records, replacing its topic, and letting it go on or close. With Java,
+librdkafka and aiokafka, which sends no leader epoch, records of the new topic were never read in all six runs.
+
+## Options
+
+Only the last was built. The rest were reasoned about.
+
+- *Judge by the commit's leader epoch.* It would cover `assign` too. But several clients send none, and an epoch is a shard's term, which a
+  topic may share with its namesake. The catalog knows no terms, so it cannot start the new topic above them.
+- *Let an offset be replaced if it lies beyond the partition's end.* The end is on another shard, often on another broker. And once the
+  new topic is the longer, which is when records are skipped, it proves nothing.
+- *Let the first offset in a new topic fall once.* That is Kafka's behaviour, wrong answer included, and it gives up P7 for honest commits.
+- *Start the new topic at the old one's end.* Every stale position is then harmless. But everyone expects a new topic to start at 0.
+- *Rebalance, and ignore commits from generations older than the topic.* A cooperative consumer keeps its positions through a rebalance, and
+  commits them in the new generation.
+- **Give each member a horizon, and expel it when it commits beyond that.**
+
+## The horizon
+
+Topic ids only rise. When the group's leader assigns, the coordinator notes for each member the next id that the catalog would give. A commit for a topic
+at or beyond it cannot come from that assignment. The member is told that it is unknown, which is the one answer at which eager and cooperative
+consumers alike drop their positions. Its offsets in other topics are stored as usual.
+
+- A rebalance moves the horizon on, so a regex subscriber commits for a new topic at once. But it stays while the member's last assignment
+  names a topic beyond it, which is the cooperative case. So the coordinator now reads the topics' names out of assignments.
+- The refused partitions get offset 0. With no offset, a consumer that starts at "latest" would skip what came while it joined again.
+- Deleting a topic does nothing to a group by itself. Expelling at that moment would have cost every member of a regex group its uncommitted progress.
+- Horizons are saved with the roster, so a new coordinator has them. They come last in its encoding, and a roster without them still loads, so the
+  format is still 2. Its members have no horizon until they next rebalance. An older broker cannot read the new rosters.
+- The coordinator asks its own copy of the catalog, and only its decision enters the log, so I1 holds. If that copy lags, the horizon is too low. That
+  expels an honest member once, and repeats some records. It never stores a wrong offset.
+
+## What we got wrong
+
+We thought that expelling was the end of it. aiokafka still skipped records: it forgets its generation, commits once more, and only then joins. That
+commit looks like an outsider's, and the group had just become empty, so it was taken. An expelled member's horizon now binds outsiders for as long as
+its session would have lasted. On Kafka it would still be a member then, and outsiders would be refused too.
+
+We also expected every client to read on. franz-go refuses, by design, to follow a name to a new topic id, and reports an error. The other eight now read all of the
+new topic, even when it is already longer than their positions and nothing in a fetch is out of range.
+
+## What remains
+
+Nothing tells an outsider's stale commit from a tool's deliberate one, and no answer makes a consumer that uses `assign` drop its positions.
+[P7](../docs/promises.md#p7-a-committed-group-offset-never-moves-backward) says so.
