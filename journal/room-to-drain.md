@@ -18,6 +18,8 @@ by 3.6 times with the smaller under 18 MB.
 ## What was done
 
 - **Every limit is of the smallest quota.** A host no longer keeps its own, so no code can use it by mistake.
+- **Cuts and checkpoints also go by the learners that are to vote.** With logs of unequal size, 1 of 900 random seeds stuck: the
+  catalog's next voter was never promoted, because its leader's log was larger than its quota and not yet due for a checkpoint.
 - **A group change must fit below its limit**, and not merely begin there.
 - **A brief goes in if it frees as much as it takes, or leaves room for one more.** Waiting costs nothing: the sealer goes by
   the catalog's recorded end, so a later brief frees all the ranges at once.

@@ -110,3 +110,9 @@ fn a_shard_whose_leader_has_the_largest_log_cuts_before_the_others_are_full() {
         assert_eq!((run.failure, run.counts.refused_as_full), (None, 0), "with seed {seed}");
     }
 }
+
+/// The seed in which the small broker was to become a voter of the catalog, and never fitted.
+#[test]
+fn a_broker_with_a_smaller_log_can_take_over_a_vote_in_the_catalog() {
+    passes(1, |_| Plan { larger_logs: 64, ..Plan::reshaping(4_411_109) });
+}

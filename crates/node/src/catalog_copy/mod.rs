@@ -91,7 +91,7 @@ impl CatalogCopy {
             self.has_news = true;
         }
         // A leader takes no command once the smallest voter is full, so it must not wait for more.
-        if self.since_checkpoint >= CHECKPOINT_EVERY.min(self.replica.smallest_quota() / 4) {
+        if self.since_checkpoint >= CHECKPOINT_EVERY.min(self.replica.smallest_wanted_quota() / 4) {
             self.since_checkpoint = 0;
             out.start(Work::EncodeCatalog { at: self.applied, catalog: self.catalog.clone() });
         }

@@ -29,7 +29,7 @@ impl Sealing {
 
     pub fn cut_if_due(&mut self, now: Moment, shard: &Shard, replica: &mut Replica) {
         if replica.takes_proposals()
-            && let Some(cut) = self.sealer.cut_if_due(now, shard, replica.smallest_quota())
+            && let Some(cut) = self.sealer.cut_if_due(now, shard, replica.smallest_wanted_quota())
             && replica.propose(cut.encode()).is_err()
         {
             self.sealer.cut_refused();

@@ -183,6 +183,10 @@ impl Leader {
         self.followers().smallest_quota(local)
     }
 
+    pub fn quota_of(&self, follower: BrokerId) -> Option<u64> {
+        self.followers().get(follower).map(|it| it.report.quota)
+    }
+
     pub fn replicated_everywhere(&self, local: &Local) -> Option<LogIndex> {
         self.followers().replicated_everywhere(local)
     }

@@ -86,6 +86,14 @@ impl Replica {
         self.as_leader().map_or(local.config.quota, |leader| leader.smallest_quota(local))
     }
 
+    /// Likewise, but also among the learners that are to vote. None of them is promoted until the
+    /// log fits in its quota, so this is the size to keep the log well under.
+    pub fn smallest_wanted_quota(&self) -> u64 {
+        let wanted = self.local.orders.wanted.voters.iter();
+        let quotas = wanted.filter_map(|&voter| self.as_leader()?.quota_of(voter));
+        quotas.fold(self.smallest_quota(), u64::min)
+    }
+
     /// The share of `smallest_quota` that is in use.
     pub fn fullness(&self) -> f64 {
         self.local.store().space.used() as f64 / self.smallest_quota().max(1) as f64
