@@ -98,7 +98,8 @@ impl NodeThread {
             self.carry_out(node.poll(now));
 
             let wake = node.next_wake(now);
-            if wake <= now {
+            // The sockets to peers are served by this thread too, and only while this task waits.
+            if wake <= now || !self.handle.inbox.is_empty() {
                 tokio::task::yield_now().await;
                 continue;
             }
