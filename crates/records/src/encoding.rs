@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Undecodable {
@@ -18,14 +18,7 @@ pub enum Undecodable {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    encode_with_size_hint(0, value)
-}
-
-/// For a large value whose size is roughly known, and that would be copied each time it doubled.
-pub fn encode_with_size_hint<T: Serialize + ?Sized>(size: usize, value: &T) -> Bytes {
-    let mut bytes = Vec::with_capacity(size + size / 8);
-    bytes.push(FORMAT);
-    postcard::to_extend(value, bytes).expect("plain data always encodes").into()
+    postcard::to_extend(value, vec![FORMAT]).expect("plain data always encodes").into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Undecodable> {

@@ -28,6 +28,8 @@ pub enum Command {
     Freeze,
     /// Lets those go on that are not yet sealed.
     Thaw,
+    /// Forgets the producers that were seen longest ago, until this many are left.
+    KeepOnlyProducers(usize),
 }
 
 impl Command {

@@ -9,7 +9,7 @@
 //! | subject | modules |
 //! |---|---|
 //! | making an entry | `intake`, `packing`, `command`, `room` |
-//! | applying it, on every replica | `shard`, `ledger` |
+//! | applying it, on every replica | `shard`, `ledger`, `checkpoint` |
 //! | what a client is told | `answer` |
 //! | the leader's records in memory | `tail` |
 //! | the way to the bucket | `sealer` |
@@ -17,6 +17,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod answer;
+mod checkpoint;
 mod command;
 mod intake;
 mod ledger;
@@ -27,6 +28,7 @@ mod shard;
 mod tail;
 
 pub use answer::{Appended, Bounds, Records, Refusal, Slices, Verdict};
+pub use checkpoint::Checkpoint;
 pub use command::Command;
 pub use intake::{Intake, Packed};
 pub use ledger::departures::{Departure, Departures};

@@ -90,7 +90,7 @@ impl Sealer {
         let large = shard.open_footprint() >= self.rules.size.min(quota / 16);
         // Behind a backlog, cutting by age would only pile up small ranges and their checkpoints.
         let old = age.is_some_and(|age| age >= self.rules.interval) && shard.unsealed().is_empty();
-        if self.cut_proposed || !(large || old || shard.has_too_many_producers()) {
+        if self.cut_proposed || !(large || old) {
             return None;
         }
         self.cut_proposed = true;

@@ -16,9 +16,9 @@ use weir_records::{CatalogVersion, LogIndex, Offset, PartitionId, Position, Stri
 
 use crate::command::{self, Decoded};
 use crate::ledger::partition::Span;
-use crate::ledger::{LOOKED_UP_TOGETHER, Ledger, PRODUCERS_KEPT};
+use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::packing::Unpacker;
-use crate::{Bounds, Command, Departure, Departures, Verdict};
+use crate::{Bounds, Checkpoint, Command, Departure, Departures, Verdict};
 
 pub struct Shard {
     ledger: Ledger,
@@ -33,9 +33,9 @@ pub struct Range {
     pub from: LogIndex,
     pub to: Position,
     /// The checkpoint at `from`, from which the range's offsets can be worked out again.
-    pub before: Bytes,
+    pub before: Checkpoint,
     /// The checkpoint at `to`.
-    pub after: Bytes,
+    pub after: Checkpoint,
     pub record_bytes: u64,
     /// How long it took to fill. Only the sealer's own cuts say.
     pub age: Option<Duration>,
@@ -46,7 +46,7 @@ pub struct Range {
 
 struct OpenRange {
     from: LogIndex,
-    before: Bytes,
+    before: Checkpoint,
     record_bytes: u64,
     footprint: u64,
     /// It holds something that a restore would miss. Briefs do not count: sealing a range brings a
@@ -55,7 +55,7 @@ struct OpenRange {
 }
 
 impl OpenRange {
-    fn after(from: LogIndex, before: Bytes) -> Self {
+    fn after(from: LogIndex, before: Checkpoint) -> Self {
         Self { from, before, record_bytes: 0, footprint: 0, dirty: false }
     }
 }
@@ -67,6 +67,7 @@ pub enum Applied {
     /// The log may now be dropped through this range.
     Sealed(Range),
     Group(GroupOutcome),
+    ForgotProducers,
 }
 
 impl Shard {
@@ -85,7 +86,8 @@ impl Shard {
 
     pub fn restore(at: LogIndex, checkpoint: Bytes) -> Result<Self, Undecodable> {
         let ledger = Ledger::decode(&checkpoint)?;
-        Ok(Self { ledger, unsealed: VecDeque::new(), open: OpenRange::after(at, checkpoint) })
+        let open = OpenRange::after(at, Checkpoint::encoded(checkpoint));
+        Ok(Self { ledger, unsealed: VecDeque::new(), open })
     }
 
     /// Applies the next committed entry, and shows `judged` each of its batches in order.
@@ -120,6 +122,10 @@ impl Shard {
             Decoded::Command(Command::Thaw) => {
                 self.ledger.departures.thaw();
                 Applied::Nothing
+            }
+            Decoded::Command(Command::KeepOnlyProducers(most)) => {
+                self.ledger.keep_only_producers(most);
+                Applied::ForgotProducers
             }
         })
     }
@@ -160,7 +166,7 @@ impl Shard {
 
     fn cut(&mut self, to: Position, age: Duration) -> Applied {
         let spans = self.ledger.cut(to.index, age);
-        let after = encoding::encode_with_size_hint(self.open.before.len(), &self.ledger);
+        let after = Checkpoint::of(self.ledger.clone());
         let OpenRange { from, before, record_bytes, footprint, .. } =
             std::mem::replace(&mut self.open, OpenRange::after(to.index, after.clone()));
         let age = Some(age).filter(|age| !age.is_zero());
@@ -221,6 +227,11 @@ impl Shard {
         self.spans(partition).next().map_or(Offset(0), |(_, span)| span.base)
     }
 
+    /// Each is counted once for every partition that it writes to.
+    pub fn producer_count(&self) -> usize {
+        self.ledger.producer_count
+    }
+
     pub fn groups(&self) -> &Groups {
         &self.ledger.groups
     }
@@ -262,11 +273,6 @@ impl Shard {
 
     pub(crate) fn is_dirty(&self) -> bool {
         self.open.dirty
-    }
-
-    /// Only a cut forgets producers, so a flood of new ones must bring it forward.
-    pub(crate) fn has_too_many_producers(&self) -> bool {
-        self.ledger.producer_count > 2 * PRODUCERS_KEPT
     }
 
     /// The partition's unsealed offsets, oldest first, each with the cut that ends its range. The

@@ -47,12 +47,13 @@ pub fn start(_: u64) -> Box<dyn Target> {
         ),
         Command::Freeze.encode().to_vec(),
         Command::Thaw.encode().to_vec(),
+        Command::KeepOnlyProducers(1).encode().to_vec(),
         change(GroupChange::Delete { group: group() }),
         Vec::new(),
     ];
     let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
     assert!(entries[..5].iter().all(|entry| apply(&mut shard, entry.clone())));
-    let checkpoint = shard.unsealed()[0].after.to_vec();
+    let checkpoint = shard.unsealed()[0].after.bytes().to_vec();
     Box::new(Shards { entries, checkpoint })
 }
 

@@ -10,6 +10,7 @@ use weir_shard::{Applied, Shard, Verdict};
 use super::Host;
 use crate::Refusal;
 use crate::context::Context;
+use crate::interface::job::Work;
 use crate::lead::Lead;
 use crate::output::Committed;
 use crate::produces::Asker;
@@ -52,9 +53,16 @@ impl Host {
         let applied =
             applied.unwrap_or_else(|e| panic!("entry {} of {log} is {e}", position.index));
 
-        if let Applied::Sealed(range) = &applied {
-            self.replica.truncate(range.to, range.after.clone());
-            self.has_news |= self.lead.is_some() && self.unsealed_bytes() == 0;
+        match &applied {
+            Applied::Cut(to) => {
+                let checkpoint = self.shard.range(*to).expect("it was just cut").after.clone();
+                cx.out.start(Work::EncodeCheckpoint { log, checkpoint });
+            }
+            Applied::Sealed(range) => {
+                self.replica.truncate(range.to, range.after.bytes());
+                self.has_news |= self.lead.is_some() && self.unsealed_bytes() == 0;
+            }
+            Applied::Group(_) | Applied::ForgotProducers | Applied::Nothing => {}
         }
         let opens_a_term = entry.kind == EntryKind::Command && entry.data.is_empty();
         if let Some(lead) = &mut self.lead {

@@ -11,7 +11,7 @@ use weir_log::{Entry, LogReader, ReadError};
 use weir_records::encoding::Undecodable;
 use weir_records::{LogId, LogIndex, Position, Term};
 use weir_replica::ReadId;
-use weir_shard::{Contents, ReadBack, Shard, Slab};
+use weir_shard::{Checkpoint, Contents, ReadBack, Shard, Slab};
 use weir_tier::{
     Attempt, Bucket, BucketError, FinishedRun, Layout, ObjectRef, Pace, RangeName, ReadFailure,
     Seal,
@@ -32,6 +32,7 @@ pub(crate) enum Work {
     Entries { log: LogId, id: ReadId, from: LogIndex, through: LogIndex, max_bytes: usize },
     ReadBack { log: LogId, term: Term, range: ReadBack },
     TouchSlab { log: LogId, term: Term },
+    EncodeCheckpoint { log: LogId, checkpoint: Checkpoint },
     EncodeCatalog { at: Position, catalog: Arc<Catalog> },
 }
 
@@ -42,7 +43,7 @@ pub(crate) enum Transfer {
         attempt: Attempt,
         runs: Vec<FinishedRun>,
         age: Option<Duration>,
-        checkpoint: Bytes,
+        checkpoint: Checkpoint,
         pace: Pace,
     },
     DownloadSeed {
@@ -53,6 +54,7 @@ pub(crate) enum Transfer {
 
 pub(crate) enum Finished {
     Entries(ReadId, Result<Vec<Entry>, ReadError>),
+    CheckpointEncoded,
     CatalogEncoded(Position, Bytes),
     SeedDownloaded(Result<Bytes, ReadFailure>),
     /// Of use only to the lead of this term, which may have ended meanwhile.
@@ -88,6 +90,11 @@ impl BlockingJob {
             Work::TouchSlab { log, term } => {
                 Done(log, Finished::ForLead(term, ForLead::Slab(Slab::touch())))
             }
+            Work::EncodeCheckpoint { log, checkpoint } => {
+                // It keeps its bytes, for the upload and the truncation that will want them.
+                checkpoint.bytes();
+                Done(log, Finished::CheckpointEncoded)
+            }
             Work::EncodeCatalog { at, catalog } => {
                 Done(LogId::Catalog, Finished::CatalogEncoded(at, catalog.encode()))
             }
@@ -100,7 +107,8 @@ impl BucketJob {
         match self.0 {
             Transfer::Upload { term, name, attempt, runs, age, checkpoint, pace } => {
                 let (bucket, layout) = (&pace.govern(bucket), Layout::new(runs, age));
-                let seal = weir_tier::upload(bucket, name, attempt, layout, checkpoint).await;
+                let seal =
+                    weir_tier::upload(bucket, name, attempt, layout, checkpoint.bytes()).await;
                 let log = LogId::Shard(name.shard, name.incarnation);
                 Done(log, Finished::ForLead(term, ForLead::Uploaded { to: name.to, seal }))
             }

@@ -6,6 +6,7 @@
 //! | `briefing` | copies the catalog's briefs into the log |
 //! | `sealing` | sees the ranges into the bucket |
 //! | `coordination` | coordinates the groups |
+//! | `forgetting` | keeps the number of producers within a bound |
 //! | `mover` | sees partitions off to other shards |
 //! | `takeover` | excuses the gaps that a change of leader makes in a producer's sequence |
 //! | `traffic` | measures the load, for the planner |
@@ -16,6 +17,7 @@
 mod briefing;
 mod confirmations;
 mod coordination;
+mod forgetting;
 mod mover;
 mod sealing;
 mod takeover;
@@ -32,6 +34,7 @@ use self::briefing::Briefing;
 use self::confirmations::Confirmations;
 pub(crate) use self::confirmations::Reader;
 use self::coordination::Coordination;
+use self::forgetting::Forgetting;
 use self::mover::Mover;
 use self::sealing::Sealing;
 use self::takeover::Takeover;
@@ -53,6 +56,7 @@ pub(crate) struct Lead {
     briefing: Briefing,
     sealing: Sealing,
     coordination: Coordination,
+    forgetting: Forgetting,
 }
 
 impl Lead {
@@ -78,6 +82,7 @@ impl Lead {
             incarnation,
             briefing: Briefing::new(shard),
             sealing: Sealing::new(cx, term, shard),
+            forgetting: Forgetting::default(),
             coordination: Coordination::new(now, term, shard),
         }
     }
@@ -109,6 +114,7 @@ impl Lead {
                 self.sealing.sealer.sealed(range.to.index);
                 self.mover.sealed(now, range.to.index);
             }
+            Applied::ForgotProducers => self.forgetting.applied(),
             Applied::Nothing => {}
         }
     }
@@ -135,6 +141,7 @@ impl Lead {
         // After the brief, so that whoever leads next knows every topic that has a commit.
         let is_briefed = self.briefing.withheld_bytes().is_none();
         self.coordination.poll(cx, is_briefed, shard, replica);
+        self.forgetting.poll(shard, replica);
         self.sealing.cut_if_due(cx.now, shard, replica);
         self.supply_the_tail(cx, shard);
     }

@@ -203,6 +203,7 @@ impl Node {
 
     fn finished(&mut self, now: Moment, Done(log, finished): Done) {
         match finished {
+            Finished::CheckpointEncoded => {}
             Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state),
             Finished::SeedDownloaded(state) => self.hosting.seeds.downloaded(now, log, state),
             Finished::Entries(id, entries) => {

@@ -3,5 +3,6 @@
 mod broker;
 mod gaps;
 mod old_disks;
+mod producers;
 mod reading;
 mod room;

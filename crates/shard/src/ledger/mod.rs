@@ -20,14 +20,11 @@ use weir_records::{CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, St
 
 use self::allowance::Allowance;
 use self::partition::{Partition, Span};
-use self::producers::{Admission, Uptime};
+use self::producers::{Admission, Age, Uptime};
 use crate::{Appended, Bounds, Departures, Refusal, Verdict};
 
 /// A day, as in Kafka.
 const PRODUCER_LIFETIME: Uptime = Uptime(24 * 60 * 60);
-/// A cut keeps this many of the most recently seen producers, counted once for each partition that
-/// they write to. That is under 10 MB.
-pub(crate) const PRODUCERS_KEPT: usize = 100_000;
 /// A partition's producers move with it, through the catalog. This many are under 1 MB.
 const PRODUCERS_MOVED: usize = 8192;
 /// How many batches [`Ledger::warm_up`] takes at a time.
@@ -160,25 +157,26 @@ impl Ledger {
         self.allowance.cut(index);
         // Rounding down only keeps producers for longer, and their number has a bound of its own.
         self.uptime.0 = self.uptime.0.saturating_add(age.as_secs().min(3600) as u32);
-        self.forget_old_producers();
+        let expired_before = Uptime(self.uptime.0.saturating_sub(PRODUCER_LIFETIME.0));
+        self.forget_producers_before((expired_before, ProducerId(0)));
 
         let written = self.partitions.iter_mut().filter(|(_, p)| p.open.end > p.open.base);
         let close = |span: &mut Span| std::mem::replace(span, Span::empty(span.end));
         written.map(|(&id, partition)| (id, close(&mut partition.open))).collect()
     }
 
-    fn forget_old_producers(&mut self) {
-        let expired_before = Uptime(self.uptime.0.saturating_sub(PRODUCER_LIFETIME.0));
-        let mut oldest = (expired_before, ProducerId(0));
-        if self.producer_count > PRODUCERS_KEPT {
-            let mut ages: Vec<_> =
-                self.partitions.values().flat_map(|p| p.producers.ages()).collect();
-            let excess = ages.len() - PRODUCERS_KEPT;
+    /// Forgets the producers that were seen longest ago, until `most` are left.
+    pub fn keep_only_producers(&mut self, most: usize) {
+        let mut ages: Vec<_> = self.partitions.values().flat_map(|p| p.producers.ages()).collect();
+        if let Some(excess) = ages.len().checked_sub(most.max(1)) {
             let (_, &mut oldest_that_fits, _) = ages.select_nth_unstable(excess);
-            oldest = oldest.max(oldest_that_fits);
+            self.forget_producers_before(oldest_that_fits);
         }
+    }
+
+    fn forget_producers_before(&mut self, age: Age) {
         for partition in self.partitions.values_mut() {
-            partition.producers.forget_before(oldest);
+            partition.producers.forget_before(age);
         }
         self.count_producers();
     }
@@ -258,6 +256,55 @@ mod tests {
         ledger.adopt(brief(3, &[1]));
         ledger.adopt(brief(4, &[]));
         assert_eq!(ledger.groups.offsets("g").count(), 0);
+    }
+
+    const SCANS: PartitionId = PartitionId { topic: TopicId(0), index: 0 };
+
+    fn with_scans() -> Ledger {
+        let (start, floor, tenure) = Default::default();
+        let partitions = vec![PartitionBrief { id: SCANS, start, floor, tenure }];
+        let mut ledger = Ledger::default();
+        ledger.adopt(Brief { writable: true, partitions, ..brief(1, &[0]) });
+        ledger
+    }
+
+    fn takes(ledger: &mut Ledger, producer: u64, first: i32) -> bool {
+        let sequence = Sequence { producer: ProducerId(producer), epoch: 0, first };
+        let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
+        matches!(ledger.append(SCANS, &batch.strip()), Verdict::Appended(..))
+    }
+
+    #[test]
+    fn a_checkpoint_that_is_encoded_late_holds_the_producers_as_they_were_at_its_cut() {
+        let mut ledger = with_scans();
+        assert!(takes(&mut ledger, 7, 0));
+        let checkpoint = crate::Checkpoint::of(ledger.clone());
+        assert!(takes(&mut ledger, 7, 1) && takes(&mut ledger, 8, 0));
+
+        let mut at_the_cut = Ledger::decode(&checkpoint.bytes()).unwrap();
+        assert_eq!(at_the_cut.producer_count, 1);
+        assert!(takes(&mut at_the_cut, 7, 1));
+    }
+
+    #[test]
+    fn the_producers_that_were_seen_longest_ago_are_forgotten_first() {
+        let mut ledger = with_scans();
+        assert!((1..=4).all(|producer| takes(&mut ledger, producer, 0)));
+        ledger.cut(LogIndex(1), Duration::from_secs(5));
+        assert!(takes(&mut ledger, 1, 1));
+        ledger.keep_only_producers(2);
+        let known = [(1, 2), (2, 1), (3, 1), (4, 1)].map(|(id, next)| takes(&mut ledger, id, next));
+        assert_eq!(known, [true, false, false, true]);
+    }
+
+    #[test]
+    fn a_producer_is_forgotten_after_a_day_of_silence_and_no_sooner() {
+        let mut ledger = with_scans();
+        for hour in 1..=60 {
+            assert!(takes(&mut ledger, hour, 0));
+            ledger.cut(LogIndex(hour), Duration::from_secs(3600));
+            assert_eq!(ledger.producer_count as u64, hour.min(24));
+        }
     }
 
     #[test]

@@ -4,18 +4,17 @@
 //! ledger is a pure function of the log (I1), starting from the checkpoint before the range gives
 //! exactly the records that were served the first time.
 
-use bytes::Bytes;
 use weir_log::Entry;
 use weir_records::LogIndex;
 use weir_records::encoding::Undecodable;
 
-use crate::{Contents, Range, Shard};
+use crate::{Checkpoint, Contents, Range, Shard};
 
 #[derive(Clone, Debug)]
 pub struct ReadBack {
     pub from: LogIndex,
     pub to: LogIndex,
-    before: Bytes,
+    before: Checkpoint,
 }
 
 impl ReadBack {
@@ -28,7 +27,7 @@ impl ReadBack {
         self,
         mut read: impl FnMut(LogIndex) -> Result<Vec<Entry>, E>,
     ) -> Result<Contents, E> {
-        let mut shard = Shard::restore(self.from, self.before)?;
+        let mut shard = Shard::restore(self.from, self.before.bytes())?;
         let mut contents = Contents::default();
         let mut done = self.from;
         while done < self.to {
