@@ -8,7 +8,8 @@ use tokio::time::Instant;
 use weir_tier::ReadFailure;
 
 /// A consumer that is stuck on an object asks for it every second or so, which keeps the alarm up.
-const ALARM_LASTS: Duration = Duration::from_secs(300);
+/// After a passing fault, it lasts long enough for a monitor to see it, and then lets `weir status --wait` go.
+const ALARM_LASTS: Duration = Duration::from_secs(60);
 
 /// Totals since the start, except where a field says "now".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

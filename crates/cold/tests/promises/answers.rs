@@ -78,7 +78,7 @@ async fn a_missing_object_raises_the_alarm_and_is_never_skipped() {
 
     stage.bucket.replace(key, object);
     check(SCANS, offset, &stage.read(0, SCANS, offset, MIB).await.unwrap());
-    sleep(Duration::from_secs(301)).await;
+    sleep(Duration::from_secs(61)).await;
     assert_eq!(stage.cold.alarm(), None);
 }
 
