@@ -72,3 +72,4 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [The independent check](chaos.md): real clients, real faults, and the duplicates they found.
 - [The load generator](load-generator.md): two million checked records a second.
 - [The local bucket](local-bucket.md): fast, and polite to the logs.
+- [Wandering threads](wandering-threads.md): why the disk delays threads that never touch it.
