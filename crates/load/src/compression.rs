@@ -1,11 +1,20 @@
 //! Kafka's four codecs. The bench only ever unpacks what it packed, so a batch that inflates past
 //! the bound is damaged.
 
+use std::cell::RefCell;
 use std::io::{self, Read, Write};
 
 use serde::{Deserialize, Serialize};
+use zstd::bulk::Compressor;
+use zstd::zstd_safe::{DCtx, ResetDirective};
 
 const MAX_UNPACKED_BYTES: usize = 64 << 20;
+
+// Making a zstd context costs far more than a small batch does.
+thread_local! {
+    static PACKER: RefCell<Compressor<'static>> = RefCell::default();
+    static UNPACKER: RefCell<DCtx<'static>> = RefCell::default();
+}
 
 /// Numbered as in a batch's attributes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,7 +44,7 @@ impl Compression {
                 encoder.write_all(plain)?;
                 encoder.finish()?;
             }
-            Self::Zstd => out.extend(zstd::bulk::compress(plain, 3)?),
+            Self::Zstd => out.extend(PACKER.with_borrow_mut(|packer| packer.compress(plain))?),
         }
         Ok(())
     }
@@ -53,7 +62,11 @@ impl Compression {
             Self::Lz4 => {
                 lz4_flex::frame::FrameDecoder::new(packed).take(bound).read_to_end(scratch)?
             }
-            Self::Zstd => zstd::Decoder::with_buffer(packed)?.take(bound).read_to_end(scratch)?,
+            Self::Zstd => UNPACKER.with_borrow_mut(|context| {
+                // A damaged batch leaves it in mid-frame.
+                context.reset(ResetDirective::SessionOnly).map_err(|_| io::ErrorKind::Other)?;
+                zstd::Decoder::with_context(packed, context).take(bound).read_to_end(scratch)
+            })?,
         };
         Ok(scratch)
     }
