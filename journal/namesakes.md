@@ -32,7 +32,7 @@ consumers alike drop their positions. Its offsets in other topics are stored as 
 - The refused partitions get offset 0. With no offset, a consumer that starts at "latest" would skip what came while it joined again.
 - Deleting a topic does nothing to a group by itself. Expelling at that moment would have cost every member of a regex group its uncommitted progress.
 - Horizons are saved with the roster, so a new coordinator has them. They come last in its encoding, and a roster without them still loads, so the
-  format is still 2. Its members have no horizon until they next rebalance. An older broker cannot read the new rosters.
+  format stayed 2. (It became 3 the same day, [for another reason](producers-with-keys.md), and that reading was removed.)
 - The coordinator asks its own copy of the catalog, and only its decision enters the log, so I1 holds. If that copy lags, the horizon is too low. That
   expels an honest member once, and repeats some records. It never stores a wrong offset.
 

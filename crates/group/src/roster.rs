@@ -18,13 +18,8 @@ use crate::{GroupGeneration, Protocol};
 pub struct Roster {
     pub(crate) agreement: Agreement,
     pub(crate) members: BTreeMap<String, Arc<Profile>>,
-    /// In the members' order. A roster is the last thing in its encoding, and early ones end before this.
-    #[serde(deserialize_with = "if_present")]
+    /// In the members' order.
     pub(crate) horizons: Vec<Horizon>,
-}
-
-fn if_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Horizon>, D::Error> {
-    Ok(Vec::deserialize(deserializer).unwrap_or_default())
 }
 
 /// A roster with its encoding. Every cut puts all rosters in a checkpoint while acknowledgements
@@ -145,15 +140,6 @@ mod tests {
         let stored = StoredRoster::from(roster());
         let hollow = StoredRoster { roster: Arc::default(), ..stored.clone() };
         assert_eq!(encoding::decode(&encoding::encode(&hollow)), Ok(stored));
-    }
-
-    #[test]
-    fn a_roster_from_before_horizons_is_still_read() {
-        let Roster { agreement, members, .. } = &*roster();
-        let early: Roster = encoding::decode(&encoding::encode(&(agreement, members))).unwrap();
-        assert_eq!(&early.members, members);
-        let membership = Membership::new("billing".into(), &early, Moment::START);
-        assert_eq!(membership.members["m"].horizon, Horizon::NONE);
     }
 
     #[test]
