@@ -30,6 +30,23 @@ took about forty page faults in 35 s. Much of the first second was [the generato
 
 **The price.** A fetch's slice keeps its whole slab alive, so a stalled consumer could pin a range. A response that waits for a second is now copied.
 
+## Slabs were not enough
+
+"The tail is all that grows" was true of `peak` alone. With records of 900 KB, or [producers with keys](producers-with-keys.md), the node's thread
+again spent up to half its time clearing pages. While the tail grows, each slab takes whatever touched memory the allocator has, so the next
+large buffer of the node's is fresh, though it lives for a millisecond.
+
+Each order for a slab now also allocates 64 MiB more, touches it and frees it. That is the option rejected above, without its faults: the allocator
+still gives the memory back after 15 s, and a quiet broker orders nothing. Three brokers, the first 14 s of load, one run each:
+
+| | node's thread clearing pages, s: without | with | ack p99, ms: without | with |
+|---|---|---|---|---|
+| half `peak` | 0.95 | 0.56 | 13.7 | 14.8 |
+| the same, with keys | 3.2 | 1.4 | 143 | 46 |
+| 900 KB records | 3.3 | 1.0 | 19.7 | 13.7 |
+
+It costs about 80 MB a broker. It cannot keep up with growth of over 500 MB/s, which is how fast one thread touches fresh memory there.
+
 ## What the disk costs
 
 On one machine, full `peak` has a p99 of 10 ms with its files in memory, and 19 on the disk a minute earlier. That disk serves one queue, and takes 1.45 GB/s

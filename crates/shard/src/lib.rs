@@ -37,5 +37,5 @@ pub use sealer::{SealRules, SealStep, Sealer};
 pub use shard::{Applied, Range, Shard};
 pub use tail::contents::Contents;
 pub use tail::read_back::ReadBack;
-pub use tail::stock::Slab;
+pub use tail::stock::{Slab, SlabOrder};
 pub use tail::{Loading, Tail};

@@ -11,7 +11,7 @@ use weir_log::{Entry, LogReader, ReadError};
 use weir_records::encoding::Undecodable;
 use weir_records::{LogId, LogIndex, Position, Term};
 use weir_replica::ReadId;
-use weir_shard::{Checkpoint, Contents, ReadBack, Shard, Slab};
+use weir_shard::{Checkpoint, Contents, ReadBack, Shard, Slab, SlabOrder};
 use weir_tier::{
     Attempt, Bucket, BucketError, FinishedRun, Layout, ObjectRef, Pace, RangeName, ReadFailure,
     Seal,
@@ -31,7 +31,7 @@ pub struct Done(pub(crate) LogId, pub(crate) Finished);
 pub(crate) enum Work {
     Entries { log: LogId, id: ReadId, from: LogIndex, through: LogIndex, max_bytes: usize },
     ReadBack { log: LogId, term: Term, range: ReadBack },
-    TouchSlab { log: LogId, term: Term },
+    TouchSlab { log: LogId, term: Term, order: SlabOrder },
     EncodeCheckpoint { log: LogId, checkpoint: Checkpoint },
     EncodeCatalog { at: Position, catalog: Arc<Catalog> },
 }
@@ -87,8 +87,8 @@ impl BlockingJob {
                 let contents = range.run(|from| Ok(reader.read(log, from, to, READ_BACK_STEP)?));
                 Done(log, Finished::ForLead(term, ForLead::ReadBack { to, contents }))
             }
-            Work::TouchSlab { log, term } => {
-                Done(log, Finished::ForLead(term, ForLead::Slab(Slab::touch())))
+            Work::TouchSlab { log, term, order } => {
+                Done(log, Finished::ForLead(term, ForLead::Slab(order.fill())))
             }
             Work::EncodeCheckpoint { log, checkpoint } => {
                 // It keeps its bytes, for the upload and the truncation that will want them.

@@ -217,8 +217,8 @@ impl Lead {
         if let Some(range) = self.tail.poll(cx.now, shard) {
             cx.out.start(Work::ReadBack { log, term, range });
         }
-        if self.tail.order_slab() {
-            cx.out.start(Work::TouchSlab { log, term });
+        if let Some(order) = self.tail.order_slab() {
+            cx.out.start(Work::TouchSlab { log, term, order });
         }
     }
 }

@@ -17,7 +17,7 @@ use weir_records::{
 };
 
 use self::run::{Run, Scraps};
-use crate::{Contents, ReadBack, Records, Shard, Slab, Verdict};
+use crate::{Contents, ReadBack, Records, Shard, Slab, SlabOrder, Verdict};
 
 /// A closed range is dropped once nobody has read it for this long. Until then, consumers that
 /// were a little behind at the cut need not go to the disk or the bucket.
@@ -85,8 +85,8 @@ impl Tail {
         self.closed.push_back(Closed { to, contents, arrived: now, last_read: now });
     }
 
-    /// True if a [`Slab`] should be made now, and given to `add_slab`.
-    pub fn order_slab(&mut self) -> bool {
+    /// An order, if a [`Slab`] should be made now and given to `add_slab`.
+    pub fn order_slab(&mut self) -> Option<SlabOrder> {
         let closed: u64 = self.closed.iter().map(|range| range.contents.bytes()).sum();
         // Slabs would be most of a small tail's memory, and it soon stops growing anyway.
         self.open.stock.order((self.open.bytes() + closed).min(self.budget / 8))

@@ -4,6 +4,9 @@
 //! virtual machine that was up to 7 ms for a huge page, and a leader's open range grows by twenty a
 //! second. So a busy tail is carved from slabs that were ordered ahead of need.
 //!
+//! While the tail grows it takes all the touched memory that the allocator has. Whatever else the node
+//! needs would then be fresh, so an order also touches some more, and gives that back.
+//!
 //! Nothing ever waits for a slab. Without one, a chunk is allocated in the ordinary way.
 
 use bytes::BytesMut;
@@ -11,20 +14,35 @@ use bytes::BytesMut;
 const SLAB_BYTES: usize = 4 << 20;
 /// Enough for a quarter of a second, if the tail grows by 60 MB a second.
 const MOST_SPARE: usize = 4;
+/// Enough for a cut to copy the largest table of producers.
+const MOST_HEADROOM: usize = 16;
 const SMALLEST_PAGE: usize = 4096;
 
 /// Empty, with every page of its capacity in place.
 pub struct Slab(BytesMut);
 
-impl Slab {
+/// For one slab, and for so many slabs' worth of touched memory to be left with the allocator.
+pub struct SlabOrder {
+    headroom: usize,
+}
+
+impl SlabOrder {
     /// Slow: keep it off the way to an acknowledgement.
-    pub fn touch() -> Self {
-        let mut memory = BytesMut::with_capacity(SLAB_BYTES);
-        for page in memory.spare_capacity_mut().chunks_mut(SMALLEST_PAGE) {
-            page[0].write(0);
-        }
-        Self(std::hint::black_box(memory))
+    pub fn fill(self) -> Slab {
+        let allocate = || BytesMut::with_capacity(SLAB_BYTES);
+        let slab = Slab(touched(allocate()));
+        // All at once, or the allocator would give the same memory each time.
+        let headroom: Vec<_> = std::iter::repeat_with(allocate).take(self.headroom).collect();
+        headroom.into_iter().map(touched).for_each(drop);
+        slab
     }
+}
+
+fn touched(mut memory: BytesMut) -> BytesMut {
+    for page in memory.spare_capacity_mut().chunks_mut(SMALLEST_PAGE) {
+        page[0].write(0);
+    }
+    std::hint::black_box(memory)
 }
 
 #[derive(Default)]
@@ -47,18 +65,18 @@ impl Stock {
         std::mem::replace(&mut self.carving, rest)
     }
 
-    /// True if a slab should be made now. The more a tail has `in_use`, the more it keeps spare, so
-    /// a quiet one keeps none.
-    pub fn order(&mut self, in_use: u64) -> bool {
+    /// An order, if a slab should be made now. The more a tail has `in_use`, the more it keeps
+    /// spare, so a quiet one keeps none.
+    pub fn order(&mut self, in_use: u64) -> Option<SlabOrder> {
         // One slab for each quarter of a slab that is in use.
-        let wanted = MOST_SPARE.min((in_use / (SLAB_BYTES as u64 / 4)) as usize);
+        let wanted = (in_use / (SLAB_BYTES as u64 / 4)) as usize;
         if in_use == 0 {
             self.carving = BytesMut::new();
             self.spare = Vec::new();
         }
-        let orders = !self.has_ordered && self.spare.len() < wanted;
+        let orders = !self.has_ordered && self.spare.len() < wanted.min(MOST_SPARE);
         self.has_ordered |= orders;
-        orders
+        orders.then_some(SlabOrder { headroom: wanted.min(MOST_HEADROOM) })
     }
 
     pub fn deliver(&mut self, slab: Slab) {
@@ -72,9 +90,9 @@ mod tests {
     use super::*;
 
     fn fill(stock: &mut Stock, in_use: u64) {
-        while stock.order(in_use) {
-            assert!(!stock.order(in_use), "one order at a time");
-            stock.deliver(Slab::touch());
+        while let Some(order) = stock.order(in_use) {
+            assert!(stock.order(in_use).is_none(), "one order at a time");
+            stock.deliver(order.fill());
         }
     }
 
