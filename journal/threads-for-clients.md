@@ -47,3 +47,17 @@ We expected real time to win. It only moves the wait to the clients on the same 
 consumers, and could starve sealing. Nothing was changed.
 
 A nap of 1 ms that the node's reply cuts short saved 4% of the CPU at a third of `peak`. At full `peak` it gave 16.6 and 13.4 ms against 14.2 and 12.3.
+
+## Small things that were tried later
+
+Two clusters ran side by side at a third of `peak`, and swapped processors. The same binary differed from itself by 10%, so only one of these was kept.
+
+| change | result |
+|---|---|
+| The node lets its sockets be served after each turn, even if more events wait | No difference that showed. **Kept:** without it a full mailbox left appends unsent and acknowledgements unread. |
+| Followers apply every 10 ms, so that their caches are warm; fetches wait for a turn that sends nothing | The node's thread took 1.40 cores for three brokers, against 1.42. |
+| Consumers' threads nap for 2 ms | 15% less CPU on those threads, which is 2% of a broker's, and 1.5 ms more end to end. |
+| Short turns for producers' threads too | At full `peak`, 14.0 and 13.4 ms against 15.5 and 12.3. |
+| Whole-program optimisation, in one unit | 9% less broker CPU, but the generator beside it took 9% less too, so it may be nothing. The build took five minutes, not two. |
+
+At twice `peak` the brokers take no more CPU than at `peak`, because each request carries twice as much. The cost is in requests and wake-ups, which these do not touch.
