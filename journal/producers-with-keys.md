@@ -38,8 +38,12 @@ About 400 MB of the growth is the tables and their copies. The rest is ranges of
 
 **The wrong guess** was that encoding was the whole stall. The first ten seconds stayed bad, and that was the node's thread touching fresh memory as the tables grew.
 
+**A review found a loop.** One producer has the same age in all its partitions, and is kept in all or in none. With a small log and thousands of partitions, forgetting
+could leave the count above the bound, and the leader asked again at every commit. It now allows for what the last attempt spared.
+
 ## What is left
 
 - Each cut still costs 10 to 15 ms at this size: the copies, and then the checkpoint's way through the log of all three replicas at once. We did not time the two apart.
 - Each unsealed range keeps its checkpoint in memory. In a long outage of the bucket, that can be 60 of 12 MB for each replica.
 - Beyond 500,000 live pairs the first problem returns. More shards are the cure.
+- Ages count only the whole seconds of each range. On a shard that cuts more than once a second they stand still, and the lowest ids are forgotten first, live or not.

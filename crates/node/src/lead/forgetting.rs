@@ -15,21 +15,28 @@ const QUOTA_PER_PRODUCER: u64 = 1024;
 
 #[derive(Default)]
 pub(super) struct Forgetting {
-    is_proposed: bool,
+    /// How many to keep, from the proposal until it is applied.
+    proposed: Option<usize>,
+    /// How many more than that the last one left. A producer that wrote to many partitions at once
+    /// is kept in all of them or in none, so asking again would only fill the log.
+    spared: usize,
 }
 
 impl Forgetting {
     pub fn poll(&mut self, shard: &Shard, replica: &mut Replica) {
         let room = replica.smallest_quota() / QUOTA_PER_PRODUCER;
         let most = room.clamp(LEAST_PRODUCERS, MOST_PRODUCERS) as usize;
-        if !self.is_proposed && shard.producer_count() > most {
+        if self.proposed.is_none() && shard.producer_count() > most + self.spared {
             // Forgetting looks at every producer, so it makes room for many newcomers at once.
-            let command = Command::KeepOnlyProducers(most - most / 8);
-            self.is_proposed = replica.propose(command.encode()).is_ok();
+            let keep = most - most / 8;
+            let command = Command::KeepOnlyProducers(keep);
+            self.proposed = replica.propose(command.encode()).is_ok().then_some(keep);
         }
     }
 
-    pub fn applied(&mut self) {
-        self.is_proposed = false;
+    pub fn applied(&mut self, shard: &Shard) {
+        if let Some(keep) = self.proposed.take() {
+            self.spared = shard.producer_count().saturating_sub(keep);
+        }
     }
 }

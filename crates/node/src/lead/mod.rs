@@ -114,7 +114,7 @@ impl Lead {
                 self.sealing.sealer.sealed(range.to.index);
                 self.mover.sealed(now, range.to.index);
             }
-            Applied::ForgotProducers => self.forgetting.applied(),
+            Applied::ForgotProducers => self.forgetting.applied(shard),
             Applied::Nothing => {}
         }
     }

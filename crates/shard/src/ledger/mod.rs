@@ -165,7 +165,8 @@ impl Ledger {
         written.map(|(&id, partition)| (id, close(&mut partition.open))).collect()
     }
 
-    /// Forgets the producers that were seen longest ago, until `most` are left.
+    /// Forgets the producers that were seen longest ago, until `most` are left. One producer has
+    /// the same age in several partitions, so up to one more may be left in each.
     pub fn keep_only_producers(&mut self, most: usize) {
         let mut ages: Vec<_> = self.partitions.values().flat_map(|p| p.producers.ages()).collect();
         if let Some(excess) = ages.len().checked_sub(most.max(1)) {
