@@ -10,6 +10,8 @@ promise is a panic. A seed simulates about 15 s and takes 105 to 130 ms of one c
     cargo run --profile sim -p weir-sim -- run --seeds 10000
     cargo run --profile sim -p weir-sim -- replay SEED
 
+`--reshaping` keeps the cluster changing shape, and `--lopsided` gives one broker a log that is 2 to 64 times smaller than the others.
+
 ## Counts
 
 About 45,000 runs went into finding the first twelve bugs below. Then came longer runs of fresh seeds:

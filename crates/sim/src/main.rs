@@ -35,11 +35,15 @@ struct Plans {
     /// Keeps the cluster changing shape: joins, repairs, drains and moving partitions
     #[arg(long)]
     reshaping: bool,
+    /// Gives one broker a smaller log than the others
+    #[arg(long)]
+    lopsided: bool,
 }
 
 impl Plans {
     fn of(self, seed: u64) -> Plan {
-        if self.reshaping { Plan::reshaping(seed) } else { Plan::of(seed) }
+        let plan = if self.reshaping { Plan::reshaping(seed) } else { Plan::of(seed) };
+        if self.lopsided { plan.lopsided() } else { plan }
     }
 }
 

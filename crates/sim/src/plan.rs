@@ -133,6 +133,12 @@ impl Plan {
         plan
     }
 
+    /// The same plan with logs of unequal size.
+    pub fn lopsided(self) -> Self {
+        let dice = Dice::new(self.seed.rotate_left(32) ^ 2);
+        Self { larger_logs: dice.pick(&[2, 8, 64]), ..self }
+    }
+
     pub(crate) fn log_capacity_of(&self, broker: BrokerId) -> u64 {
         self.log_capacity * if broker == BrokerId(2) { 1 } else { self.larger_logs }
     }

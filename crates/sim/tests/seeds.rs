@@ -37,6 +37,18 @@ fn every_promise_holds_while_the_cluster_keeps_changing_shape() {
 }
 
 #[test]
+fn every_promise_holds_when_one_broker_has_a_smaller_log() {
+    let mut failures = Vec::new();
+    let threads = available_parallelism().map_or(1, usize::from);
+    let plan = |seed| Plan::reshaping(seed).lopsided();
+    run_many(SEEDS..SEEDS + SEEDS / 4, threads, plan, |run| {
+        failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+    });
+    let (failures, replay) = (failures.join("\n"), "weir-sim replay --reshaping --lopsided SEED");
+    assert!(failures.is_empty(), "`{replay}` shows each:\n{failures}");
+}
+
+#[test]
 fn one_seed_gives_one_run() {
     for seed in 0..20 {
         assert_eq!(run(Plan::of(seed), false), run(Plan::of(seed), false));
