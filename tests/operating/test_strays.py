@@ -13,7 +13,7 @@ from cluster import http, weir
 from traffic import Topic
 
 SMALL = {"log.capacity": "64MiB", "seal.interval": "1s"}
-FORMAT = b"\2"
+FORMAT = b"\3"
 
 
 def peer_address(cluster, broker):
