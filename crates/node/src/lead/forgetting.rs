@@ -10,8 +10,8 @@ use weir_shard::{Command, Shard};
 /// all. This is enough for 300 of them and 4,000 partitions on three shards, and takes about 50 MB.
 const MOST_PRODUCERS: u64 = 500_000;
 const LEAST_PRODUCERS: u64 = 10_000;
-/// A checkpoint takes about 30 bytes for each, and the log has room for a 24th of the quota.
-const QUOTA_PER_PRODUCER: u64 = 1024;
+/// A checkpoint takes 30 to 50 bytes for each, and the log has room for a 24th of the quota.
+const QUOTA_PER_PRODUCER: u64 = 2048;
 
 #[derive(Default)]
 pub(super) struct Forgetting {
@@ -28,7 +28,7 @@ impl Forgetting {
         let most = room.clamp(LEAST_PRODUCERS, MOST_PRODUCERS) as usize;
         if self.proposed.is_none() && shard.producer_count() > most + self.spared {
             // Forgetting looks at every producer, so it makes room for many newcomers at once.
-            let keep = most - most / 8;
+            let keep = most - most / 16;
             let command = Command::KeepOnlyProducers(keep);
             self.proposed = replica.propose(command.encode()).is_ok().then_some(keep);
         }
