@@ -47,7 +47,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 
 - [The wire](wire.md): what pipelines, what is written by hand, and who pays for memory.
 - [Groups](groups.md): what goes through the log.
-- [Namesakes](namesakes.md): how a topic that was created again got the old one's offsets, and kept them.
+- [Namesakes](namesakes.md): how a topic that was created again got the old one's offsets, and kept them; and why a deleted topic's name is held back.
 - [Gaps after a refusal](gaps-after-a-refusal.md): how Kafka's own error code made duplicates.
 - [Stock clients](stock-clients.md): what nine of them turned up.
 

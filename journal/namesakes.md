@@ -49,3 +49,26 @@ new topic, even when it is already longer than their positions and nothing in a 
 
 Nothing tells an outsider's stale commit from a tool's deliberate one, and no answer makes a consumer that uses `assign` drop its positions.
 [P7](../docs/promises.md#p7-a-committed-group-offset-never-moves-backward) says so.
+
+## Records, too
+
+A fault test of five brokers found the producers' side of this. Two brokers could not hear the catalog's leader, but still led shards with a
+majority. A topic was deleted and created again. Produce names its topic up to v12, so those two took the name for the old topic, and acknowledged
+records into it for as long as the link was down: 1,500 in one run. The simulator had missed it, because its clients produce by id.
+
+Only the last option was built.
+
+- *State it as a limit.* Kafka has the same race. But these records were sent after the creation was confirmed, and nobody deleted them.
+- *Have a leader stop when it does not hear the catalog.* That gives up I3, and needs a clock.
+- *Answer DeleteTopics only once every shard has logged it.* A deletion that timed out still takes effect, and another client may create the name.
+- *Let each creation carry the least version that the shards have adopted.* Then every broker must hear every leader, and a name stays marked
+  until the next creation, so a shard that fails a week after the deletion could still hold it up.
+- **Hold the name back in the catalog, and let its leader free it.** Leaders announce the version of the last brief that they applied, at once if it
+  lost a topic. A deletion changes every shard's brief. When all have passed it, the catalog's leader commits `FreeNames`. From then on no
+  ledger knows the old id, so a stale broker can only refuse.
+
+Until then a creation is rejected retriably, and the broker retries it for the client. The price is that one shard that is down, or deaf, keeps
+a name that was deleted meanwhile from being used. We wait for all shards, and not only those with the topic's partitions, because any may hold a group's offsets for it,
+and one version is simpler than a set. Records that a deaf leader takes for a deleted topic with no namesake are still deleted with it.
+
+The simulator now writes to the old topic, at every broker that still knows it, whenever a namesake has been created.

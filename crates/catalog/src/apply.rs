@@ -66,6 +66,7 @@ impl Catalog {
                 Ok(self.delete_topic(self.topics.existing(&name)?.id, version))
             }
             Command::DeleteTopicById(id) => Ok(self.delete_topic(id, version)),
+            Command::FreeNames { through } => Ok(self.free_names(through)),
             Command::GrowTopic { name, partitions, validate_only } => {
                 self.grow_topic(&name, partitions, validate_only, version)
             }

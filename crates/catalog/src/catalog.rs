@@ -35,6 +35,8 @@ pub struct Catalog {
     /// By shard, placed or not.
     pub(crate) progress: Arc<Vec<Progress>>,
     pub(crate) topics: Arc<Topics>,
+    /// Each with the version that deleted it, until every shard has logged that.
+    pub(crate) deleted_names: Arc<BTreeMap<String, CatalogVersion>>,
     pub(crate) moves: Arc<BTreeMap<PartitionId, Move>>,
     pub(crate) history: Arc<History>,
     pub(crate) next_producer: ProducerId,
@@ -89,6 +91,7 @@ impl Catalog {
             shards: Arc::default(),
             progress: Arc::new(vec![Progress::default(); founding.shards.into()]),
             topics: Arc::default(),
+            deleted_names: Arc::default(),
             moves: Arc::default(),
             history: Arc::default(),
             next_producer: ProducerId(0),

@@ -122,6 +122,11 @@ pub enum Command {
     Access(weir_access::Change),
     /// Never takes a later topic of the same name. One that is gone already is passed over.
     DeleteTopicById(TopicId),
+    /// The leader's: every shard has logged the deletions up to this version, so their names may be
+    /// used again.
+    FreeNames {
+        through: CatalogVersion,
+    },
 }
 
 impl Command {
@@ -222,11 +227,29 @@ pub enum Rejection {
     NotLeaving(PartitionId),
     #[error(transparent)]
     Access(#[from] BadChange),
+
+    #[error(
+        "a shard has yet to log that the last topic named {0} was deleted; use another name, or \
+         see in `weir status` that every shard has a leader that hears the catalog's"
+    )]
+    NameHeldBack(String),
+    #[error(
+        "a shard has yet to log the last {MAX_TOPICS} deletions of topics; see in `weir status` \
+         that every shard has a leader that hears the catalog's"
+    )]
+    TooManyNamesHeldBack,
 }
 
 impl Rejection {
     /// Whether the same command may succeed later, with nobody doing anything about it.
     pub fn is_retriable(&self) -> bool {
-        matches!(self, Self::NoShardsYet { .. } | Self::BacklogFull | Self::NotArchivedYet)
+        matches!(
+            self,
+            Self::NoShardsYet { .. }
+                | Self::BacklogFull
+                | Self::NotArchivedYet
+                | Self::NameHeldBack(_)
+                | Self::TooManyNamesHeldBack
+        )
     }
 }

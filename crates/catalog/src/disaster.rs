@@ -35,6 +35,8 @@ impl Catalog {
         self.generation = self.generation.next();
         self.founding.brokers = brokers;
         (self.brokers, self.roles, self.shards, self.moves) = Default::default();
+        // No log of this generation will ever take records for a topic that is deleted by now.
+        self.deleted_names = Arc::default();
         // A partition that the archive never heard of may be added again, on any shard.
         let incarnation = self.highest_incarnation().next();
         for progress in Arc::make_mut(&mut self.progress) {

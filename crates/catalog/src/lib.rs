@@ -27,6 +27,7 @@ mod brief;
 mod broker;
 mod catalog;
 mod command;
+mod deleted_names;
 mod disaster;
 mod history_commands;
 mod keeper;

@@ -21,6 +21,7 @@ impl Catalog {
         let given = settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
         let settings = TopicSettings::parse(given)?;
         self.check_placed()?;
+        self.check_name_is_free(name)?;
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
@@ -33,9 +34,8 @@ impl Catalog {
     }
 
     pub(crate) fn delete_topic(&mut self, id: TopicId, version: CatalogVersion) -> Accepted {
-        if self.topics.get(id).is_none() {
-            return Accepted::Unchanged;
-        }
+        let Some(topic) = self.topics.get(id) else { return Accepted::Unchanged };
+        Arc::make_mut(&mut self.deleted_names).insert(topic.name.clone(), version);
         Arc::make_mut(&mut self.topics).delete(id);
         self.forget_moves(|_, partition| partition.topic == id);
         self.all_briefed = version;

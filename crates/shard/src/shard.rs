@@ -240,6 +240,11 @@ impl Shard {
         self.ledger.adopted
     }
 
+    /// In the whole cluster, as of the last brief.
+    pub fn topic_count(&self) -> usize {
+        self.ledger.topics.len()
+    }
+
     pub fn is_writable(&self) -> bool {
         self.ledger.writable
     }

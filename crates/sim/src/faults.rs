@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use weir_node::Event;
-use weir_records::BrokerId;
+use weir_records::{BrokerId, LogId};
 use weir_tier::Faults;
 
 use crate::bucket::healthy;
@@ -42,6 +42,8 @@ pub enum Fault {
     Isolate,
     Split,
     CutLinks,
+    /// The catalog's learners do not hear its leader, but go on leading shards. Stories use it.
+    DeafenLearners,
     BadWeather,
     ResetSockets,
     JumpClocks,
@@ -133,6 +135,7 @@ impl Fault {
             Self::Isolate => strike.split(&[strike.machine.id]),
             Self::Split => strike.split(&dice.shuffled(strike.brokers())[..2]),
             Self::CutLinks => strike.cut(|_, _| dice.chance(0.3)),
+            Self::DeafenLearners => strike.deafen_learners(),
             Self::BadWeather => strike.bad_weather(),
             Self::ResetSockets => strike.reset_sockets(),
             Self::JumpClocks => strike.jump_clocks(),
@@ -278,6 +281,13 @@ impl Strike<'_> {
             self.world.note(format_args!("{from} is cut from {to}"));
             self.cluster.network.cuts.borrow_mut().insert((from, to), cut);
         }
+    }
+
+    fn deafen_learners(self) {
+        let Some(catalog) = self.cluster.catalog() else { return };
+        let leader = self.cluster.report(LogId::Catalog).and_then(|report| report.leader);
+        let strike = Self { lasts: Duration::from_millis(LONGEST_FAULT_MS), ..self };
+        strike.cut(|from, to| Some(from) == leader && !catalog.voters().contains(&to));
     }
 
     fn bad_weather(self) {

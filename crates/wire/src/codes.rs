@@ -200,9 +200,11 @@ pub fn group(refusal: &GroupRefusal) -> Code {
 
 pub fn catalog(rejection: &Rejection) -> Code {
     match rejection {
-        Rejection::NoShardsYet { .. } | Rejection::BacklogFull | Rejection::NotArchivedYet => {
-            CATALOG_DOWN
-        }
+        Rejection::NoShardsYet { .. }
+        | Rejection::BacklogFull
+        | Rejection::NotArchivedYet
+        | Rejection::NameHeldBack(_)
+        | Rejection::TooManyNamesHeldBack => CATALOG_DOWN,
         Rejection::TopicExists(_) => Code::TopicAlreadyExists,
         Rejection::UnknownTopic(_) => Code::UnknownTopicOrPartition,
         Rejection::BadTopicName(_) => Code::InvalidTopicException,

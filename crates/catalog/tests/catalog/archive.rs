@@ -78,7 +78,11 @@ async fn a_full_backlog_refuses_retriably_keeps_room_for_seals_and_drains() {
 async fn producers_still_start_when_the_backlog_takes_no_more_changes() {
     let mut catalog = Catalog::clone(&Cluster::found(1).now());
     let delete = || Command::DeleteTopic { name: "scans".into() };
-    let mut churn = || catalog.apply(create("scans", 1, &[])).and_then(|_| catalog.apply(delete()));
+    let mut churn = || {
+        catalog.apply(create("scans", 1, &[]))?;
+        catalog.apply(delete())?;
+        catalog.apply(Command::FreeNames { through: catalog.version() })
+    };
     assert_eq!((0..1_000_000).find_map(|_| churn().err()), Some(Rejection::BacklogFull));
     for _ in 0..30_000 {
         catalog.apply(Command::ReserveProducerIds).unwrap();

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use weir_catalog::{Command, Outcome, Rejection, TimestampType, TopicSettings};
-use weir_records::{Offset, PartitionId, ShardId, TopicId};
+use weir_catalog::{Catalog, Command, Outcome, Rejection, TimestampType, TopicSettings};
+use weir_records::{LogId, Offset, PartitionId, ShardId, TopicId};
 
 use crate::cluster::{SHARD, create, grow};
 use crate::placement::{placed, unevenness};
@@ -25,7 +25,36 @@ fn a_topic_deleted_and_created_again_is_a_new_topic() {
     let first = catalog.apply(create("scans", 1, &[])).unwrap();
     catalog.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
     assert!(catalog.brief(SHARD).topics.is_empty());
+    catalog.apply(Command::FreeNames { through: catalog.version() }).unwrap();
     assert_ne!(catalog.apply(create("scans", 1, &[])).unwrap(), first);
+}
+
+#[test]
+fn a_name_is_used_again_only_once_every_shard_has_logged_its_deletion() {
+    let mut catalog = placed(3, 1, 2);
+    catalog.apply(create("scans", 1, &[])).unwrap();
+    let stale = catalog.brief_version(SHARD);
+    catalog.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    let briefed = catalog.clone();
+    let adopted = |log| match log {
+        LogId::Shard(shard, _) => briefed.brief_version(shard),
+        LogId::Catalog => unreachable!(),
+    };
+    let lagging = LogId::Shard(SHARD, catalog.shards()[&SHARD].incarnation);
+    assert!(
+        catalog.names_to_free(|log| if log == lagging { stale } else { adopted(log) }).is_none()
+    );
+
+    catalog.apply(create("vans", 1, &[])).unwrap();
+    catalog.apply(Command::DeleteTopic { name: "vans".into() }).unwrap();
+    let is_held = |catalog: &Catalog, name: &str| {
+        let rejection = catalog.clone().apply(create(name, 1, &[])).err();
+        rejection.is_some_and(|it| it.is_retriable() && it == Rejection::NameHeldBack(name.into()))
+    };
+    assert!(is_held(&catalog, "scans"));
+    catalog.apply(catalog.names_to_free(adopted).unwrap()).unwrap();
+    assert!(is_held(&catalog, "vans"));
+    catalog.apply(create("scans", 1, &[])).unwrap();
 }
 
 #[test]

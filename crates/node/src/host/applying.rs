@@ -41,6 +41,7 @@ impl Host {
         }
         let mut askers = self.in_flight.committed(cx, position).into_iter();
 
+        let topics = self.shard.topic_count();
         let applied = self.shard.apply(entry, |partition, batch, verdict| {
             if let Some(lead) = &mut self.lead {
                 lead.tail.keep(partition, batch, verdict, position.term);
@@ -52,6 +53,8 @@ impl Host {
         });
         let applied =
             applied.unwrap_or_else(|e| panic!("entry {} of {log} is {e}", position.index));
+        // A deleted topic's name is held back until the catalog's leader hears of this.
+        self.has_news |= self.lead.is_some() && self.shard.topic_count() < topics;
 
         match &applied {
             Applied::Cut(to) => {

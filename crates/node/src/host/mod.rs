@@ -124,6 +124,7 @@ impl Host {
     pub fn report(&self, now: Moment, config: &NodeConfig) -> Option<LogReport> {
         let lead = self.lead.as_ref()?;
         Some(LogReport {
+            adopted: self.shard.adopted(),
             unsealed_bytes: self.unsealed_bytes(),
             unsealed_ms: lead.unsealed_for(now).as_millis() as u64,
             traffic: lead.gauge.traffic.clone(),

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Catalog;
 use weir_log::Membership;
-use weir_records::{BrokerId, LeaderEpoch, LogId, LogIndex, Moment, PartitionId, ShardId, Term};
+use weir_records::{
+    BrokerId, CatalogVersion, LeaderEpoch, LogId, LogIndex, Moment, PartitionId, ShardId, Term,
+};
 use weir_replica::Replica;
 
 use crate::Traffic;
@@ -42,6 +44,8 @@ pub struct LogReport {
     pub leader: Option<BrokerId>,
     pub term: Term,
     pub applied: LogIndex,
+    /// The version of the last brief that it applied. Zero for the catalog.
+    pub adopted: CatalogVersion,
     /// Voters and learners.
     pub members: Vec<BrokerId>,
     pub in_sync: Vec<BrokerId>,

@@ -11,6 +11,7 @@ use crate::catalog_copy::proposals::Purpose;
 /// Deadlines that need no precision are checked this often, and have no timers of their own.
 const CHORES_EVERY: Duration = Duration::from_millis(50);
 const REGISTER_EVERY: Duration = Duration::from_millis(500);
+const FREE_NAMES_EVERY: Duration = Duration::from_millis(100);
 
 impl Node {
     pub(super) fn chores(&mut self, now: Moment) {
@@ -18,6 +19,7 @@ impl Node {
         self.directory.lose_the_silent(now);
         self.register(now);
         self.reserve_producer_ids(now);
+        self.free_names(now);
         self.follow_placement(now);
         self.plan(now);
         self.hand_over_if_unfit(now);
@@ -38,6 +40,20 @@ impl Node {
             self.producer_ids.refuse(&mut self.out);
         } else if self.producer_ids.start_reserving(now) {
             self.copy.proposals.propose(now, Command::ReserveProducerIds, Purpose::ProducerIds);
+        }
+    }
+
+    /// The catalog's leader lets a deleted topic's name be used again once no shard knows the topic.
+    fn free_names(&mut self, now: Moment) {
+        let (catalog, logs) = (&self.copy.catalog, &self.directory.logs);
+        let adopted = |log| logs.get(&log).map(|report| report.adopted).unwrap_or_default();
+        if self.copy.leading.is_some()
+            && now >= self.free_names_at
+            && catalog.fenced_by().is_none()
+            && let Some(free) = catalog.names_to_free(adopted)
+        {
+            self.free_names_at = now + FREE_NAMES_EVERY;
+            self.copy.proposals.propose(now, free, Purpose::Unwatched);
         }
     }
 

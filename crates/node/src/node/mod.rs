@@ -44,6 +44,7 @@ pub struct Node {
     chores_at: Moment,
     announce_at: Moment,
     register_at: Moment,
+    free_names_at: Moment,
 }
 
 impl Node {
@@ -66,6 +67,7 @@ impl Node {
             chores_at: now,
             announce_at: now,
             register_at: now,
+            free_names_at: now,
             config,
         }
     }

@@ -40,7 +40,7 @@ pub(crate) struct Ledger {
     pub producer_count: usize,
     pub departures: Departures,
     /// The whole cluster's, sorted.
-    topics: Vec<TopicId>,
+    pub topics: Vec<TopicId>,
     partitions: FxHashMap<PartitionId, Partition>,
     uptime: Uptime,
     allowance: Allowance,

@@ -2,13 +2,16 @@
 
 use std::rc::Rc;
 
+use tokio::task::spawn_local;
 use weir_catalog::{Command, Outcome, Rejection, Topic};
 use weir_node::{Lookup, Reply, Request};
 use weir_records::{Offset, TopicId};
 
 use super::consumer::look_up;
+use super::producer::write_to_replaced;
 use super::{any_broker, next_turn, patiently, some_partitions};
 use crate::cluster::Cluster;
+use crate::oracle::Era;
 use crate::world::World;
 
 const FIRST_TOPIC: &str = "kept";
@@ -66,6 +69,8 @@ pub async fn command(
 struct Passing {
     number: u32,
     id: Option<TopicId>,
+    /// The last topic of this name, and when it was deleted.
+    deleted: Option<(TopicId, Era)>,
 }
 
 impl Passing {
@@ -73,6 +78,11 @@ impl Passing {
         let name = format!("passing-{}", self.number);
         let Some(id) = self.id.take() else {
             self.id = create(world, name, world.dice.within(1..=2), retention(world)).await;
+            if let Some((old, era)) = self.deleted.take_if(|_| self.id.is_some())
+                && era == world.oracle.borrow().era()
+            {
+                spawn_local(write_to_replaced(world.clone(), old, era));
+            }
             return;
         };
         let era = world.oracle.borrow().era();
@@ -80,6 +90,7 @@ impl Passing {
         match command(world, &world.cluster(), Command::DeleteTopic { name }).await {
             Some(Ok(_)) if era == world.oracle.borrow().era() => {
                 world.oracle.borrow_mut().topics.deleted(id);
+                self.deleted = Some((id, era));
             }
             // The deletion may come later, and take a successor of the same name.
             _ => self.number += 1,

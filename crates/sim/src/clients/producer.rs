@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use weir_node::{Appended, Refusal, Reply, Request};
-use weir_records::{Offset, PartitionId, ProducerId, Sequence, Timestamp};
+use weir_records::{Offset, PartitionId, ProducerId, Sequence, Timestamp, TopicId};
 
 use super::{any_broker, leader_of, next_turn, patiently, some_partitions};
 use crate::cluster::Cluster;
@@ -41,6 +41,21 @@ pub async fn write_one(world: &Rc<World>, partition: PartitionId) -> bool {
     let Some(leader) = leader_of(world, &world.cluster(), partition) else { return false };
     let (batch, era) = (compose(world, partition, None, 1), world.oracle.borrow().era());
     send(world, &leader, vec![batch], Some(era)).await.is_some_and(|results| results[0].is_ok())
+}
+
+/// Writes to a deleted topic at every broker that still takes its name for it. That is where a
+/// record for its namesake would go, so none may be acknowledged.
+pub async fn write_to_replaced(world: Rc<World>, topic: TopicId, era: Era) {
+    let mut requests = Vec::new();
+    for broker in world.cluster().serving() {
+        let view = broker.desk.view();
+        let Some(topic) = view.catalog.topic_by_id(topic) else { continue };
+        let batches = topic.partitions().map(|to| compose(&world, to, None, 1));
+        requests.push(send(&world, &broker, batches.collect(), Some(era)));
+    }
+    let is_taken = join_all(requests).await.iter().flatten().flatten().any(Result::is_ok);
+    let is_promised = era == world.oracle.borrow().era();
+    assert!(!(is_taken && is_promised), "P1: topic {topic} took a record meant for its namesake");
 }
 
 /// One request, whose partitions may be on several shards.

@@ -118,6 +118,10 @@ impl Fake {
         .unwrap();
     }
 
+    pub fn free_names(&self) {
+        self.apply(Command::FreeNames { through: self.view().catalog.version() }).unwrap();
+    }
+
     pub fn apply(&self, command: Command) -> Result<Outcome, Rejection> {
         self.edit(|view| Arc::make_mut(&mut view.catalog).apply(command))
     }
@@ -160,7 +164,14 @@ impl Fake {
             }
             Request::Lookup(lookups) => Reply::Found(vec![Ok(FOUND); lookups.len()]),
             Request::Group(_, request) => Reply::Group(Ok(agree_on_group(request))),
-            Request::Catalog(command) => Reply::Catalog(Ok(self.apply(command))),
+            Request::Catalog(command) => {
+                let outcome = self.apply(command);
+                // Only now, so that the first try at a deleted topic's name is rejected.
+                if matches!(outcome, Err(Rejection::NameHeldBack(_))) {
+                    self.free_names();
+                }
+                Reply::Catalog(Ok(outcome))
+            }
             Request::ProducerId => Reply::ProducerId(Ok(ProducerId(5))),
         }
     }

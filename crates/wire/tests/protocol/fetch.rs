@@ -109,6 +109,7 @@ async fn a_topics_id_never_reads_a_later_topic_of_the_same_name() {
     let mut client = Client::of(&fake);
     let id = client.call(&in_session(0, 0, &[(0, 90)]), 13).await.session_id;
     fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    fake.free_names();
     fake.create("scans", &[]);
     let stale = client.call(&in_session(id, 1, &[]), 13).await;
     assert_eq!(said(&stale), [(0, 100, -1, Bytes::new())]);

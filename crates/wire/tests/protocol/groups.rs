@@ -53,6 +53,7 @@ async fn a_catalog_that_lags_never_hides_a_committed_offset() {
     settle().await;
     let stale = offset_of(&fake, "scans", 99);
     fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    fake.free_names();
     fake.create("scans", &[]);
     fake.answer(stale).await;
     fake.answer(offset_of(&fake, "scans", 4)).await;

@@ -55,6 +55,7 @@ async fn a_topics_id_never_leads_to_a_later_topic_of_the_same_name() {
     assert_eq!((response.responses[0].topic_id, partitions(&response)[0].error_code), (SCANS, 0));
 
     fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    fake.free_names();
     fake.create("scans", &[]);
     let response = client.call(&request, 13).await;
     assert_eq!(partitions(&response)[0].error_code, Code::UnknownTopicId.code());
