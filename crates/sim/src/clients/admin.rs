@@ -75,19 +75,29 @@ struct Passing {
 
 impl Passing {
     async fn come_or_go(&mut self, world: &Rc<World>) {
-        let name = format!("passing-{}", self.number);
-        let Some(id) = self.id.take() else {
-            self.id = create(world, name, world.dice.within(1..=2), retention(world)).await;
-            if let Some((old, era)) = self.deleted.take_if(|_| self.id.is_some())
-                && era == world.oracle.borrow().era()
-            {
-                spawn_local(write_to_replaced(world.clone(), old, era));
+        if let Some(id) = self.id.take() {
+            self.go(world, id).await;
+            // Otherwise it is back at once, before every broker has heard that it went.
+            if world.dice.chance(0.5) {
+                return;
             }
-            return;
-        };
+        }
+        self.come(world).await;
+    }
+
+    async fn come(&mut self, world: &Rc<World>) {
+        self.id = create(world, self.name(), world.dice.within(1..=2), retention(world)).await;
+        if let Some((old, era)) = self.deleted.take_if(|_| self.id.is_some())
+            && era == world.oracle.borrow().era()
+        {
+            spawn_local(write_to_replaced(world.clone(), old, era));
+        }
+    }
+
+    async fn go(&mut self, world: &Rc<World>, id: TopicId) {
         let era = world.oracle.borrow().era();
         world.oracle.borrow_mut().topics.may_be_deleted(id);
-        match command(world, &world.cluster(), Command::DeleteTopic { name }).await {
+        match command(world, &world.cluster(), Command::DeleteTopic { name: self.name() }).await {
             Some(Ok(_)) if era == world.oracle.borrow().era() => {
                 world.oracle.borrow_mut().topics.deleted(id);
                 self.deleted = Some((id, era));
@@ -95,6 +105,10 @@ impl Passing {
             // The deletion may come later, and take a successor of the same name.
             _ => self.number += 1,
         }
+    }
+
+    fn name(&self) -> String {
+        format!("passing-{}", self.number)
     }
 }
 
