@@ -71,4 +71,5 @@ Until then a creation is rejected retriably, and the broker retries it for the c
 a name that was deleted meanwhile from being used. We wait for all shards, and not only those with the topic's partitions, because any may hold a group's offsets for it,
 and one version is simpler than a set. Records that a deaf leader takes for a deleted topic with no namesake are still deleted with it.
 
-The simulator now writes to the old topic, at every broker that still knows it, whenever a namesake has been created.
+The simulator now writes to the old topic, at every broker that still knows it, whenever a namesake has been created. With the check on names taken out, three of
+the eight tellings of its story break P1.
