@@ -1,7 +1,7 @@
 //! Audits a bucket with no broker, and changes nothing in it.
 //!
 //! It reads what a restore would read: the archive, and then every object that the archive names.
-//! Under a running cluster, an object that retention deletes meanwhile is reported as missing.
+//! Under a running cluster, it forgives what the cluster has let go of meanwhile.
 
 use serde::Serialize;
 use weir_records::{ClusterId, Generation};
@@ -77,12 +77,19 @@ pub async fn verify(bucket: &dyn Bucket, mut progress: impl FnMut(&Report) + Sen
 
     let starts = |partition| catalog.start(partition);
     let past_holes = |partition, offset| catalog.past_holes(partition, offset);
-    let audited = audit(bucket, catalog.history(), &starts, &past_holes, &mut |so_far| {
+    let mut audited = audit(bucket, catalog.history(), &starts, &past_holes, &mut |so_far| {
         report.count(so_far);
         progress(&report);
     })
     .await;
     report.count(&audited);
+    if !audited.problems.is_empty()
+        && let Ok((later, _)) = read_catalog(Archive(bucket)).await
+    {
+        let starts = |partition| later.start(partition);
+        let past_holes = |partition, offset| later.past_holes(partition, offset);
+        audited.excuse_deletions(later.history(), &starts, &past_holes);
+    }
     audited.problems.iter().for_each(|problem| report.note(problem));
 
     if let Err(error) = find_orphans(bucket, &catalog, &mut report, &mut progress).await {

@@ -19,6 +19,9 @@ use crate::{
 
 const PARALLEL_GETS: usize = 4;
 
+/// Moves an offset that is in a hole to the hole's end.
+type PastHoles<'a> = &'a (dyn Fn(PartitionId, Offset) -> Offset + Sync);
+
 /// What was found sound, and what was not.
 #[derive(Clone, Debug, Default)]
 pub struct Audit {
@@ -27,6 +30,28 @@ pub struct Audit {
     pub records: u64,
     pub bytes: u64,
     pub problems: Vec<Problem>,
+    /// What was wanted of each data or index object that was missing.
+    missed: BTreeMap<ObjectKey, Vec<Extent>>,
+}
+
+impl Audit {
+    /// Drops the problems that only come of a running cluster's deletions. The arguments are of a
+    /// catalog that was archived by the audit's end, which covers every one of those (I8).
+    pub fn excuse_deletions(&mut self, history: &History, starts: Starts, past_holes: PastHoles) {
+        let is_checkpoint = |key| {
+            history.shards().filter_map(|shard| history.checkpoint(shard)).any(|it| it.key == key)
+        };
+        self.problems.retain(|problem| match *problem {
+            Problem::Unreadable(ReadFailure::Missing(key)) => match self.missed.get(&key) {
+                Some(extents) => !extents.iter().all(|extent| is_released(starts, extent)),
+                None => is_checkpoint(key),
+            },
+            Problem::Gap { partition, until, .. } => {
+                starts(partition).is_some_and(|start| past_holes(partition, start) < until)
+            }
+            Problem::Unreadable(_) | Problem::Mismatch { .. } | Problem::Overlap { .. } => true,
+        });
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,22 +66,22 @@ pub enum Problem {
     Overlap { partition: PartitionId, offset: Offset },
 }
 
-/// `past_holes` moves an offset that is in a hole to the hole's end. `progress` is called after
-/// each object.
+/// `progress` is called after each object.
 pub async fn audit(
     bucket: &dyn Bucket,
     history: &History,
     starts: Starts<'_>,
-    past_holes: &(dyn Fn(PartitionId, Offset) -> Offset + Sync),
+    past_holes: PastHoles<'_>,
     progress: &mut (dyn FnMut(&Audit) + Send),
 ) -> Audit {
     let mut walk =
         Walk { bucket, starts, progress, audit: Audit::default(), seen: BTreeMap::new() };
+    // These first, since a running cluster soon replaces them.
+    for checkpoint in history.shards().filter_map(|shard| history.checkpoint(shard)) {
+        let state = download_checkpoint(bucket, &checkpoint).await;
+        walk.tally(&checkpoint, &[], state.map_err(Problem::from));
+    }
     for shard in history.shards() {
-        if let Some(checkpoint) = history.checkpoint(shard) {
-            let state = download_checkpoint(bucket, &checkpoint).await;
-            walk.tally(&checkpoint, state.map_err(Problem::from));
-        }
         for root in history.roots(shard) {
             walk.visit(&root.table).await;
         }
@@ -91,19 +116,24 @@ impl Walk<'_> {
                 continue;
             }
             let below = read_index(self.bucket, &object).await;
-            if let Some(below) = self.tally(&object, below.map_err(Problem::from)) {
+            if let Some(below) = self.tally(&object, &extents, below.map_err(Problem::from)) {
                 Box::pin(self.visit(&below)).await;
             }
         }
         let mut reads = stream::iter(reads).buffered(PARALLEL_GETS);
-        while let Some((object, outcome)) = reads.next().await {
-            for extent in self.tally(&object, outcome).unwrap_or_default() {
-                self.see(&extent);
+        while let Some((object, extents, outcome)) = reads.next().await {
+            if self.tally(&object, &extents, outcome).is_some() {
+                extents.iter().for_each(|extent| self.see(extent));
             }
         }
     }
 
-    fn tally<T>(&mut self, object: &ObjectRef, outcome: Result<T, Problem>) -> Option<T> {
+    fn tally<T>(
+        &mut self,
+        object: &ObjectRef,
+        wanted: &[Extent],
+        outcome: Result<T, Problem>,
+    ) -> Option<T> {
         let sound = match outcome {
             Ok(sound) => {
                 self.audit.objects += 1;
@@ -111,6 +141,9 @@ impl Walk<'_> {
                 Some(sound)
             }
             Err(problem) => {
+                if problem == ReadFailure::Missing(object.key).into() && !wanted.is_empty() {
+                    self.audit.missed.entry(object.key).or_default().extend(wanted);
+                }
                 self.audit.problems.push(problem);
                 None
             }
@@ -156,7 +189,7 @@ async fn check_data(
     bucket: &dyn Bucket,
     object: ObjectRef,
     live: Vec<Extent>,
-) -> (ObjectRef, Result<Vec<Extent>, Problem>) {
+) -> (ObjectRef, Vec<Extent>, Result<(), Problem>) {
     let open = |contents: Vec<Extent>, bytes: &Bytes| {
         let mut parts = BTreeMap::new();
         for extent in contents {
@@ -166,13 +199,13 @@ async fn check_data(
         Ok(live.iter().find(|extent| !is_true(*extent)).copied())
     };
     let outcome = match object.read_whole(bucket, open).await {
-        Ok(None) => Ok(live),
+        Ok(None) => Ok(()),
         Ok(Some(Extent { object, partition, base, .. })) => {
             Err(Problem::Mismatch { object, partition, base })
         }
         Err(failure) => Err(failure.into()),
     };
-    (object, outcome)
+    (object, live, outcome)
 }
 
 /// Whether the batches are sound, dense, and just what the extent says of them.

@@ -1,10 +1,12 @@
+use std::pin::pin;
 use std::time::Duration;
 
+use tokio::sync::Notify;
 use tokio::time::sleep;
 use weir_catalog::{Command, verify};
-use weir_tier::MemoryBucket;
+use weir_tier::{Faults, MemoryBucket};
 
-use crate::cluster::SHARD;
+use crate::cluster::{Cluster, SHARD, settle};
 use crate::disaster::sealed;
 
 #[tokio::test(start_paused = true)]
@@ -65,4 +67,38 @@ async fn an_index_object_that_a_sweep_has_deleted_and_not_yet_recorded_is_not_mi
     assert!(!swept.is_empty());
     swept.iter().for_each(|key| cluster.bucket.replace(key, None));
     assert_eq!(verify(&cluster.bucket, |_| {}).await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_running_cluster_deletes_meanwhile_is_not_missed_but_what_is_lost_still_is() {
+    let cluster = Cluster::found(1);
+    let (latency_p50, latency_p99) = (Duration::from_millis(1), Duration::from_millis(1));
+    cluster.bucket.set_faults(Faults { latency_p50, latency_p99, ..Faults::default() });
+    let _keeper = cluster.keeper();
+    for (topic, loses_one) in [("scans", false), ("labels", true)] {
+        cluster.topic(topic, 1, &[]);
+        cluster.seal(SHARD, 3).await;
+        settle().await;
+        let objects = cluster.keys(".data");
+
+        // It reads the archive, and is then held up while the cluster goes on.
+        let has_read_the_archive = Notify::new();
+        let mut verifying = pin!(verify(&cluster.bucket, |_| has_read_the_archive.notify_one()));
+        tokio::select! {
+            _ = &mut verifying => panic!("the bucket never made it wait"),
+            () = has_read_the_archive.notified() => {}
+        }
+        if loses_one {
+            cluster.bucket.replace(&objects[0], None);
+        } else {
+            cluster.apply(Command::DeleteTopic { name: topic.into() }).unwrap();
+        }
+        cluster.seal(SHARD, 1).await;
+        settle().await;
+        assert!(cluster.bucket.peek(&objects[0]).is_none());
+
+        let problems = verifying.await.problems;
+        assert_eq!(problems.iter().any(|it| it.contains(&objects[0])), loses_one, "{problems:?}");
+        assert_eq!(problems.is_empty(), !loses_one, "{problems:?}");
+    }
 }
