@@ -22,6 +22,9 @@ With that came three more changes:
 - **The bound left the format.** It was a constant that every replica applied at each cut, so changing it changed what old entries meant. That is why the format is
   now 3. Now the leader proposes a number (`node/lead/forgetting.rs`), which follows its quota, up to 500,000.
 
+A review then found two faults. A leader could ask again and again for a count that ties made impossible. And ages counted only the whole seconds of each range, so on a
+shard that cut more often they stood still, and a flood pushed out the lowest ids, live or not.
+
 ## Figures
 
 Single runs on the Xeon. The first three shared it with builds.
@@ -46,4 +49,3 @@ could leave the count above the bound, and the leader asked again at every commi
 - Each cut still costs 10 to 15 ms at this size: the copies, and then the checkpoint's way through the log of all three replicas at once. We did not time the two apart.
 - Each unsealed range keeps its checkpoint in memory. In a long outage of the bucket, that can be 60 of 12 MB for each replica.
 - Beyond 500,000 live pairs the first problem returns. More shards are the cure.
-- Ages count only the whole seconds of each range. On a shard that cuts more than once a second they stand still, and the lowest ids are forgotten first, live or not.

@@ -24,7 +24,7 @@ pub(super) struct Forgetting {
 
 impl Forgetting {
     pub fn poll(&mut self, shard: &Shard, replica: &mut Replica) {
-        let room = replica.smallest_quota() / QUOTA_PER_PRODUCER;
+        let room = replica.smallest_wanted_quota() / QUOTA_PER_PRODUCER;
         let most = room.clamp(LEAST_PRODUCERS, MOST_PRODUCERS) as usize;
         if self.proposed.is_none() && shard.producer_count() > most + self.spared {
             // Forgetting looks at every producer, so it makes room for many newcomers at once.

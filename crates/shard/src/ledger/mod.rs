@@ -25,6 +25,8 @@ use crate::{Appended, Bounds, Departures, Refusal, Verdict};
 
 /// A day, as in Kafka.
 const PRODUCER_LIFETIME: Uptime = Uptime(24 * 60 * 60);
+/// A range counts for no more uptime than this, so that no one pause makes a shard forget.
+const LONGEST_AGE: Duration = Duration::from_secs(3600);
 /// A partition's producers move with it, through the catalog. This many are under 1 MB.
 const PRODUCERS_MOVED: usize = 8192;
 /// How many batches [`Ledger::warm_up`] takes at a time.
@@ -43,6 +45,8 @@ pub(crate) struct Ledger {
     pub topics: Vec<TopicId>,
     partitions: FxHashMap<PartitionId, Partition>,
     uptime: Uptime,
+    /// What the ranges' ages have come to beyond whole seconds.
+    odd_millis: u16,
     allowance: Allowance,
 }
 
@@ -155,8 +159,10 @@ impl Ledger {
     /// Ends the open range at `index`, and says what it holds.
     pub fn cut(&mut self, index: LogIndex, age: Duration) -> FxHashMap<PartitionId, Span> {
         self.allowance.cut(index);
-        // Rounding down only keeps producers for longer, and their number has a bound of its own.
-        self.uptime.0 = self.uptime.0.saturating_add(age.as_secs().min(3600) as u32);
+        // If brief ranges counted for nothing, a flood of producers would push out live ones.
+        let millis = age.min(LONGEST_AGE).as_millis() as u32 + u32::from(self.odd_millis);
+        self.uptime.0 = self.uptime.0.saturating_add(millis / 1000);
+        self.odd_millis = (millis % 1000) as u16;
         let expired_before = Uptime(self.uptime.0.saturating_sub(PRODUCER_LIFETIME.0));
         self.forget_producers_before((expired_before, ProducerId(0)));
 
@@ -291,7 +297,9 @@ mod tests {
     fn the_producers_that_were_seen_longest_ago_are_forgotten_first() {
         let mut ledger = with_scans();
         assert!((1..=4).all(|producer| takes(&mut ledger, producer, 0)));
-        ledger.cut(LogIndex(1), Duration::from_secs(5));
+        for cut in 1..=4 {
+            ledger.cut(LogIndex(cut), Duration::from_millis(300));
+        }
         assert!(takes(&mut ledger, 1, 1));
         ledger.keep_only_producers(2);
         let known = [(1, 2), (2, 1), (3, 1), (4, 1)].map(|(id, next)| takes(&mut ledger, id, next));
