@@ -22,9 +22,6 @@ With that came three more changes:
 - **The bound left the format.** It was a constant that every replica applied at each cut, so changing it changed what old entries meant. That is why the format is
   now 3. Now the leader proposes a number (`node/lead/forgetting.rs`), which follows its quota, up to 500,000.
 
-A review then found two faults. A leader could ask again and again for a count that ties made impossible. And ages counted only the whole seconds of each range, so on a
-shard that cut more often they stood still, and a flood pushed out the lowest ids, live or not.
-
 ## Figures
 
 Single runs on the Xeon. The first three shared it with builds.
@@ -43,6 +40,7 @@ About 400 MB of the growth is the tables and their copies. The rest is ranges of
 
 **A review found a loop.** One producer has the same age in all its partitions, and is kept in all or in none. With a small log and thousands of partitions, forgetting
 could leave the count above the bound, and the leader asked again at every commit. It now allows for what the last attempt spared.
+It also saw that ages counted only the whole seconds of each range. On a shard that cut more often they stood still, and a flood pushed out the lowest ids, live or not.
 
 ## What is left
 
