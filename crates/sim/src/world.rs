@@ -48,6 +48,8 @@ pub struct Counts {
     pub faults: u64,
     pub uploads_interrupted: u64,
     pub disks_harmed: u64,
+    /// Topics that were created under the name of a deleted one.
+    pub namesakes: u64,
     pub disasters: u64,
     pub partitions_moved: u64,
     pub brokers_replaced: u64,
@@ -156,6 +158,7 @@ impl AddAssign for Counts {
         self.faults += more.faults;
         self.uploads_interrupted += more.uploads_interrupted;
         self.disks_harmed += more.disks_harmed;
+        self.namesakes += more.namesakes;
         self.disasters += more.disasters;
         self.partitions_moved += more.partitions_moved;
         self.brokers_replaced += more.brokers_replaced;

@@ -90,6 +90,7 @@ impl Passing {
         if let Some((old, era)) = self.deleted.take_if(|_| self.id.is_some())
             && era == world.oracle.borrow().era()
         {
+            world.counts.borrow_mut().namesakes += 1;
             spawn_local(write_to_replaced(world.clone(), old, era));
         }
     }
