@@ -111,8 +111,10 @@ fn a_shard_whose_leader_has_the_largest_log_cuts_before_the_others_are_full() {
     }
 }
 
-/// The seed in which the small broker was to become a voter of the catalog, and never fitted.
+/// The small broker was to become a voter of the catalog, and never fitted. One seed in 200 shows
+/// that. These did when they were chosen, and any change to the workload draws them afresh.
 #[test]
 fn a_broker_with_a_smaller_log_can_take_over_a_vote_in_the_catalog() {
-    passes(1, |_| Plan { larger_logs: 64, ..Plan::reshaping(4_411_109) });
+    let seeds = [4_411_109, 4_411_139, 4_411_227, 4_411_749, 4_411_760, 4_411_924];
+    passes(6, |n| Plan { larger_logs: 64, ..Plan::reshaping(seeds[n as usize]) });
 }
