@@ -23,7 +23,7 @@ by 3.6 times with the smaller under 18 MB.
 - **A group change must fit below its limit**, and not merely begin there.
 - **A brief goes in if it frees as much as it takes, or leaves room for one more.** Waiting costs nothing: the sealer goes by
   the catalog's recorded end, so a later brief frees all the ranges at once.
-- **Group changes wait while a brief does.** Otherwise a commit could enter the log ahead of its topic's brief (P7).
+- **Group changes are refused, retriably, while a brief waits.** Otherwise a commit could enter the log ahead of its topic's brief (P7).
 
 ## Reasoned about, and not tried
 
