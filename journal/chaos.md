@@ -143,3 +143,19 @@ to send never hears that its connection is gone. The old run's logs are lost, so
 `weir bench` checks a certificate against the address that a name resolves to, so it refuses one that has only names.
 
 After the last two fixes, at e2561d4, one more run of five brokers (seed 71, six minutes, 79 faults) held all 25 claims.
+
+## A second check, from scratch
+
+Another harness was written from the documents alone, with no sight of the code or of `tests/chaos`. It is not in this repository. It found three faults that the first had not:
+
+| it found | because it | cure |
+|---|---|---|
+| Records were acknowledged into a deleted topic after its namesake had been created: 1,500 in one run | cut single links, and created topics again | [the name is held back](namesakes.md) |
+| `weir verify` called objects lost that retention had just deleted | ran it beside a live cluster | it holds what it missed against the archive as that ends |
+| One corrupt download raised an alarm for five minutes | waited for `weir status` to be clean | the alarm lasts one |
+
+On `d95940b` it then made eight runs of over 20 minutes, with TLS and SASL, one of them on separate machines. Java, librdkafka and franz-go had 137.6 million records acknowledged, at about 15,000 a second a run, through
+some 2,700 faults, 2,858 moves and 8 restores. None was lost, altered or reordered, and none of an idempotent producer's was repeated. It caught all 19 doctored records, and a broker that did not sync.
+
+Two things remain. Seven requests waited 27 s on a broker that lost power twice; we take that for TCP's back-off. And in three runs Java's producer stalled some partitions for 120 s, and then failed 287 records that were
+stored. Fourteen runs aimed at that did not reproduce it. If it is retrying a batch older than its last five, DUPLICATE_SEQUENCE_NUMBER would end the stall, but would vouch for a batch that the ledger cannot match (I2).
