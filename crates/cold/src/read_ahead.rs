@@ -6,7 +6,7 @@ use tokio::time::Instant;
 use weir_records::Offset;
 
 /// A cursor reads ahead by what it takes in this long: several times a slow GET.
-const HORIZON: Duration = Duration::from_millis(500);
+const AHEAD_BY: Duration = Duration::from_millis(500);
 /// With less, a consumer that fetches rarely gets one tiny extent each time, and never catches up.
 const LEAST_WINDOW: u64 = 32 << 10;
 const LARGEST_WINDOW: u64 = 64 << 20;
@@ -15,7 +15,7 @@ const LARGEST_WINDOW: u64 = 64 << 20;
 pub(crate) struct ReadAhead {
     /// When and from where the cursor was last served.
     last: Option<(Instant, Offset)>,
-    /// The bytes served, each fading over `HORIZON`.
+    /// The bytes served, each fading over `AHEAD_BY`.
     recent: f64,
     window: u64,
 }
@@ -25,7 +25,7 @@ impl ReadAhead {
     /// consumer that comes back after seconds is not worth an extent of memory all that while.
     pub fn note(&mut self, now: Instant, from: Offset, bytes: u64) {
         if let Some((then, _)) = self.last {
-            self.recent *= (-(now - then).div_duration_f64(HORIZON)).exp();
+            self.recent *= (-(now - then).div_duration_f64(AHEAD_BY)).exp();
             self.window = (self.recent as u64).clamp(LEAST_WINDOW, LARGEST_WINDOW);
         }
         self.recent += bytes as f64;

@@ -56,7 +56,19 @@ impl Host {
         // A deleted topic's name is held back until the catalog's leader hears of this.
         self.has_news |= self.lead.is_some() && self.shard.topic_count() < topics;
 
-        match &applied {
+        self.keep_checkpoints(cx, &applied);
+        let opens_a_term = entry.kind == EntryKind::Command && entry.data.is_empty();
+        if let Some(lead) = &mut self.lead {
+            lead.applied(cx.now, &self.shard, applied);
+        } else if opens_a_term && self.replica.leading() == Some(position.term) {
+            self.begin_lead(cx, position.term);
+        }
+    }
+
+    /// On every replica, a cut's checkpoint is encoded, and replaces its range once that is sealed.
+    fn keep_checkpoints(&mut self, cx: &mut Context, applied: &Applied) {
+        let log = self.log();
+        match applied {
             Applied::Cut(to) => {
                 let checkpoint = self.shard.range(*to).expect("it was just cut").after.clone();
                 cx.out.start(Work::EncodeCheckpoint { log, checkpoint });
@@ -66,12 +78,6 @@ impl Host {
                 self.has_news |= self.lead.is_some() && self.unsealed_bytes() == 0;
             }
             Applied::Group(_) | Applied::ForgotProducers | Applied::Nothing => {}
-        }
-        let opens_a_term = entry.kind == EntryKind::Command && entry.data.is_empty();
-        if let Some(lead) = &mut self.lead {
-            lead.applied(cx.now, &self.shard, applied);
-        } else if opens_a_term && self.replica.leading() == Some(position.term) {
-            self.begin_lead(cx, position.term);
         }
     }
 

@@ -38,7 +38,7 @@ use crate::{Backend, Closed, ConnectionId, Wire, security};
 use budget::Share;
 use inbox::Inbox;
 use outbox::Outbox;
-use turnstile::Passage;
+use turnstile::Entrant;
 
 /// How long a connection may keep the thread before the others get a turn.
 const TURN: Duration = Duration::from_micros(300);
@@ -88,7 +88,7 @@ struct Connection<'a, B: Backend, S> {
     inbox: Inbox,
     /// A produce that takes more than one turn to validate, or waits at the turnstile. Nothing overtakes it.
     checking: Option<Box<Checking>>,
-    passage: Passage<'a>,
+    entrant: Entrant<'a>,
     /// Each with what it counts toward `queued_bytes`.
     queue: VecDeque<(Queued<'a, B>, usize)>,
     queued_bytes: usize,
@@ -113,7 +113,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             share: wire.budget.share(client.connection, wire.config.patience),
             inbox: Inbox::default(),
             checking: None,
-            passage: wire.config.turnstile.passage(client.connection),
+            entrant: wire.config.turnstile.entrant(client.connection),
             queue: VecDeque::new(),
             queued_bytes: 0,
             outbox: Outbox::default(),
@@ -146,7 +146,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
             let mut busy = self.accept(&turn_is_over)?;
             busy |= self.answer(cx, &turn_is_over)?;
-            busy |= self.passage.poll(cx, self.queued_bytes);
+            busy |= self.entrant.poll(cx, self.queued_bytes);
             busy |= self.outbox.send(cx, Pin::new(&mut self.stream))?;
             match self.receive(cx)? {
                 Poll::Ready(0) => return Poll::Ready(Ok(Pause::HungUp)),
@@ -171,7 +171,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     /// Moves whole requests from the inbox to the queue. True if it did any work.
     fn accept(&mut self, turn_is_over: &impl Fn() -> bool) -> Result<bool, Closed> {
         let mut busy = false;
-        if !self.passage.waits()
+        if !self.entrant.waits()
             && let Some(checking) = self.checking.take()
         {
             self.check(*checking, turn_is_over);
@@ -213,7 +213,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
         let backend = &self.wire.backend;
         if checking.advance(backend, self.client, turn_is_over)
-            && self.passage.admits(self.queued_bytes, checking.bytes())
+            && self.entrant.admits(self.queued_bytes, checking.bytes())
         {
             let bytes = checking.bytes();
             self.enqueue(Queued::Produce(checking.submit(backend)), bytes);

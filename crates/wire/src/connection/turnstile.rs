@@ -63,8 +63,8 @@ impl Default for Turnstile {
 }
 
 impl Turnstile {
-    pub(super) fn passage(&self, connection: ConnectionId) -> Passage<'_> {
-        Passage { shared: &self.0, connection, heavy: None }
+    pub(super) fn entrant(&self, connection: ConnectionId) -> Entrant<'_> {
+        Entrant { shared: &self.0, connection, heavy: None }
     }
 }
 
@@ -81,8 +81,8 @@ impl Shared {
     }
 }
 
-/// One connection's way through the turnstile.
-pub(super) struct Passage<'a> {
+/// One connection, as the turnstile knows it.
+pub(super) struct Entrant<'a> {
     shared: &'a Shared,
     connection: ConnectionId,
     heavy: Option<Box<Heavy<'a>>>,
@@ -106,8 +106,8 @@ enum Next<'a> {
     Granted(Turn<'a>),
 }
 
-impl<'a> Passage<'a> {
-    /// Whether a produce of `bytes` may go to the node. If not, ask again once the passage no longer
+impl<'a> Entrant<'a> {
+    /// Whether a produce of `bytes` may go to the node. If not, ask again once the entrant no longer
     /// [`waits`](Self::waits).
     #[inline]
     pub fn admits(&mut self, unanswered: usize, bytes: usize) -> bool {

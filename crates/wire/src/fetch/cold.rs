@@ -19,26 +19,26 @@ pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], lim
     let taken = parts.iter().map(Part::record_bytes).sum();
     let first_served = parts.iter().position(|part| !part.records().is_empty());
     let (max_bytes, budget) = (limits.max_bytes, &call.wire.budget);
-    let mut allowance = Allowance { max_bytes, taken, first_served, budget };
+    let mut portions = Portions { max_bytes, taken, first_served, budget };
     let mut reads = Vec::new();
     for (place, part) in parts.iter_mut().enumerate().filter(|(_, part)| part.is_cold()) {
         let Ok(Served { asked, .. }) = part.outcome else { continue };
-        if allowance.left() == 0 && !allowance.is_first_in_line(place) {
+        if portions.left() == 0 && !portions.is_first_in_line(place) {
             break;
         }
         let backend = &call.wire.backend;
-        let max_bytes = asked.max_bytes.min(allowance.left());
+        let max_bytes = asked.max_bytes.min(portions.left());
         let read =
             backend.read_cold(call.client.connection, asked.partition, asked.offset, max_bytes);
         // Even if we do not wait for it, this poll starts the download for the client's next fetch.
         let mut read = Box::pin(read);
         match read.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(records) => allowance.give(place, part, records),
+            Poll::Ready(records) => portions.give(place, part, records),
             Poll::Pending => reads.push((place, read)),
         }
     }
-    allowance.take_back_the_excess(parts);
-    if allowance.taken > 0 || parts.iter().any(|part| part.outcome.is_err()) {
+    portions.take_back_the_excess(parts);
+    if portions.taken > 0 || parts.iter().any(|part| part.outcome.is_err()) {
         return;
     }
 
@@ -51,7 +51,7 @@ pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], lim
     };
     let answers = tokio::select! {
         biased;
-        () = poll_fn(|cx| poll_reads(cx, &mut reads, parts, &mut allowance)) => return,
+        () = poll_fn(|cx| poll_reads(cx, &mut reads, parts, &mut portions)) => return,
         () = sleep_until(limits.deadline) => return,
         answers = warm_news => answers,
     };
@@ -63,20 +63,20 @@ fn poll_reads(
     cx: &mut Context,
     reads: &mut Vec<(usize, Pin<Box<impl Future<Output = Option<Vec<Bytes>>>>>)>,
     parts: &mut [Part],
-    allowance: &mut Allowance,
+    portions: &mut Portions,
 ) -> Poll<()> {
     reads.retain_mut(|(place, read)| match read.as_mut().poll(cx) {
         Poll::Ready(records) => {
-            allowance.give(*place, &mut parts[*place], records);
+            portions.give(*place, &mut parts[*place], records);
             false
         }
         Poll::Pending => true,
     });
-    if allowance.taken > 0 { Poll::Ready(()) } else { Poll::Pending }
+    if portions.taken > 0 { Poll::Ready(()) } else { Poll::Pending }
 }
 
 /// The bytes of records that one response may still take.
-struct Allowance<'a> {
+struct Portions<'a> {
     max_bytes: usize,
     taken: usize,
     /// The place of the first part that has records.
@@ -85,7 +85,7 @@ struct Allowance<'a> {
     budget: &'a Budget,
 }
 
-impl Allowance<'_> {
+impl Portions<'_> {
     fn left(&self) -> usize {
         self.max_bytes.min(self.budget.room_for_response()).saturating_sub(self.taken)
     }
