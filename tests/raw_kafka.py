@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import struct
+import time
 
 PRODUCE, FETCH, METADATA = 0, 1, 3
 CORRUPT_MESSAGE, NOT_LEADER, REQUEST_TIMED_OUT, MESSAGE_TOO_LARGE = 2, 6, 7, 10
@@ -49,7 +50,7 @@ def record(value, delta=0):
 
 def batch(records, count=1, codec=0, sequence=(-1, -1, -1)):
     """`sequence` is an idempotent producer's id, epoch and first sequence number."""
-    now = 4_000_000_000_000
+    now = int(time.time() * 1000)
     checked = struct.pack(">hiqqqhii", codec, count - 1, now, now, *sequence, count) + records
     return struct.pack(">q", 0) + sized(struct.pack(">ibI", -1, 2, crc32c(checked)) + checked)
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_records::crc32c;
+use weir_records::{BatchRules, crc32c};
 
 /// The most that `max.message.bytes` may be. A batch is never split between log entries.
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -22,6 +22,9 @@ pub struct TopicSettings {
     pub retention_bytes: Option<u64>,
     pub max_message_bytes: usize,
     pub timestamp_type: TimestampType,
+    /// How far a record's own timestamp may lie before the broker's clock, and how far after it.
+    timestamp_before_max: Duration,
+    timestamp_after_max: Duration,
     /// What the operator set, as they wrote it.
     given: BTreeMap<String, String>,
 }
@@ -62,8 +65,8 @@ pub enum BadSetting {
     Value { name: String, value: String, allowed: String },
 }
 
-const HONOURED: &str =
-    "retention.ms, retention.bytes, max.message.bytes and message.timestamp.type";
+const HONOURED: &str = "retention.ms, retention.bytes, max.message.bytes, message.timestamp.type, \
+    message.timestamp.before.max.ms and message.timestamp.after.max.ms";
 
 struct Rule {
     name: &'static str,
@@ -96,6 +99,26 @@ const RULES: &[Rule] = &[
         allowed: "from 0 to 8388608 (8 MiB)",
         set: |settings, value| {
             settings.max_message_bytes = value.parse().ok().filter(|n| *n <= MAX_MESSAGE_BYTES)?;
+            Some(())
+        },
+    },
+    Rule {
+        name: "message.timestamp.after.max.ms",
+        default: "3600000",
+        kind: SettingKind::Long,
+        allowed: "a number of milliseconds, or 9223372036854775807 for no limit",
+        set: |settings, value| {
+            settings.timestamp_after_max = Duration::from_millis(limit(value)??);
+            Some(())
+        },
+    },
+    Rule {
+        name: "message.timestamp.before.max.ms",
+        default: "9223372036854775807",
+        kind: SettingKind::Long,
+        allowed: "a number of milliseconds, or 9223372036854775807 for no limit",
+        set: |settings, value| {
+            settings.timestamp_before_max = Duration::from_millis(limit(value)??);
             Some(())
         },
     },
@@ -207,6 +230,15 @@ impl TopicSettings {
         })
     }
 
+    pub fn batch_rules(&self) -> BatchRules {
+        BatchRules {
+            max_bytes: self.max_message_bytes,
+            append_time: self.timestamp_type == TimestampType::LogAppendTime,
+            most_before: self.timestamp_before_max,
+            most_after: self.timestamp_after_max,
+        }
+    }
+
     /// Equal for topics with equal retention. Only those share objects, so that a topic that is
     /// kept for long does not pin the bytes of one that is not.
     pub(crate) fn retention_class(&self) -> u64 {
@@ -223,6 +255,8 @@ impl Default for TopicSettings {
             retention_bytes: None,
             max_message_bytes: 0,
             timestamp_type: TimestampType::CreateTime,
+            timestamp_before_max: Duration::ZERO,
+            timestamp_after_max: Duration::ZERO,
             given: BTreeMap::new(),
         };
         // Taken from the rules, so that what is described and what is in force cannot differ.

@@ -7,7 +7,7 @@ use std::time::Instant;
 use weir_records::{Batch, BatchBuilder, BatchRules, Compression, Timestamp};
 
 fn main() {
-    let rules = BatchRules { max_bytes: 1 << 20, append_time: false };
+    let rules = BatchRules { max_bytes: 1 << 20, ..BatchRules::LAX };
     for (records, rounds) in [(2, 100_000), (500, 2_000)] {
         for compression in Compression::ALL {
             let add = |batch: BatchBuilder, n: i64| {
@@ -19,7 +19,7 @@ fn main() {
                 (0..records).fold(BatchBuilder::default().compression(compression), add).build();
             let began = Instant::now();
             for _ in 0..rounds {
-                Batch::validate(batch.bytes().clone(), rules, Timestamp::default)
+                Batch::validate(batch.bytes().clone(), rules, Timestamp::default())
                     .expect("it was just built");
             }
             println!("{records:3} records, {compression:?}: {:.2?}", began.elapsed() / rounds);

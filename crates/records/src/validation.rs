@@ -3,6 +3,8 @@
 //! One unreadable batch would stop every consumer of its partition for as long as it is retained,
 //! so each is read to its last byte, compressed or not, before it is accepted.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use crate::batch::{FORMAT_V2, at, attribute, put, renew_checksum};
@@ -14,6 +16,37 @@ pub struct BatchRules {
     pub max_bytes: usize,
     /// Whether its records carry the broker's time instead of the producer's.
     pub append_time: bool,
+    /// How far a producer's timestamp may lie before the broker's clock, and how far after it.
+    pub most_before: Duration,
+    pub most_after: Duration,
+}
+
+impl BatchRules {
+    /// Any size and any time.
+    pub const LAX: Self = Self {
+        max_bytes: usize::MAX,
+        append_time: false,
+        most_before: Duration::MAX,
+        most_after: Duration::MAX,
+    };
+
+    fn check_times(
+        self,
+        oldest: Timestamp,
+        newest: Timestamp,
+        wall: Timestamp,
+    ) -> Result<(), BadBatch> {
+        let exceeds = |from: Timestamp, to: Timestamp, most: Duration| {
+            to > from && Duration::from_millis(to.0.abs_diff(from.0)) > most
+        };
+        if exceeds(wall, newest, self.most_after) {
+            Err(BadBatch::TooNew(newest))
+        } else if exceeds(oldest, wall, self.most_before) {
+            Err(BadBatch::TooOld(oldest))
+        } else {
+            Ok(())
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,15 +71,15 @@ pub enum BadBatch {
     NegativeSequence,
     #[error("Weir does not support transactions")]
     Transactional,
+    #[error("the timestamp {} is more than message.timestamp.after.max.ms ahead of the broker's clock", .0.0)]
+    TooNew(Timestamp),
+    #[error("the timestamp {} is more than message.timestamp.before.max.ms behind the broker's clock", .0.0)]
+    TooOld(Timestamp),
 }
 
 impl Batch {
-    /// `wall` is the broker's clock. Few batches need it, so it is read only for those.
-    pub fn validate(
-        bytes: Bytes,
-        rules: BatchRules,
-        wall: impl FnOnce() -> Timestamp,
-    ) -> Result<Self, BadBatch> {
+    /// `wall` is the broker's clock.
+    pub fn validate(bytes: Bytes, rules: BatchRules, wall: Timestamp) -> Result<Self, BadBatch> {
         if bytes.len() > rules.max_bytes {
             return Err(BadBatch::TooLarge);
         }
@@ -57,12 +90,18 @@ impl Batch {
         let batch = BatchView::first_of(&bytes).filter(whole).ok_or(BadBatch::NotOneBatch)?;
         check_header(batch)?;
 
-        let mut newest = Timestamp::MIN;
-        batch.walk(|_, timestamp| newest = newest.max(timestamp))?;
+        let (mut oldest, mut newest) = (wall, Timestamp::MIN);
+        batch.walk(|_, timestamp| {
+            newest = newest.max(timestamp);
+            oldest = if timestamp == Timestamp::UNSET { oldest } else { oldest.min(timestamp) };
+        })?;
+        if !rules.append_time {
+            rules.check_times(oldest, newest, wall)?;
+        }
 
         // Records with no timestamp would otherwise be as old as 1970, and expire once sealed.
         let is_undated = newest == Timestamp::UNSET;
-        let max_timestamp = if rules.append_time || is_undated { wall() } else { newest };
+        let max_timestamp = if rules.append_time || is_undated { wall } else { newest };
         let time_type = if rules.append_time { attribute::LOG_APPEND_TIME } else { 0 };
         let attributes = (batch.attributes() & !attribute::LOG_APPEND_TIME) | time_type;
         if attributes == batch.attributes() && max_timestamp == batch.max_timestamp() {
@@ -102,11 +141,8 @@ mod tests {
     use super::*;
     use crate::{BatchBuilder, Compression, Offset, stamp};
 
-    const RULES: BatchRules = BatchRules { max_bytes: 1 << 20, append_time: false };
-
-    fn wall() -> Timestamp {
-        Timestamp(7)
-    }
+    const RULES: BatchRules = BatchRules { max_bytes: 1 << 20, ..BatchRules::LAX };
+    const WALL: Timestamp = Timestamp(7);
 
     fn scans(compression: Compression) -> Vec<u8> {
         let builder = BatchBuilder::default().compression(compression);
@@ -118,14 +154,14 @@ mod tests {
         let length = (bytes.len() - at::LEADER_EPOCH) as u32;
         put(&mut bytes, at::LENGTH, length.to_be_bytes());
         renew_checksum(&mut bytes);
-        Batch::validate(bytes.into(), RULES, wall)
+        Batch::validate(bytes.into(), RULES, WALL)
     }
 
     #[test]
     fn every_codec_is_stored_as_sent_and_searched_to_the_exact_record() {
         for compression in Compression::ALL {
             let mut sent = scans(compression);
-            assert_eq!(Batch::validate(sent.clone().into(), RULES, wall).unwrap().bytes(), &sent);
+            assert_eq!(Batch::validate(sent.clone().into(), RULES, WALL).unwrap().bytes(), &sent);
 
             stamp(&mut sent, Offset(100), Default::default());
             let batch = BatchView::first_of(&sent).unwrap();
@@ -142,10 +178,10 @@ mod tests {
         for bit in at::MAGIC * 8..sent.len() * 8 {
             let mut flipped = sent.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
-            assert!(Batch::validate(flipped.into(), RULES, wall).is_err());
+            assert!(Batch::validate(flipped.into(), RULES, WALL).is_err());
         }
         for size in 0..sent.len() {
-            assert!(Batch::validate(sent[..size].to_vec().into(), RULES, wall).is_err());
+            assert!(Batch::validate(sent[..size].to_vec().into(), RULES, WALL).is_err());
         }
     }
 
@@ -212,8 +248,29 @@ mod tests {
         assert_eq!(validate_forged(unset).unwrap().bytes(), &scans(Compression::None));
 
         let rules = BatchRules { append_time: true, ..RULES };
-        let batch = Batch::validate(scans(Compression::Lz4).into(), rules, wall).unwrap();
+        let batch = Batch::validate(scans(Compression::Lz4).into(), rules, WALL).unwrap();
         assert!(batch.view().checksum_holds());
         assert_eq!(batch.view().find_time(Offset(0), Timestamp(0)).unwrap().timestamp.0, 7);
+    }
+
+    #[test]
+    fn every_records_timestamp_is_held_to_the_topics_limits_whatever_the_header_says() {
+        let [most_before, most_after] = [100, 10].map(Duration::from_millis);
+        let rules = BatchRules { most_before, most_after, ..RULES };
+        for compression in Compression::ALL {
+            let judge = |time, rules| {
+                let times = [1000, time, 1000].map(Timestamp).into_iter();
+                let builder = BatchBuilder::default().compression(compression);
+                let mut bytes =
+                    times.fold(builder, |b, t| b.record(t, b"")).build().bytes().to_vec();
+                put(&mut bytes, at::MAX_TIMESTAMP, 1000i64.to_be_bytes());
+                renew_checksum(&mut bytes);
+                Batch::validate(bytes.into(), rules, Timestamp(1000)).err()
+            };
+            assert_eq!([900, 1010, -1].map(|time| judge(time, rules)), [None; 3]);
+            assert_eq!(judge(899, rules), Some(BadBatch::TooOld(Timestamp(899))));
+            assert_eq!(judge(1011, rules), Some(BadBatch::TooNew(Timestamp(1011))));
+            assert_eq!(judge(5000, BatchRules { append_time: true, ..rules }), None);
+        }
     }
 }

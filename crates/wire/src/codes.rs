@@ -93,6 +93,7 @@ fn batch(bad: BadBatch) -> Code {
         // Producers retry this one, as they should if the network did the damage.
         BadBatch::WrongChecksum => Code::CorruptMessage,
         BadBatch::UnknownCompression => Code::UnsupportedCompressionType,
+        BadBatch::TooNew(_) | BadBatch::TooOld(_) => Code::InvalidTimestamp,
         BadBatch::NotOneBatch
         | BadBatch::Unreadable
         | BadBatch::LiesAboutRecords

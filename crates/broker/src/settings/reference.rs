@@ -24,7 +24,9 @@ The variable for `log.capacity` is `WEIR_LOG_CAPACITY`. Sizes are written like `
 times like `500ms` or `5m`. A change takes effect when the broker next starts.
 
 Topics have Kafka's own settings, changed with Kafka's tools: `retention.ms` (90 days by default),
-`retention.bytes`, `max.message.bytes` and `message.timestamp.type`.
+`retention.bytes`, `max.message.bytes` and `message.timestamp.type`. A batch is refused with INVALID_TIMESTAMP if one of its
+records is dated more than `message.timestamp.after.max.ms` (an hour) ahead of the broker's clock, or more than
+`message.timestamp.before.max.ms` (no limit) behind it. Neither applies under `LogAppendTime`.
 ";
 const TABLE_HEAD: &str = "\n| key | default | meaning |\n|---|---|---|\n";
 

@@ -25,6 +25,8 @@ const TRIMS_PER_RETENTION: u32 = 1000;
 const EXTENT_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
 /// What a smaller extent counts as, so that there are at most 32 GETs a second.
 const LEAST_EXTENT_BYTES: u64 = 256 << 10;
+/// A timestamp is put down to a wrong clock once it is further ahead than Kafka allows by default.
+const CLOCKS_DIFFER_BY: Duration = Duration::from_secs(3600);
 
 pub(super) async fn run(keeper: &Keeper<'_>) {
     let mut trimmer = Trimmer { keeper, looks: BTreeMap::new(), last_read: None };
@@ -78,7 +80,37 @@ impl Trimmer<'_> {
         let looked = self.look_at_what_is_due(&catalog).await;
         let read = self.read_some_extents().await;
         self.raise_starts().await;
-        Ok(looked.and(read)?)
+        looked.and(read)?;
+        self.held_up(&catalog).map_or(Ok(()), |trouble| Err(trouble.into()))
+    }
+
+    /// Retention removes only from the front, so it cannot pass a record from the future. That also
+    /// keeps the records of every partition that shares an object with those behind it.
+    fn held_up(&self, catalog: &Catalog) -> Option<String> {
+        let wall = self.keeper.seat.wall();
+        let mut held_up = self.looks.iter().filter_map(|(partition, look)| {
+            let time = look.retention.age.and(look.front.oldest)?;
+            let topic = &catalog.topic_by_id(partition.topic)?.name;
+            (time - CLOCKS_DIFFER_BY > wall).then_some((
+                topic,
+                partition.index,
+                look.front.start,
+                time,
+            ))
+        });
+        let (topic, index, offset, time) = held_up.next()?;
+        let hours = time.0.abs_diff(wall.0) / 3_600_000;
+        let others = match held_up.count() {
+            0 => String::new(),
+            count => format!(" (partitions held up likewise: {count})"),
+        };
+        Some(format!(
+            "partition {index} of {topic} expires nothing from offset {offset} on, as that record is \
+             dated {hours} hours ahead{others}; copy it if you need it, delete it with \
+             kafka-delete-records.sh and the offset {}, and check the topic's \
+             message.timestamp.after.max.ms",
+            offset.next()
+        ))
     }
 
     /// The first step: moves starts past whole extents, by the index alone.

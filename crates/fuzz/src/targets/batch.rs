@@ -27,8 +27,8 @@ impl Target for Batches {
             input[17..21].copy_from_slice(&checksum.to_be_bytes());
         }
         let append_time = input.len().is_multiple_of(3);
-        let rules = BatchRules { max_bytes: 1 << 20, append_time };
-        let Ok(batch) = Batch::validate(input.into(), rules, || Timestamp(5)) else { return false };
+        let rules = BatchRules { max_bytes: 1 << 20, append_time, ..BatchRules::LAX };
+        let Ok(batch) = Batch::validate(input.into(), rules, Timestamp(5)) else { return false };
         let mut stored = batch.bytes().to_vec();
         stamp(&mut stored, Offset(100), LeaderEpoch(1));
         let stored = BatchView::first_of(&stored).expect("a valid batch is whole");

@@ -85,8 +85,8 @@ async fn the_start_is_the_first_record_that_both_time_and_size_would_keep() {
 async fn a_record_with_no_timestamp_is_kept_for_as_long_as_one_of_the_time_that_it_arrived() {
     let (mut world, arrived) = (World::new(0), Timestamp(5000));
     let sent = BatchBuilder::default().record(Timestamp(-1), b"scan").build();
-    let rules = BatchRules { max_bytes: 1000, append_time: false };
-    let batch = Batch::validate(sent.bytes().clone(), rules, || arrived).unwrap();
+    let rules = BatchRules { max_bytes: 1000, ..BatchRules::LAX };
+    let batch = Batch::validate(sent.bytes().clone(), rules, arrived).unwrap();
     let (bytes, max_timestamp) = (batch.bytes().clone(), batch.view().max_timestamp());
     let chunks = vec![Chunk { bytes, base: Offset(0), end: Offset(1), max_timestamp }];
     let runs = vec![FinishedRun { partition: partition(1), retention_class: 0, chunks }];

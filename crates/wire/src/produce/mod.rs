@@ -20,7 +20,7 @@ use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::TimestampType;
 use weir_node::{Reply, Request, View};
-use weir_records::{BadBatch, Batch, BatchRules, PartitionId, Timestamp};
+use weir_records::{BadBatch, Batch, PartitionId, Timestamp};
 
 pub use gaps::Gaps;
 
@@ -55,7 +55,7 @@ struct Produce {
     acks: i16,
     transactional: bool,
     parts: SmallVec<[Part; 3]>,
-    /// Read once, and only if a topic stamps its records with it.
+    /// Read once for all its batches.
     wall: Option<Timestamp>,
 }
 
@@ -149,9 +149,8 @@ impl Checking {
         let topic = view.catalog.topic(name).ok_or(Unfit::UnknownPartition)?;
         let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
 
-        let append_time = topic.settings.timestamp_type == TimestampType::LogAppendTime;
-        let rules = BatchRules { max_bytes: topic.settings.max_message_bytes, append_time };
-        let wall = || *wall.get_or_insert_with(|| backend.wall());
+        let rules = topic.settings.batch_rules();
+        let wall = *wall.get_or_insert_with(|| backend.wall());
         let batch = Batch::validate(frame.bytes.slice(part.batch.clone()), rules, wall);
         self.valid.push((partition, batch.map_err(Unfit::Batch)?));
         Ok(topic.settings.timestamp_type)
