@@ -1,6 +1,8 @@
 """A broker's log is quiet, and says each trouble once when it begins and once when it ends."""
 
 import json
+import re
+import signal
 import time
 
 from cluster import wait_until, weir
@@ -51,3 +53,49 @@ def test_a_working_broker_says_nothing(start_cluster):
     topic.commit("auditors", 5)
     cluster.wait_sealed()
     assert log.read_text() == before
+
+
+def test_an_election_can_be_explained_from_the_logs(start_cluster):
+    cluster = start_cluster(shards=1, settings={"logging.json": "true", "seal.interval": "1s"})
+    topic = Topic(cluster)
+    topic.write(100)
+    cluster.wait_in_sync()
+
+    def said(broker, pattern):
+        logs = [cluster.dir / f"broker-{broker.id}.log", broker.log]
+        lines = [line for log in logs if log.exists() for line in log.read_text().split("\n")[:-1]]
+        lines = [line for line in map(json.loads, lines) if line.get("log") == "shard-0.0"]
+        return [line for line in lines if re.match(pattern, line["message"])]
+
+    def expect(brokers, pattern):
+        return wait_until(lambda: [l for b in brokers for l in said(b, pattern)], repr(pattern))
+
+    old = cluster.leader()
+    others = [broker for broker in cluster.brokers if broker is not old]
+    for broker in others:
+        broker.pause()
+    expect([old], f"steps down: it has lost its quorum, as broker {others[0].id}, {others[1].id}")
+    old.kill()
+    old.wipe()
+    for broker in others:
+        broker.resume()
+
+    new = cluster.leader()
+    (voter,) = (broker for broker in others if broker is not new)
+    expect(others, f"asks for pre-votes: .*its leader, broker {old.id}, has (gone silent|closed)")
+    term = expect([new], "is elected")[-1]["term"]
+    for broker, words in [
+        (new, "campaigns: "),
+        (voter, f"votes for broker {new.id}"),
+        (voter, f"follows broker {new.id}"),
+    ]:
+        wait_until(lambda: term in [line["term"] for line in said(broker, words)], repr(words))
+
+    old.restart()
+    expect([old], "is mute until it has rejoined: its disk has no such log")
+    expect([old], r"installs a snapshot through entry \d+ from broker")
+    expect([old], "has rejoined")
+    cluster.wait_in_sync()
+    last = cluster.leader()
+    last.kill(signal.SIGTERM)
+    expect(cluster.brokers, r"transfers leadership to broker \d: this broker is stopping")

@@ -81,6 +81,7 @@ impl Output {
                 }
                 Effect::Restore(checkpoint) => committed.push(Committed::Restore(checkpoint)),
                 Effect::Apply(entry) => committed.push(Committed::Apply(entry)),
+                Effect::Tell(term, event) => tracing::info!(%log, %term, "{event}"),
             }
         }
         self.effects = effects;
@@ -100,6 +101,7 @@ impl Output {
 
     /// The next write that `through` has made durable.
     pub fn next_flushed(&mut self, now: Moment, through: FlushId) -> Option<(LogId, WriteId)> {
+        assert!(through <= self.last_flush, "the log finishes only flushes that were asked for");
         self.flushed = through;
         let Unflushed { log, write, asked, .. } =
             self.unflushed.pop_front_if(|write| write.flush <= through)?;

@@ -1,9 +1,9 @@
 //! What a replica asks of the node around it.
 
 use weir_log::{Change, Checkpoint, Entry};
-use weir_records::{BrokerId, LogIndex};
+use weir_records::{BrokerId, LogIndex, Term};
 
-use crate::Message;
+use crate::{Message, RaftEvent};
 
 #[derive(Clone, Debug)]
 pub enum Effect {
@@ -17,6 +17,8 @@ pub enum Effect {
     Restore(Checkpoint),
     /// A committed entry. They come in order and without gaps.
     Apply(Entry),
+    /// For the broker's log: this happened, and the replica is now in this term.
+    Tell(Term, RaftEvent),
 }
 
 /// Counts one replica's writes from 1.

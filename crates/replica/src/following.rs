@@ -7,15 +7,18 @@
 use weir_log::{Checkpoint, Entry, Standing};
 use weir_records::{BrokerId, LogIndex, Position, Term};
 
+use crate::RaftEvent;
 use crate::config::FOLLOWER_BACKLOG_BYTES;
 use crate::local::{Fit, Input, Local};
 use crate::message::{Alive, Append, Body, Heartbeat, Report};
 
 pub(crate) fn on_heartbeat(local: &mut Local, from: BrokerId, heartbeat: Heartbeat) -> bool {
     let Heartbeat { term, commit, round, .. } = heartbeat;
-    // The fence makes the leader forget what an earlier life held. The library would panic if it
-    // had not.
-    let commit = if commit <= local.store().last.index { commit } else { LogIndex(0) };
+    // A leader names only what this life has acknowledged (I12). If that is gone, so is the promise.
+    assert!(
+        term < local.term() || commit <= local.store().last.index,
+        "broker {from} says that this replica acknowledged entry {commit}, which it does not hold"
+    );
     local.step(from, term, Input::Heartbeat { commit });
     if !follows(local, from, term) {
         return false;
@@ -49,6 +52,7 @@ pub(crate) fn on_install(
         return false;
     }
     if local.store().is_advanced_by(&checkpoint) {
+        local.tell(RaftEvent::InstalledSnapshot { from, through: checkpoint.position.index });
         local.take_checkpoint(checkpoint);
     }
     local.send(from, Body::Appended { term, through: local.store().commit });

@@ -31,6 +31,6 @@ pub enum Trouble {
     Full,
 }
 
-fn list(brokers: &[BrokerId]) -> String {
-    brokers.iter().map(BrokerId::to_string).collect::<Vec<_>>().join(", ")
+pub(crate) fn list<'a>(brokers: impl IntoIterator<Item = &'a BrokerId>) -> String {
+    brokers.into_iter().map(BrokerId::to_string).collect::<Vec<_>>().join(", ")
 }

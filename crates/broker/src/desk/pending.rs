@@ -92,11 +92,13 @@ impl Pending {
     }
 
     fn unbundle(&mut self, origins: Vec<Origin>, results: Results) {
+        assert_eq!(origins.len(), results.len(), "one result for each batch");
         for (origin, result) in origins.into_iter().zip(results) {
             self.add_part(origin.produce as usize, |reply| {
-                if let Some(Reply::Produced(results)) = reply {
-                    results[origin.batch as usize] = result;
-                }
+                let Some(Reply::Produced(results)) = reply else {
+                    unreachable!("a batch's origin is a produce that still waits for it");
+                };
+                results[origin.batch as usize] = result;
             });
         }
     }

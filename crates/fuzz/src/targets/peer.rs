@@ -44,8 +44,11 @@ impl Target for Peers {
         true
     }
 
-    /// A replica that cannot read a committed entry may neither skip it nor go on without it.
+    /// A replica that cannot read a committed entry may neither skip it nor go on without it. Nor
+    /// may one that is told that it has lost an entry which it acknowledged.
     fn is_deliberate(&self, message: &str) -> bool {
-        message.ends_with(" is malformed") || message.contains(" is written in format ")
+        message.ends_with(" is malformed")
+            || message.contains(" is written in format ")
+            || message.ends_with(", which it does not hold")
     }
 }

@@ -40,6 +40,7 @@ impl Host {
             self.step_down(cx);
         }
         let mut askers = self.in_flight.committed(cx, position).into_iter();
+        let is_own = askers.len() > 0;
 
         let topics = self.shard.topic_count();
         let applied = self.shard.apply(entry, |partition, batch, verdict| {
@@ -47,12 +48,14 @@ impl Host {
                 lead.tail.keep(partition, batch, verdict, position.term);
                 cx.reads.wake_watchers(partition);
             }
-            if let Some(asker) = askers.next() {
+            if is_own {
+                let asker = askers.next().expect("an entry has one asker for each batch");
                 answer(cx, self.lead.as_mut(), asker, partition, batch, verdict);
             }
         });
         let applied =
             applied.unwrap_or_else(|e| panic!("entry {} of {log} is {e}", position.index));
+        assert_eq!(askers.len(), 0, "an entry has one batch for each asker");
         // A deleted topic's name is held back until the catalog's leader hears of this.
         self.has_news |= self.lead.is_some() && self.shard.topic_count() < topics;
 
@@ -83,7 +86,7 @@ impl Host {
 
     /// Only now has this broker applied all that earlier leaders committed.
     fn begin_lead(&mut self, cx: &mut Context, term: Term) {
-        tracing::info!(log = %self.log(), %term, "leading");
+        tracing::info!(log = %self.log(), %term, "has applied its log, and serves clients");
         cx.out.meters.elections += 1;
         self.lead = Some(Lead::new(cx, self.id, self.incarnation, term, &self.shard));
         self.has_news = true;

@@ -34,6 +34,10 @@ impl InFlight {
     }
 
     pub fn push(&mut self, own: OwnEntry) {
+        assert!(
+            self.0.back().is_none_or(|last| last.position < own.position),
+            "in the log's order"
+        );
         self.0.push_back(own);
     }
 

@@ -155,6 +155,7 @@ impl Host {
     /// elected by disks that all went back in time, and would hand out sealed offsets again (P3).
     fn step_down_if_outdated(&mut self, cx: &mut Context) {
         if self.lead.is_some() && cx.catalog.recorded_end(self.id) > self.shard.last_cut() {
+            tracing::warn!(log = %self.log(), "stops serving: its log ends before what is sealed");
             self.outdated_in = self.replica.leading();
             self.step_down(cx);
         }
@@ -162,7 +163,6 @@ impl Host {
 
     fn step_down(&mut self, cx: &mut Context) {
         let Some(lead) = self.lead.take() else { return };
-        tracing::info!(log = %self.log(), term = %lead.term, "no longer leading");
         lead.abdicate(cx);
         self.stepped_down_at = cx.now;
         self.has_news = true;

@@ -16,7 +16,7 @@ use std::time::Duration;
 use weir_catalog::{Catalog, ShardInfo};
 use weir_log::{Membership, Recovered};
 use weir_records::{BrokerId, Incarnation, Life, LogId, Moment, ShardId};
-use weir_replica::{Replica, ReplicaConfig};
+use weir_replica::{Replica, ReplicaConfig, TransferReason};
 
 use self::seeds::{Claim, Seeds};
 use self::tombstones::Tombstones;
@@ -92,13 +92,13 @@ impl Hosting {
 
     /// A broker that will not answer clients must not keep a shard from them. The preferred leader
     /// comes first, since any other would soon have to hand over again.
-    pub fn hand_over_all(&mut self, cx: &Context) {
+    pub fn hand_over_all(&mut self, cx: &Context, why: TransferReason) {
         for host in self.hosts.values_mut().filter(|host| host.replica.takes_proposals()) {
             if let Some(preferred) = ready_preferred_leader(cx, host) {
-                host.replica.hand_over(Some(preferred));
+                host.replica.hand_over(Some(preferred), why);
             }
             // This does nothing if the hand-over above has begun.
-            host.replica.hand_over(None);
+            host.replica.hand_over(None, why);
         }
     }
 
@@ -187,7 +187,7 @@ impl Hosting {
             && cx.now >= self.next_hand_over
             && let Some(preferred) = ready_preferred_leader(cx, host)
         {
-            host.replica.hand_over(Some(preferred));
+            host.replica.hand_over(Some(preferred), TransferReason::Preferred);
             self.next_hand_over = cx.now + BETWEEN_HAND_OVERS;
         }
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use weir_catalog::Command;
 use weir_records::Moment;
+use weir_replica::TransferReason;
 
 use super::Node;
 use crate::catalog_copy::proposals::Purpose;
@@ -83,11 +84,12 @@ impl Node {
     fn hand_over_if_unfit(&mut self, now: Moment) {
         if self.leaving {
             self.replicas().for_each(|(_, replica)| replica.leave());
-            self.copy.replica.hand_over(None);
+            self.copy.replica.hand_over(None, TransferReason::Stopping);
         }
         if self.leaving || !self.caught_up {
+            let why = if self.leaving { TransferReason::Stopping } else { TransferReason::Unfit };
             let (hosting, cx) = self.hosting_and_context(now);
-            hosting.hand_over_all(&cx);
+            hosting.hand_over_all(&cx, why);
         }
     }
 }

@@ -11,9 +11,10 @@ use weir_log::{Standing, footprint};
 use weir_records::{BrokerId, Moment, Term};
 
 use self::timer::Timer;
-use crate::ReplicaConfig;
 use crate::local::{Input, Local};
 use crate::message::{Ballot, Canvass, Choice};
+use crate::raft_event::{CampaignReason, VoteRefusal};
+use crate::{RaftEvent, ReplicaConfig};
 
 /// More turns than a log has voters.
 const LATE_TURNS: u32 = 10;
@@ -47,9 +48,15 @@ impl Election {
 
     /// Gives up on the leader. Returns whether this replica could stand in its place.
     pub fn time_out(&mut self, local: &mut Local) -> bool {
+        let why = match (self.timer.suspected(), local.library.leader()) {
+            (Some(leader), Some(_)) => CampaignReason::SocketClosed(leader),
+            (None, Some(leader)) => CampaignReason::LeaderSilent(leader),
+            (_, None) => CampaignReason::NoLeader,
+        };
         self.timer.restart(local.now);
         let stands = may_stand(local);
         if stands {
+            local.tell(RaftEvent::PreVoting(why));
             local.step(local.config.me, Term(0), Input::TimedOut);
         } else {
             local.library.forget_leader();
@@ -91,11 +98,15 @@ impl Election {
     }
 
     pub fn on_canvass(&mut self, local: &mut Local, from: BrokerId, canvass: Canvass) {
+        let Canvass { term, ballot, last } = canvass;
+        let is_loyal = local.library.is_leader() || self.timer.is_loyal(local.now);
+        if let Some(why) = reason_to_refuse(local, from, canvass, is_loyal) {
+            let is_pre_vote = ballot == Ballot::Trial;
+            local.tell(RaftEvent::RefusedVote { candidate: from, is_pre_vote, why });
+        }
         if local.standing != Standing::Current {
             return;
         }
-        let Canvass { term, ballot, last } = canvass;
-        let is_loyal = local.library.is_leader() || self.timer.is_loyal(local.now);
         let vote_before = local.library.vote();
         local.step(from, term, Input::Canvass { ballot, last, is_loyal });
 
@@ -103,6 +114,11 @@ impl Election {
         let may_win_trial =
             ballot == Ballot::Trial && last >= local.store().last && term > vote.term;
         if vote != vote_before && vote.voted_for == Some(from) {
+            assert!(
+                last >= local.store().last,
+                "no vote goes to a log that is behind (Raft §5.4.1)"
+            );
+            local.tell(RaftEvent::Voted { candidate: from });
             self.timer.wait(local.now);
         } else if may_win_trial && from < local.config.me {
             // Of two that stand at once, the one with the higher id gives way.
@@ -122,6 +138,7 @@ impl Election {
         let was_on_trial = local.library.is_on_trial();
         local.step(from, term, Input::Vote { ballot, granted });
         if was_on_trial && local.library.is_candidate() {
+            local.tell(RaftEvent::Campaigning(CampaignReason::WonPreVote));
             // A real ballot takes two fsyncs, and standing again would only void it.
             self.timer.wait(local.now);
         }
@@ -130,8 +147,34 @@ impl Election {
     pub fn on_stand(&mut self, local: &mut Local, from: BrokerId, term: Term) {
         if may_stand(local) && term == local.term() {
             local.step(from, term, Input::Stand);
+            if local.library.is_candidate() {
+                local.tell(RaftEvent::Campaigning(CampaignReason::Transfer(from)));
+            }
             self.timer.wait(local.now);
         }
+    }
+}
+
+/// For the broker's log. The library decides, and does not say why.
+fn reason_to_refuse(
+    local: &Local,
+    candidate: BrokerId,
+    Canvass { term, ballot, last }: Canvass,
+    is_loyal: bool,
+) -> Option<VoteRefusal> {
+    let (vote, ours) = (local.library.vote(), local.store().last);
+    let has_leader = is_loyal && local.library.leader().is_some();
+    if local.standing != Standing::Current {
+        Some(VoteRefusal::DiskUnproven)
+    } else if term < vote.term {
+        Some(VoteRefusal::OldTerm(term))
+    } else if has_leader && ballot != Ballot::HandOver {
+        Some(VoteRefusal::HasLeader)
+    } else if last < ours {
+        Some(VoteRefusal::ShorterLog { theirs: last, ours })
+    } else {
+        let other = vote.voted_for.filter(|&other| term == vote.term && other != candidate);
+        other.map(VoteRefusal::VotedFor)
     }
 }
 

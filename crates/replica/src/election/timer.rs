@@ -102,6 +102,10 @@ impl Timer {
         self.be_patient_until(now + (vote_took * 2).min(self.timing.election_max * 4));
     }
 
+    pub(super) fn suspected(&self) -> Option<BrokerId> {
+        self.suspicion.map(|suspicion| suspicion.leader)
+    }
+
     pub(super) fn has_suspicion(&self) -> bool {
         self.suspicion.is_some()
     }

@@ -10,7 +10,7 @@ use crate::local::Local;
 use crate::message::Body;
 
 pub(super) struct HandOver {
-    heir: BrokerId,
+    pub heir: BrokerId,
     call_at: Moment,
     deadline: Moment,
 }

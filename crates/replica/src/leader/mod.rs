@@ -11,7 +11,7 @@ mod window;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_log::{EntryKind, footprint};
+use weir_log::{EntryKind, Membership, Standing, footprint};
 use weir_records::{BrokerId, LogIndex, Moment, Position, encoding};
 
 use self::followers::{Followers, is_quorum};
@@ -21,6 +21,7 @@ use self::petitions::Petitions;
 use self::replication::Replication;
 use crate::config::LEADER_BACKLOG_BYTES;
 use crate::local::Local;
+use crate::{RaftEvent, TransferReason};
 
 /// The entry was not taken, and never will be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +41,8 @@ impl Leader {
     /// The library has just won, and the term's first entry has been appended.
     pub fn new(local: &mut Local) -> Self {
         let (now, first) = (local.now, local.store().last.index);
+        assert_eq!(local.standing, Standing::Current, "only a disk that is current leads (I12)");
+        assert_eq!(local.store().last.term, local.term(), "a term opens with an entry of its own");
         local.confirmation.begin_term(first);
         local.is_full = false;
         Self {
@@ -73,9 +76,17 @@ impl Leader {
     }
 
     /// Returns whether there is such an heir. A hand-over that is under way goes on unchanged.
-    pub fn hand_over(&mut self, local: &Local, to: Option<BrokerId>) -> bool {
+    pub fn hand_over(
+        &mut self,
+        local: &mut Local,
+        to: Option<BrokerId>,
+        why: TransferReason,
+    ) -> bool {
         let Some(hand_over) = HandOver::to(local, self.followers(), to) else { return false };
-        self.hand_over.get_or_insert(hand_over);
+        if self.hand_over.is_none() {
+            local.tell(RaftEvent::Transferring { to: hand_over.heir, why });
+            self.hand_over = Some(hand_over);
+        }
         true
     }
 
@@ -96,15 +107,20 @@ impl Leader {
             && !is_quorum(local, self.followers().live_voters(local).count())
     }
 
+    pub fn silent_voters(&self, local: &Local) -> Vec<BrokerId> {
+        let voters = self.followers().voters(local).map(|(voter, _)| voter);
+        voters.filter(|&voter| !self.followers().is_live(local, voter)).collect()
+    }
+
     /// Returns when to look again.
     pub fn run(&mut self, local: &mut Local) -> Moment {
         if local.now >= self.heartbeat_at {
             self.heartbeat_at = local.now + local.config.timing.heartbeat;
             self.replication.send_heartbeats(local);
-            let stalled = hand_over::heir_if_stalled(local, self.followers());
-            if let Some(heir) = stalled.or_else(|| hand_over::heir_if_full(local, self.followers()))
-            {
-                self.hand_over(local, Some(heir));
+            if let Some(heir) = hand_over::heir_if_stalled(local, self.followers()) {
+                self.hand_over(local, Some(heir), TransferReason::DiskStalled);
+            } else if let Some(heir) = hand_over::heir_if_full(local, self.followers()) {
+                self.hand_over(local, Some(heir), TransferReason::LogFull);
             }
         }
         self.step_toward_wanted(local);
@@ -114,16 +130,20 @@ impl Leader {
         if self.replication.is_settled(local) {
             self.petitions.rule(local);
         }
-        self.hand_over.take_if(|hand_over| !hand_over.run(local, self.replication.followers()));
+        let followers = self.replication.followers();
+        if let Some(failed) = self.hand_over.take_if(|hand_over| !hand_over.run(local, followers)) {
+            local.tell(RaftEvent::TransferFailed { to: failed.heir });
+        }
         self.heartbeat_at.min(self.tell_commit(local))
     }
 
     fn step_toward_wanted(&mut self, local: &mut Local) {
         match membership::next_step(local, &self.replication) {
             Some(Step::HandOver) => {
-                self.hand_over(local, None);
+                self.hand_over(local, None, TransferReason::Removed);
             }
             Some(Step::Propose { next, promoted }) if self.takes_proposals(local) => {
+                assert_is_safe_change(local, &next);
                 // The library would commit at once whatever the leader shares with the new voter.
                 if let Some(promoted) = promoted {
                     self.replication.start_over_with(local, promoted);
@@ -190,6 +210,16 @@ impl Leader {
     pub fn replicated_everywhere(&self, local: &Local) -> Option<LogIndex> {
         self.followers().replicated_everywhere(local)
     }
+}
+
+/// Any majority of the old voters must overlap any of the new (thesis §4.1). A leader that has not
+/// committed in its own term may not know of a rival's change, so it must make none.
+fn assert_is_safe_change(local: &Local, next: &Membership) {
+    let store = local.store();
+    let changed = store.voters().symmetric_difference(&next.voters).count();
+    assert!(changed <= 1, "voters change one at a time");
+    assert!(store.pending_membership().is_none(), "the last change is committed before the next");
+    assert_eq!(store.committed().term, local.term(), "a leader commits before it changes members");
 }
 
 /// When followers are told of a commit. On a busy log the next append does it at no cost, so it is

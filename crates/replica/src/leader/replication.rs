@@ -8,9 +8,10 @@ use weir_records::{BrokerId, LogIndex, Position};
 
 use super::follower::Follower;
 use super::followers::{Followers, is_quorum};
-use crate::Lane;
 use crate::local::{Input, Local, Promotion, Reader, Shipment};
 use crate::message::{Alive, Append, Body, Heartbeat, Mismatch, Piece};
+use crate::raft_event::SnapshotReason;
+use crate::{Lane, RaftEvent};
 
 pub(crate) struct Replication {
     followers: Followers,
@@ -123,7 +124,7 @@ impl Replication {
                     let Some(follower) = self.followers.get_mut(peer) else { continue };
                     follower.window.write_off();
                     follower.install_at = local.now + local.config.timing.election_max * 2;
-                    send_checkpoint(local, peer);
+                    send_checkpoint(local, peer, SnapshotReason::EntriesGone);
                 }
             }
         }
@@ -261,7 +262,7 @@ impl Replication {
         let is_stuck = alive.report.full_since.is_some_and(|base| base < local.store().base());
         if is_stuck && local.now >= follower.install_at {
             follower.install_at = local.now + local.config.timing.election_max;
-            send_checkpoint(local, from);
+            send_checkpoint(local, from, SnapshotReason::FollowerFull);
         }
     }
 
@@ -305,7 +306,8 @@ impl Replication {
     }
 }
 
-fn send_checkpoint(local: &mut Local, peer: BrokerId) {
+fn send_checkpoint(local: &mut Local, peer: BrokerId, why: SnapshotReason) {
+    local.tell(RaftEvent::SentSnapshot { to: peer, through: local.store().base(), why });
     let checkpoint = local.store().checkpoint.clone().into();
     local.send(peer, Body::Install { term: local.term(), checkpoint });
 }

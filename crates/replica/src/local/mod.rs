@@ -39,7 +39,8 @@ use self::writes::Writes;
 use crate::config::Orders;
 use crate::dice::scramble;
 use crate::message::{Body, Message};
-use crate::{Effect, ReadId, ReplicaConfig, WriteId};
+use crate::raft_event::{StepDownReason, Told};
+use crate::{Effect, RaftEvent, ReadId, ReplicaConfig, WriteId};
 
 pub(crate) struct Local {
     pub config: ReplicaConfig,
@@ -60,6 +61,7 @@ pub(crate) struct Local {
     applied: LogIndex,
     applied_membership: Membership,
     shipments: VecDeque<(BrokerId, Shipment)>,
+    told: Told,
     effects: Vec<Effect>,
 }
 
@@ -84,6 +86,7 @@ impl Local {
             applied: LogIndex(0),
             applied_membership: Membership::default(),
             shipments: VecDeque::new(),
+            told: Told::default(),
             effects: Vec::new(),
         }
     }
@@ -107,6 +110,12 @@ impl Local {
     pub fn set_quota(&mut self, bytes: u64) {
         self.config.quota = bytes;
         self.library.store_mut().space.set_quota(bytes);
+    }
+
+    pub fn tell(&mut self, event: RaftEvent) {
+        if self.told.is_news(self.term(), &event) {
+            self.effects.push(Effect::Tell(self.term(), event));
+        }
     }
 
     pub fn take_effects(&mut self, out: &mut Vec<Effect>) {
@@ -149,17 +158,39 @@ impl Local {
 impl Local {
     /// Tells the library, and does what it decides: first the vote, then entries, then messages.
     pub fn step(&mut self, from: BrokerId, term: Term, input: Input) {
-        let vote_before = self.library.vote();
+        let (vote_before, leader_before) = (self.library.vote(), self.library.leader());
         let entries = self.library.step(from, term, input);
-        if self.library.vote() != vote_before {
-            self.write(Change::Vote(self.library.vote()));
+        let vote = self.library.vote();
+        if vote != vote_before {
+            assert!(
+                vote.term > vote_before.term
+                    || (vote.term == vote_before.term && vote_before.voted_for.is_none()),
+                "a vote is cast once in a term, and terms only rise: {vote_before:?} to {vote:?}"
+            );
+            self.write(Change::Vote(vote));
+        }
+        if (self.library.leader(), vote.term) != (leader_before, vote_before.term) {
+            self.tell_of_new_leader(leader_before, from);
         }
         self.append(entries);
         self.obey_library(Vec::new());
     }
 
+    fn tell_of_new_leader(&mut self, leader_before: Option<BrokerId>, heard_from: BrokerId) {
+        let me = self.config.me;
+        if leader_before == Some(me) {
+            self.tell(RaftEvent::SteppedDown(StepDownReason::HigherTerm(heard_from)));
+        }
+        match self.library.leader() {
+            Some(leader) if leader != me => self.tell(RaftEvent::Following { leader }),
+            Some(_) => self.tell(RaftEvent::Elected { last: self.store().last.index }),
+            None => {}
+        }
+    }
+
     /// Has the leader add one entry to its log.
     pub fn originate(&mut self, kind: EntryKind, data: Bytes) -> Position {
+        assert!(self.library.is_leader(), "only a leader makes entries");
         let position = self.library.originate();
         self.append(vec![Entry { position, kind, data }]);
         self.obey_library(Vec::new());
@@ -178,7 +209,14 @@ impl Local {
     }
 
     fn obey_library(&mut self, mut offered: Vec<Entry>) {
-        self.library.store_mut().commit = self.library.committed();
+        let (commit, store) = (self.library.committed(), self.library.store_mut());
+        assert!(
+            (store.commit..=store.last.index).contains(&commit),
+            "the commit index only rises, within the log: {} to {commit}, of {}",
+            store.commit,
+            store.last.index
+        );
+        store.commit = commit;
         for message in self.library.take_messages() {
             let Some(to) = translation::broker_of(message.to) else { continue };
             match Output::of(&message, self.store(), &mut offered) {
@@ -270,6 +308,7 @@ impl Local {
         let kept = LogIndex(first.position.index.0 - 1);
         let replaces = kept < self.store().last.index;
         if replaces {
+            assert!(kept >= self.store().commit, "a committed entry is never replaced");
             self.cut_after(kept);
         }
         entries.iter().for_each(|entry| self.library.store_mut().push(entry.clone()));
@@ -385,6 +424,7 @@ impl Local {
         if index == self.applied.next() && index <= self.store().commit {
             self.applied = index;
             if let Some(membership) = store::membership_in(&entry) {
+                self.tell(RaftEvent::MembershipChanged(membership.clone()));
                 self.applied_membership = membership;
             }
             self.effects.push(Effect::Apply(entry));

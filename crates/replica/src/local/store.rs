@@ -158,6 +158,11 @@ impl Store {
     }
 
     pub(super) fn push(&mut self, entry: Entry) {
+        let (position, last) = (entry.position, self.last);
+        assert!(
+            position.index == last.index.next() && position.term >= last.term,
+            "entries are consecutive, and their terms only rise: {position:?} after {last:?}"
+        );
         if entry.position.term != self.last.term {
             self.term_starts.push(entry.position);
         }
@@ -183,6 +188,7 @@ impl Store {
     /// Drops the entries that the checkpoint covers. The log must hold its position.
     pub(super) fn truncate(&mut self, checkpoint: Checkpoint) {
         let index = checkpoint.position.index;
+        assert!(index <= self.last.index, "a checkpoint lies within its log");
         self.checkpoint = checkpoint;
         self.commit = self.commit.max(index);
         self.term_starts.retain(|start| start.index > index);
@@ -200,7 +206,9 @@ impl Store {
 
 pub(super) fn membership_in(entry: &Entry) -> Option<Membership> {
     match entry.kind {
-        EntryKind::Membership => encoding::decode(&entry.data).ok(),
+        EntryKind::Membership => {
+            Some(encoding::decode(&entry.data).expect("it was checked on its way into the log"))
+        }
         EntryKind::Command => None,
     }
 }

@@ -92,6 +92,7 @@ impl Writes {
 
     /// If the vote was among these writes, returns how long it took.
     pub(super) fn finish(&mut self, now: Moment, through: WriteId) -> Option<Duration> {
+        assert!(through <= self.latest, "the disk finishes only writes that were asked for");
         let mut vote_took = None;
         while let Some(write) = self.pending.pop_front_if(|write| write.id <= through) {
             self.durable = write.id;

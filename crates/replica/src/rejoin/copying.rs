@@ -6,10 +6,10 @@
 use weir_log::Checkpoint;
 use weir_records::{BrokerId, LogIndex, Moment, Position};
 
-use crate::Trouble;
 use crate::config::FOLLOWER_BACKLOG_BYTES;
 use crate::local::{Fit, Local};
 use crate::message::{Body, NextPiece, Nonce, Piece};
+use crate::{RaftEvent, Trouble};
 
 pub(super) struct Copying {
     source: BrokerId,
@@ -53,6 +53,8 @@ impl Copying {
     pub fn on_checkpoint(&mut self, local: &mut Local, checkpoint: Checkpoint) {
         if local.store().is_advanced_by(&checkpoint) {
             self.reach(checkpoint.position, local.now);
+            let through = checkpoint.position.index;
+            local.tell(RaftEvent::InstalledSnapshot { from: self.source, through });
             local.take_checkpoint(checkpoint);
         }
     }

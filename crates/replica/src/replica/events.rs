@@ -7,8 +7,9 @@ use weir_records::{BrokerId, Moment, Position};
 use super::{Replica, Role};
 use crate::local::{Heard, Input, Reader};
 use crate::message::{Alive, Body, Message, Mismatch, Ruling};
+use crate::raft_event::{MuteReason, StepDownReason};
 use crate::rejoin::{self, Copiers, Rejoin};
-use crate::{ReadId, WriteId, following};
+use crate::{RaftEvent, ReadId, WriteId, following};
 
 impl Replica {
     pub fn receive(&mut self, now: Moment, from: BrokerId, message: Message) {
@@ -165,7 +166,8 @@ impl Replica {
         if is_known || !self.local.store().exists() {
             return;
         }
-        self.step_down();
+        self.step_down(StepDownReason::Damage);
+        self.local.tell(RaftEvent::Mute(MuteReason::Damage));
         self.local.begin_new_life();
         self.local.standing = Standing::Incomplete;
         self.copiers = Copiers::default();

@@ -13,8 +13,9 @@ use weir_records::{LogIndex, Moment, Position, Term};
 use crate::election::Election;
 use crate::leader::Leader;
 use crate::local::{Local, Store};
+use crate::raft_event::{MuteReason, StepDownReason};
 use crate::rejoin::{self, Copiers, Probation, Rejoin};
-use crate::{Effect, ReplicaConfig};
+use crate::{Effect, RaftEvent, ReplicaConfig};
 
 /// One member of one Raft log. Call `poll` after every batch of other calls, and at `next_wake`.
 pub struct Replica {
@@ -77,7 +78,13 @@ impl Replica {
         Self::new(local)
     }
 
-    fn new(local: Local) -> Self {
+    fn new(mut local: Local) -> Self {
+        match local.standing {
+            Standing::Current => {}
+            _ if !local.store().exists() => local.tell(RaftEvent::Mute(MuteReason::NoLog)),
+            Standing::Unproven => local.tell(RaftEvent::Mute(MuteReason::Unproven)),
+            Standing::Incomplete => local.tell(RaftEvent::Mute(MuteReason::Incomplete)),
+        }
         let is_current = local.standing == Standing::Current;
         Self {
             role: if is_current { Role::Follower } else { Role::Mute(Rejoin::new(&local)) },
@@ -146,6 +153,7 @@ impl Replica {
         {
             self.role = Role::Follower;
             self.local.prove();
+            self.local.tell(RaftEvent::Rejoined { last: self.local.store().last.index });
         }
     }
 
@@ -170,13 +178,17 @@ impl Replica {
     fn run_leader(&mut self) -> Moment {
         let Role::Leader(leader) = &mut self.role else { return Moment::NEVER };
         if leader.has_lost_quorum(&self.local, self.election.timer.patient_until()) {
-            self.step_down();
+            let silent = leader.silent_voters(&self.local);
+            self.step_down(StepDownReason::LostQuorum { silent });
             return self.local.now;
         }
         leader.run(&mut self.local)
     }
 
-    fn step_down(&mut self) {
+    fn step_down(&mut self, why: StepDownReason) {
+        if self.local.library.is_leader() {
+            self.local.tell(RaftEvent::SteppedDown(why));
+        }
         self.local.library.step_down();
         self.follow_library();
     }
@@ -195,7 +207,10 @@ impl Replica {
                 self.role = Role::Follower;
                 self.election.timer.heard_from_leader(local.now, local.config.me);
             }
-            _ => {}
+            (Role::Mute(_) | Role::OnProbation(_), true) => {
+                unreachable!("a replica that has not rejoined never campaigns (I12)")
+            }
+            (Role::Leader(_), true) | (_, false) => {}
         }
         if let Role::Leader(leader) = &mut self.role {
             leader.replication.ship(local);

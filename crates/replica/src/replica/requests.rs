@@ -7,7 +7,7 @@ use weir_log::{Checkpoint, EntryKind, Membership};
 use weir_records::{BrokerId, Position};
 
 use super::{Replica, Role};
-use crate::{NotLeader, Round};
+use crate::{NotLeader, Round, TransferReason};
 
 impl Replica {
     /// Adds one entry. Its fate is known from the position that is later applied at its index.
@@ -48,9 +48,9 @@ impl Replica {
     /// Takes no more proposals, and has the voter stand as soon as it holds every entry. `None`
     /// picks the best one. Nothing happens if the voter is not live or is leaving, nor during
     /// another hand-over.
-    pub fn hand_over(&mut self, to: Option<BrokerId>) {
+    pub fn hand_over(&mut self, to: Option<BrokerId>, why: TransferReason) {
         if let Role::Leader(leader) = &mut self.role {
-            self.is_stirred |= leader.hand_over(&self.local, to);
+            self.is_stirred |= leader.hand_over(&mut self.local, to, why);
         }
     }
 

@@ -5,6 +5,7 @@ use std::panic::catch_unwind;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use weir_log::Membership;
+use weir_replica::TransferReason::Preferred;
 
 use crate::cluster::{Cluster, Tally, Weather, id, membership};
 use crate::disk::Disk;
@@ -85,7 +86,7 @@ impl Chaos {
                 let mut chance = || cluster.rng.random_range(-0.15..0.2_f64).max(0.0);
                 cluster.weather = Weather { drop: chance(), duplicate: chance(), delay: chance() };
             }
-            21 if cluster.is_up(victim) => cluster.replica(victim).hand_over(None),
+            21 if cluster.is_up(victim) => cluster.replica(victim).hand_over(None, Preferred),
             22 if cluster.is_up(other) => cluster.replica(other).peer_closed(now, id(victim)),
             23 | 24 => self.want_others(),
             25 if !self.images.is_empty() => {

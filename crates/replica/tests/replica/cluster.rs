@@ -42,6 +42,8 @@ pub struct Broker {
     pub reads_stalled_until: u64,
     /// Without one, its link is as fast as it likes.
     pub uplink: Option<Uplink>,
+    /// What this process would have logged.
+    pub told: Vec<String>,
     writes: VecDeque<(u64, WriteId, Change)>,
     reads: VecDeque<(ReadId, LogIndex, LogIndex, usize)>,
     inbox: VecDeque<(usize, Bytes)>,
@@ -327,6 +329,7 @@ impl Cluster {
             }
             Effect::Restore(checkpoint) => broker.machine = self.ledger.restore(checkpoint),
             Effect::Apply(entry) => broker.machine = self.ledger.apply(&broker.machine, &entry),
+            Effect::Tell(_, event) => broker.told.push(event.to_string()),
         }
     }
 

@@ -1,5 +1,6 @@
 //! I12 and P9: a replica that comes back with an old, empty or damaged disk.
 
+use weir_replica::TransferReason::Preferred;
 use weir_replica::Trouble;
 
 use crate::cluster::{A, B, C, Cluster, D, id, membership};
@@ -227,7 +228,7 @@ fn a_rejoined_replica_counts_as_having_voted_in_the_highest_term() {
     let mut cluster = Cluster::of_three();
     // C stands in a term that no log shows. For all B knows, it has voted in it.
     cluster.cuts.extend([(C, A), (C, B)]);
-    cluster.replica(A).hand_over(Some(id(C)));
+    cluster.replica(A).hand_over(Some(id(C)), Preferred);
     cluster.run(20);
     let term = cluster.replica(C).term();
     assert!(term > cluster.replica(A).term());

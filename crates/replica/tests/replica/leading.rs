@@ -1,6 +1,7 @@
 //! Elections, hand-overs, confirmation (I4) and the cost of the busy path. Times are simulated.
 
 use weir_replica::Lane;
+use weir_replica::TransferReason::Preferred;
 
 use crate::cluster::{A, B, C, Cluster, id};
 
@@ -60,7 +61,7 @@ fn closed_sockets_and_paused_followers_do_not_depose_a_healthy_leader() {
 fn a_hand_over_is_quick_and_keeps_every_accepted_proposal() {
     let mut cluster = Cluster::of_three();
     let accepted: Vec<_> = (0..20).map(|_| cluster.propose(A, 100).unwrap()).collect();
-    cluster.replica(A).hand_over(Some(id(C)));
+    cluster.replica(A).hand_over(Some(id(C)), Preferred);
     assert_eq!(cluster.propose(A, 1), None);
     cluster.run_until(20, |cluster| cluster.leader() == Some(C));
     cluster.run_until(20, |cluster| accepted.iter().all(|&x| cluster.has_applied(A, x)));
@@ -72,7 +73,7 @@ fn replicas_that_all_leave_do_not_pass_the_lead_around() {
     let before = cluster.leaders();
     [A, B, C].into_iter().for_each(|broker| cluster.replica(broker).leave());
     for _ in 0..20 {
-        [A, B, C].into_iter().for_each(|broker| cluster.replica(broker).hand_over(None));
+        [A, B, C].into_iter().for_each(|broker| cluster.replica(broker).hand_over(None, Preferred));
         cluster.run(50);
     }
     assert_eq!(cluster.leaders(), before);
@@ -85,9 +86,9 @@ fn the_lead_goes_to_the_voter_that_stays() {
         let mut cluster = Cluster::of_three();
         let term = cluster.leaders()[0].0;
         [A, leaves].into_iter().for_each(|broker| cluster.replica(broker).leave());
-        cluster.replica(A).hand_over(Some(id(leaves)));
+        cluster.replica(A).hand_over(Some(id(leaves)), Preferred);
         cluster.run_until(200, |cluster| {
-            cluster.replica(A).hand_over(None);
+            cluster.replica(A).hand_over(None, Preferred);
             cluster.leader() == Some(stays)
         });
         assert_eq!(cluster.leaders()[0].0.0, term.0 + 1);
@@ -212,7 +213,7 @@ fn a_restarted_replica_is_not_given_the_lead_until_it_has_applied_its_log() {
         let now = cluster.now();
         assert!(!cluster.replica(A).is_fit_to_lead(id(restarted), now));
         assert_eq!(cluster.replica(A).in_sync(now), [A, other].map(id));
-        cluster.replica(A).hand_over(None);
+        cluster.replica(A).hand_over(None, Preferred);
         cluster.run_until(20, |cluster| cluster.leader() == Some(other));
 
         cluster.brokers[restarted].reads_stalled_until = 0;
@@ -220,4 +221,20 @@ fn a_restarted_replica_is_not_given_the_lead_until_it_has_applied_its_log() {
         let now = cluster.now();
         assert!(cluster.replica(other).is_fit_to_lead(id(restarted), now));
     }
+}
+
+#[test]
+fn a_replica_that_is_cut_off_says_once_why_it_asks_for_pre_votes() {
+    let mut cluster = Cluster::of_three();
+    cluster.brokers.iter_mut().for_each(|broker| broker.told.clear());
+    cluster.cuts.insert((A, C));
+    cluster.run(10_000);
+    assert_eq!(
+        cluster.brokers[C].told,
+        [
+            "asks for pre-votes: its leader, broker 0, has gone silent",
+            "asks for pre-votes: it knows of no leader"
+        ]
+    );
+    assert_eq!(cluster.brokers[B].told, ["refuses broker 2 its pre-vote: it has a live leader"]);
 }

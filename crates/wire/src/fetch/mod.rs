@@ -175,7 +175,7 @@ fn take_warm(parts: &mut [Part], answers: Vec<Result<Fetched, Refusal>>) {
     let mut answers = answers.into_iter();
     for part in parts.iter_mut().filter(|part| !part.is_cold()) {
         let Ok(served) = &mut part.outcome else { continue };
-        match answers.next().unwrap_or(Err(Refusal::NotLeader)) {
+        match answers.next().expect("one answer for each partition") {
             Ok(Fetched { start, end, records }) => {
                 served.start = start;
                 served.end = end;
@@ -187,6 +187,7 @@ fn take_warm(parts: &mut [Part], answers: Vec<Result<Fetched, Refusal>>) {
             Err(refusal) => part.outcome = Err(codes::read(refusal)),
         }
     }
+    assert_eq!(answers.len(), 0, "one partition for each answer");
 }
 
 impl Part {

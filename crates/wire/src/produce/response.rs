@@ -97,7 +97,7 @@ impl Produce {
             Ok(timestamp_type) => timestamp_type,
             Err(unfit) => return Outcome::unfit(unfit),
         };
-        match results.next().unwrap_or(Err(Refusal::FateUnknown)) {
+        match results.next().expect("one result for each batch") {
             Ok(Appended { base, start }) => {
                 let append_time = match timestamp_type {
                     TimestampType::LogAppendTime => self.wall,
