@@ -13,6 +13,7 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 import urllib.request
 from pathlib import Path
 
@@ -242,6 +243,10 @@ class Cluster:
 
     def verify(self):
         return json.loads(weir("verify", "--json", f"--dir={self.dir}"))
+
+    def peer_port(self, broker):
+        config = (self.dir / f"broker-{broker.id}.toml").read_text()
+        return int(tomllib.loads(config)["peer"]["listen"].split(":")[1])
 
     def lose_marks(self, *brokers):
         """What a reboot does."""

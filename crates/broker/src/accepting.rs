@@ -35,6 +35,9 @@ pub(crate) async fn accept(
             tokio::time::sleep(descriptors::ACCEPT_AGAIN_AFTER).await;
             continue;
         };
+        if node.views.borrow().superseded {
+            continue;
+        }
         let seat = seats.clone().try_acquire_owned();
         let is_full = seat.is_err();
         if is_full != was_full {

@@ -192,13 +192,13 @@ impl<'a> Broker<'a> {
         outlets: Outlets,
         listener: std::net::TcpListener,
     ) -> Result<()> {
-        let address = self.config.info.peer.clone();
+        let (address, life) = (self.config.info.peer.clone(), self.config.life);
         let join = self.settings.join.clone();
         let trust = Trust::new(self.settings.secret()?, self.settings.auth.encrypt_peers);
         let handle = self.node.clone();
         threads::dedicated("node".into(), None, move || async move {
             let listener = TcpListener::from_std(listener).expect("this thread has a reactor");
-            let peers = Peers::start(address, listener, join, trust, handle.clone());
+            let peers = Peers::start(address, life, listener, join, trust, handle.clone());
             NodeThread::new(handle, outlets, peers).run(node, clock).await;
         })?;
         Ok(())

@@ -6,6 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, LogIndex, Position, Term};
 
+use crate::{OwnDisk, Registration, Registry};
+
 /// One change to one replica's log. Changes become durable in the order in which they were made.
 #[derive(Clone, Debug)]
 pub enum Change {
@@ -24,6 +26,10 @@ pub enum Change {
     Doubt,
     /// The replica was dismissed from a log that was committed this far. Only `Remove` forgets it.
     Dismiss(Position),
+    /// The replica has heard which disk a broker votes with. An earlier registration is ignored.
+    Register(BrokerId, Registration),
+    /// The replica's disk takes a new id, as it does in every rejoin.
+    Identify(OwnDisk),
     /// This broker no longer holds the replica.
     Remove,
 }
@@ -95,6 +101,8 @@ pub struct Recovered {
     pub footprints: Vec<(LogIndex, u64)>,
     /// The highest of any `Dismiss`.
     pub dismissed_at: Position,
+    pub own_disk: OwnDisk,
+    pub registry: Registry,
 }
 
 /// How far a replica may trust what it found.

@@ -68,7 +68,7 @@ fn report(local: &Local) -> Report {
         quota: local.config.quota,
         room: local.store().space.room_for_proposals(),
         full_since: local.is_full.then(|| local.store().base()),
-        may_vote: local.standing == Standing::Current,
+        may_vote_as: (local.standing == Standing::Current).then(|| local.disks.own()),
         disk_lag: local.writes.lag(local.now),
         is_leaving: local.orders.is_leaving,
         is_applying_from_disk: local.is_applying_from_disk(),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
-use weir_log::{Checkpoint, Entry, EntryKind, Membership};
+use weir_log::{Checkpoint, DiskId, Entry, EntryKind, Membership, Registry};
 use weir_records::encoding::{self, Undecodable};
 use weir_records::{Life, LogIndex, Position, Term};
 
@@ -25,7 +25,18 @@ pub struct Message {
     pub(crate) sender: Life,
     /// Only a challenge goes to whichever life is there.
     pub(crate) receiver: Option<Life>,
+    pub(crate) credentials: Credentials,
     pub(crate) body: Body,
+}
+
+/// Which disk speaks, and which disks it takes the voters to have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Credentials {
+    pub disk: DiskId,
+    /// Of the sender's registry.
+    pub digest: u64,
+    /// Left out once the receiver has shown the same digest.
+    pub registry: Option<Registry>,
 }
 
 /// Each lane has its own socket, so that votes never queue behind entries, nor the entries that a
@@ -153,7 +164,8 @@ pub(crate) struct Report {
     pub room: u64,
     /// The follower's checkpoint, if its log is too full for the last append.
     pub full_since: Option<LogIndex>,
-    pub may_vote: bool,
+    /// The disk that it would vote with, if it may vote.
+    pub may_vote_as: Option<DiskId>,
     /// How long its writes are taking.
     pub disk_lag: Duration,
     /// Its broker is shutting down.
@@ -246,7 +258,8 @@ impl Message {
             .iter()
             .map(|entry| (entry.position.term, entry.kind, entry.data.len()))
             .collect();
-        let header = encoding::encode(&(self.sender, self.receiver, &self.body, labels));
+        let Self { sender, receiver, credentials, body } = self;
+        let header = encoding::encode(&(sender, receiver, credentials, body, labels));
         out.push([&(header.len() as u32).to_le_bytes()[..], &header].concat().into());
         let cargo = entries.iter().map(|entry| &entry.data).chain(state);
         out.extend(cargo.filter(|part| !part.is_empty()).cloned());
@@ -255,7 +268,7 @@ impl Message {
     pub fn decode(mut bytes: Bytes) -> Result<Self, Undecodable> {
         let header_len = bytes.try_get_u32_le().map_err(|_| Undecodable::Malformed)?;
         let header = take(&mut bytes, header_len as usize)?;
-        let (sender, receiver, mut body, labels): (_, _, Body, Vec<Label>) =
+        let (sender, receiver, credentials, mut body, labels): (_, _, _, Body, Vec<Label>) =
             encoding::decode(&header)?;
         match &mut body {
             Body::Append(Append { piece, .. }) | Body::CopiedEntries { piece, .. } => {
@@ -267,7 +280,7 @@ impl Message {
             _ => {}
         }
         require(bytes.is_empty() && body.is_well_formed())?;
-        Ok(Self { sender, receiver, body })
+        Ok(Self { sender, receiver, credentials, body })
     }
 }
 
@@ -299,6 +312,23 @@ impl Parcel {
 }
 
 impl Body {
+    /// Whether it is one of Raft's own. The rest are how a replica that has no voice gets one.
+    pub(crate) fn needs_a_voice(&self) -> bool {
+        matches!(
+            self,
+            Self::Canvass(_)
+                | Self::Vote(_)
+                | Self::Stand { .. }
+                | Self::Heartbeat(_)
+                | Self::Alive(_)
+                | Self::Append(_)
+                | Self::Appended { .. }
+                | Self::Mismatch(_)
+                | Self::Install { .. }
+                | Self::Ruling(_)
+        )
+    }
+
     fn is_well_formed(&self) -> bool {
         match self {
             Self::Canvass(Canvass { term, last, .. }) => is_term(*term) && is_plausible(*last),

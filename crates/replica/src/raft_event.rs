@@ -54,6 +54,7 @@ pub enum VoteRefusal {
 pub enum StepDownReason {
     HigherTerm(BrokerId),
     LostQuorum { silent: Vec<BrokerId> },
+    Superseded,
     Damage,
 }
 
@@ -80,6 +81,7 @@ pub enum MuteReason {
     NoLog,
     Unproven,
     Incomplete,
+    Superseded,
     Damage,
 }
 
@@ -175,6 +177,7 @@ impl Display for StepDownReason {
             Self::LostQuorum { silent } => {
                 write!(f, "it has lost its quorum, as broker {} went silent", list(silent))
             }
+            Self::Superseded => f.write_str("its disk has been superseded"),
             Self::Damage => f.write_str("its log is damaged"),
         }
     }
@@ -207,6 +210,7 @@ impl Display for MuteReason {
         f.write_str(match self {
             Self::NoLog => "its disk has no such log",
             Self::Unproven => "it cannot prove its disk current",
+            Self::Superseded => "another disk or process has superseded this one",
             Self::Incomplete => "its log is incomplete",
             Self::Damage => "its log is damaged",
         })

@@ -16,6 +16,11 @@ pub enum Trouble {
         "it cannot prove its disk current, which names no other voter; start the other brokers, or vouch for this disk"
     )]
     Alone,
+    #[error(
+        "its disk was superseded: another disk or process has since rejoined under this broker's id. If that one still runs, stop this one; if not, this one catches up once broker {} has answered",
+        list(.0)
+    )]
+    Superseded(Vec<BrokerId>),
     #[error("it is copying the log from broker {from}, and has reached entry {at} of {end}")]
     Copying { from: BrokerId, at: LogIndex, end: LogIndex },
     #[error(

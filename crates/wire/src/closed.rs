@@ -31,6 +31,8 @@ pub enum Closed {
     LoginFailed(&'static str),
     #[error("the client's user has been deleted")]
     UserDeleted,
+    #[error("another disk or process has taken this broker's place")]
+    Superseded,
     #[error("the response to {api:?} could not be encoded, which is a bug in Weir: {reason}")]
     Unencodable { api: ApiKey, reason: String },
 }

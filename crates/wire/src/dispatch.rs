@@ -21,6 +21,10 @@ pub fn dispatch<B: Backend>(call: Call<'_, B>) -> Running<'_> {
 }
 
 fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
+    // A client that is hung up on asks another broker, where it would believe an old answer (P9).
+    if call.view().superseded {
+        return async { Err(Closed::Superseded) }.boxed_local();
+    }
     match call.frame.api {
         Api::Produce => unreachable!("the connection handles {:?} itself", ApiKey::Produce),
         Api::Fetch => fetch::fetch(call).boxed_local(),

@@ -1,5 +1,6 @@
 //! What two brokers say first: who they are, and whom else they know.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use weir_records::{BrokerId, encoding};
 
+use super::duplicates::Process;
 use super::lineage::Lineage;
 use super::socket::Socket;
 use super::trust::Side;
@@ -30,8 +32,10 @@ pub(super) struct Greeting {
     /// `None` from a broker with an empty disk that has met nobody yet.
     pub lineage: Option<Lineage>,
     pub broker: BrokerId,
-    pub address: String,
+    pub process: Process,
     pub others: Vec<(BrokerId, String)>,
+    /// The process that it hears under each other id. From these both ends can tell a duplicate.
+    pub incumbents: BTreeMap<BrokerId, Process>,
 }
 
 pub(super) async fn connect(address: &str) -> io::Result<TcpStream> {
@@ -121,8 +125,9 @@ mod tests {
         let of = |id| Greeting {
             lineage: None,
             broker: BrokerId(id),
-            address: String::new(),
+            process: Process { life: Default::default(), address: String::new(), is_ready: true },
             others: Vec::new(),
+            incumbents: BTreeMap::new(),
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();

@@ -66,7 +66,11 @@ impl Link {
                 && answered == to
             {
                 peers.shared.node.tell(Event::PeerUp(to));
-                let why = self.carry(stream).await;
+                let why = tokio::select! {
+                    biased;
+                    why = self.carry(stream) => why,
+                    why = peers.replacement_of(to) => why,
+                };
                 tracing::debug!(peer = %to, ?lane, "lost a connection: {why}");
                 peers.shared.node.tell(Event::PeerClosed(to));
             }

@@ -5,8 +5,9 @@
 //! node expects that, and sends again.
 //!
 //! A connection opens with `trust` and perhaps `encryption`, then a `greeting` that shows the peer's
-//! `lineage`. After that the dialler's `link` writes `frame`s to it.
+//! `lineage`, and any `duplicates` of an id. After that the dialler's `link` writes `frame`s to it.
 
+mod duplicates;
 mod encryption;
 mod frame;
 mod greeting;
@@ -22,14 +23,16 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_catalog::Catalog;
 use weir_node::{Event, Lane, PeerMessage};
-use weir_records::{BrokerId, CatalogVersion};
+use weir_records::{BrokerId, CatalogVersion, Life};
 
 pub(crate) use self::trust::Trust;
 
+use self::duplicates::Process;
 use self::frame::FrameReader;
 use self::greeting::Greeting;
 use self::lineage::Lineage;
@@ -49,10 +52,13 @@ pub(crate) struct Peers {
 
 struct Shared {
     address: String,
+    life: Life,
     /// A broker with an empty disk takes that of the first peer that has one, and keeps to it.
     lineage: Cell<Option<Lineage>>,
     /// When a peer was last turned away, for as long as the alarm about it stands.
     refused_at: Cell<Option<Instant>>,
+    /// Likewise, when a peer last turned this process away as a duplicate.
+    yielded_at: Cell<Option<Instant>>,
     catalog_seen: Cell<CatalogVersion>,
     known: RefCell<BTreeMap<BrokerId, Peer>>,
     trust: Trust,
@@ -67,12 +73,15 @@ struct Peer {
     links: [Rc<Link>; 3],
     /// Each connection that the peer has dialled holds a clone.
     callers: Rc<()>,
+    /// The process that was last let in under its id, and since when.
+    process: watch::Sender<Option<(Process, Instant)>>,
 }
 
 impl Peers {
     /// `join` holds addresses at which to ask for the other brokers.
     pub fn start(
         address: String,
+        life: Life,
         listener: TcpListener,
         join: Vec<String>,
         trust: Trust,
@@ -80,8 +89,10 @@ impl Peers {
     ) -> Self {
         let shared = Shared {
             address,
+            life,
             lineage: Cell::new(Lineage::of(&node.view().catalog)),
             refused_at: Cell::default(),
+            yielded_at: Cell::default(),
             catalog_seen: Cell::default(),
             known: RefCell::default(),
             trust,
@@ -119,7 +130,8 @@ impl Peers {
         let peer = known.entry(broker).or_insert_with(|| {
             let lanes = [Lane::Control, Lane::Data, Lane::Bulk];
             let links = lanes.map(|lane| Link::spawn(self.clone(), broker, lane));
-            Peer { address: address.into(), is_first_hand, links, callers: Rc::default() }
+            let (callers, process) = Default::default();
+            Peer { address: address.into(), is_first_hand, links, callers, process }
         });
         if (is_first_hand || !peer.is_first_hand) && peer.address != address {
             peer.address = address.into();
@@ -150,18 +162,26 @@ impl Peers {
     }
 
     async fn greet(&self, stream: &mut Socket, side: Side) -> io::Result<BrokerId> {
-        let Shared { address, lineage, known, node, .. } = &*self.shared;
+        let Shared { address, life, lineage, known, node, .. } = &*self.shared;
         let others = known.borrow().iter().map(|(&id, peer)| (id, peer.address.clone())).collect();
-        let ours =
-            Greeting { lineage: lineage.get(), broker: node.me, address: address.clone(), others };
+        let is_ready = node.view().brokers.get(&node.me).is_some_and(|report| report.ready);
+        let ours = Greeting {
+            lineage: lineage.get(),
+            broker: node.me,
+            process: Process { life: *life, address: address.clone(), is_ready },
+            others,
+            incumbents: self.incumbents(),
+        };
         let theirs = greeting::exchange(stream, side, &ours).await?;
-        if (ours.broker, &ours.address) == (theirs.broker, &theirs.address) {
+        if ours.process.life == theirs.process.life {
             // That is no twin, and no cause for alarm: every broker may be given the same `join`.
             return Err(io::Error::other("this broker has dialled itself, by another name"));
         }
         self.admit(&theirs)?;
+        self.refuse_duplicates(&ours, &theirs)?;
 
-        self.meet(theirs.broker, &theirs.address, true);
+        self.meet(theirs.broker, &theirs.process.address, true);
+        self.make_incumbent(theirs.broker, theirs.process);
         for (broker, address) in &theirs.others {
             self.meet(*broker, address, false);
         }
@@ -179,12 +199,15 @@ impl Peers {
             self.shared.lineage.set(lineage);
             return Ok(());
         };
+        Err(self.refuse(format!("the broker at {} {complaint}", theirs.process.address)))
+    }
+
+    fn refuse(&self, trouble: String) -> io::Error {
         let is_raised = self.shared.refused_at.replace(Some(Instant::now())).is_some();
         if !is_raised {
-            let trouble = format!("the broker at {} {complaint}", theirs.address);
-            spawn_local(self.clone().alarm(trouble));
+            spawn_local(self.clone().alarm(trouble.clone()));
         }
-        Err(io::Error::other(complaint))
+        io::Error::other(trouble)
     }
 
     fn complaint(&self, lineage: Option<Lineage>, peer: &Greeting) -> Option<&'static str> {
@@ -194,7 +217,7 @@ impl Peers {
             return Some(complaint);
         }
         let is_twin = peer.broker == self.shared.node.me;
-        is_twin.then_some("has this broker's id; give each broker its own")
+        is_twin.then_some("has this broker's id; stop one of the two, or give each broker its own")
     }
 
     /// A refused peer dials again several times a second, so one alarm stands until that stops.
@@ -216,7 +239,14 @@ impl Peers {
     async fn answer(self, stream: TcpStream) -> io::Result<()> {
         let mut stream = self.shared.trust.establish(stream, Side::Answering).await?;
         let from = self.greet(&mut stream, Side::Answering).await?;
-        spawn_local(self.receive(from, stream));
+        let replacement = self.replacement_of(from);
+        spawn_local(async move {
+            tokio::select! {
+                biased;
+                _ = replacement => {}
+                _ = self.receive(from, stream) => {}
+            }
+        });
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use weir_records::{Life, LogId, LogIndex, Position};
 
 use crate::format::entry::Landmark;
 use crate::format::frame::{SegmentId, StrandId, WriteNumber};
-use crate::{Standing, Vote};
+use crate::{OwnDisk, Registry, Standing, Vote};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -59,6 +59,8 @@ pub struct Head {
     pub newest: Position,
     /// It outlasts a `Reset`, since the log that is copied next may begin before it.
     pub dismissed_at: Position,
+    pub own_disk: OwnDisk,
+    pub registry: Registry,
 }
 
 impl Head {

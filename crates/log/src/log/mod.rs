@@ -139,6 +139,10 @@ impl Log {
                 let head = self.writer.head(log);
                 head.dismissed_at = head.dismissed_at.max(*position);
             }
+            Change::Register(broker, registration) => {
+                self.writer.head(log).registry.raise(*broker, *registration);
+            }
+            Change::Identify(own) => self.writer.head(log).own_disk = *own,
             Change::Remove => {
                 self.abandon_checkpoint(log);
                 self.growing.remove(&log);

@@ -46,7 +46,7 @@ impl Log {
             checkpoint: Some(unwritten.stretch),
             stretches: Vec::new(),
             newest: checkpoint.position,
-            ..old
+            ..old.clone()
         };
         old.all_stretches().for_each(|stretch| self.writer.discard(stretch));
         Ok(())

@@ -229,5 +229,7 @@ fn keep_what_is_intact(
         last,
         footprints,
         dismissed_at,
+        own_disk: head.own_disk,
+        registry: head.registry.clone(),
     })
 }

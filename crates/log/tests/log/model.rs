@@ -247,7 +247,9 @@ impl Run {
             }),
             Change::Prove => edit(&|replica| (replica.whole, replica.proven) = (true, true)),
             Change::Doubt => edit(&|replica| (replica.whole, replica.proven) = (false, false)),
-            Change::Dismiss(_) => unreachable!("none is drawn"),
+            Change::Dismiss(_) | Change::Register(..) | Change::Identify(_) => {
+                unreachable!("none is drawn")
+            }
             Change::Remove => edit(&|replica| *replica = Replica::default()),
         }
         if self.history.len() > 2 * HISTORY {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::{Catalog, Command, ShardInfo};
-use weir_log::{Change, Checkpoint, Membership, Recovered, Standing, Vote};
+use weir_log::{Change, Checkpoint, Membership, OwnDisk, Recovered, Registry, Standing, Vote};
 use weir_records::{Incarnation, LogId, Moment, Position};
 use weir_shard::Shard;
 use weir_tier::ReadFailure;
@@ -164,6 +164,8 @@ impl Seeds {
             last: position,
             footprints: Vec::new(),
             dismissed_at: Position::default(),
+            own_disk: OwnDisk::default(),
+            registry: Registry::default(),
         };
         self.on_disk.insert(log, seed);
         Step::Written { flush, claim_at: cx.now }

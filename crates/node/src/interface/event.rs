@@ -17,6 +17,8 @@ pub enum Event {
     Done(Done),
     /// Something outside the node, named by the first field, has gone wrong or come right.
     Alarm(&'static str, Option<String>),
+    /// Whether some peer hears another process under this broker's id, and so turns this one away.
+    Duplicate(bool),
     /// The operator says that this broker's disk is current, for one log or for all.
     Vouch(Option<LogId>),
     /// The process is about to stop, and should first hand over whatever it leads.

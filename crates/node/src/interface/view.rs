@@ -21,6 +21,8 @@ pub struct View {
     pub catalog: Arc<Catalog>,
     /// Until this is true the catalog may be empty or ancient, and no client may be answered (P9).
     pub caught_up: bool,
+    /// Another disk or process has this broker's id, so even open connections get no answers (P9).
+    pub superseded: bool,
     /// What each log's latest leader said of it.
     pub logs: BTreeMap<LogId, LogReport>,
     /// The brokers that are up.

@@ -86,7 +86,7 @@ impl Node {
             self.replicas().for_each(|(_, replica)| replica.leave());
             self.copy.replica.hand_over(None, TransferReason::Stopping);
         }
-        if self.leaving || !self.caught_up {
+        if self.leaving || self.duplicate || !self.caught_up {
             let why = if self.leaving { TransferReason::Stopping } else { TransferReason::Unfit };
             let (hosting, cx) = self.hosting_and_context(now);
             hosting.hand_over_all(&cx, why);

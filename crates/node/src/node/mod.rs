@@ -40,6 +40,10 @@ pub struct Node {
     alarms: BTreeMap<&'static str, String>,
     /// The catalog's copy has been up to date in this life, so clients may be answered (P9).
     caught_up: bool,
+    /// Another disk has taken this one's place, and the catalog's copy has not caught up since.
+    superseded: bool,
+    /// See [`Event::Duplicate`].
+    duplicate: bool,
     leaving: bool,
     chores_at: Moment,
     announce_at: Moment,
@@ -63,6 +67,8 @@ impl Node {
             peers: BTreeSet::new(),
             alarms: BTreeMap::new(),
             caught_up: false,
+            superseded: false,
+            duplicate: false,
             leaving: false,
             chores_at: now,
             announce_at: now,
@@ -100,6 +106,10 @@ impl Node {
             Event::Alarm(source, None) => {
                 self.alarms.remove(source);
             }
+            Event::Duplicate(duplicate) => {
+                self.duplicate = duplicate;
+                self.announce_at = now;
+            }
             Event::Vouch(only) => {
                 for (log, replica) in self.replicas() {
                     if only.is_none_or(|only| only == log) {
@@ -117,6 +127,7 @@ impl Node {
 
     /// Does all that is due. Call after each batch of events, and no later than `next_wake`.
     pub fn poll(&mut self, now: Moment) -> &mut Outbox {
+        self.note_supersession(now);
         self.poll_catalog(now);
         if self.copy.has_news || now >= self.chores_at {
             self.chores(now);
@@ -221,13 +232,29 @@ impl Node {
         }
     }
 
+    /// If any replica was superseded then so was the whole disk, with its copy of the catalog (P9).
+    fn note_supersession(&mut self, now: Moment) {
+        let heard = self.replicas().filter_map(|(log, it)| it.take_superseded().then_some(log));
+        if heard.last().is_some() {
+            (self.caught_up, self.superseded) = (false, true);
+            self.copy.replica.catch_up_again();
+            self.copy.has_news = true;
+            self.announce_at = now;
+        }
+    }
+
     fn poll_catalog(&mut self, now: Moment) {
         for settled in self.copy.poll(now, &mut self.out) {
             self.settle(now, settled);
         }
         let is_placed = !self.copy.catalog.shards().is_empty();
-        if !self.caught_up && is_placed && self.copy.replica.caught_up() {
-            self.caught_up = true;
+        // A disk that has been replaced still has its mark, and only a voter can tell it otherwise.
+        if !self.caught_up
+            && is_placed
+            && self.copy.replica.caught_up()
+            && self.replicas().any(|(_, replica)| replica.has_met_a_voter())
+        {
+            (self.caught_up, self.superseded) = (true, false);
             self.copy.has_news = true;
             self.announce_at = now;
         }
@@ -254,6 +281,10 @@ impl Node {
             }
             Purpose::Plan | Purpose::Unwatched => {}
         }
+    }
+
+    fn serves_clients(&self) -> bool {
+        self.caught_up && !self.duplicate && !self.is_retired()
     }
 
     /// A retired broker no longer follows the catalog, and may never get the entry that says so.

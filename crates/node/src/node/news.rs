@@ -31,7 +31,8 @@ impl Node {
     pub(super) fn view(&self) -> View {
         View {
             catalog: self.copy.catalog.clone(),
-            caught_up: self.caught_up && !self.is_retired(),
+            caught_up: self.serves_clients(),
+            superseded: self.superseded || self.duplicate,
             logs: self.directory.logs.clone(),
             brokers: self.directory.brokers.clone(),
             lingering: self.directory.lingering.clone(),
@@ -39,7 +40,7 @@ impl Node {
     }
 
     fn announce(&mut self, now: Moment) {
-        let ready = self.caught_up && !self.leaving && !self.is_retired();
+        let ready = self.serves_clients() && !self.leaving;
         let announcement = Announcement {
             broker: BrokerReport { ready, troubles: self.troubles() },
             leading: self.reports(now),
@@ -70,6 +71,11 @@ impl Node {
 
     fn troubles(&self) -> Vec<String> {
         let mut troubles = Vec::new();
+        if self.superseded {
+            let what = "another disk or process has rejoined under its id since this one last ran";
+            troubles
+                .push(format!("superseded: {what}, so it serves no client until it has rejoined"));
+        }
         if let Some(trouble) = self.copy.replica.trouble() {
             troubles.push(format!("catalog: {trouble}"));
         }

@@ -65,6 +65,7 @@ impl Stage {
         let heard = self.catalog.brokers().keys().filter(is_heard);
         let ready = || BrokerReport { ready: true, ..BrokerReport::default() };
         View {
+            superseded: false,
             catalog: self.catalog.clone().into(),
             caught_up: true,
             logs: shards.chain([(LogId::Catalog, own)]).collect(),

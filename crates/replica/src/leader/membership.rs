@@ -4,7 +4,7 @@
 //! log: not on a commit hint, which a restart may lose. That is safe because a leader proposes one
 //! only when it has committed an entry of its own term and the membership before.
 
-use weir_log::Membership;
+use weir_log::{DiskId, Membership};
 use weir_records::BrokerId;
 
 use super::replication::Replication;
@@ -14,7 +14,7 @@ use crate::local::Local;
 pub(super) enum Step {
     Propose {
         next: Membership,
-        promoted: Option<BrokerId>,
+        promoted: Option<(BrokerId, DiskId)>,
     },
     /// The leader itself is the next to go.
     HandOver,
@@ -29,7 +29,7 @@ pub(super) fn next_step(local: &Local, replication: &Replication) -> Option<Step
     let everyone = wanted.voters.union(&wanted.learners);
     next.learners = everyone.filter(|broker| !next.voters.contains(broker)).copied().collect();
     let promoted = next_to_promote(local, replication);
-    if let Some(promoted) = promoted {
+    if let Some((promoted, _)) = promoted {
         next.learners.remove(&promoted);
         next.voters.insert(promoted);
     } else if let Some(removed) = next_to_remove(local, replication) {
@@ -44,14 +44,16 @@ pub(super) fn next_step(local: &Local, replication: &Replication) -> Option<Step
 }
 
 /// A voter needs room for the entries that will empty the log, or they may never commit.
-fn next_to_promote(local: &Local, replication: &Replication) -> Option<BrokerId> {
+fn next_to_promote(local: &Local, replication: &Replication) -> Option<(BrokerId, DiskId)> {
     let (store, followers) = (local.store(), replication.followers());
     let has_room = |quota: u64| store.space.used() <= quota - quota / 20;
     let learners = local.orders.wanted.voters.intersection(&store.membership().learners);
-    learners.copied().find(|&learner| {
-        followers.get(learner).is_some_and(|it| it.report.may_vote && has_room(it.report.quota))
+    learners.copied().find_map(|learner| {
+        let report = followers.get(learner)?.report;
+        let is_fit = has_room(report.quota)
             && followers.is_live(local, learner)
-            && replication.holds_recent(local, learner)
+            && replication.holds_recent(local, learner);
+        Some((learner, report.may_vote_as.filter(|_| is_fit)?))
     })
 }
 

@@ -144,8 +144,13 @@ impl Leader {
             }
             Some(Step::Propose { next, promoted }) if self.takes_proposals(local) => {
                 assert_is_safe_change(local, &next);
-                // The library would commit at once whatever the leader shares with the new voter.
-                if let Some(promoted) = promoted {
+                if let Some((promoted, disk)) = promoted {
+                    let known = local.disks.registration(promoted);
+                    // Whoever is sent the entry is thereby told which disk it means.
+                    if (known.term, known.disk) != (local.term(), disk) {
+                        local.register(promoted, known.next_in(local.term(), disk));
+                    }
+                    // The library would commit at once whatever it shares with the new voter.
                     self.replication.start_over_with(local, promoted);
                 }
                 // If this is refused, a later poll tries again.

@@ -1,4 +1,4 @@
-//! The fence of I12: a replica hears only the latest life of each peer that it knows of, and only
+//! The first fence of I12: a replica hears only the latest life of each peer that it knows of, and only
 //! what was addressed to its own present life.
 //!
 //! Lives are random, so two of them cannot be compared. A life is adopted only when it answers a
@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use weir_records::{BrokerId, Life, Moment};
 
-use crate::Effect;
 use crate::message::{Body, Challenge, Message};
 
 pub(super) struct Lives {
@@ -26,6 +25,9 @@ struct Acquaintance {
     /// A burst of stale messages prompts one challenge, not one each.
     quiet_until: Moment,
 }
+
+/// What to say to the peer, and to which of its lives. A challenge goes to whichever is there.
+type Letter = (Option<Life>, Body);
 
 /// What gets through the fence.
 pub(crate) enum Heard {
@@ -55,7 +57,7 @@ impl Lives {
         now: Moment,
         from: BrokerId,
         message: Message,
-        out: &mut Vec<Effect>,
+        out: &mut Vec<Letter>,
     ) -> Option<Heard> {
         let is_adopted = self.of(from) == Some(message.sender);
         let is_for_me = message.receiver == Some(self.own);
@@ -64,10 +66,9 @@ impl Lives {
                 // Ours goes first. The peer speaks as soon as it has our proof, and would not be
                 // heard if its own came after that.
                 if !is_adopted {
-                    self.challenge(now, from, out);
+                    out.push(self.challenge(now, from));
                 }
-                let proof = self.message(Some(message.sender), Body::Proof(challenge));
-                out.push(Effect::Send(from, proof));
+                out.push((Some(message.sender), Body::Proof(challenge)));
                 None
             }
             Body::Proof(_) if is_for_me && is_adopted => Some(Heard::SignOfLife),
@@ -81,21 +82,16 @@ impl Lives {
     }
 
     /// Challenges the peer, unless that has just been done. It learns of this life in passing.
-    pub fn greet(&mut self, now: Moment, peer: BrokerId, out: &mut Vec<Effect>) {
+    pub fn greet(&mut self, now: Moment, peer: BrokerId, out: &mut Vec<Letter>) {
         if now >= self.peers.entry(peer).or_default().quiet_until {
-            self.challenge(now, peer, out);
+            out.push(self.challenge(now, peer));
         }
     }
 
-    pub fn challenge(&mut self, now: Moment, peer: BrokerId, out: &mut Vec<Effect>) {
+    pub fn challenge(&mut self, now: Moment, peer: BrokerId) -> Letter {
         let known = self.peers.entry(peer).or_default();
         known.quiet_until = now + self.round_trip;
-        let challenge = Body::Challenge(known.challenge);
-        out.push(Effect::Send(peer, self.message(None, challenge)));
-    }
-
-    pub fn message(&self, receiver: Option<Life>, body: Body) -> Message {
-        Message { sender: self.own, receiver, body }
+        (None, Body::Challenge(known.challenge))
     }
 
     fn adopt(&mut self, peer: BrokerId, life: Life, answered: Challenge) -> Option<Heard> {

@@ -6,9 +6,11 @@
 
 mod cache;
 mod confirmation;
+mod disks;
 mod hint;
 mod library;
 mod lives;
+mod peers;
 mod reads;
 mod space;
 mod store;
@@ -20,8 +22,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Standing, Vote};
-use weir_records::{BrokerId, Life, LogIndex, Moment, Position, Term};
+use weir_log::{
+    Change, Checkpoint, Entry, EntryKind, Membership, OwnDisk, Registry, Standing, Vote,
+};
+use weir_records::{BrokerId, LogIndex, Moment, Position, Term};
 
 pub use self::confirmation::Round;
 pub(crate) use self::lives::Heard;
@@ -30,6 +34,7 @@ pub(crate) use self::store::{Fit, Promotion, Store};
 pub(crate) use self::translation::{Input, Shipment};
 
 use self::confirmation::Confirmation;
+use self::disks::Disks;
 use self::hint::Hint;
 use self::library::Library;
 use self::lives::Lives;
@@ -37,8 +42,6 @@ use self::reads::Reads;
 use self::translation::Output;
 use self::writes::Writes;
 use crate::config::Orders;
-use crate::dice::scramble;
-use crate::message::{Body, Message};
 use crate::raft_event::{StepDownReason, Told};
 use crate::{Effect, RaftEvent, ReadId, ReplicaConfig, WriteId};
 
@@ -54,6 +57,9 @@ pub(crate) struct Local {
     pub dismissed_at: Position,
     /// The quota kept out some of the last entries that a peer sent.
     pub is_full: bool,
+    pub disks: Disks,
+    /// A voter has spoken to this life, and so has told it if its disk is superseded.
+    pub has_met_a_voter: bool,
 
     lives: Lives,
     reads: Reads,
@@ -80,6 +86,8 @@ impl Local {
             standing: Standing::Current,
             dismissed_at: Position::default(),
             is_full: false,
+            disks: Disks::new(config.me, OwnDisk::default(), Registry::default()),
+            has_met_a_voter: false,
             lives: Lives::new(config.life, config.timing.round_trip()),
             reads: Reads::default(),
             hint: Hint::new(commit),
@@ -89,6 +97,11 @@ impl Local {
             told: Told::default(),
             effects: Vec::new(),
         }
+    }
+
+    /// Takes up what the disk remembers of whose disk is whose.
+    pub fn recover_disks(&mut self, own: OwnDisk, registry: Registry) {
+        self.disks = Disks::new(self.config.me, own, registry);
     }
 
     pub fn store(&self) -> &Store {
@@ -120,37 +133,6 @@ impl Local {
 
     pub fn take_effects(&mut self, out: &mut Vec<Effect>) {
         out.append(&mut self.effects);
-    }
-}
-
-/// The peers.
-impl Local {
-    pub fn admit(&mut self, from: BrokerId, message: Message) -> Option<Heard> {
-        self.lives.admit(self.now, from, message, &mut self.effects)
-    }
-
-    /// It leaves once the writes that it speaks for are durable. A stranger is greeted instead.
-    pub fn send(&mut self, to: BrokerId, body: Body) {
-        let Some(life) = self.lives.of(to) else { return self.greet_if_stranger(to) };
-        self.writes.send_or_hold(to, self.lives.message(Some(life), body), &mut self.effects);
-    }
-
-    pub fn greet_if_stranger(&mut self, peer: BrokerId) {
-        if self.lives.of(peer).is_none() {
-            self.lives.greet(self.now, peer, &mut self.effects);
-        }
-    }
-
-    pub fn challenge(&mut self, peer: BrokerId) {
-        self.lives.challenge(self.now, peer, &mut self.effects);
-    }
-
-    /// As if it had restarted: no peer will count what it has said so far.
-    pub fn begin_new_life(&mut self) {
-        let life = Life(scramble(self.lives.own().0));
-        self.lives = Lives::new(life, self.config.timing.round_trip());
-        self.writes.drop_held();
-        self.reads.abandon();
     }
 }
 
@@ -240,6 +222,14 @@ impl Local {
     pub fn prove(&mut self) {
         self.standing = Standing::Current;
         self.write(Change::Prove);
+    }
+
+    /// The log lacks something that this broker has acknowledged.
+    pub fn doubt(&mut self) {
+        if self.standing != Standing::Incomplete {
+            self.standing = Standing::Incomplete;
+            self.write(Change::Doubt);
+        }
     }
 
     /// Moves the start of the log up to the checkpoint, keeping whatever entries follow from it.

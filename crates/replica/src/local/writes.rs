@@ -21,8 +21,11 @@ const LAG_IS_REMEMBERED_FOR: Duration = Duration::from_secs(2);
 pub(crate) struct Writes {
     latest: WriteId,
     durable: WriteId,
-    /// The latest write of its vote or its standing. Until that is durable, it may say nothing.
+    /// The latest write of its vote, its standing or its registry. Until that is durable, it may say
+    /// nothing.
     gate: WriteId,
+    /// The latest write of its disk's id.
+    identified: WriteId,
     pending: VecDeque<Pending>,
     backlog: u64,
     persisted: LogIndex,
@@ -82,7 +85,10 @@ impl Writes {
         let mut bytes = 0;
         match change {
             Change::Append(entries) => bytes = entries.iter().map(Entry::footprint).sum(),
-            Change::Vote(_) | Change::Prove | Change::Doubt => self.gate = self.latest,
+            Change::Vote(_) | Change::Prove | Change::Doubt | Change::Register(..) => {
+                self.gate = self.latest;
+            }
+            Change::Identify(_) => (self.gate, self.identified) = (self.latest, self.latest),
             _ => {}
         }
         self.backlog += bytes;
@@ -120,6 +126,25 @@ impl Writes {
             Body::Answer(..) => self.latest,
             _ => self.gate,
         };
+        self.send_after(awaited, to, message, out);
+    }
+
+    pub(super) fn send_once_identified(
+        &mut self,
+        to: BrokerId,
+        message: Message,
+        out: &mut Vec<Effect>,
+    ) {
+        self.send_after(self.identified, to, message, out);
+    }
+
+    fn send_after(
+        &mut self,
+        awaited: WriteId,
+        to: BrokerId,
+        message: Message,
+        out: &mut Vec<Effect>,
+    ) {
         if awaited <= self.durable {
             out.push(Effect::Send(to, message));
         } else if self.held.len() < MAX_HELD {

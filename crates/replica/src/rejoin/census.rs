@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use weir_log::Standing;
 use weir_records::{BrokerId, LogIndex, Position, Term};
 
 use crate::local::Store;
@@ -34,12 +33,12 @@ struct Electorate {
 }
 
 impl Testimony {
-    pub fn of(store: &Store, term: Term, standing: Standing, dismissed_at: Position) -> Self {
+    pub fn of(store: &Store, term: Term, is_complete: bool, dismissed_at: Position) -> Self {
         let at = |as_of| Electorate { as_of, voters: store.membership_at(as_of).voters.clone() };
         Self {
             term: term.max(store.last.term),
             last: store.exists().then_some(store.last),
-            is_complete: standing != Standing::Incomplete,
+            is_complete,
             settled: at(store.settled_through()),
             pending: store.pending_membership().map(at),
             dismissed_at,
@@ -140,8 +139,7 @@ mod tests {
     #[test]
     fn the_first_entry_after_a_vouch_is_not_outdated() {
         let dismissed_at = Position { term: Term(9), index: LogIndex(50) };
-        let tombstone =
-            Testimony::of(&Store::empty(1), Term(0), Standing::Incomplete, dismissed_at);
+        let tombstone = Testimony::of(&Store::empty(1), Term(0), false, dismissed_at);
         let mut census = Census::default();
         census.record(BrokerId(1), tombstone);
         let first_of = |term| Position { term, index: LogIndex(1) };

@@ -5,6 +5,9 @@
 //! that began after all of those are sure to cover whatever an earlier life helped to commit. Then
 //! it copies the best log. A leader's ruling that it is no voter takes the place of the answers.
 //!
+//! A voter also registers a new id for its disk before the last round. Each voter stores that before
+//! it answers, which shuts out every other disk that this broker has had (`local/disks.rs`).
+//!
 //! Invariant: it neither votes nor acknowledges until its disk holds the highest term as one that
 //! it has voted in, and a log as good as the best.
 
@@ -14,7 +17,7 @@ mod copying;
 
 use std::collections::BTreeSet;
 
-use weir_log::Vote;
+use weir_log::{DiskId, Standing, Vote};
 use weir_records::{BrokerId, LogIndex, Moment, Term};
 
 pub(crate) use self::census::Testimony;
@@ -38,6 +41,10 @@ pub(crate) struct Rejoin {
     waiting_since: Moment,
     ask_at: Moment,
     is_vouched: bool,
+    /// The id that it has registered in this rejoin, unless another disk has outbid that.
+    registered: Option<DiskId>,
+    /// It has a log, and has heard that another disk has taken its place.
+    is_superseded: bool,
     /// The disk still holds entries that this replica has disowned as damaged.
     has_damage: bool,
     /// `None` while it is still asking.
@@ -79,6 +86,20 @@ impl Rejoin {
 
     pub fn vouch(&mut self) {
         self.is_vouched = true;
+    }
+
+    /// Only answers from voters that have stored the whole registry count, so it asks again.
+    pub fn on_registry_changed(&mut self, local: &Local) {
+        if self.is_asking() {
+            self.waiting_since = local.now;
+            self.begin_round(local);
+        }
+    }
+
+    pub fn on_superseded(&mut self, local: &Local) {
+        (self.registered, self.is_superseded) = (None, local.store().exists());
+        self.waiting_since = local.now;
+        self.begin_round(local);
     }
 
     pub fn begin_round(&mut self, local: &Local) {
@@ -148,20 +169,35 @@ impl Rejoin {
         let is_first_answer = |voter: &BrokerId| {
             *voter != me && census.has_answered(*voter) && !self.fenced.contains(voter)
         };
-        if census.voters().iter().any(is_first_answer) {
-            self.waiting_since = local.now;
-            return self.begin_round(local);
-        }
-        // A copy would bring it the entry that a leader withholds.
-        if census.is_promoting(me) && !self.is_vouched {
-            return;
-        }
+        let has_first_answers = census.voters().iter().any(is_first_answer);
         let has_every_commit = census.lost_majority().is_none() && !census.is_outdated(best);
-        // Not even the operator's word lets the log end before what has been applied from it.
-        if (has_every_commit || self.is_vouched) && best.index >= local.applied() {
+        // A copy would bring a learner the promotion that a leader withholds. And not even the
+        // operator's word lets the log end before what has been applied from it.
+        let may_finish = (self.is_vouched || (has_every_commit && !census.is_promoting(me)))
+            && best.index >= local.applied();
+        let is_voter = census.voters().contains(&me);
+        // Not sooner: a broker that was started on the wrong disk, and cannot rejoin with it, must
+        // not supersede the right one.
+        let must_register = may_finish && is_voter && self.registered.is_none();
+        if must_register {
+            self.registered = Some(local.register_new_disk());
+        }
+        if must_register || has_first_answers {
+            self.waiting_since = local.now;
+            self.begin_round(local);
+        } else if may_finish {
             let (copying, term) = (Copying::new(local, source, best), census.highest_term());
+            if !is_voter {
+                self.start_as_learner(local);
+            }
             self.stop_asking(local, Conditions { copying, term, probation: Probation::default() });
         }
+    }
+
+    /// No voter need have stored what it registered, so it must not get a voice under that id.
+    fn start_as_learner(&mut self, local: &mut Local) {
+        self.registered = None;
+        local.take_unregistered_disk();
     }
 
     /// A sole voter's disk may be a copy from before the log grew, which only others can tell.
@@ -242,6 +278,7 @@ impl Rejoin {
             let target = if store.exists() { store.last } else { ruling.checkpoint };
             let (copying, probation) =
                 (Copying::new(local, from, target), Probation(ruling.commit));
+            self.start_as_learner(local);
             self.stop_asking(local, Conditions { copying, term: ruling.term, probation });
         }
     }
@@ -279,6 +316,8 @@ impl Rejoin {
             Trouble::MajorityLost(lost)
         } else if voters.is_empty() {
             Trouble::NoLog
+        } else if self.is_superseded && !missing.is_empty() {
+            Trouble::Superseded(missing)
         } else if !missing.is_empty() {
             Trouble::WaitingFor(missing)
         } else if voters.len() == 1 && self.lacks_peers(local) {
@@ -305,5 +344,7 @@ pub(crate) fn petition(local: &mut Local) {
 }
 
 fn testimony(local: &Local) -> Testimony {
-    Testimony::of(local.store(), local.term(), local.standing, local.dismissed_at)
+    // Whatever its broker acknowledged as a voter is on the registered disk.
+    let is_complete = local.standing != Standing::Incomplete && local.disks.is_registered();
+    Testimony::of(local.store(), local.term(), is_complete, local.dismissed_at)
 }

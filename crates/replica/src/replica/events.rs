@@ -17,6 +17,10 @@ impl Replica {
         if from == self.local.config.me {
             return;
         }
+        let news = self.local.learn_disks(from, &message);
+        if !news.is_empty() {
+            self.on_new_disks(&news);
+        }
         match self.local.admit(from, message) {
             Some(Heard::Said(body)) => self.on_body(from, body),
             Some(Heard::SignOfLife) => self.election.timer.on_sign_of_life(self.local.now, from),

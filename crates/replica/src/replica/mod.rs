@@ -6,6 +6,7 @@
 mod events;
 mod requests;
 mod status;
+mod superseding;
 
 use weir_log::{Checkpoint, Recovered, Standing, Vote};
 use weir_records::{LogIndex, Moment, Position, Term};
@@ -27,6 +28,8 @@ pub struct Replica {
     goal: Option<LogIndex>,
     /// The last word from a leader was that it is no member.
     is_ruled_out: bool,
+    /// It has heard that it was superseded, and the node has yet to ask.
+    was_superseded: bool,
 
     /// Something has happened since the last poll.
     is_stirred: bool,
@@ -50,12 +53,18 @@ impl Replica {
             local.standing = Standing::Incomplete;
             return Self::new(local);
         };
-        let Recovered { standing, vote, dismissed_at, .. } = recovered;
+        let Recovered { standing, vote, dismissed_at, own_disk, .. } = recovered;
+        let registry = recovered.registry.clone();
         let mut local = Local::new(config, Store::recover(config.quota, recovered), vote, now);
         local.standing = standing;
         local.dismissed_at = dismissed_at;
+        local.recover_disks(own_disk, registry);
         local.restore();
-        Self::new(local)
+        let mut replica = Self::new(local);
+        if replica.local.disks.is_superseded() {
+            replica.stand_down();
+        }
+        replica
     }
 
     /// Starts without a log, on a broker that dropped its log when it was dismissed.
@@ -92,6 +101,7 @@ impl Replica {
             copiers: Copiers::default(),
             goal: is_current.then_some(local.store().commit),
             is_ruled_out: false,
+            was_superseded: false,
             is_stirred: true,
             wake: local.now,
             overslept: false,
@@ -109,6 +119,7 @@ impl Replica {
         // Each role may end in the next, which then runs in the same poll.
         let mut wake = self.run_rejoin();
         self.end_probation();
+        self.stand_down_if_another_was_promoted();
         wake = wake.min(self.run_election());
         self.local.apply_committed();
         wake = wake.min(self.run_leader()).min(self.local.hint_if_idle());

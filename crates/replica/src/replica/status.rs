@@ -53,6 +53,12 @@ impl Replica {
         self.goal.is_some_and(|goal| self.applied() >= goal)
     }
 
+    /// Whether a voter has had the chance to tell it that it is superseded, or there is no other.
+    pub fn has_met_a_voter(&self) -> bool {
+        let is_alone = self.local.is_voter() && self.local.store().voters().len() == 1;
+        self.local.has_met_a_voter || is_alone
+    }
+
     pub fn is_mute(&self) -> bool {
         matches!(self.role, Role::Mute(_))
     }

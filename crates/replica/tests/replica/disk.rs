@@ -1,7 +1,8 @@
 //! What a disk does with a replica's changes, reduced to their meaning.
 
 use weir_log::{
-    Change, Checkpoint, Entry, EntryKind, ReadError, Recovered, Standing, Vote, footprint,
+    Change, Checkpoint, Entry, EntryKind, OwnDisk, ReadError, Recovered, Registry, Standing, Vote,
+    footprint,
 };
 use weir_records::{LogIndex, Position};
 
@@ -13,6 +14,8 @@ pub struct Disk {
     commit: LogIndex,
     is_whole: bool,
     dismissed_at: Position,
+    own_disk: OwnDisk,
+    registry: Registry,
     /// Lost with the power, and never part of an image.
     pub is_marked: bool,
     pub damaged: Option<LogIndex>,
@@ -53,6 +56,10 @@ impl Disk {
             Change::Prove => (self.is_whole, self.is_marked) = (true, true),
             Change::Doubt => (self.is_whole, self.is_marked) = (false, false),
             Change::Dismiss(position) => self.dismissed_at = self.dismissed_at.max(position),
+            Change::Register(broker, registration) => {
+                self.registry.raise(broker, registration);
+            }
+            Change::Identify(own) => self.own_disk = own,
             Change::Remove => *self = Self::default(),
         }
     }
@@ -106,6 +113,8 @@ impl Disk {
                 .collect(),
             checkpoint,
             dismissed_at: self.dismissed_at,
+            own_disk: self.own_disk,
+            registry: self.registry.clone(),
         })
     }
 

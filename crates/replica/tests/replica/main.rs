@@ -10,5 +10,6 @@ mod leading;
 mod ledger;
 mod members;
 mod promotion;
+mod replaced;
 mod room;
 mod uplink;

@@ -87,6 +87,7 @@ impl Fake {
             view: RefCell::new(Arc::new(View {
                 catalog: Arc::new(catalog),
                 caught_up: true,
+                superseded: false,
                 logs,
                 brokers,
                 lingering: Default::default(),
