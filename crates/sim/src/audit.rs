@@ -76,7 +76,7 @@ async fn check_orphans_are_deleted(world: &World) {
     }
 }
 
-async fn write_and_read_back(world: &Rc<World>, id: PartitionId) {
+pub async fn write_and_read_back(world: &Rc<World>, id: PartitionId) {
     // A command whose fate was unknown may yet delete the topic.
     let is_gone = || world.cluster().catalog().is_some_and(|now| now.shard_of(id).is_none());
     let write = async || (is_gone() || producer::write_one(world, id).await).then_some(());

@@ -25,6 +25,8 @@ pub enum Fault {
     PowerLoss,
     PowerLossEverywhere,
     Pause,
+    /// The process runs for 10 ms in every 200.
+    Stutter,
     PauseAfterUpload,
     KillAfterUpload,
     Wipe,
@@ -73,12 +75,13 @@ pub struct Strike<'a> {
 }
 
 impl Fault {
-    pub const ALL: [Self; 29] = [
+    pub const ALL: [Self; 30] = [
         Self::Kill,
         Self::Leave,
         Self::PowerLoss,
         Self::PowerLossEverywhere,
         Self::Pause,
+        Self::Stutter,
         Self::PauseAfterUpload,
         Self::KillAfterUpload,
         Self::Wipe,
@@ -121,6 +124,7 @@ impl Fault {
             Self::PowerLoss => strike.crash(true),
             Self::PowerLossEverywhere => strike.black_out(),
             Self::Pause => strike.pause(),
+            Self::Stutter => strike.stutter(),
             Self::PauseAfterUpload => strike.cluster.trap.set(Some(Trap::Pause)),
             Self::KillAfterUpload => strike.cluster.trap.set(Some(Trap::Kill)),
             Self::Wipe => strike.harm_disk(false, Strike::wipe),

@@ -20,6 +20,7 @@ mod disaster;
 mod faults;
 mod harm;
 mod keeper;
+mod lasting;
 mod machine;
 mod network;
 mod oracle;
@@ -31,6 +32,7 @@ mod storm;
 mod world;
 
 pub use faults::Fault;
+pub use lasting::Illness;
 pub use plan::{Act, Plan};
 pub use run::{Run, run, run_many};
 pub use world::Counts;

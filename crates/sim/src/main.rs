@@ -38,11 +38,15 @@ struct Plans {
     /// Gives one broker a smaller log than the others
     #[arg(long)]
     lopsided: bool,
+    /// Ends every run with a broker that falls ill for good
+    #[arg(long)]
+    lasting: bool,
 }
 
 impl Plans {
     fn of(self, seed: u64) -> Plan {
         let plan = if self.reshaping { Plan::reshaping(seed) } else { Plan::of(seed) };
+        let plan = if self.lasting { plan.lasting() } else { plan };
         if self.lopsided { plan.lopsided() } else { plan }
     }
 }

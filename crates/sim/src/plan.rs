@@ -8,8 +8,8 @@ use std::time::Duration;
 use weir_node::{PlanRules, SealRules};
 use weir_records::BrokerId;
 
-use crate::Fault;
 use crate::dice::Dice;
+use crate::{Fault, Illness};
 
 /// It repairs and balances within the few seconds that a run lasts.
 const HASTY_PLANNER: PlanRules = PlanRules {
@@ -60,6 +60,10 @@ pub enum Act {
     LoseTheBucket,
     /// Faults end, and every log gets all its replicas back in sync.
     Recover,
+    /// One broker falls ill for good, and the others must do all the work without it.
+    Endure(Illness),
+    /// Every broker is killed, one after the other, and started without its mark.
+    RebootInTurn,
     /// No log is left more than half full, though the clients go on.
     CatchUp,
     /// A new cluster is restored from the bucket and resumed. The old one is lost, or runs on.
@@ -139,6 +143,13 @@ impl Plan {
         Self { larger_logs: dice.pick(&[2, 8, 64]), ..self }
     }
 
+    /// The same plan, which then ends with a fault that does not.
+    pub fn lasting(mut self) -> Self {
+        let dice = Dice::new(self.seed.rotate_left(32) ^ 3);
+        self.acts.push(Act::Endure(dice.pick(&Illness::ALL)));
+        self
+    }
+
     pub(crate) fn log_capacity_of(&self, broker: BrokerId) -> u64 {
         self.log_capacity * if broker == BrokerId(2) { 1 } else { self.larger_logs }
     }
@@ -160,5 +171,9 @@ fn acts(dice: &Dice) -> Vec<Act> {
         acts.extend([Act::LoseTheBucket, Act::Wait(dice.millis(0..=20_000))]);
     }
     acts.push(storm());
+    if dice.chance(0.2) {
+        acts.push(Act::Endure(dice.pick(&Illness::ALL)));
+        acts.extend(dice.chance(0.3).then_some(Act::RebootInTurn));
+    }
     acts
 }

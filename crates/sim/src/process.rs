@@ -28,6 +28,7 @@ use crate::{faults, keeper};
 /// A node that asks to be polled again this often in one instant would burn a core.
 const MOST_TURNS_AT_ONCE: u32 = 10_000;
 const PEERS_ARE_HEARD_AFTER: Duration = Duration::from_millis(2);
+const STALL_STEP: Duration = Duration::from_millis(200);
 
 pub struct Process {
     pub id: BrokerId,
@@ -267,8 +268,11 @@ impl Threads {
     }
 
     async fn wait_for_the_disk(&self) {
-        let stall = self.machine.stalled_until.get().saturating_duration_since(Instant::now());
-        sleep(stall + self.world.dice.millis(0..=self.world.plan.longest_fsync_ms)).await;
+        // A stall may be called off early.
+        while self.machine.stalled_until.get() > Instant::now() {
+            sleep_until(self.machine.stalled_until.get().min(Instant::now() + STALL_STEP)).await;
+        }
+        sleep(self.world.dice.millis(0..=self.world.plan.longest_fsync_ms)).await;
     }
 }
 

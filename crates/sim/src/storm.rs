@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use weir_catalog::{Catalog, Founding};
-use weir_records::ClusterId;
+use weir_records::{ClusterId, LogId};
 use weir_tier::Faults;
 
 use crate::bucket::healthy;
 use crate::cluster::Cluster;
 use crate::world::World;
-use crate::{Act, Fault, audit, clients, disaster, faults, reshaping};
+use crate::{Act, Fault, audit, clients, disaster, faults, lasting, reshaping};
 
 pub async fn play(world: Rc<World>) {
     let (brokers, shards) = (world.plan.brokers, world.plan.shards);
@@ -26,6 +26,8 @@ pub async fn play(world: Rc<World>) {
             Act::Wait(lasts) => sleep(lasts).await,
             Act::LoseTheBucket => world.bucket.store.set_faults(Faults { down: true, ..healthy() }),
             Act::Recover => recover(&world).await,
+            Act::Endure(illness) => lasting::endure(&world, illness).await,
+            Act::RebootInTurn => lasting::reboot_in_turn(&world).await,
             Act::CatchUp => catch_up(&world).await,
             Act::Restore { with_survivors } => disaster::restore(&world, with_survivors).await,
             Act::LoseABroker { is_drained } => reshaping::lose_a_broker(&world, is_drained).await,
@@ -44,11 +46,13 @@ pub async fn recover(world: &Rc<World>) {
     world.eventually("every log is whole", is_whole).await;
 }
 
-async fn catch_up(world: &World) {
+pub async fn catch_up(world: &World) {
     let has_room = async || {
-        let views: Vec<_> =
-            world.cluster().processes().map(|process| process.desk.view()).collect();
-        views.iter().flat_map(|view| view.logs.values()).all(|log| log.fullness < 0.5).then_some(())
+        let cluster = world.cluster();
+        let catalog = cluster.catalog()?;
+        let shards = catalog.shards().iter().map(|(&id, info)| LogId::Shard(id, info.incarnation));
+        let has_room = |log| cluster.report(log).is_some_and(|report| report.fullness < 0.5);
+        shards.chain([LogId::Catalog]).all(has_room).then_some(())
     };
     world.eventually("the backlog is sealed", has_room).await;
 }

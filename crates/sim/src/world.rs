@@ -53,6 +53,7 @@ pub struct Counts {
     pub disasters: u64,
     pub partitions_moved: u64,
     pub brokers_replaced: u64,
+    pub illnesses_endured: u64,
     pub acknowledged: u64,
     pub refused_as_full: u64,
     pub tail_reads: u64,
@@ -162,6 +163,7 @@ impl AddAssign for Counts {
         self.disasters += more.disasters;
         self.partitions_moved += more.partitions_moved;
         self.brokers_replaced += more.brokers_replaced;
+        self.illnesses_endured += more.illnesses_endured;
         self.acknowledged += more.acknowledged;
         self.refused_as_full += more.refused_as_full;
         self.tail_reads += more.tail_reads;
