@@ -89,11 +89,18 @@ pub(crate) fn routes(node: NodeHandle) -> Router {
         .with_state(node)
 }
 
+/// The broker serves clients, and the next one may be stopped.
 async fn ready(State(node): State<NodeHandle>) -> Answer {
-    match node.view().caught_up {
-        true => (StatusCode::OK, "ok\n".into()),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "catching up; see /v1/status\n".into()),
-    }
+    let view = node.view();
+    let why_not = match view.brokers.get(&node.me).filter(|own| own.ready) {
+        Some(own) if own.catching_up.is_empty() => return (StatusCode::OK, "ok\n".into()),
+        Some(own) => {
+            let logs: Vec<_> = own.catching_up.iter().map(LogId::to_string).collect();
+            format!("catching up with {}", logs.join(", "))
+        }
+        None => "catching up with the catalog, or stopping".into(),
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{why_not}; see /v1/status\n"))
 }
 
 async fn status(State(node): State<NodeHandle>) -> Json<Status> {

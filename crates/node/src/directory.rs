@@ -92,6 +92,10 @@ impl Directory {
         self.brokers.get(&broker).is_some_and(|report| report.ready)
     }
 
+    pub fn reaches_catalog(&self, broker: BrokerId) -> bool {
+        self.brokers.get(&broker).is_some_and(|report| report.reaches_catalog)
+    }
+
     pub fn is_awaited(&self, log: LogId, broker: BrokerId) -> bool {
         self.awaited_by.values().any(|awaited| awaited.contains(&(log, broker)))
     }

@@ -17,6 +17,7 @@ use crate::reshaping;
 use crate::world::World;
 
 const LONGEST_FAULT_MS: u64 = 5000;
+pub const LONGEST_FAULT: Duration = Duration::from_millis(LONGEST_FAULT_MS);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -290,7 +291,7 @@ impl Strike<'_> {
     fn deafen_learners(self) {
         let Some(catalog) = self.cluster.catalog() else { return };
         let leader = self.cluster.report(LogId::Catalog).and_then(|report| report.leader);
-        let strike = Self { lasts: Duration::from_millis(LONGEST_FAULT_MS), ..self };
+        let strike = Self { lasts: LONGEST_FAULT, ..self };
         strike.cut(|from, to| Some(from) == leader && !catalog.voters().contains(&to));
     }
 

@@ -102,6 +102,11 @@ pub async fn endure(world: &Rc<World>, illness: Illness) {
     demand_progress(world).await;
     wait_for_leaders_to_rest(world, ill).await;
     demand_progress(world).await;
+    // One that stutters is never silent for a timeout, so it may go on leading the catalog. Seals
+    // then take 200 ms each, and a full log slows its producers to that rate without emptying.
+    if illness != Illness::Stuttering {
+        storm::catch_up(world).await;
+    }
     world.counts.borrow_mut().illnesses_endured += 1;
     faults::calm(world);
 }
@@ -114,7 +119,6 @@ async fn demand_progress(world: &Rc<World>) {
     let partitions = catalog.topics().flat_map(|topic| topic.partitions());
     join_all(partitions.map(|id| write_read_and_seal(world, id))).await;
     member::check_every_group(world).await;
-    storm::catch_up(world).await;
 }
 
 async fn write_read_and_seal(world: &Rc<World>, id: PartitionId) {

@@ -40,6 +40,7 @@ pub struct Process {
     pub running_since: Cell<Instant>,
     /// It has been told to stop, and will lead nothing more.
     pub is_leaving: Cell<bool>,
+    paused_at: Cell<Instant>,
     state: Cell<State>,
     held_up: RefCell<Vec<Waker>>,
 }
@@ -91,6 +92,7 @@ impl Process {
             clock_ahead: Cell::default(),
             running_since: Cell::new(Instant::now()),
             is_leaving: Cell::new(false),
+            paused_at: Cell::new(Instant::now()),
             state: Cell::new(State::Running),
             held_up: RefCell::default(),
         });
@@ -114,8 +116,14 @@ impl Process {
         self.state.get() == State::Running
     }
 
+    /// It has been paused for longer than any passing fault lasts.
+    pub fn is_long_gone(&self) -> bool {
+        !self.is_running() && self.paused_at.get().elapsed() > faults::LONGEST_FAULT
+    }
+
     pub fn pause(&self) {
         if self.is_running() {
+            self.paused_at.set(Instant::now());
             self.state.set(State::Paused);
         }
     }

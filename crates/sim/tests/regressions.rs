@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_node::{PlanRules, SealRules};
 use weir_sim::Act::{CatchUp, LoseTheBucket, Recover, Revive, Storm, Strike, Wait};
 use weir_sim::Fault::*;
-use weir_sim::{Act, Fault, Plan, run, run_many};
+use weir_sim::{Act, Fault, Illness, Plan, run, run_many};
 
 fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -117,4 +117,11 @@ fn a_shard_whose_leader_has_the_largest_log_cuts_before_the_others_are_full() {
 fn a_broker_with_a_smaller_log_can_take_over_a_vote_in_the_catalog() {
     let seeds = [4_411_109, 4_411_139, 4_411_227, 4_411_749, 4_411_760, 4_411_924];
     passes(6, |n| Plan { larger_logs: 64, ..Plan::reshaping(seeds[n as usize]) });
+}
+
+/// It went on leading, but could record no seal, and knew no new topic.
+#[test]
+fn a_leader_that_is_cut_off_from_the_catalog_alone_hands_over() {
+    let acts = [Act::Endure(Illness::HalfCutOff)];
+    passes(12, |seed| Plan { brokers: 3, shards: 3, partitions: 6, ..quiet(seed, &[], &acts) });
 }

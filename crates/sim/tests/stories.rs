@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_sim::Act::{Recover, Restore, Revive, Strike};
-use weir_sim::{Act, Counts, Fault, Plan, run};
+use weir_sim::{Act, Counts, Fault, Illness, Plan, run};
 
 const TELLINGS: u64 = 4;
 
@@ -116,4 +116,18 @@ fn a_shard_that_lost_its_majority_stops_until_it_is_revived() {
     let acts = [Recover, wait(2000), Revive, wait(2000)];
     let plan = |seed| Plan { ends_in_a_restore: true, ..story(seed, &acts) };
     assert_eq!(tell(TELLINGS, plan).disasters, TELLINGS);
+}
+
+#[test]
+fn a_majority_does_all_the_work_while_one_broker_stays_ill() {
+    for illness in Illness::ALL {
+        let counts = tell(2, |seed| story(seed, &[Act::Endure(illness)]));
+        assert_eq!(counts.illnesses_endured, 2, "{illness:?}");
+    }
+}
+
+#[test]
+fn every_log_is_whole_again_after_a_stutter_and_a_reboot_of_every_broker() {
+    let acts = [Act::Endure(Illness::Stuttering), Act::RebootInTurn, wait(3000), Recover];
+    tell(2, |seed| Plan { brokers: 9, shards: 9, partitions: 9, ..story(seed, &acts) });
 }

@@ -70,6 +70,12 @@ impl Admin {
         self.get("status").await
     }
 
+    /// What `/readyz` says.
+    pub async fn is_ready(&self) -> bool {
+        let response = self.client.get(format!("{}/readyz", self.url)).send().await;
+        response.is_ok_and(|response| response.status().is_success())
+    }
+
     /// The shard of each of the topic's partitions, in order.
     pub async fn shards_of(&self, topic: &str) -> Result<Vec<ShardId>> {
         self.get(&format!("topics/{topic}/shards")).await

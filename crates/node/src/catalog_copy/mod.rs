@@ -2,6 +2,7 @@
 //!
 //! The copy only ever shows committed facts, but may show old ones.
 
+mod contact;
 pub(crate) mod producer_ids;
 pub(crate) mod proposals;
 
@@ -13,6 +14,7 @@ use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote
 use weir_records::{BrokerId, ClusterId, LogId, LogIndex, Moment, Position, Term, encoding};
 use weir_replica::Replica;
 
+use self::contact::Contact;
 use self::proposals::{Forwarded, Proposal, Proposals, Purpose, Taken};
 use crate::interface::job::Work;
 use crate::interface::message::Body;
@@ -35,6 +37,7 @@ pub(crate) struct CatalogCopy {
     /// The term that this broker leads, once it has applied all earlier ones.
     pub leading: Option<Term>,
     pub has_news: bool,
+    pub contact: Contact,
     me: BrokerId,
     /// What this broker has proposed for others, in the term that it leads.
     taken: Taken,
@@ -66,6 +69,7 @@ impl CatalogCopy {
             proposals: Proposals::new(config.life),
             leading: None,
             has_news: true,
+            contact: Contact::default(),
             me: config.me,
             taken: Taken::default(),
             applied: Position::default(),
@@ -82,7 +86,10 @@ impl CatalogCopy {
                 Committed::Apply(entry) => settled.extend(self.apply(entry)),
             }
         }
-        settled.extend(self.proposals.expire(now).map(|(purpose, why)| (purpose, Err(why))));
+        for (purpose, why) in self.proposals.expire(now) {
+            self.contact.is_unanswered = true;
+            settled.push((purpose, Err(why)));
+        }
 
         let leading = self.replica.leading().filter(|&term| term == self.applied.term);
         if leading != self.leading {
@@ -158,6 +165,7 @@ impl CatalogCopy {
     fn apply(&mut self, entry: Entry) -> Option<Settled> {
         self.proposals.reached(entry.position);
         self.applied = entry.position;
+        self.contact.is_unanswered = false;
         self.since_checkpoint += footprint(entry.data.len());
         if entry.kind == EntryKind::Membership || entry.data.is_empty() {
             return None;

@@ -102,6 +102,20 @@ impl Hosting {
         }
     }
 
+    /// For a broker that is out of touch with the catalog.
+    pub fn hand_over_to_better_connected(&mut self, cx: &Context) {
+        for host in self.hosts.values_mut().filter(|host| host.replica.takes_proposals()) {
+            let is_better = |&voter: &BrokerId| {
+                cx.directory.is_ready(voter)
+                    && cx.directory.reaches_catalog(voter)
+                    && host.replica.is_fit_to_lead(voter, cx.now)
+            };
+            if let Some(voter) = host.replica.in_sync(cx.now).into_iter().find(is_better) {
+                host.replica.hand_over(Some(voter), TransferReason::Unfit);
+            }
+        }
+    }
+
     /// The brokers whose answers or votes this one's replicas are waiting for.
     pub fn awaited(&self) -> Vec<(LogId, BrokerId)> {
         let awaited = |host: &Host| {
@@ -226,6 +240,7 @@ fn ready_preferred_leader(cx: &Context, host: &Host) -> Option<BrokerId> {
     let preferred = *cx.catalog.shards().get(&host.id)?.replicas.first()?;
     let is_ready = preferred != cx.config.me
         && cx.directory.is_ready(preferred)
+        && (cx.directory.reaches_catalog(preferred) || !cx.directory.reaches_catalog(cx.config.me))
         && host.replica.is_fit_to_lead(preferred, cx.now);
     is_ready.then_some(preferred)
 }

@@ -64,6 +64,11 @@ pub struct LogReport {
 pub struct BrokerReport {
     /// It has caught up with the catalog, and is not shutting down.
     pub ready: bool,
+    /// The logs that would miss another voter, because this broker's replica has not caught up.
+    pub catching_up: Vec<LogId>,
+    pub catalog_version: CatalogVersion,
+    /// Its copy of the catalog keeps up, and its proposals are answered.
+    pub reaches_catalog: bool,
     /// What is wrong, in plain words.
     pub troubles: Vec<String>,
 }

@@ -18,6 +18,7 @@ impl Node {
     pub(super) fn chores(&mut self, now: Moment) {
         self.chores_at = now + CHORES_EVERY;
         self.directory.lose_the_silent(now);
+        self.copy.contact.observe(now, self.copy.catalog.version(), &self.directory);
         self.register(now);
         self.reserve_producer_ids(now);
         self.free_names(now);
@@ -80,7 +81,7 @@ impl Node {
         }
     }
 
-    /// A broker that is stopping, or cannot answer clients yet, should lead no shard.
+    /// A broker that is stopping, cannot answer clients yet, or cannot seal should lead no shard.
     fn hand_over_if_unfit(&mut self, now: Moment) {
         if self.leaving {
             self.replicas().for_each(|(_, replica)| replica.leave());
@@ -90,6 +91,9 @@ impl Node {
             let why = if self.leaving { TransferReason::Stopping } else { TransferReason::Unfit };
             let (hosting, cx) = self.hosting_and_context(now);
             hosting.hand_over_all(&cx, why);
+        } else if self.copy.contact.is_lost(now) {
+            let (hosting, cx) = self.hosting_and_context(now);
+            hosting.hand_over_to_better_connected(&cx);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod chores;
 mod news;
+mod readiness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,6 +45,7 @@ pub struct Node {
     superseded: bool,
     /// See [`Event::Duplicate`].
     duplicate: bool,
+    readiness: BTreeMap<LogId, readiness::Seen>,
     leaving: bool,
     chores_at: Moment,
     announce_at: Moment,
@@ -69,6 +71,7 @@ impl Node {
             caught_up: false,
             superseded: false,
             duplicate: false,
+            readiness: BTreeMap::new(),
             leaving: false,
             chores_at: now,
             announce_at: now,

@@ -42,7 +42,13 @@ impl Node {
     fn announce(&mut self, now: Moment) {
         let ready = self.serves_clients() && !self.leaving;
         let announcement = Announcement {
-            broker: BrokerReport { ready, troubles: self.troubles() },
+            broker: BrokerReport {
+                ready,
+                catching_up: self.catching_up(now),
+                catalog_version: self.copy.catalog.version(),
+                reaches_catalog: self.copy.contact.is_good(now),
+                troubles: self.troubles(),
+            },
             leading: self.reports(now),
             awaited: self.hosting.awaited(),
         };

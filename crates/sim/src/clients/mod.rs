@@ -54,8 +54,9 @@ fn patiently<T: 'static, F: Future<Output = Option<T>> + 'static>(
     async { answer.await.ok()?.ok()? }
 }
 
+/// A client stops asking a broker that has long been silent.
 fn any_broker(world: &World, cluster: &Cluster) -> Option<Rc<Process>> {
-    world.dice.shuffled(cluster.serving()).pop()
+    world.dice.shuffled(cluster.serving().filter(|process| !process.is_long_gone())).pop()
 }
 
 /// Now and then it is any broker at all.

@@ -153,6 +153,7 @@ async fn wait_until_ready(brokers: &[BrokerEntry], children: &mut Children) -> R
             children.expect_alive()?;
             last = admin.status().await.ok();
             if last.as_ref().is_some_and(Status::is_whole)
+                && admin.is_ready().await
                 && TcpStream::connect(&broker.kafka).await.is_ok()
             {
                 break;
