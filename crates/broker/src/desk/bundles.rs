@@ -72,3 +72,43 @@ impl Bundles {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_records::{BatchBuilder, Timestamp, TopicId};
+
+    use super::*;
+
+    fn push(bundles: &mut Bundles, shard: Option<u16>, index: u32, produce: u32, bytes: usize) {
+        let batch = BatchBuilder::default().record(Timestamp(1), &vec![0; bytes]).build();
+        let partition = PartitionId::new(TopicId(0), index);
+        bundles.push(shard.map(ShardId), partition, batch, Origin { produce, batch: 0 });
+    }
+
+    /// The produces that each bundle has batches of.
+    fn posted(bundles: &mut Bundles) -> Vec<Vec<u32>> {
+        bundles.drain().map(|bundle| bundle.origins.iter().map(|it| it.produce).collect()).collect()
+    }
+
+    #[test]
+    fn a_shards_batches_share_bundles_in_the_order_in_which_they_came() {
+        let mut bundles = Bundles::default();
+        push(&mut bundles, Some(0), 0, 1, 10);
+        push(&mut bundles, Some(1), 1, 2, 10);
+        push(&mut bundles, Some(0), 0, 3, MOST_BYTES);
+        push(&mut bundles, Some(0), 0, 4, 10);
+        push(&mut bundles, Some(1), 1, 5, 10);
+        push(&mut bundles, Some(0), 0, 6, 10);
+        assert_eq!(posted(&mut bundles), [vec![1, 3], vec![2, 5], vec![4, 6]]);
+    }
+
+    #[test]
+    fn a_batch_does_not_overtake_its_predecessor_when_the_partition_changes_shards() {
+        let mut bundles = Bundles::default();
+        push(&mut bundles, Some(1), 1, 1, 10);
+        push(&mut bundles, None, 0, 2, 10);
+        bundles.close();
+        push(&mut bundles, Some(1), 0, 3, 10);
+        assert_eq!(posted(&mut bundles), [[1], [2], [3]]);
+    }
+}

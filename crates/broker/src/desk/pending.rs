@@ -125,3 +125,57 @@ impl Pending {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_node::Appended;
+    use weir_records::Offset;
+
+    use super::*;
+
+    fn produce(pending: &mut Pending, batches: usize) -> u32 {
+        let key = pending.vacant_key();
+        pending.await_produce(batches);
+        key as u32
+    }
+
+    fn appended(bases: &[u64]) -> Reply {
+        let at = |&base| Ok(Appended { base: Offset(base), start: Offset(0) });
+        Reply::Produced(bases.iter().map(at).collect())
+    }
+
+    fn bases(pending: &mut Pending, produce: u32) -> Option<Vec<u64>> {
+        let Poll::Ready(reply) = pending.poll(produce as usize, Waker::noop()) else { return None };
+        let Reply::Produced(results) = reply else { panic!("{reply:?}") };
+        Some(results.into_iter().map(|result| result.unwrap().base.0).collect())
+    }
+
+    #[test]
+    fn each_batch_gets_its_own_result_whichever_bundle_is_answered_first() {
+        let mut pending = Pending::default();
+        let (wide, narrow) = (produce(&mut pending, 3), produce(&mut pending, 1));
+        let of = |produce, batch| Origin { produce, batch };
+        let first = pending.await_bundle(vec![of(wide, 0), of(wide, 2)]);
+        let second = pending.await_bundle(vec![of(wide, 1), of(narrow, 0)]);
+
+        pending.deliver(second, appended(&[11, 20]));
+        assert_eq!(bases(&mut pending, wide), None);
+        assert_eq!(bases(&mut pending, narrow), Some(vec![20]));
+        pending.deliver(first, appended(&[10, 12]));
+        assert_eq!(bases(&mut pending, wide), Some(vec![10, 11, 12]));
+        assert!(pending.places.is_empty());
+    }
+
+    #[test]
+    fn a_late_result_does_not_reach_the_produce_that_came_after_an_abandoned_one() {
+        let mut pending = Pending::default();
+        let abandoned = produce(&mut pending, 1);
+        let bundle = pending.await_bundle(vec![Origin { produce: abandoned, batch: 0 }]);
+        pending.abandon(abandoned as usize);
+        let next = produce(&mut pending, 1);
+
+        pending.deliver(bundle, appended(&[7]));
+        assert_eq!(bases(&mut pending, next), None);
+        assert_eq!(pending.places.len(), 1);
+    }
+}

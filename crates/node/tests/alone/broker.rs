@@ -34,10 +34,14 @@ pub fn open(disk: &MemoryDisk, life: Life) -> (Log, BTreeMap<LogId, weir_log::Re
     Log::open(Arc::new(disk.clone()), LogConfig { broker: ME, capacity: CAPACITY, life }).unwrap()
 }
 
-pub fn founded_disk() -> MemoryDisk {
+pub fn founding() -> Vec<(LogId, Change)> {
     let founding = Founding { cluster: ClusterId(1), brokers: 1, shards: 1, replicas: 1 };
+    first_changes(ME, &Catalog::found(founding))
+}
+
+pub fn founded_disk() -> MemoryDisk {
     let disk = MemoryDisk::new(1);
-    open(&disk, Life(1)).0.write(&first_changes(ME, &Catalog::found(founding))).unwrap();
+    open(&disk, Life(1)).0.write(&founding()).unwrap();
     disk
 }
 
@@ -127,6 +131,22 @@ impl Broker {
             self.upload(job).await;
             self.run().await;
             self.archive().await;
+        }
+    }
+
+    /// Like `run`, with a keeper that archives at once.
+    pub async fn run_and_archive(&mut self) {
+        let mut slot = SlotNumber(0);
+        for _ in 0..100 {
+            let through = self.view.as_ref().unwrap().catalog.version();
+            self.tell(Request::Catalog(Command::Archived { slot, through }));
+            for _ in 0..10 {
+                self.turn().await;
+            }
+            let reply = self.replies.remove(&Ticket(1));
+            if let Some(Reply::Catalog(Ok(Err(Rejection::WrongSlot { next })))) = reply {
+                slot = next;
+            }
         }
     }
 

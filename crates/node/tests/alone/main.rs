@@ -6,3 +6,4 @@ mod old_disks;
 mod producers;
 mod reading;
 mod room;
+mod stale_catalog;

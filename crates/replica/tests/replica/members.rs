@@ -1,5 +1,7 @@
 //! Changing who holds a log.
 
+use weir_replica::Lane;
+
 use crate::cluster::{A, B, C, Cluster, D, id, membership};
 use crate::disk::Disk;
 
@@ -137,4 +139,46 @@ fn a_new_voter_cannot_commit_with_the_leader_behind_the_backs_of_the_old_ones() 
     cluster.restart_with(A, Disk::default());
     cluster.commit(10);
     cluster.commit(10);
+}
+
+fn memberships_on_disk(cluster: &mut Cluster, broker: usize) -> usize {
+    cluster.brokers[broker].disk.recover().unwrap().membership_entries.len()
+}
+
+#[test]
+fn a_change_of_members_waits_for_the_one_before_it_to_commit() {
+    let mut cluster = Cluster::new(1, 5, &[A, B, C]);
+    cluster.want(membership(&[A, B, C], &[D, 4]));
+    cluster.run(500);
+    let before = memberships_on_disk(&mut cluster, A);
+
+    // Everyone answers heartbeats, but no entry gets through.
+    cluster.lost_lane = Some(Lane::Data);
+    let wanted = membership(&[A, B, C, D, 4], &[]);
+    cluster.want(wanted.clone());
+    cluster.run(200);
+    cluster.want(membership(&[A, B, C, D], &[]));
+    cluster.run(200);
+    assert_eq!(memberships_on_disk(&mut cluster, A), before + 1);
+
+    cluster.lost_lane = None;
+    cluster.want(wanted.clone());
+    cluster.run_until(2000, |cluster| *cluster.replica(4).membership() == wanted);
+}
+
+#[test]
+fn a_new_leader_changes_no_members_before_it_has_committed_in_its_own_term() {
+    let mut cluster = Cluster::new(1, 4, &[A, B, C]);
+    cluster.run(500);
+    cluster.lost_lane = Some(Lane::Data);
+    cluster.kill(A);
+    let wanted = membership(&[A, B, C], &[D]);
+    cluster.want(wanted.clone());
+    cluster.run_until(1000, |cluster| cluster.leader().is_some());
+    let leader = cluster.leader().unwrap();
+    cluster.run(200);
+    assert_eq!(memberships_on_disk(&mut cluster, leader), 0);
+
+    cluster.lost_lane = None;
+    cluster.run_until(2000, |cluster| *cluster.replica(D).membership() == wanted);
 }
