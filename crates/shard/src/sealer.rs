@@ -151,7 +151,11 @@ impl Sealer {
                     continue;
                 }
                 None if memory > LEAST_UPLOAD_MEMORY.max(self.rules.size * 3 / 2) => return None,
-                None => tail.contents_to_upload(now, to).ok()?.runs(&retention_class),
+                None => {
+                    let contents = tail.contents_to_upload(now, to).ok()?;
+                    contents.assert_is(range);
+                    contents.runs(&retention_class)
+                }
             };
             self.stages.insert(to, Stage::Uploading(runs.clone()));
             let pace = if to == shard.last_cut() { self.pace.clone() } else { Pace::none() };

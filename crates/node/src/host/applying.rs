@@ -36,6 +36,7 @@ impl Host {
 
     fn apply(&mut self, cx: &mut Context, entry: &Entry) {
         let (log, position) = (self.log(), entry.position);
+        assert!(position.index > self.shard.last_cut(), "an entry is applied once");
         if self.lead.as_ref().is_some_and(|lead| lead.term != position.term) {
             self.step_down(cx);
         }

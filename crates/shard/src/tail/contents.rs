@@ -6,7 +6,7 @@ use weir_tier::FinishedRun;
 
 use super::run::Run;
 use super::stock::Stock;
-use crate::Verdict;
+use crate::{Range, Verdict};
 
 #[derive(Default)]
 pub struct Contents {
@@ -34,6 +34,15 @@ impl Contents {
 
     pub(crate) fn run(&self, partition: PartitionId) -> Option<&Run> {
         self.runs.get(&partition)
+    }
+
+    /// The ledger gave the offsets, and these records will be served and sealed under them (I1).
+    pub(crate) fn assert_is(&self, range: &Range) {
+        assert_eq!(self.bytes, range.record_bytes, "the records in memory are those of the range");
+        for (partition, span) in &range.spans {
+            let end = self.run(*partition).map(Run::end);
+            assert_eq!(end, Some(span.end), "partition {partition} ends where the ledger says");
+        }
     }
 
     pub(crate) fn bytes(&self) -> u64 {

@@ -32,12 +32,14 @@ impl ReadBack {
         let mut done = self.from;
         while done < self.to {
             for entry in read(done.next())? {
+                assert_eq!(entry.position.index, done.next(), "the log is read without gaps");
                 let term = entry.position.term;
                 shard
                     .apply(&entry, |id, batch, verdict| contents.keep(id, batch, verdict, term))?;
                 done = entry.position.index;
             }
         }
+        assert_eq!(shard.last_cut(), self.to, "a range ends in its cut, as it did the first time");
         Ok(contents.finish())
     }
 }

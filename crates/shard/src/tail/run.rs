@@ -42,6 +42,11 @@ impl Run {
         epoch: LeaderEpoch,
         stock: &mut Stock,
     ) {
+        assert!(
+            base >= self.offsets.end,
+            "offsets only rise (P3): {base} after {:?}",
+            self.offsets
+        );
         let size = batch.size();
         if self.growing.capacity() - self.growing.len() < size {
             self.finish_chunk();
@@ -71,6 +76,10 @@ impl Run {
 
     pub fn holds(&self, offset: Offset) -> bool {
         self.offsets.contains(&offset)
+    }
+
+    pub fn end(&self) -> Offset {
+        self.offsets.end
     }
 
     pub fn chunks(&self) -> &[Chunk] {
