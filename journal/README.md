@@ -42,6 +42,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Deletion by proof](deletion-by-proof.md): only what an archived catalog shows to be dead.
 - [Exact retention](exact-retention.md): one extent read for each start, within a ration.
 - [Restore](restore.md): skipping what the archive never heard of.
+- [Going on from a survivor](going-on-from-a-survivor.md): reviving the catalog and a shard without losing what is left, and advice that the simulator follows.
 
 ## Clients
 

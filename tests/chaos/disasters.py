@@ -1,10 +1,11 @@
 """How a run ends: disks are lost for good, with acknowledged records on them that were not sealed.
 
-Invariant: those records are `doomed` in the history, and all others are sealed first. So everything
-else must come back, committed offsets too, and each hole is known to the offset.
+Invariant: those that no survivor holds are `doomed` in the history, and all others are sealed first or
+on a survivor. So everything else must come back, committed offsets too, and each hole is known to the offset.
 """
 
 import itertools
+import math
 import time
 
 from chaos import starts, van
@@ -20,7 +21,8 @@ def lose_every_broker(stage):
     """Returns whether the cluster got as far as the disaster."""
     if not (ends := seal_everything(stage)):
         return False
-    destroy(stage, stage.brokers, PARTITIONS)
+    write_unsealed(stage, PARTITIONS, op="doomed")
+    destroy(stage, stage.brokers)
     stage.verify()
     stage.recorder.record("disaster", how="restore", sealed_ends=ends)
     stage.start("restore")
@@ -35,7 +37,7 @@ def lose_every_broker(stage):
 
 def lose_a_majority(stage):
     """Two brokers lose their disks. Each shard that had both is revived, and no other is touched."""
-    if not (ends := seal_everything(stage)):
+    if not seal_everything(stage):
         return
     status = stage.brokers[0].status()
     shards_of = lambda pair: [s["id"] for s in status["shards"] if pair <= set(s["replicas"])]
@@ -46,15 +48,21 @@ def lose_a_majority(stage):
     )
     with Router(stage.target, stage.recorder, "disaster") as router:
         placed = router.any().placement(TOPICS)
-    touched = {p: ends[p] for p, (_, replicas) in placed.items() if lost <= set(replicas)}
+    touched = [p for p, (_, replicas) in placed.items() if lost <= set(replicas)]
 
-    destroy(stage, [stage.brokers[id] for id in lost], touched)
+    # The third replica has these, so they must be kept, and the holes come after them.
+    write_unsealed(stage, touched, op="produce")
+    stage.settle(unsealed_bytes=math.inf)
+    time.sleep(2)  # For it to note on its disk that they are committed.
+    with Router(stage.target, stage.recorder, "disaster") as router:
+        touched = latest_offsets(router, touched, time.monotonic() + PATIENCE_SECONDS)
+    destroy(stage, [stage.brokers[id] for id in lost])
     stage.recorder.record("disaster", how="revive", sealed_ends=touched, shards=shards_of(lost))
     for broker in stage.brokers:
         broker.start()
     survivor = min(set(status["catalog"]["replicas"]) - lost)
     for shard in shards_of(lost):
-        command = "revive", f"--shard={shard}", "--lose-unsealed-records"
+        command = "revive", f"--shard={shard}", "--accept-data-loss"
         for _ in range(30):
             time.sleep(1)
             if stage.administer(survivor, *command, seconds=PATIENCE_SECONDS):
@@ -76,15 +84,22 @@ def seal_everything(stage):
         time.sleep(2)  # That figure may lag a moment.
         if not stage.settle(unsealed_bytes=0):
             return None
-        latest = lambda at: router.at_leader(at, lambda p: p.list_offset(at), deadline)["offset"]
-        return {partition: latest(partition) for partition in PARTITIONS}
+        return latest_offsets(router, PARTITIONS, deadline)
 
 
-def destroy(stage, brokers, partitions):
-    """Every broker stops before the bucket is back, so that none seals the doomed records."""
+def latest_offsets(router, partitions, deadline):
+    latest = lambda at: router.at_leader(at, lambda p: p.list_offset(at), deadline)["offset"]
+    return {partition: latest(partition) for partition in partitions}
+
+
+def write_unsealed(stage, partitions, op):
     stage.set_bucket_faults(down=True)
     with Router(stage.target, stage.recorder, "disaster") as router:
-        write(router, partitions, time.monotonic() + PATIENCE_SECONDS, op="doomed")
+        write(router, partitions, time.monotonic() + PATIENCE_SECONDS, op=op)
+
+
+def destroy(stage, brokers):
+    """Every broker stops before the bucket is back, so that none seals the last records."""
     for broker in stage.brokers:
         broker.stop()
     for broker in brokers:

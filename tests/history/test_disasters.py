@@ -148,7 +148,7 @@ def test_a_disk_from_before_the_restore_is_kept_out_of_the_new_cluster(start_clu
     topic.check(dense=False)
 
 
-def test_a_shard_whose_majority_is_gone_stops_until_it_is_revived(start_cluster):
+def test_a_shard_that_has_no_survivor_stops_until_it_is_revived_from_the_bucket(start_cluster):
     cluster = start_cluster(brokers=5, shards=2, settings=QUICK)
     status = cluster.status()
     shard = next(s for s in status["shards"] if {3, 4} <= set(s["replicas"]))
@@ -157,21 +157,21 @@ def test_a_shard_whose_majority_is_gone_stops_until_it_is_revived(start_cluster)
     topic.write(4000)
     _, seen = write_what_will_be_lost(cluster, topic)
     revive = ["revive", f"--shard={shard['id']}", f"--dir={cluster.dir}"]
-    assert "needs no revival" in weir(*revive, "--lose-unsealed-records", succeeds=False)
+    assert "needs no revival" in weir(*revive, "--accept-data-loss", succeeds=False)
 
     survivor = next(cluster.brokers[id] for id in shard["replicas"] if id < 3)
     for broker in [survivor, *cluster.brokers[3:]]:
         broker.kill()
-    for broker in cluster.brokers[3:]:
+    for broker in [survivor, *cluster.brokers[3:]]:
         broker.wipe()
     # The bucket starts again without its faults, and without any upload that was on its way.
     cluster.bucket.kill()
     for process in [cluster.bucket, survivor, *cluster.brokers[3:]]:
         process.restart()
-    cluster.wait_for_trouble("a majority has empty or damaged disks.*revive")
-    assert "--lose-unsealed-records" in weir(*revive, succeeds=False)
+    cluster.wait_for_trouble("lost its majority.* from the bucket: `weir revive")
+    assert "--accept-data-loss" in weir(*revive, succeeds=False)
 
-    weir(*revive, "--lose-unsealed-records")
+    weir(*revive, "--accept-data-loss")
     assert_continues_past(seen, topic)
     topic.check(dense=False)
     cluster.wait_in_sync()

@@ -15,7 +15,7 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 use weir_catalog::Command;
 use weir_node::{Event, Reply, Request};
-use weir_records::{BrokerId, Incarnation, LogId, PartitionId, ShardId};
+use weir_records::{BrokerId, ClusterId, Incarnation, LogId, PartitionId, ShardId};
 
 use crate::node_thread::NodeHandle;
 use crate::{Status, descriptors};
@@ -32,12 +32,15 @@ pub struct Vouch {
     pub log: Option<LogId>,
 }
 
-/// The operator's word that a shard's majority is gone for good.
+/// The operator's word that a log's majority is gone for good. It goes on from this broker's copy.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Revive {
-    pub shard: ShardId,
+    /// `None` for the catalog.
+    pub shard: Option<ShardId>,
+    /// The one that is given up, so that asking twice revives once.
     pub incarnation: Incarnation,
-    pub among: BTreeSet<BrokerId>,
+    /// As in [`Vouch`].
+    pub broker: Option<BrokerId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -112,19 +115,37 @@ async fn resume(State(node): State<NodeHandle>) -> Answer {
 }
 
 async fn revive(State(node): State<NodeHandle>, Json(revive): Json<Revive>) -> Answer {
-    let Revive { shard, incarnation, among } = revive;
-    let is_led = node.wait_for(|view| view.leader(shard).is_some());
-    if timeout(LEADERLESS_BEFORE_A_REVIVAL, is_led).await.is_ok() {
-        return (StatusCode::CONFLICT, format!("shard {shard} has a leader, and needs no revival"));
+    let Revive { shard, incarnation, broker } = revive;
+    if let Some(refusal) = broker.and_then(|broker| misdirected(&node, broker)) {
+        return refusal;
     }
-    propose(&node, Command::Revive { shard, incarnation, among }).await
+    let log = shard.map_or(LogId::Catalog, |shard| LogId::Shard(shard, incarnation));
+    let is_led = node.wait_for(|view| view.logs.get(&log).is_some_and(|it| it.leader.is_some()));
+    if timeout(LEADERLESS_BEFORE_A_REVIVAL, is_led).await.is_ok() {
+        return (StatusCode::CONFLICT, format!("{log} has a leader, and needs no revival"));
+    }
+    let catalog = node.view().catalog.clone();
+    let present = match shard {
+        Some(shard) => catalog.shards().get(&shard).map(|info| info.incarnation),
+        None => (catalog.cluster() != ClusterId(0)).then(|| catalog.incarnation()),
+    };
+    if present != Some(incarnation) {
+        let advice = format!("this broker's catalog has no such {log}; see `weir status`");
+        return (StatusCode::CONFLICT, advice);
+    }
+    node.tell(Event::Revive(log));
+    (StatusCode::OK, String::new())
+}
+
+fn misdirected(node: &NodeHandle, broker: BrokerId) -> Option<Answer> {
+    let me = node.me;
+    let advice = format!("this is broker {me}; give --admin the admin port of broker {broker}");
+    (broker != me).then_some((StatusCode::CONFLICT, advice))
 }
 
 async fn vouch(State(node): State<NodeHandle>, Json(Vouch { broker, log }): Json<Vouch>) -> Answer {
-    let me = node.me;
-    if broker != me {
-        let advice = format!("this is broker {me}; give --admin the admin port of broker {broker}");
-        return (StatusCode::CONFLICT, advice);
+    if let Some(refusal) = misdirected(&node, broker) {
+        return refusal;
     }
     node.tell(Event::Vouch(log));
     (StatusCode::OK, String::new())

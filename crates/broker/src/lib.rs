@@ -46,4 +46,4 @@ pub use broker::run;
 pub use founding::{found, holds_log, restore};
 pub use security::{answer_challenge, read_secret};
 pub use settings::{Overrides, Settings, settings_reference};
-pub use status::{BrokerStatus, LogStatus, MoveStatus, ShardStatus, Status};
+pub use status::{BrokerStatus, CopyStatus, LogStatus, MoveStatus, ShardStatus, Status, Survivors};

@@ -1,7 +1,7 @@
 //! Applies a committed command, and keeps it until it is archived.
 //!
 //! Invariant: a command either changes nothing or joins the backlog, so replaying the archive
-//! rebuilds the catalog. The two that speak of the archive itself are the exceptions.
+//! rebuilds the catalog. The three that speak of the archive itself are the exceptions.
 
 use std::sync::Arc;
 
@@ -31,8 +31,14 @@ impl Catalog {
         {
             return Err(Rejection::Fenced { by });
         }
+        if self.is_superseded {
+            return Err(Rejection::Superseded);
+        }
         let encoded = encoding::encode(&command);
-        let is_kept = !matches!(command, Command::Archived { .. } | Command::Fence { .. });
+        let is_kept = !matches!(
+            command,
+            Command::Archived { .. } | Command::Fence { .. } | Command::Supersede { .. }
+        );
         if is_kept && !self.backlog.has_room(&encoded, command.urgency()) {
             return Err(Rejection::BacklogFull);
         }
@@ -77,8 +83,16 @@ impl Catalog {
             Command::ReserveProducerIds => Ok(self.reserve_producer_ids()),
             Command::Seal(seal) => self.record_seal(seal),
             Command::Resume => Ok(self.resume(version)),
-            Command::Revive { shard, incarnation, among } => {
-                self.revive(shard, incarnation, &among, version)
+            Command::Revive { shard, incarnation, among, salvage } => {
+                self.revive(shard, incarnation, &among, salvage, version)
+            }
+            Command::RecoverTopic { id, outline } => self.recover_topic(id, outline, version),
+            Command::Supersede { incarnation } if incarnation != self.incarnation => {
+                Ok(Accepted::Unchanged)
+            }
+            Command::Supersede { .. } => {
+                self.is_superseded = true;
+                Ok(Accepted::DONE)
             }
             Command::Archived { slot, through } => self.archived(slot, through, version),
             Command::Fence { by } => {
@@ -126,7 +140,7 @@ impl Catalog {
         self.archive.through = through;
         while let Some(reveals) = Arc::make_mut(&mut self.backlog).pop_through(through) {
             match reveals {
-                Reveals::Nothing => {}
+                Reveals::Nothing | Reveals::Topic(_) => {}
                 Reveals::Writable => self.all_briefed = version,
                 Reveals::Moves => self.reveal_moves(version),
                 Reveals::Sealed(shard, to) => {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_records::{CatalogVersion, LogIndex, ShardId};
+use weir_records::{CatalogVersion, LogIndex, ShardId, TopicId};
 
 const MAX_BYTES: usize = 16 << 20;
 /// What a command is charged besides its encoding.
@@ -51,8 +51,10 @@ pub(crate) enum Reveals {
     Sealed(ShardId, LogIndex),
     /// That a resumed, revived or added shard may take records, and the holes that it must skip.
     Writable,
-    /// That partitions are to leave.
+    /// That partitions are to leave, or have been handed over.
     Moves,
+    /// Nothing new, but briefs need no longer carry this topic's creation, growth or deletion.
+    Topic(TopicId),
 }
 
 /// How full a backlog a command may still join.
@@ -98,6 +100,13 @@ impl Backlog {
 
     pub fn iter(&self) -> impl Iterator<Item = &Applied> {
         self.pieces.iter().flat_map(|piece| piece.iter()).map(|(applied, _)| applied)
+    }
+
+    pub fn changed_topics(&self) -> impl Iterator<Item = TopicId> {
+        self.pieces.iter().flat_map(|piece| piece.iter()).filter_map(|(_, reveals)| match reveals {
+            Reveals::Topic(id) => Some(*id),
+            _ => None,
+        })
     }
 
     pub fn newest(&self) -> Option<CatalogVersion> {

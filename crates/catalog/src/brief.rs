@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_records::{CatalogVersion, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId};
 
-use crate::{Catalog, Move, MoveId, Tenure};
+use crate::{Catalog, Move, MoveId, Tenure, UnarchivedTopics};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Brief {
@@ -27,6 +27,8 @@ pub struct Brief {
     pub partitions: Vec<PartitionBrief>,
     /// Those of them that are moving.
     pub passages: BTreeMap<PartitionId, Passage>,
+    /// What the shard would have to give back if the catalog were lost now. Nearly always empty.
+    pub unarchived: UnarchivedTopics,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +60,7 @@ impl Catalog {
             topics: self.topics.ids().to_vec(),
             partitions: self.partition_briefs(shard),
             passages: self.passages(shard),
+            unarchived: self.unarchived_topics(),
         }
     }
 
@@ -76,29 +79,37 @@ impl Catalog {
     fn partition_briefs(&self, shard: ShardId) -> Vec<PartitionBrief> {
         let mut briefs = Vec::new();
         for topic in self.topics() {
-            for (id, _) in topic.partitions().zip(&topic.shards).filter(|(_, on)| **on == shard) {
+            for (id, (&on, &tenure)) in
+                topic.partitions().zip(topic.shards.iter().zip(&topic.tenures))
+            {
+                let (on, tenure) = self.unarchived_hand_over(id).unwrap_or((on, tenure));
+                if on != shard {
+                    continue;
+                }
                 let numbering = &topic.numberings[id.index as usize];
                 briefs.push(PartitionBrief {
                     id,
                     start: numbering.start,
                     floor: numbering.floor(self.archive.through),
-                    tenure: topic.tenures[id.index as usize],
+                    tenure,
                 });
             }
         }
         briefs
     }
 
-    /// The source hears of a move once it is archived, and the target once it is handed over.
+    /// The source hears of a move once it is archived, and the target once its hand-over is.
     fn passages(&self, shard: ShardId) -> BTreeMap<PartitionId, Passage> {
         let mut passages = BTreeMap::new();
-        for (&partition, Move { id, from, to, producers }) in self.moves.iter() {
+        for (&partition, Move { id, from, to, producers, .. }) in self.moves.iter() {
             let is_archived = id.0 <= self.archive.through;
-            let passage = match producers {
-                None if *from == shard && is_archived => Passage::Leaving(*id),
-                Some(producers) if *to == shard => Passage::Arriving(producers.clone()),
-                _ => continue,
-            };
+            let passage =
+                match producers.as_ref().filter(|_| self.unarchived_hand_over(partition).is_none())
+                {
+                    None if *from == shard && is_archived => Passage::Leaving(*id),
+                    Some(producers) if *to == shard => Passage::Arriving(producers.clone()),
+                    _ => continue,
+                };
             passages.insert(partition, passage);
         }
         passages

@@ -12,13 +12,14 @@ use serde::{Deserialize, Serialize};
 use weir_access::Access;
 use weir_records::encoding::{self, Undecodable};
 use weir_records::{
-    BrokerId, CatalogVersion, ClusterId, Generation, LogIndex, Offset, PartitionId, ProducerId,
-    ShardId, TopicId, crc32c,
+    BrokerId, CatalogVersion, ClusterId, Generation, Incarnation, LogIndex, Offset, PartitionId,
+    ProducerId, ShardId, TopicId, crc32c,
 };
 use weir_tier::History;
 
 use crate::backlog::Backlog;
 use crate::numbering::Numbering;
+use crate::revival::Revival;
 use crate::roles::Roles;
 use crate::shards::Progress;
 use crate::topics::Topics;
@@ -28,6 +29,10 @@ use crate::{BrokerInfo, Move, ShardInfo, SlotNumber, Topic};
 pub struct Catalog {
     pub(crate) founding: Founding,
     pub(crate) generation: Generation,
+    pub(crate) incarnation: Incarnation,
+    /// A later incarnation has claimed the archive, so whatever this one did would be lost.
+    pub(crate) is_superseded: bool,
+    pub(crate) revival: Option<Arc<Revival>>,
     pub(crate) version: CatalogVersion,
     pub(crate) brokers: Arc<BTreeMap<BrokerId, BrokerInfo>>,
     pub(crate) roles: Arc<Roles>,
@@ -76,7 +81,7 @@ pub(crate) enum Writes {
 pub(crate) struct ArchiveEnd {
     pub next_slot: SlotNumber,
     pub through: CatalogVersion,
-    /// The slot that began this generation.
+    /// The slot that began this generation, or this incarnation of the catalog.
     pub claim: SlotNumber,
 }
 
@@ -85,6 +90,9 @@ impl Catalog {
         Self {
             founding,
             generation: Generation(0),
+            incarnation: Incarnation(0),
+            is_superseded: false,
+            revival: None,
             version: CatalogVersion(0),
             brokers: Arc::default(),
             roles: Arc::default(),

@@ -13,7 +13,9 @@ use weir_tier::{Fold, HistoryRejection, Seal, Swept};
 use crate::backlog::Urgency;
 use crate::shards::MAX_SHARDS;
 use crate::topics::{MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
-use crate::{BadSetting, BrokerInfo, HandOver, MAX_MOVES, MoveId, SlotNumber};
+use crate::{
+    BadSetting, BrokerInfo, HandOver, MAX_MOVES, MoveId, Salvage, SlotNumber, TopicOutline,
+};
 
 /// The archive keeps these for good, by their position in this list: add new ones at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +77,7 @@ pub enum Command {
         incarnation: Incarnation,
         /// The catalog chooses the replicas from these, or from all brokers if there are none.
         among: BTreeSet<BrokerId>,
+        salvage: Box<Salvage>,
     },
     /// The keeper's: this slot holds the commands up to `through`.
     Archived {
@@ -127,6 +130,15 @@ pub enum Command {
     FreeNames {
         through: CatalogVersion,
     },
+    /// A shard's: it has logged this topic, or its deletion, from a catalog that was then lost.
+    RecoverTopic {
+        id: TopicId,
+        outline: Option<TopicOutline>,
+    },
+    /// The keeper's: this incarnation of the catalog has lost the archive to a later one.
+    Supersede {
+        incarnation: Incarnation,
+    },
 }
 
 impl Command {
@@ -139,6 +151,7 @@ impl Command {
             | Self::Seal(_)
             | Self::Resume
             | Self::Revive { .. }
+            | Self::RecoverTopic { .. }
             | Self::ChooseVoters(_)
             | Self::CancelMove { .. }
             | Self::HandOver(_) => Urgency::DigsOut,
@@ -166,7 +179,7 @@ pub enum Rejection {
     #[error("too many changes wait to be archived; see that the brokers can write to the bucket")]
     BacklogFull,
     #[error(
-        "the shard's revival is not archived yet; see that the brokers can write to the bucket"
+        "a change to the shard is not archived yet; see that the brokers can write to the bucket"
     )]
     NotArchivedYet,
     #[error("generation {by} was restored from this cluster's bucket; stop this cluster's brokers")]
@@ -238,6 +251,14 @@ pub enum Rejection {
          that every shard has a leader that hears the catalog's"
     )]
     TooManyNamesHeldBack,
+
+    #[error("the catalog was revived on other brokers; connect these to them, and they follow it")]
+    Superseded,
+    #[error(
+        "a shard has yet to tell the revived catalog of its newest partitions; see in `weir status` \
+         that every shard has a leader that hears the catalog's"
+    )]
+    AwaitsShards,
 }
 
 impl Rejection {
@@ -250,6 +271,8 @@ impl Rejection {
                 | Self::NotArchivedYet
                 | Self::NameHeldBack(_)
                 | Self::TooManyNamesHeldBack
+                | Self::Superseded
+                | Self::AwaitsShards
         )
     }
 }

@@ -16,7 +16,7 @@ impl Catalog {
     /// The command that frees some names, if any can be. `adopted` gives the version of a brief that
     /// the log is known to have committed.
     pub fn names_to_free(&self, adopted: impl Fn(LogId) -> CatalogVersion) -> Option<Command> {
-        let oldest = *self.deleted_names.values().min()?;
+        let oldest = self.deleted_names.values().copied().chain(self.revived_at()).min()?;
         let logs = (0..).zip(self.progress.iter());
         let logs = logs.map(|(shard, progress)| LogId::Shard(ShardId(shard), progress.incarnation));
         // This copy may not know of every shard that there was at a later deletion.
@@ -25,7 +25,9 @@ impl Catalog {
     }
 
     pub(crate) fn free_names(&mut self, through: CatalogVersion) -> Accepted {
-        if self.deleted_names.values().all(|&deleted| deleted > through) {
+        // A shard logs a revived catalog's brief only once it has given back what that had lost.
+        let ends_revival = self.revival.take_if(|revival| revival.latest <= through).is_some();
+        if !ends_revival && self.deleted_names.values().all(|&deleted| deleted > through) {
             return Accepted::Unchanged;
         }
         Arc::make_mut(&mut self.deleted_names).retain(|_, deleted| *deleted > through);

@@ -14,17 +14,30 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use weir_records::{
     BrokerId, CatalogVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
     UNSEALED_OFFSET_LIMIT,
 };
+use weir_tier::{HistoryRejection, Seal};
 
-use crate::apply::{Accepted, PRODUCER_ID_BLOCK};
-use crate::backlog::{MAX_UNARCHIVED_COMMANDS, Reveals};
+use crate::apply::Accepted;
+use crate::backlog::Reveals;
 use crate::catalog::{ArchiveEnd, Writes};
 use crate::numbering::Hole;
 use crate::shards::Progress;
 use crate::{Catalog, Outcome, Rejection, placement};
+
+/// The end of a surviving replica's log, after its last cut, as uploaded for a `Revive`. The lost
+/// replicas may have cut it elsewhere, so it is recorded only by the step that gives them up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Salvage {
+    /// What the survivor knew to be committed, at its own offsets.
+    pub committed: Option<Seal>,
+    /// The rest of its log. A later leader may have given those offsets to other records, so these
+    /// go after the hole.
+    pub uncertain: Option<Seal>,
+}
 
 impl Catalog {
     /// Turns a wholly archived catalog into the next generation's, whose claim has the next slot.
@@ -43,14 +56,12 @@ impl Catalog {
             *progress = Progress { incarnation, began: version, briefed: version, ..*progress };
         }
 
-        self.next_producer =
-            self.next_producer + u64::from(MAX_UNARCHIVED_COMMANDS) * PRODUCER_ID_BLOCK;
+        (self.revival, self.is_superseded) = (None, false);
+        self.skip_unarchived_ids();
         for id in self.topics.ids().to_vec() {
             self.restore_topic(id);
         }
-        let topics = Arc::make_mut(&mut self.topics);
-        topics.next_id = topics.next_id + MAX_UNARCHIVED_COMMANDS;
-        self.writes = Writes::AwaitResume { first_new: topics.next_id };
+        self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
     }
 
     fn restore_topic(&mut self, id: TopicId) {
@@ -58,7 +69,6 @@ impl Catalog {
         let ends: Vec<_> =
             partitions.map(|partition| self.sealed_end_past_holes(partition)).collect();
         let Some(topic) = Arc::make_mut(&mut self.topics).get_mut(id) else { return };
-        topic.fresh_start = topic.fresh_start + UNSEALED_OFFSET_LIMIT;
         // Records may have been deleted that were never sealed, and a start is never past the end.
         for (numbering, end) in topic.numberings.iter_mut().zip(ends) {
             numbering.start = numbering.start.min(end);
@@ -77,6 +87,7 @@ impl Catalog {
         shard: ShardId,
         incarnation: Incarnation,
         among: &BTreeSet<BrokerId>,
+        salvage: Box<Salvage>,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.check_incarnation(shard, incarnation)?;
@@ -86,14 +97,36 @@ impl Catalog {
         let replicas =
             placement::place(&candidates, held, 1, self.founding.replicas.into()).concat();
 
+        let is_arriving = |&id: &PartitionId| {
+            self.shard_of(id) == Some(shard) && self.unarchived_hand_over(id).is_some()
+        };
+        if self.moves.keys().any(is_arriving) {
+            return Err(Rejection::NotArchivedYet);
+        }
+
+        // Either seal may be rejected, and then nothing must have changed.
+        let mut next = Self { version, ..self.clone() };
+        next.record_salvaged(shard, salvage.committed)?;
+        next.make_holes(|_, on| on == shard, version);
+        next.record_salvaged(shard, salvage.uncertain)?;
+        *self = next;
+
         if let Some(progress) = self.progress_mut(shard) {
             let incarnation = incarnation.next();
             *progress = Progress { incarnation, began: version, briefed: version, ..*progress };
         }
         self.start_incarnation(shard, replicas);
-        self.make_holes(|_, on| on == shard, version);
         self.forget_moves(|catalog, partition| catalog.shard_of(partition) == Some(shard));
-        Ok(Accepted::Changed(Outcome::Done, Reveals::Writable))
+        // Like any seal's, this briefs the shard, which then learns that it may take records.
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Sealed(shard, self.recorded_end(shard))))
+    }
+
+    fn record_salvaged(&mut self, shard: ShardId, seal: Option<Seal>) -> Result<(), Rejection> {
+        match seal {
+            Some(seal) if seal.range.shard != shard => Err(HistoryRejection::Malformed.into()),
+            Some(seal) => self.record_seal(seal).map(drop),
+            None => Ok(()),
+        }
     }
 
     fn make_holes(&mut self, lost: impl Fn(PartitionId, ShardId) -> bool, version: CatalogVersion) {

@@ -19,6 +19,9 @@ impl Catalog {
         let (shard, to) = (seal.range.shard, seal.range.to);
         self.check_generation(seal.range.generation)?;
         self.check_incarnation(shard, seal.range.incarnation)?;
+        if self.revival.is_some() && seal.extents().any(|it| self.may_be_recovered(it.partition)) {
+            return Err(Rejection::AwaitsShards);
+        }
         let (topics, version) = (&self.topics, self.version);
         Arc::make_mut(&mut self.history).record(seal, |partition, sealed_end| {
             Some(topics.numbering(partition)?.past_holes(sealed_end, version))

@@ -14,7 +14,7 @@
 //! | what is sealed | `history_commands` |
 //! | what a shard is told | `brief` |
 //! | the way to the bucket | `backlog`, `keeper`, `archive` |
-//! | the way back | `restore`, `disaster`, `verify` |
+//! | the way back | `restore`, `disaster`, `survivor`, `revival`, `verify` |
 //!
 //! Invariant: whatever lets data be dropped, or an offset be skipped, waits for the archive.
 
@@ -35,9 +35,11 @@ mod moves;
 mod numbering;
 mod placement;
 mod restore;
+mod revival;
 mod roles;
 mod settings;
 mod shards;
+mod survivor;
 mod topic_commands;
 mod topics;
 mod verify;
@@ -47,10 +49,13 @@ pub use brief::{Brief, PartitionBrief, Passage};
 pub use broker::{Address, BrokerInfo};
 pub use catalog::{Catalog, Founding};
 pub use command::{Command, Outcome, Rejection};
+pub use disaster::Salvage;
 pub use keeper::{KeeperConfig, Seat, keep};
 pub use moves::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, Tenure};
 pub use restore::{check_unused, restore};
+pub use revival::{TopicOutline, UnarchivedTopics};
 pub use settings::{BadSetting, Setting, SettingKind, TimestampType, TopicSettings};
 pub use shards::{Seed, ShardInfo};
+pub use survivor::revive;
 pub use topics::Topic;
 pub use verify::{Report, verify};

@@ -3,7 +3,7 @@
 //! | command | from | then |
 //! |---|---|---|
 //! | `Move` | the operator or the planner | once it is archived, the source freezes and seals |
-//! | `HandOver` | the source | the target opens at the sealed end, with the source's producers |
+//! | `HandOver` | the source | once it is archived, the target opens at the sealed end, with the source's producers |
 //! | `Arrived` | the target | the catalog forgets those producers |
 //!
 //! Invariant (P3): `HandOver` is the one step at which the partition changes shards, and it is
@@ -39,6 +39,8 @@ pub struct Move {
     pub to: ShardId,
     /// `Some` once the partition has been handed over. Only shards can read it.
     pub producers: Option<Bytes>,
+    /// Likewise: the version that handed it over, and the tenure that this ended.
+    pub(crate) left: Option<(CatalogVersion, Tenure)>,
 }
 
 /// A partition's time on its present shard.
@@ -101,7 +103,10 @@ impl Catalog {
                 return Err(Rejection::AlreadyMoving(partition));
             }
             if from != to {
-                begun.insert(partition, Move { id: MoveId(version), from, to, producers: None });
+                begun.insert(
+                    partition,
+                    Move { id: MoveId(version), from, to, producers: None, left: None },
+                );
             }
         }
         if begun.is_empty() {
@@ -143,11 +148,19 @@ impl Catalog {
         let tenure = Tenure { moves: before.moves.saturating_add(1), from: end, shift };
         Arc::make_mut(&mut self.topics).transfer(partition, to, tenure);
 
-        let handed_over = Move { id, from, to, producers: Some(producers) };
+        let handed_over =
+            Move { id, from, to, producers: Some(producers), left: Some((version, before)) };
         Arc::make_mut(&mut self.moves).insert(partition, handed_over);
-        self.rebrief(from, version);
-        self.rebrief(to, version);
-        Ok(Accepted::DONE)
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Moves))
+    }
+
+    /// The shard and the tenure that briefs still give a partition whose hand-over is not archived.
+    /// Were the target told sooner, a catalog that lost the hand-over would give the partition back
+    /// to the source, without the records that the target had taken.
+    pub(crate) fn unarchived_hand_over(&self, partition: PartitionId) -> Option<(ShardId, Tenure)> {
+        let moving = self.moves.get(&partition)?;
+        let (at, tenure) = moving.left?;
+        (at > self.archive.through).then_some((moving.from, tenure))
     }
 
     pub(crate) fn arrived(&mut self, partition: PartitionId, id: MoveId) -> Accepted {
@@ -165,11 +178,14 @@ impl Catalog {
         self.moves = Arc::new(moves);
     }
 
-    /// Tells the sources of moves that these are archived. A source does not freeze before that,
+    /// Tells the shards that moves, or hand-overs, are archived. A source does not freeze before that,
     /// so a bucket that is down stops no partition, and no epoch runs far ahead of the archive.
     pub(crate) fn reveal_moves(&mut self, version: CatalogVersion) {
         for moving in self.moves.clone().values() {
             self.rebrief(moving.from, version);
+            if moving.producers.is_some() {
+                self.rebrief(moving.to, version);
+            }
         }
     }
 

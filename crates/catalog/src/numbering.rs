@@ -31,6 +31,12 @@ impl Numbering {
         Self { start, holes: if start > Offset(0) { vec![hole] } else { Vec::new() } }
     }
 
+    /// What it was `starting_at`.
+    pub fn first(&self) -> Offset {
+        let before_any_command = self.holes.first().filter(|hole| hole.made == CatalogVersion(0));
+        before_any_command.map_or(Offset(0), |hole| hole.to)
+    }
+
     /// The end of the last hole that is shown.
     pub fn floor(&self, archived: CatalogVersion) -> Offset {
         self.shown(archived).last().map_or(Offset(0), |hole| hole.to)

@@ -30,7 +30,7 @@ impl Catalog {
         let id = topics.create(name, settings);
         topics.grow(id, partitions, &shards);
         self.all_briefed = version;
-        Ok(Accepted::Changed(Outcome::Created(id), Reveals::Nothing))
+        Ok(Accepted::Changed(Outcome::Created(id), Reveals::Topic(id)))
     }
 
     pub(crate) fn delete_topic(&mut self, id: TopicId, version: CatalogVersion) -> Accepted {
@@ -38,8 +38,9 @@ impl Catalog {
         Arc::make_mut(&mut self.deleted_names).insert(topic.name.clone(), version);
         Arc::make_mut(&mut self.topics).delete(id);
         self.forget_moves(|_, partition| partition.topic == id);
+        self.note_deletion(id);
         self.all_briefed = version;
-        Accepted::DONE
+        Accepted::Changed(Outcome::Done, Reveals::Topic(id))
     }
 
     pub(crate) fn grow_topic(
@@ -53,13 +54,17 @@ impl Catalog {
         let id = topic.id;
         self.topics.check_growth(topic.shards.len() as u32, partitions)?;
         self.check_placed()?;
+        // The lost catalog may have added the same partitions, on other shards.
+        if self.revival.is_some() {
+            return Err(Rejection::AwaitsShards);
+        }
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
         let shards = self.open_shards();
         Arc::make_mut(&mut self.topics).grow(id, partitions, &shards);
         self.all_briefed = version;
-        Ok(Accepted::DONE)
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(id)))
     }
 
     pub(crate) fn alter_topic(

@@ -16,7 +16,7 @@ use crate::{Rejection, Tenure, TopicSettings};
 pub(crate) const MAX_TOPICS: usize = 10_000;
 pub(crate) const MAX_PARTITIONS_PER_TOPIC: u32 = 10_000;
 pub(crate) const MAX_PARTITIONS: u32 = 200_000;
-const MAX_NAME_LENGTH: usize = 249;
+pub(crate) const MAX_NAME_LENGTH: usize = 249;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topic {
@@ -112,6 +112,13 @@ impl Topics {
     pub fn create(&mut self, name: &str, settings: TopicSettings) -> TopicId {
         let id = self.next_id;
         self.next_id = id.next();
+        self.create_as(id, name, settings);
+        id
+    }
+
+    /// Likewise, with an id that was skipped.
+    pub fn create_as(&mut self, id: TopicId, name: &str, settings: TopicSettings) {
+        assert!(id < self.next_id && self.get(id).is_none(), "topic id {id} is not free");
         self.insert(Arc::new(Topic {
             id,
             name: name.to_owned(),
@@ -121,7 +128,18 @@ impl Topics {
             numberings: Vec::new(),
             fresh_start: Offset(0),
         }));
-        id
+    }
+
+    /// Adds those of `partitions`, each a shard and a first offset, that the topic lacks.
+    pub fn extend(&mut self, id: TopicId, partitions: &[(ShardId, Offset)], fresh_start: Offset) {
+        let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
+        topic.fresh_start = topic.fresh_start.max(fresh_start);
+        for &(shard, first) in partitions.iter().skip(topic.shards.len()) {
+            *self.partitions_on.entry(shard).or_default() += 1;
+            topic.shards.push(shard);
+            topic.tenures.push(Tenure::default());
+            topic.numberings.push(Numbering::starting_at(first));
+        }
     }
 
     /// Each new partition goes to the shard that has the fewest of this topic's, so that a busy
@@ -171,7 +189,7 @@ impl Topics {
             *self.partitions_on.entry(shard).or_default() += 1;
         }
         Arc::make_mut(&mut self.by_name).insert(topic.name.as_str().into(), topic.id);
-        self.ids.push(topic.id);
+        self.ids.insert(self.ids.partition_point(|&id| id < topic.id), topic.id);
         self.by_id.insert(topic.id, topic);
     }
 }

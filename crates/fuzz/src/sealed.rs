@@ -94,7 +94,8 @@ impl Chair {
         }
         let (incarnation, among) = Default::default();
         self.propose(Command::RaiseStart(vec![(SCANS, Offset(1))])).await;
-        self.propose(Command::Revive { shard: SHARD, incarnation, among }).await;
+        self.propose(Command::Revive { shard: SHARD, incarnation, among, salvage: Box::default() })
+            .await;
         self.propose(Command::AddShards { total: 2, among: [].into() }).await;
         let partition = PartitionId { index: 1, ..SCANS };
         self.propose(Command::Move { partitions: vec![partition], to: ShardId(1) }).await;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_records::{BrokerId, LogId, Moment};
+use weir_records::{BrokerId, Incarnation, LogId, Moment};
 
 use crate::{BrokerReport, Leader, LogReport};
 
@@ -19,6 +19,8 @@ const LINGERS_FOR: Duration = Duration::from_secs(9);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Announcement {
     pub broker: BrokerReport,
+    /// Of the catalog's log.
+    pub incarnation: Incarnation,
     pub leading: BTreeMap<LogId, LogReport>,
     /// The voters that its mute replicas have yet to hear from.
     pub awaited: Vec<(LogId, BrokerId)>,

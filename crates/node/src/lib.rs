@@ -19,10 +19,12 @@
 //! | `catalog_copy` | this broker's copy of the catalog, and what it asks of it |
 //! | `planner` | where the catalog's leader wants everything to be |
 //! | `directory` | who is up, and who leads |
+//! | `advice`, `revival` | what to do about a log that has lost its majority, and doing it |
 //! | `figures` | what the operator is shown |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod advice;
 mod catalog_copy;
 mod context;
 mod directory;
@@ -36,7 +38,9 @@ mod output;
 mod planner;
 mod produces;
 mod reads;
+mod revival;
 
+pub use advice::{Advice, Holding, Remedy};
 pub use catalog_copy::first_changes;
 pub use figures::meters::{Histogram, Meters};
 pub use figures::sample::{LedShard, Sample};

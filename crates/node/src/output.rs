@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use weir_log::{Change, Checkpoint, Entry};
-use weir_records::{BrokerId, LogId, Moment, Ticket};
+use weir_records::{BrokerId, Incarnation, LogId, Moment, Ticket};
 use weir_replica::{Effect, Replica, WriteId};
 
 use crate::interface::job::{Transfer, Work};
@@ -64,6 +64,7 @@ impl Output {
         &mut self,
         now: Moment,
         log: LogId,
+        incarnation: Incarnation,
         replica: &mut Replica,
     ) -> Vec<Committed> {
         let mut effects = std::mem::take(&mut self.effects);
@@ -71,7 +72,9 @@ impl Output {
         replica.poll(now, &mut effects);
         for effect in effects.drain(..) {
             match effect {
-                Effect::Send(to, message) => self.send(to, Body::Replica(log, message)),
+                Effect::Send(to, message) => {
+                    self.send(to, Body::Replica(log, incarnation, message))
+                }
                 Effect::Write(write, change) => {
                     let flush = self.write(log, change);
                     self.unflushed.push_back(Unflushed { flush, log, write, asked: now });

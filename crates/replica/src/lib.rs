@@ -40,5 +40,5 @@ pub use leader::NotLeader;
 pub use local::Round;
 pub use message::{Lane, Message};
 pub use raft_event::{RaftEvent, TransferReason};
-pub use replica::Replica;
+pub use replica::{Remains, Replica};
 pub use trouble::Trouble;

@@ -8,12 +8,12 @@ pub enum Trouble {
     #[error("it has no log, and no peer that has one has answered; start the other brokers")]
     NoLog,
     #[error(
-        "it cannot prove its disk current and waits for broker {}; start it, or vouch for this disk",
+        "it cannot prove its disk current and waits for broker {}; start it, which is safer than to vouch for this disk",
         list(.0)
     )]
     WaitingFor(Vec<BrokerId>),
     #[error(
-        "it cannot prove its disk current, which names no other voter; start the other brokers, or vouch for this disk"
+        "it cannot prove its disk current, which names no other voter; start the other brokers, and vouch for this disk only if they are gone and it is no old copy"
     )]
     Alone,
     #[error(
@@ -24,7 +24,7 @@ pub enum Trouble {
     #[error("it is copying the log from broker {from}, and has reached entry {at} of {end}")]
     Copying { from: BrokerId, at: LogIndex, end: LogIndex },
     #[error(
-        "a majority has empty or damaged disks (broker {}); put their disks back, or start again from the bucket: `weir revive` for a shard, `weir restore` for the catalog",
+        "a majority has empty or damaged disks (broker {}); put their disks back, or else `weir status` says how to revive it from a survivor",
         list(.0)
     )]
     MajorityLost(Vec<BrokerId>),

@@ -26,7 +26,7 @@ impl Checkpoint {
         Self::made_by(Box::new(move || encoding::encode(&ledger)))
     }
 
-    pub(crate) fn encoded(bytes: Bytes) -> Self {
+    pub fn encoded(bytes: Bytes) -> Self {
         Self::made_by(Box::new(|| bytes))
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use weir_catalog::{Brief, Tenure};
+use weir_catalog::{Brief, Tenure, UnarchivedTopics};
 use weir_group::{GroupOutcome, Groups};
 use weir_log::{Entry, EntryKind, footprint};
 use weir_records::encoding::{self, Undecodable};
@@ -181,6 +181,26 @@ impl Shard {
             spans,
         });
         Applied::Cut(to.index)
+    }
+
+    /// Ends the open range where no entry does, as only a survivor's last one may end.
+    pub(crate) fn cut_at(&mut self, to: Position) {
+        self.cut(to, Duration::ZERO);
+    }
+
+    /// Just after a cut, moves the ends of these partitions on by the length of a hole.
+    pub(crate) fn skip_a_hole(&mut self, partitions: impl Iterator<Item = PartitionId>) {
+        self.ledger.skip_a_hole(partitions);
+    }
+
+    /// Only true to its name just after a cut.
+    pub(crate) fn checkpoint(&self) -> Checkpoint {
+        Checkpoint::of(self.ledger.clone())
+    }
+
+    /// As of the last brief.
+    pub fn unarchived_topics(&self) -> &UnarchivedTopics {
+        &self.ledger.unarchived
     }
 
     pub fn bounds(&self, partition: PartitionId) -> Option<Bounds> {

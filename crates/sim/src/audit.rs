@@ -39,9 +39,14 @@ async fn audit(world: &Rc<World>) {
     let tenures = catalog.topics().flat_map(|topic| &topic.tenures);
     world.counts.borrow_mut().partitions_moved = tenures.map(|it| u64::from(it.moves)).sum();
     world.oracle.borrow().topics.check(&catalog);
-    world.oracle.borrow().records.check_none_is_missing(&catalog);
+    world.oracle.borrow().records.check_none_is_missing(&catalog, &world.oracle.borrow().topics);
     let partitions = catalog.topics().flat_map(|topic| topic.partitions());
     futures::future::join_all(partitions.map(|id| write_and_read_back(world, id))).await;
+    world
+        .oracle
+        .borrow()
+        .records
+        .check_nothing_is_owed(&cluster.catalog().unwrap_or(catalog.clone()));
     member::check_every_group(world).await;
 
     let is_sealed = |(&shard, info): (_, &weir_catalog::ShardInfo)| {

@@ -14,6 +14,7 @@ use crate::faults::Trap;
 use crate::harm::Victim;
 use crate::machine::Machine;
 use crate::network::Network;
+use crate::operator::Losses;
 use crate::process::Process;
 use crate::world::World;
 
@@ -23,6 +24,7 @@ pub struct Cluster {
     pub network: Network,
     pub victim: Cell<Option<Victim>>,
     pub trap: Cell<Option<Trap>>,
+    pub losses: Losses,
     pub is_destroyed: Cell<bool>,
 }
 

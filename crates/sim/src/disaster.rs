@@ -1,20 +1,18 @@
-//! The losses that P1 does not cover, and the operator's way on from each.
+//! The loss of every broker, and the operator's way on from it.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_catalog::Command;
-use weir_log::Change;
-use weir_records::{Life, LogId};
+use weir_records::Life;
 
 use crate::bucket::ARCHIVE;
 use crate::clients::{self, admin};
 use crate::cluster::Cluster;
+use crate::faults;
 use crate::world::World;
-use crate::{Fault, faults, reshaping, storm};
 
 /// Survivors go on acknowledging, sealing and deleting for as long as they can.
 pub async fn restore(world: &Rc<World>, with_survivors: bool) {
@@ -59,40 +57,4 @@ fn resume_soon(world: &Rc<World>) {
             sleep(Duration::from_millis(100)).await;
         }
     });
-}
-
-pub async fn revive(world: &Rc<World>) {
-    // The operator must know who the shard's members are, so no replica may be moving.
-    faults::calm(world);
-    sleep(Duration::from_secs(1)).await;
-    storm::recover(world).await;
-    if world.plan.faults.contains(&Fault::MovePartitions) {
-        reshaping::move_partitions(world);
-        sleep(world.dice.millis_of_any_scale(400)).await;
-        storm::recover(world).await;
-    }
-    let (cluster, dice) = (world.cluster(), &world.dice);
-    let catalog = cluster.catalog().expect("the cluster is whole");
-    let (&shard, info) = dice.pick(&Vec::from_iter(catalog.shards()));
-    let incarnation = info.incarnation;
-    world.counts.borrow_mut().disasters += 1;
-
-    for broker in dice.shuffled(info.replicas.clone()).into_iter().take(dice.within(2..=3)) {
-        world.note(format_args!("{broker} loses shard {shard}"));
-        let machine = cluster.machine(broker);
-        machine.kill(world, &cluster);
-        let (mut log, _) = machine.open_log(world).expect("the disk is sound");
-        let loss = (LogId::Shard(shard, incarnation), Change::Remove);
-        log.write(&[loss]).expect("the disk is sound");
-        machine.start(world, &cluster);
-    }
-    // Until it is revived the shard must stop, and not go on with less than it had.
-    world.rest(500..=2000).await;
-    world.oracle.borrow_mut().lose_shard(&cluster.catalog().unwrap_or(catalog.clone()), shard);
-
-    let revive = async || {
-        let revive = Command::Revive { shard, incarnation, among: BTreeSet::new() };
-        admin::command(world, &cluster, revive).await.map(drop)
-    };
-    world.eventually("the shard is revived", revive).await;
 }

@@ -23,6 +23,10 @@ pub struct Victim {
 }
 
 impl Victim {
+    pub fn is(self, broker: BrokerId) -> bool {
+        self.broker == broker
+    }
+
     pub fn rotten(self) -> Option<BrokerId> {
         self.has_rot.then_some(self.broker)
     }

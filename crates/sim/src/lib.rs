@@ -21,8 +21,10 @@ mod faults;
 mod harm;
 mod keeper;
 mod lasting;
+mod lost_majority;
 mod machine;
 mod network;
+mod operator;
 mod oracle;
 mod plan;
 mod process;
@@ -33,6 +35,7 @@ mod world;
 
 pub use faults::Fault;
 pub use lasting::Illness;
+pub use lost_majority::Fate;
 pub use plan::{Act, Plan};
 pub use run::{Run, run, run_many};
 pub use world::Counts;

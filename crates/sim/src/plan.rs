@@ -9,7 +9,7 @@ use weir_node::{PlanRules, SealRules};
 use weir_records::BrokerId;
 
 use crate::dice::Dice;
-use crate::{Fault, Illness};
+use crate::{Fate, Fault, Illness};
 
 /// It repairs and balances within the few seconds that a run lasts.
 const HASTY_PLANNER: PlanRules = PlanRules {
@@ -72,6 +72,8 @@ pub enum Act {
     },
     /// A majority loses one shard's log, and the operator revives it.
     Revive,
+    /// A majority of the catalog's voters is lost, and the operator does as the status advises.
+    LoseTheCatalog(Fate),
     /// A broker dies or is drained, and the others take over all that it held.
     LoseABroker {
         is_drained: bool,
@@ -165,7 +167,8 @@ fn acts(dice: &Dice) -> Vec<Act> {
         if dice.chance(0.3) {
             acts.extend([Act::Strike(Fault::ArchiveDown), Act::Wait(dice.millis(0..=1500))]);
         }
-        acts.push(dice.pick(&[restore, Act::Revive]));
+        let fate = dice.pick(&[Fate::Wiped, Fate::Wiped, Fate::BackLater, Fate::NeverStopped]);
+        acts.push(dice.pick(&[restore, Act::Revive, Act::LoseTheCatalog(fate)]));
     }
     if dice.chance(0.1) {
         acts.extend([Act::LoseTheBucket, Act::Wait(dice.millis(0..=20_000))]);

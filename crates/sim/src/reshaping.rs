@@ -28,6 +28,11 @@ impl Drains {
         self.standing.values().any(|&(drained, _)| drained == broker)
     }
 
+    /// A catalog that was lost may have taken the order that undid a drain with it.
+    pub fn lose_track_of(&mut self, brokers: impl Iterator<Item = BrokerId>) {
+        brokers.for_each(|broker| drop(self.order(&Command::Drain(broker))));
+    }
+
     /// The orders on which the command's outcome will bear.
     fn order(&mut self, command: &Command) -> Vec<u64> {
         match *command {

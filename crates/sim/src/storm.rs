@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 use weir_catalog::{Catalog, Founding};
 use weir_records::{ClusterId, LogId};
@@ -11,13 +12,16 @@ use weir_tier::Faults;
 use crate::bucket::healthy;
 use crate::cluster::Cluster;
 use crate::world::World;
-use crate::{Act, Fault, audit, clients, disaster, faults, lasting, reshaping};
+use crate::{
+    Act, Fault, audit, clients, disaster, faults, lasting, lost_majority, operator, reshaping,
+};
 
 pub async fn play(world: Rc<World>) {
     let (brokers, shards) = (world.plan.brokers, world.plan.shards);
     let founding = Founding { cluster: ClusterId(1), brokers, shards, replicas: 3 };
     Cluster::begin(&world, &Catalog::found(founding));
     let members = clients::start(&world);
+    spawn_local(operator::run(world.clone()));
     for &act in &world.plan.acts {
         world.note(format_args!("ACT {act:?}"));
         match act {
@@ -31,7 +35,8 @@ pub async fn play(world: Rc<World>) {
             Act::CatchUp => catch_up(&world).await,
             Act::Restore { with_survivors } => disaster::restore(&world, with_survivors).await,
             Act::LoseABroker { is_drained } => reshaping::lose_a_broker(&world, is_drained).await,
-            Act::Revive => disaster::revive(&world).await,
+            Act::Revive => lost_majority::lose_a_shard(&world).await,
+            Act::LoseTheCatalog(fate) => lost_majority::lose_the_catalog(&world, fate).await,
         }
     }
     audit::conclude(&world, &members).await;

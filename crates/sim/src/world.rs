@@ -51,6 +51,9 @@ pub struct Counts {
     /// Topics that were created under the name of a deleted one.
     pub namesakes: u64,
     pub disasters: u64,
+    /// How often the operator followed advice to revive a log, and to vouch for disks.
+    pub revivals: u64,
+    pub vouches: u64,
     pub partitions_moved: u64,
     pub brokers_replaced: u64,
     pub illnesses_endured: u64,
@@ -161,6 +164,8 @@ impl AddAssign for Counts {
         self.disks_harmed += more.disks_harmed;
         self.namesakes += more.namesakes;
         self.disasters += more.disasters;
+        self.revivals += more.revivals;
+        self.vouches += more.vouches;
         self.partitions_moved += more.partitions_moved;
         self.brokers_replaced += more.brokers_replaced;
         self.illnesses_endured += more.illnesses_endured;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use weir_sim::Act::{Recover, Restore, Revive, Strike};
-use weir_sim::{Act, Counts, Fault, Illness, Plan, run};
+use weir_sim::Act::{LoseTheCatalog, Recover, Restore, Revive, Strike};
+use weir_sim::{Act, Counts, Fate, Fault, Illness, Plan, run};
 
 const TELLINGS: u64 = 4;
 
@@ -130,4 +130,29 @@ fn a_majority_does_all_the_work_while_one_broker_stays_ill() {
 fn every_log_is_whole_again_after_a_stutter_and_a_reboot_of_every_broker() {
     let acts = [Act::Endure(Illness::Stuttering), Act::RebootInTurn, wait(3000), Recover];
     tell(2, |seed| Plan { brokers: 9, shards: 9, partitions: 9, ..story(seed, &acts) });
+}
+
+fn lose_the_catalog(brokers: u16, fate: Fate) -> Counts {
+    let acts = [Recover, wait(1000), LoseTheCatalog(fate), wait(1000)].repeat(2);
+    tell(2 * TELLINGS, |seed| Plan { brokers, ends_in_a_restore: true, ..story(seed, &acts) })
+}
+
+#[test]
+fn two_of_three_disks_are_lost_and_all_that_the_third_holds_is_kept() {
+    assert!(lose_the_catalog(3, Fate::Wiped).revivals >= 8 * TELLINGS);
+}
+
+#[test]
+fn the_catalogs_voters_are_lost_and_no_shard_that_kept_its_majority_loses_a_record() {
+    assert!(lose_the_catalog(7, Fate::Wiped).revivals >= 4 * TELLINGS);
+}
+
+#[test]
+fn voters_that_were_given_up_come_back_with_their_disks_and_change_nothing() {
+    assert!(lose_the_catalog(5, Fate::BackLater).revivals >= 4 * TELLINGS);
+}
+
+#[test]
+fn voters_that_were_given_up_never_stopped_and_no_record_is_lost() {
+    assert_eq!(lose_the_catalog(5, Fate::NeverStopped).revivals, 4 * TELLINGS);
 }

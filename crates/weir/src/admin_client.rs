@@ -26,6 +26,7 @@ pub struct AdminArgs {
     secret_file: Option<PathBuf>,
 }
 
+#[derive(Clone)]
 pub struct Admin {
     url: String,
     client: reqwest::Client,

@@ -2,10 +2,10 @@
 //!
 //! | subcommands | where they live |
 //! |---|---|
-//! | `dev`, `status`, `verify` | the modules of those names |
+//! | `dev`, `revive`, `status`, `verify` | the modules of those names |
 //! | `found`, `restore` | `begin` |
 //! | `drain`, `add-shards`, `move` | `reshape` |
-//! | `resume`, `revive`, `vouch` | `recover` |
+//! | `resume`, `vouch` | `recover` |
 //! | `broker`, `settings`, `bucket`, `bench`, `null-broker` | other crates |
 //!
 //! They share `config`, which reads a broker's settings; `admin_client`, which calls its admin port;
@@ -21,6 +21,7 @@ mod dev;
 mod logging;
 mod recover;
 mod reshape;
+mod revive;
 mod status;
 mod verify;
 
@@ -79,10 +80,11 @@ enum Command {
     /// Let a restored cluster take writes, past a hole in every partition
     #[command(after_help = "Example:\n  weir resume --admin http://127.0.0.1:9142")]
     Resume(admin_client::AdminArgs),
-    /// Start a shard again from the bucket, giving up whatever of it was not sealed
-    #[command(after_help = "Example:\n  weir revive --shard 4 --lose-unsealed-records")]
-    Revive(recover::ReviveArgs),
-    /// Declare that a broker's disk is current, so that it stops waiting for a missing peer
+    /// Let a shard or the catalog that has lost its majority go on from its best survivor
+    #[command(after_help = "Example:\n  weir revive --shard 4 --dry-run")]
+    Revive(revive::Args),
+    /// Declare that a broker's disk is current, so that it stops waiting for a missing peer. Safe
+    /// only where `weir status` advises it, and the disk was neither replaced nor rolled back
     #[command(after_help = "Example:\n  weir vouch --broker 2")]
     Vouch(recover::VouchArgs),
 }
@@ -129,7 +131,7 @@ fn run(command: Command) -> Result<()> {
         Command::Verify(args) => block_on(verify::run(args)),
         Command::Restore(args) => block_on(begin::restore(args)),
         Command::Resume(args) => block_on(recover::resume(args)),
-        Command::Revive(args) => block_on(recover::revive(args)),
+        Command::Revive(args) => block_on(revive::run(args)),
         Command::Vouch(args) => block_on(recover::vouch(args)),
     }
 }

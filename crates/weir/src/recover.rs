@@ -1,24 +1,13 @@
-//! `weir resume`, `revive` and `vouch`: decisions after a disaster that Weir will not make itself.
+//! `weir resume` and `vouch`: decisions after a disaster that Weir will not make itself.
 
 use std::time::Duration;
 
 use anstream::println;
-use anyhow::{Context, Result, bail, ensure};
-use weir_broker::{Revive, Status, Vouch};
+use anyhow::{Context, Result, bail};
+use weir_broker::{Status, Vouch};
 use weir_records::{BrokerId, LogId, ShardId};
 
 use crate::admin_client::{Admin, AdminArgs};
-
-#[derive(clap::Args)]
-pub struct ReviveArgs {
-    #[command(flatten)]
-    admin: AdminArgs,
-    #[arg(long)]
-    shard: u16,
-    /// Confirms that the shard's majority is gone for good
-    #[arg(long)]
-    lose_unsealed_records: bool,
-}
 
 #[derive(clap::Args)]
 pub struct VouchArgs {
@@ -39,24 +28,6 @@ pub async fn resume(args: AdminArgs) -> Result<()> {
         wait_until(&admin, |status| status.writable).await?;
     }
     println!("The cluster takes writes.");
-    Ok(())
-}
-
-pub async fn revive(args: ReviveArgs) -> Result<()> {
-    let (admin, status) = args.admin.reach().await?;
-    let shard = ShardId(args.shard);
-    let before = status.shard(shard).with_context(|| format!("there is no shard {shard}"))?;
-    ensure!(before.log.leader.is_none(), "shard {shard} has a leader, and needs no revival");
-    ensure!(
-        args.lose_unsealed_records,
-        "this loses whatever shard {shard} acknowledged but had not sealed; if its brokers cannot \
-         be brought back, add --lose-unsealed-records"
-    );
-    let among = status.brokers_in_service().map(|broker| broker.id).collect();
-    admin.post("revive", &Revive { shard, incarnation: before.incarnation, among }).await?;
-    let is_led = |status: &Status| status.shard(shard).is_some_and(|s| s.log.leader.is_some());
-    wait_until(&admin, is_led).await?;
-    println!("Shard {shard} serves again. Each of its partitions continues past a hole.");
     Ok(())
 }
 

@@ -204,6 +204,8 @@ pub fn catalog(rejection: &Rejection) -> Code {
         Rejection::NoShardsYet { .. }
         | Rejection::BacklogFull
         | Rejection::NotArchivedYet
+        | Rejection::Superseded
+        | Rejection::AwaitsShards
         | Rejection::NameHeldBack(_)
         | Rejection::TooManyNamesHeldBack => CATALOG_DOWN,
         Rejection::TopicExists(_) => Code::TopicAlreadyExists,

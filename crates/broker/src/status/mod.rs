@@ -1,14 +1,16 @@
 //! The whole cluster as one broker sees it: the body of `/v1/status`. Scripts rely on its names.
 
 mod changes;
+mod survivors;
 pub(crate) mod troubles;
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::Rejection;
-use weir_node::{LogReport, View};
+use weir_node::{Advice, LogReport, View};
 use weir_records::{BrokerId, Generation, Incarnation, LogId, ShardId, Term};
 
 pub use changes::MoveStatus;
+pub use survivors::{CopyStatus, Survivors};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -20,6 +22,8 @@ pub struct Status {
     /// False after a restore, until it is resumed.
     pub writable: bool,
     pub catalog: LogStatus,
+    /// How often the catalog has been revived.
+    pub catalog_incarnation: Incarnation,
     pub brokers: Vec<BrokerStatus>,
     pub shards: Vec<ShardStatus>,
     pub moves: Vec<MoveStatus>,
@@ -27,6 +31,8 @@ pub struct Status {
     pub changes: Vec<String>,
     /// What is wrong, in plain words.
     pub troubles: Vec<String>,
+    /// What to do about each log that cannot elect a leader. `troubles` has the same in words.
+    pub advice: Vec<Advice>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +44,9 @@ pub struct LogStatus {
     pub in_sync: Vec<BrokerId>,
     /// The share of its quota that the log takes.
     pub fullness: f32,
+    /// Only while it has no leader.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub survivors: Option<Survivors>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,7 +88,7 @@ impl Status {
                 bytes_per_s: report.traffic.as_ref().map_or(0, |traffic| traffic.rate),
                 unsealed_bytes: report.unsealed_bytes,
                 unsealed_ms: report.unsealed_ms,
-                log: LogStatus::of(report, info.replicas.clone()),
+                log: LogStatus::of(view, LogId::Shard(id, info.incarnation), info.replicas.clone()),
             }
         });
         let brokers = catalog.brokers().iter().map(|(&id, info)| BrokerStatus {
@@ -91,18 +100,19 @@ impl Status {
             admin: format!("http://{}", info.admin),
             rack: info.rack.clone(),
         });
-        let report = view.logs.get(&LogId::Catalog).cloned().unwrap_or_default();
         let mut status = Self {
             me,
             caught_up: view.caught_up,
             generation: catalog.generation(),
             writable: catalog.is_writable(),
-            catalog: LogStatus::of(report, catalog.voters().into_iter().collect()),
+            catalog: LogStatus::of(view, LogId::Catalog, catalog.voters().into_iter().collect()),
+            catalog_incarnation: catalog.incarnation(),
             brokers: brokers.collect(),
             shards: shards.collect(),
             moves: changes::moves(view),
             changes: changes::in_words(view),
             troubles: Vec::new(),
+            advice: view.advice(),
         };
         status.troubles = status.troubles(view);
         status
@@ -163,6 +173,7 @@ impl Status {
 
     fn troubles(&self, view: &View) -> Vec<String> {
         let mut troubles = self.general_troubles(view);
+        troubles.extend(self.advice.iter().map(Advice::to_string));
         for (&id, report) in &view.brokers {
             if view.catalog.is_retired(id) {
                 troubles.push(Rejection::Retired(id).to_string());
@@ -170,14 +181,20 @@ impl Status {
             }
             troubles
                 .extend(report.troubles.iter().map(|trouble| format!("broker {id}: {trouble}")));
+            troubles.extend(report.reviving.iter().map(|(log, failure)| match failure {
+                Some(failure) => format!("broker {id}: cannot revive {log} yet: {failure}"),
+                None => format!("broker {id}: is reviving {log}"),
+            }));
         }
         troubles
     }
 }
 
 impl LogStatus {
-    fn of(report: LogReport, replicas: Vec<BrokerId>) -> Self {
+    fn of(view: &View, log: LogId, replicas: Vec<BrokerId>) -> Self {
+        let report = view.logs.get(&log).cloned().unwrap_or_default();
         let LogReport { leader, term, in_sync, fullness, .. } = report;
-        Self { leader, term, replicas, in_sync, fullness }
+        let survivors = leader.is_none().then(|| Survivors::of(view, log));
+        Self { leader, term, replicas, in_sync, fullness, survivors }
     }
 }

@@ -30,10 +30,23 @@ pub enum ArchiveError {
     #[error("{key} cannot be read: {why}")]
     Unreadable { key: String, why: Undecodable },
     #[error(
-        "the archive has gone on past slot {slot} without this catalog; if that lasts, the \
-         brokers' disks are old copies: stop them and restore from the bucket"
+        "the archive has gone on past slot {slot} without this catalog; if that lasts, its \
+         voters' disks are old copies: put the newer ones back, or else stop a majority of the \
+         voters and see `weir revive --catalog --dry-run`"
     )]
     Overtaken { slot: SlotNumber },
+    #[error("the catalog was revived on other brokers; connect these to them, and they follow it")]
+    Superseded,
+    #[error(
+        "the catalog is still being archived, so a majority of its voters is running somewhere; \
+         connect them to the other brokers, or stop them"
+    )]
+    CatalogIsAlive,
+    #[error(
+        "the archive ends at slot {at}, which this catalog is past; check the bucket's name and \
+         prefix, and that it is no old copy"
+    )]
+    EndsEarly { at: SlotNumber },
     #[error("slot {slot} of the archive does not follow from the ones before it: {why}")]
     Inconsistent { slot: SlotNumber, why: String },
 }

@@ -7,6 +7,7 @@
 //! archive/slots/0      the founding: names the cluster         never pruned
 //! archive/slots/1..    commands                                pruned behind two snapshots
 //! archive/slots/n      a restore's claim: begins a generation  never pruned
+//! archive/slots/n      a revival's claim: begins an incarnation of the catalog; likewise
 //! archive/snapshots/n  a catalog from which replay goes on at slot n
 //! archive/notices/n    a restore asks the writer of slot n to give way
 //! ```

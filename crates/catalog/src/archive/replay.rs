@@ -100,7 +100,7 @@ async fn starting_point(
     }
     match archive.existing_slot(SlotNumber::FIRST).await?.body {
         Body::Founding(founding) => Ok(Catalog::found(founding)),
-        Body::Commands(_) | Body::Claim { .. } => {
+        Body::Commands(_) | Body::Claim { .. } | Body::Revival { .. } => {
             let why = "it founds no cluster".to_owned();
             Err(ArchiveError::Inconsistent { slot: SlotNumber::FIRST, why })
         }
@@ -123,6 +123,10 @@ impl Catalog {
             }
             Body::Claim { brokers, .. } => {
                 self.begin_generation(brokers);
+                return Ok(());
+            }
+            Body::Revival { up, .. } => {
+                self.begin_incarnation(&up);
                 return Ok(());
             }
         }

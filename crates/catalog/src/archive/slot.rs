@@ -1,11 +1,13 @@
 //! What one slot of the archive holds.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use weir_records::{CatalogVersion, ClusterId, Generation, Life};
+use weir_records::{BrokerId, CatalogVersion, ClusterId, Generation, Life};
 
 use crate::backlog::Applied;
+use crate::catalog::ArchiveEnd;
 use crate::{Catalog, Founding};
 
 /// A slot's limits keep its PUT short, and bound the work of the `Archived` that follows it.
@@ -54,6 +56,11 @@ pub(crate) enum Body {
         brokers: u16,
         by: Life,
     },
+    /// Begins the catalog's next incarnation, with voters from among the brokers that are `up`.
+    Revival {
+        up: BTreeSet<BrokerId>,
+        by: Life,
+    },
 }
 
 impl Slot {
@@ -61,7 +68,7 @@ impl Slot {
     pub fn through(&self) -> CatalogVersion {
         match &self.body {
             Body::Commands(commands) => commands.last().map_or(self.after, |last| last.version),
-            Body::Founding(_) | Body::Claim { .. } => self.after,
+            Body::Founding(_) | Body::Claim { .. } | Body::Revival { .. } => self.after,
         }
     }
 }
@@ -69,24 +76,30 @@ impl Slot {
 impl Catalog {
     /// What should go into the archive next, if anything.
     pub(crate) fn slot_to_write(&self) -> Option<Slot> {
-        if self.archive.next_slot == SlotNumber::FIRST {
-            return Some(self.next_slot(Body::Founding(self.founding)));
+        self.unarchived_beyond(self.archive).map(|body| self.next_slot(body))
+    }
+
+    /// What this catalog has for the next slot of an archive that ends at `end`.
+    pub(crate) fn unarchived_beyond(&self, end: ArchiveEnd) -> Option<Body> {
+        if end.next_slot == SlotNumber::FIRST {
+            return Some(Body::Founding(self.founding));
         }
+        let unarchived = self.backlog.iter().skip_while(|applied| applied.version <= end.through);
         let (mut commands, mut bytes) = (Vec::new(), 0);
-        for applied in self.backlog.iter().take(MAX_COMMANDS) {
+        for applied in unarchived.take(MAX_COMMANDS) {
             if bytes >= MAX_BYTES {
                 break;
             }
             bytes += applied.command.len();
             commands.push(applied.clone());
         }
-        (!commands.is_empty()).then(|| self.next_slot(Body::Commands(commands)))
+        (!commands.is_empty()).then_some(Body::Commands(commands))
     }
 
     pub(crate) fn next_slot(&self, body: Body) -> Slot {
         let generation = match body {
             Body::Claim { .. } => self.generation.next(),
-            Body::Founding(_) | Body::Commands(_) => self.generation,
+            Body::Founding(_) | Body::Commands(_) | Body::Revival { .. } => self.generation,
         };
         let (number, after) = (self.archive.next_slot, self.archive.through);
         Slot { cluster: self.cluster(), generation, number, after, body }

@@ -42,7 +42,7 @@ impl Keeper<'_> {
             Body::Commands(commands) => {
                 commands.iter().eq(catalog.backlog.iter().take(commands.len()))
             }
-            Body::Claim { .. } => false,
+            Body::Claim { .. } | Body::Revival { .. } => false,
         };
         if is_own && held.after == catalog.archive.through {
             Ok(())
@@ -59,6 +59,11 @@ impl Keeper<'_> {
             // If this is lost, the claim is found again: it is never pruned.
             self.seat.propose(Command::Fence { by: slot.generation }).await;
             return Err(ArchiveError::Fenced { by: slot.generation });
+        }
+        if matches!(slot.body, Body::Revival { .. }) && slot.number > catalog.archive.claim {
+            // The broker may have begun to follow the revived catalog since this keeper looked.
+            self.seat.propose(Command::Supersede { incarnation: catalog.incarnation }).await;
+            return Err(ArchiveError::Superseded);
         }
         Ok(())
     }

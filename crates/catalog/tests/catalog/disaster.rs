@@ -40,7 +40,12 @@ fn floor(cluster: &Cluster, index: usize) -> u64 {
 
 fn revive(incarnation: u32, among: &[u16]) -> Command {
     let among = among.iter().copied().map(BrokerId).collect();
-    Command::Revive { shard: SHARD, incarnation: Incarnation(incarnation), among }
+    Command::Revive {
+        shard: SHARD,
+        incarnation: Incarnation(incarnation),
+        among,
+        salvage: Box::default(),
+    }
 }
 
 fn claim(incarnation: u32) -> Command {

@@ -7,6 +7,7 @@ mod disaster;
 mod formats;
 mod moves;
 mod placement;
+mod revival;
 mod storm;
 mod topics;
 mod verify;

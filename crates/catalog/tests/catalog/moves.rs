@@ -48,6 +48,10 @@ async fn a_partition_is_handed_over_once_at_its_sealed_end_and_its_history_reads
     let id = cluster.now().moves()[&scans].id;
     assert!(cluster.apply(Command::CancelMove { partition: scans, id }).is_err());
 
+    // A catalog that lost the hand-over must find the partition where it was.
+    assert!(matches!(cluster.now().brief(SOURCE).passages[&scans], Passage::Leaving(_)));
+    assert!(cluster.now().brief(TARGET).partitions.is_empty());
+    archive(&cluster).await;
     assert!(cluster.now().brief(SOURCE).partitions.is_empty());
     assert_eq!(cluster.now().brief(TARGET).passages[&scans], Passage::Arriving("producers".into()));
     assert!(matches!(first(&cluster, scans), (epoch, 5) if epoch.0 > TERM.0));
@@ -68,7 +72,8 @@ async fn a_restore_that_never_heard_of_a_hand_over_reuses_no_offset_or_epoch() {
     archive(&new).await;
     assert_eq!(new.now().shard_of(scans), Some(SOURCE));
     assert_eq!(first(&new, scans).1, 5 + HOLE);
-    assert!(first(&new, scans).0 > first(&old, scans).0 + 1_000_000);
+    let old_epoch = old.now().tenure(scans).unwrap().shift.epoch(Incarnation(0).first_term());
+    assert!(first(&new, scans).0 > old_epoch + 1_000_000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -80,13 +85,17 @@ async fn reviving_either_end_of_a_move_makes_a_hole_only_where_records_may_be_lo
         let late = hand_over(&cluster, scans, 5);
         if handed_over {
             cluster.apply(late.clone()).unwrap();
+            archive(&cluster).await;
         }
         let holder = cluster.now().shard_of(scans).unwrap();
         let (incarnation, among) = (Incarnation(0), [].into());
-        cluster.apply(Command::Revive { shard: revived, incarnation, among }).unwrap();
+        cluster
+            .apply(Command::Revive { shard: revived, incarnation, among, salvage: Box::default() })
+            .unwrap();
         archive(&cluster).await;
 
         assert_eq!(cluster.apply(late).is_ok(), !handed_over && revived == TARGET);
+        archive(&cluster).await;
         assert_eq!(first(&cluster, scans).1, if revived == holder { 5 + HOLE } else { 5 });
     }
 }

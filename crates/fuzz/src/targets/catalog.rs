@@ -26,8 +26,12 @@ impl Target for Catalogs {
             _ => Catalog::decode(&input).map(|catalog| (catalog, command.clone())),
         };
         let Ok((mut catalog, command)) = decoded else { return false };
-        let revive =
-            Command::Revive { shard: SHARD, incarnation: Incarnation(0), among: [].into() };
+        let revive = Command::Revive {
+            shard: SHARD,
+            incarnation: Incarnation(0),
+            among: [].into(),
+            salvage: Box::default(),
+        };
         let later =
             self.0.past[seed / 2..].iter().skip(1).take(2).map(|(_, command)| command.clone());
         for command in [command].into_iter().chain(later).chain([revive]) {

@@ -3,6 +3,7 @@
 //! The copy only ever shows committed facts, but may show old ones.
 
 mod contact;
+mod incarnations;
 pub(crate) mod producer_ids;
 pub(crate) mod proposals;
 
@@ -11,7 +12,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_catalog::{Catalog, Founding, Outcome, Rejection};
 use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote, footprint};
-use weir_records::{BrokerId, ClusterId, LogId, LogIndex, Moment, Position, Term, encoding};
+use weir_records::{
+    BrokerId, ClusterId, Incarnation, LogId, LogIndex, Moment, Position, Term, encoding,
+};
 use weir_replica::Replica;
 
 use self::contact::Contact;
@@ -31,6 +34,8 @@ pub(crate) type Settled = (Purpose, Result<Result<Outcome, Rejection>, Refusal>)
 
 pub(crate) struct CatalogCopy {
     pub replica: Replica,
+    /// Of the replica's log. While that is empty, `catalog` may be of an earlier one.
+    incarnation: Incarnation,
     /// Empty, and of cluster 0, until a checkpoint has been read or received.
     pub catalog: Arc<Catalog>,
     pub proposals: Proposals,
@@ -65,6 +70,7 @@ impl CatalogCopy {
         let unknown = Founding { cluster: ClusterId(0), brokers: 0, shards: 0, replicas: 0 };
         Self {
             replica,
+            incarnation: Incarnation(0),
             catalog: Arc::new(Catalog::found(unknown)),
             proposals: Proposals::new(config.life),
             leading: None,
@@ -80,7 +86,8 @@ impl CatalogCopy {
     /// Applies what is committed, and returns the fates of this broker's own proposals.
     pub fn poll(&mut self, now: Moment, out: &mut Output) -> Vec<Settled> {
         let mut settled = Vec::new();
-        for committed in out.poll_replica(now, LogId::Catalog, &mut self.replica) {
+        for committed in out.poll_replica(now, LogId::Catalog, self.incarnation, &mut self.replica)
+        {
             match committed {
                 Committed::Restore(checkpoint) => self.restore(checkpoint),
                 Committed::Apply(entry) => settled.extend(self.apply(entry)),
@@ -154,6 +161,7 @@ impl CatalogCopy {
         let catalog = Catalog::decode(&checkpoint.state)
             .unwrap_or_else(|error| panic!("the catalog's checkpoint is {error}"));
         self.replica.expect_peers(usize::from(catalog.founding().brokers).saturating_sub(1));
+        self.incarnation = catalog.incarnation();
         self.catalog = Arc::new(catalog);
         self.applied = checkpoint.position;
         self.since_checkpoint = 0;

@@ -18,7 +18,7 @@ use crate::produces::Asker;
 impl Host {
     pub(super) fn apply_committed(&mut self, cx: &mut Context) {
         let log = self.log();
-        for committed in cx.out.poll_replica(cx.now, log, &mut self.replica) {
+        for committed in cx.out.poll_replica(cx.now, log, self.incarnation, &mut self.replica) {
             match committed {
                 Committed::Apply(entry) => self.apply(cx, &entry),
                 Committed::Restore(checkpoint) => {

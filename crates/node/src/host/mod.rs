@@ -21,7 +21,7 @@ use crate::interface::job::{ForLead, ReadBackError};
 use crate::lead::{Lead, Reader};
 use crate::produces::Asker;
 use crate::reads::ReadKey;
-use crate::{LogReport, NodeConfig, Refusal, Reply};
+use crate::{Holding, LogReport, NodeConfig, Refusal, Reply};
 
 /// A shard is busy for this long after its pace has allowed the next entry.
 const BUSY_FOR: Duration = Duration::from_millis(2);
@@ -132,10 +132,16 @@ impl Host {
         })
     }
 
+    pub fn holding(&self) -> Holding {
+        let mut remains = self.replica.remains();
+        remains.is_beyond_repair |= self.is_outdated();
+        Holding { remains, unsealed_bytes: self.shard.unsealed_bytes() }
+    }
+
     pub fn trouble(&self) -> Option<String> {
-        if self.outdated_in.is_some() && self.outdated_in == self.replica.leading() {
+        if self.is_outdated() {
             let why = "its log ends before what the bucket holds, so its disks are old copies";
-            return Some(format!("{why}; put the newer ones back, or revive the shard"));
+            return Some(format!("{why}; put the newer ones back, or else revive the shard"));
         }
         match self.replica.trouble() {
             Some(trouble) => Some(trouble.to_string()),
@@ -159,6 +165,10 @@ impl Host {
             self.outdated_in = self.replica.leading();
             self.step_down(cx);
         }
+    }
+
+    fn is_outdated(&self) -> bool {
+        self.outdated_in.is_some() && self.outdated_in == self.replica.leading()
     }
 
     fn step_down(&mut self, cx: &mut Context) {

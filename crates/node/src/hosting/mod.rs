@@ -230,7 +230,7 @@ impl Hosting {
 }
 
 /// Whether the catalog has started a later incarnation of the log's shard.
-fn is_replaced(catalog: &Catalog, log: &LogId) -> bool {
+pub(crate) fn is_replaced(catalog: &Catalog, log: &LogId) -> bool {
     let LogId::Shard(id, ours) = *log else { return false };
     catalog.shards().get(&id).is_some_and(|info| info.incarnation > ours)
 }

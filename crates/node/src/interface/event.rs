@@ -21,6 +21,9 @@ pub enum Event {
     Duplicate(bool),
     /// The operator says that this broker's disk is current, for one log or for all.
     Vouch(Option<LogId>),
+    /// The operator gives up the log's other replicas. It is to go on from what this broker has of
+    /// it, and from the bucket.
+    Revive(LogId),
     /// The process is about to stop, and should first hand over whatever it leads.
     Leave,
 }

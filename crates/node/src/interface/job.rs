@@ -2,16 +2,17 @@
 //!
 //! A driver runs each job wherever it likes, and brings back the result as an event.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::Catalog;
+use weir_catalog::{ArchiveError, Catalog};
 use weir_log::{Entry, LogReader, ReadError};
 use weir_records::encoding::Undecodable;
-use weir_records::{LogId, LogIndex, Position, Term};
+use weir_records::{BrokerId, Life, LogId, LogIndex, Position, Term};
 use weir_replica::ReadId;
-use weir_shard::{Checkpoint, Contents, ReadBack, Shard, Slab, SlabOrder};
+use weir_shard::{Checkpoint, Contents, ReadBack, Salvage, Salvaged, Shard, Slab, SlabOrder};
 use weir_tier::{
     Attempt, Bucket, BucketError, FinishedRun, Layout, ObjectRef, Pace, RangeName, ReadFailure,
     Seal,
@@ -31,6 +32,7 @@ pub struct Done(pub(crate) LogId, pub(crate) Finished);
 pub(crate) enum Work {
     Entries { log: LogId, id: ReadId, from: LogIndex, through: LogIndex, max_bytes: usize },
     ReadBack { log: LogId, term: Term, range: ReadBack },
+    Salvage { log: LogId, range: Salvage },
     TouchSlab { log: LogId, term: Term, order: SlabOrder },
     EncodeCheckpoint { log: LogId, checkpoint: Checkpoint },
     EncodeCatalog { at: Position, catalog: Arc<Catalog> },
@@ -46,6 +48,17 @@ pub(crate) enum Transfer {
         checkpoint: Checkpoint,
         pace: Pace,
     },
+    UploadSalvaged {
+        name: RangeName,
+        attempt: Attempt,
+        runs: Vec<FinishedRun>,
+        checkpoint: Checkpoint,
+    },
+    ReviveCatalog {
+        survivor: Box<Catalog>,
+        up: BTreeSet<BrokerId>,
+        by: Life,
+    },
     DownloadSeed {
         log: LogId,
         checkpoint: ObjectRef,
@@ -59,6 +72,13 @@ pub(crate) enum Finished {
     SeedDownloaded(Result<Bytes, ReadFailure>),
     /// Of use only to the lead of this term, which may have ended meanwhile.
     ForLead(Term, ForLead),
+    ForRevival(ForRevival),
+}
+
+pub(crate) enum ForRevival {
+    Read(Result<Salvaged, ReadBackError>),
+    Uploaded(Result<Seal, BucketError>),
+    Catalog(Result<Box<Catalog>, ArchiveError>),
 }
 
 /// A range is named by its cut, `to`.
@@ -87,6 +107,11 @@ impl BlockingJob {
                 let contents = range.run(|from| Ok(reader.read(log, from, to, READ_BACK_STEP)?));
                 Done(log, Finished::ForLead(term, ForLead::ReadBack { to, contents }))
             }
+            Work::Salvage { log, range } => {
+                let through = range.through;
+                let range = range.run(|from| read_up_to_damage(reader, log, from, through));
+                Done(log, Finished::ForRevival(ForRevival::Read(range)))
+            }
             Work::TouchSlab { log, term, order } => {
                 Done(log, Finished::ForLead(term, ForLead::Slab(order.fill())))
             }
@@ -102,6 +127,20 @@ impl BlockingJob {
     }
 }
 
+/// No entries if the first is damaged. A read of several may fail for the sake of a later one.
+fn read_up_to_damage(
+    reader: &LogReader,
+    log: LogId,
+    from: LogIndex,
+    through: LogIndex,
+) -> Result<Vec<Entry>, ReadBackError> {
+    let entries = reader.read(log, from, through, READ_BACK_STEP);
+    match entries.or_else(|_| reader.read(log, from, from, READ_BACK_STEP)) {
+        Err(ReadError::Damaged) => Ok(Vec::new()),
+        entries => Ok(entries?),
+    }
+}
+
 impl BucketJob {
     pub async fn run(self, bucket: &dyn Bucket) -> Done {
         match self.0 {
@@ -111,6 +150,16 @@ impl BucketJob {
                     weir_tier::upload(bucket, name, attempt, layout, checkpoint.bytes()).await;
                 let log = LogId::Shard(name.shard, name.incarnation);
                 Done(log, Finished::ForLead(term, ForLead::Uploaded { to: name.to, seal }))
+            }
+            Transfer::UploadSalvaged { name, attempt, runs, checkpoint } => {
+                let (layout, checkpoint) = (Layout::new(runs, None), checkpoint.bytes());
+                let seal = weir_tier::upload(bucket, name, attempt, layout, checkpoint).await;
+                let log = LogId::Shard(name.shard, name.incarnation);
+                Done(log, Finished::ForRevival(ForRevival::Uploaded(seal)))
+            }
+            Transfer::ReviveCatalog { survivor, up, by } => {
+                let revived = weir_catalog::revive(bucket, &survivor, up, by).await.map(Box::new);
+                Done(LogId::Catalog, Finished::ForRevival(ForRevival::Catalog(revived)))
             }
             Transfer::DownloadSeed { log, checkpoint } => {
                 let sealed = weir_tier::download_checkpoint(bucket, &checkpoint).await;

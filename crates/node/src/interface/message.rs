@@ -4,8 +4,8 @@
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
-use weir_records::LogId;
 use weir_records::encoding::{self, Undecodable};
+use weir_records::{Incarnation, LogId};
 use weir_replica::{Lane, Message};
 
 use crate::catalog_copy::proposals::Forwarded;
@@ -16,7 +16,8 @@ pub struct PeerMessage(pub(crate) Body);
 
 #[derive(Clone, Debug)]
 pub(crate) enum Body {
-    Replica(LogId, Message),
+    /// With the incarnation of the log, since the catalog's is not in its id.
+    Replica(LogId, Incarnation, Message),
     Announce(Announcement),
     Propose(Forwarded),
 }
@@ -24,7 +25,7 @@ pub(crate) enum Body {
 /// A replica's message follows its head as it is, so that entries are never copied.
 #[derive(Serialize, Deserialize)]
 enum Head {
-    Replica(LogId),
+    Replica(LogId, Incarnation),
     Announce(Announcement),
     Propose(Forwarded),
 }
@@ -32,7 +33,7 @@ enum Head {
 impl PeerMessage {
     pub fn lane(&self) -> Lane {
         match &self.0 {
-            Body::Replica(_, message) => message.lane(),
+            Body::Replica(_, _, message) => message.lane(),
             Body::Announce(_) => Lane::Control,
             Body::Propose(_) => Lane::Data,
         }
@@ -40,7 +41,7 @@ impl PeerMessage {
 
     pub fn encode(self, out: &mut Vec<Bytes>) {
         let (head, rest) = match self.0 {
-            Body::Replica(log, message) => (Head::Replica(log), Some(message)),
+            Body::Replica(log, of, message) => (Head::Replica(log, of), Some(message)),
             Body::Announce(announcement) => (Head::Announce(announcement), None),
             Body::Propose(forwarded) => (Head::Propose(forwarded), None),
         };
@@ -56,7 +57,7 @@ impl PeerMessage {
         let head = encoding::decode(bytes.get(..size).ok_or(Undecodable::Malformed)?)?;
         bytes.advance(size);
         Ok(Self(match head {
-            Head::Replica(log) => Body::Replica(log, Message::decode(bytes)?),
+            Head::Replica(log, of) => Body::Replica(log, of, Message::decode(bytes)?),
             Head::Announce(announcement) => Body::Announce(announcement),
             Head::Propose(forwarded) => Body::Propose(forwarded),
         }))

@@ -14,7 +14,7 @@ use weir_records::{
 };
 use weir_replica::Replica;
 
-use crate::Traffic;
+use crate::{Holding, Traffic};
 
 #[derive(Clone)]
 pub struct View {
@@ -71,6 +71,9 @@ pub struct BrokerReport {
     pub reaches_catalog: bool,
     /// What is wrong, in plain words.
     pub troubles: Vec<String>,
+    pub holdings: BTreeMap<LogId, Holding>,
+    /// The logs that it is reviving, each with what holds that up, if anything does.
+    pub reviving: BTreeMap<LogId, Option<String>>,
 }
 
 impl LogReport {

@@ -11,13 +11,19 @@ use weir_records::{CatalogVersion, Moment, ShardId};
 use weir_replica::Replica;
 use weir_shard::{Command, Room, Shard};
 
+use crate::catalog_copy::proposals::Purpose;
+use crate::context::Context;
+
 /// To build a brief of many partitions is slow, so one that did not fit is not built at every turn.
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const GIVE_BACK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct Briefing {
     proposed: CatalogVersion,
     /// The last brief had no room in the log.
     withheld: Option<Withheld>,
+    /// The catalog's version when a lost change was last given back to it, and when to try again.
+    giving_back: Option<(CatalogVersion, Moment)>,
 }
 
 struct Withheld {
@@ -27,7 +33,33 @@ struct Withheld {
 
 impl Briefing {
     pub fn new(shard: &Shard) -> Self {
-        Self { proposed: shard.adopted(), withheld: None }
+        Self { proposed: shard.adopted(), withheld: None, giving_back: None }
+    }
+
+    /// A revived catalog may lack topics that this log has taken records for, and its brief would
+    /// drop them. So it is told of them first. Returns whether its briefs may go in.
+    pub fn give_back_lost_changes(&mut self, cx: &mut Context, shard: &Shard) -> bool {
+        if cx.catalog.revived_at().is_none_or(|revived| self.proposed >= revived) {
+            return true;
+        }
+        // A brief of the lost catalog may still be on its way through the log.
+        if shard.adopted() < self.proposed {
+            return false;
+        }
+        let Some(lost) = cx.catalog.lost_change(shard.unarchived_topics()) else {
+            self.giving_back = None;
+            return true;
+        };
+        let version = cx.catalog.version();
+        if self.giving_back.is_none_or(|(then, again_at)| version > then || cx.now >= again_at) {
+            self.giving_back = Some((version, cx.now + GIVE_BACK_AGAIN_AFTER));
+            cx.proposals.propose(cx.now, lost, Purpose::Unwatched);
+        }
+        false
+    }
+
+    pub fn is_giving_back(&self) -> bool {
+        self.giving_back.is_some()
     }
 
     /// The catalog's brief, if the log lacks it and it is time to offer it.
@@ -43,7 +75,7 @@ impl Briefing {
         let bytes = footprint(entry.len());
         let room = Room::Briefs.bytes_left(replica.fullness(), replica.smallest_quota());
         if (frees >= bytes || 2 * bytes <= room) && replica.propose(entry).is_ok() {
-            *self = Self { proposed: version, withheld: None };
+            (self.proposed, self.withheld) = (version, None);
         } else {
             self.withheld = Some(Withheld { bytes, retry_at: now + TRY_AGAIN_AFTER });
         }

@@ -19,7 +19,7 @@ mod confirmations;
 mod coordination;
 mod forgetting;
 mod mover;
-mod sealing;
+pub(crate) mod sealing;
 mod takeover;
 pub(crate) mod traffic;
 
@@ -139,7 +139,8 @@ impl Lead {
             self.sealing.upload_and_record(cx, id, incarnation, shard, &mut self.tail);
         }
         // After the brief, so that whoever leads next knows every topic that has a commit.
-        let is_briefed = self.briefing.withheld_bytes().is_none();
+        let is_briefed =
+            self.briefing.withheld_bytes().is_none() && !self.briefing.is_giving_back();
         self.coordination.poll(cx, is_briefed, shard, replica);
         self.forgetting.poll(shard, replica);
         self.sealing.cut_if_due(cx.now, shard, replica);
@@ -202,8 +203,9 @@ impl Lead {
         }
     }
 
-    fn follow_the_catalog(&mut self, cx: &Context, shard: &Shard, replica: &mut Replica) {
-        if replica.takes_proposals()
+    fn follow_the_catalog(&mut self, cx: &mut Context, shard: &Shard, replica: &mut Replica) {
+        if self.briefing.give_back_lost_changes(cx, shard)
+            && replica.takes_proposals()
             && let Some(brief) = self.briefing.due(cx.now, cx.catalog, self.id)
         {
             self.takeover.follow(cx.now, &brief);

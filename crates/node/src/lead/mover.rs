@@ -119,7 +119,7 @@ impl Mover {
     fn tell_the_catalog(&mut self, cx: &mut Context, shard: &Shard) {
         let (now, catalog, here, term) = (cx.now, cx.catalog, self.here, self.term);
         self.tell_at.retain(|partition, at| now < *at && catalog.moves().contains_key(partition));
-        for (&partition, &Move { id, from, to, ref producers }) in catalog.moves() {
+        for (&partition, &Move { id, from, to, ref producers, .. }) in catalog.moves() {
             let is_handed_over = producers.is_some();
             if from == here && is_handed_over {
                 // Whoever waits here for its records should look for them elsewhere.

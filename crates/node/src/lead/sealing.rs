@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use weir_catalog::Command as CatalogCommand;
+use weir_catalog::{Catalog, Command as CatalogCommand};
 use weir_records::{Incarnation, LogIndex, Moment, ShardId, Term};
 use weir_replica::Replica;
 use weir_shard::{SealStep, Sealer, Shard, Tail};
@@ -52,13 +52,7 @@ impl Sealing {
             match step {
                 SealStep::Upload(range, runs, pace) => cx.out.transfer(Transfer::Upload {
                     term: self.term,
-                    name: RangeName {
-                        generation: cx.catalog.generation(),
-                        shard: id,
-                        incarnation,
-                        from: range.from,
-                        to: range.to.index,
-                    },
+                    name: range_name(cx.catalog, id, incarnation, range.from, range.to.index),
                     attempt: self.next_attempt(),
                     runs,
                     age: range.age,
@@ -93,4 +87,19 @@ impl Sealing {
         self.uploads += 1;
         Attempt(self.term.0 << 32 | self.uploads)
     }
+}
+
+/// The term of the leader that made the attempt.
+pub(crate) fn term_of(attempt: Attempt) -> Term {
+    Term(attempt.0 >> 32)
+}
+
+pub(crate) fn range_name(
+    catalog: &Catalog,
+    shard: ShardId,
+    incarnation: Incarnation,
+    from: LogIndex,
+    to: LogIndex,
+) -> RangeName {
+    RangeName { generation: catalog.generation(), shard, incarnation, from, to }
 }

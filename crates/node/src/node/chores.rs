@@ -23,6 +23,7 @@ impl Node {
         self.reserve_producer_ids(now);
         self.free_names(now);
         self.follow_placement(now);
+        self.revive(now);
         self.plan(now);
         self.hand_over_if_unfit(now);
     }
@@ -70,6 +71,13 @@ impl Node {
             let (hosting, mut cx) = self.hosting_and_context(now);
             hosting.reconcile(&mut cx, is_replicated);
         }
+    }
+
+    fn revive(&mut self, now: Moment) {
+        let mut revivals = std::mem::take(&mut self.revivals);
+        let (hosting, mut cx) = self.hosting_and_context(now);
+        revivals.poll(&mut cx, &hosting.hosts);
+        self.revivals = revivals;
     }
 
     fn plan(&mut self, now: Moment) {

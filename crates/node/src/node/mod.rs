@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_catalog::Outcome;
 use weir_log::Recovered;
-use weir_records::{Batch, BrokerId, LogId, Moment, PartitionId, Ticket};
+use weir_records::{Batch, BrokerId, Incarnation, LogId, Moment, PartitionId, Ticket};
 use weir_replica::Replica;
 
 use crate::catalog_copy::producer_ids::ProducerIds;
@@ -25,6 +25,7 @@ use crate::planner::Planner;
 use crate::produces::Produces;
 use crate::reads::Reads;
 use crate::reads::query::Query;
+use crate::revival::Revivals;
 use crate::{Done, Event, LogReport, NodeConfig, Outbox, Refusal, Reply, Request, Sample};
 
 pub struct Node {
@@ -36,6 +37,7 @@ pub struct Node {
     reads: Reads,
     producer_ids: ProducerIds,
     planner: Planner,
+    revivals: Revivals,
     out: Output,
     peers: BTreeSet<BrokerId>,
     alarms: BTreeMap<&'static str, String>,
@@ -65,6 +67,7 @@ impl Node {
             reads: Reads::new(config.fetch_pace),
             producer_ids: ProducerIds::default(),
             planner: Planner::new(config.me, config.plan),
+            revivals: Revivals::default(),
             out,
             peers: BTreeSet::new(),
             alarms: BTreeMap::new(),
@@ -119,6 +122,10 @@ impl Node {
                         replica.vouch();
                     }
                 }
+            }
+            Event::Revive(log) => {
+                self.revivals.ask(log);
+                self.announce_at = now;
             }
             Event::Leave => {
                 self.leaving = true;
@@ -207,13 +214,27 @@ impl Node {
 
     fn receive(&mut self, now: Moment, from: BrokerId, body: Body) {
         match body {
-            Body::Replica(log, message) => {
+            Body::Replica(LogId::Catalog, incarnation, message) => {
+                self.follow_catalog(now, incarnation);
+                self.copy.receive(now, from, incarnation, message);
+            }
+            Body::Replica(log, _, message) => {
                 if let Some(replica) = self.replica(log) {
                     replica.receive(now, from, message);
                 }
             }
-            Body::Announce(announcement) => self.directory.hear(now, from, announcement),
+            Body::Announce(announcement) => {
+                self.follow_catalog(now, announcement.incarnation);
+                self.directory.hear(now, from, announcement);
+            }
             Body::Propose(forwarded) => self.copy.take(forwarded),
+        }
+    }
+
+    fn follow_catalog(&mut self, now: Moment, heard_of: Incarnation) {
+        if heard_of > self.copy.incarnation() {
+            self.copy.follow(now, &self.config, heard_of, &mut self.out);
+            self.copy.replica.set_contacts(self.peers.clone());
         }
     }
 
@@ -225,6 +246,15 @@ impl Node {
             Finished::Entries(id, entries) => {
                 if let Some(replica) = self.replica(log) {
                     replica.read_done(now, id, entries);
+                }
+            }
+            Finished::ForRevival(finished) => {
+                self.chores_at = now;
+                if let Some(revived) = self.revivals.finished(now, log, finished)
+                    && revived.incarnation() > self.copy.incarnation()
+                {
+                    self.copy.begin(now, &self.config, &revived, &mut self.out);
+                    self.copy.replica.set_contacts(self.peers.clone());
                 }
             }
             Finished::ForLead(term, finished) => {

@@ -8,7 +8,7 @@ use weir_records::{LogId, Moment};
 use super::Node;
 use crate::directory::{ANNOUNCE_EVERY, Announcement};
 use crate::interface::message::Body;
-use crate::{BrokerReport, LogReport, View};
+use crate::{BrokerReport, Holding, LogReport, View};
 
 impl Node {
     pub(super) fn spread_news(&mut self, now: Moment) {
@@ -48,7 +48,10 @@ impl Node {
                 catalog_version: self.copy.catalog.version(),
                 reaches_catalog: self.copy.contact.is_good(now),
                 troubles: self.troubles(),
+                holdings: self.holdings(),
+                reviving: self.revivals.under_way(),
             },
+            incarnation: self.copy.incarnation(),
             leading: self.reports(now),
             awaited: self.hosting.awaited(),
         };
@@ -73,6 +76,12 @@ impl Node {
             reports.insert(LogId::Catalog, report);
         }
         reports
+    }
+
+    fn holdings(&self) -> BTreeMap<LogId, Holding> {
+        let catalog = Holding { remains: self.copy.replica.remains(), unsealed_bytes: 0 };
+        let shards = self.hosting.hosts.values().map(|host| (host.log(), host.holding()));
+        shards.chain([(LogId::Catalog, catalog)]).collect()
     }
 
     fn troubles(&self) -> Vec<String> {

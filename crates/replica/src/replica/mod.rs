@@ -4,12 +4,15 @@
 //! it in `requests`, and what the node can ask in `status`.
 
 mod events;
+mod remains;
 mod requests;
 mod status;
 mod superseding;
 
 use weir_log::{Checkpoint, Recovered, Standing, Vote};
 use weir_records::{LogIndex, Moment, Position, Term};
+
+pub use self::remains::Remains;
 
 use crate::election::Election;
 use crate::leader::Leader;

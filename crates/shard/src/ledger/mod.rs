@@ -13,10 +13,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use weir_catalog::{Brief, Tenure};
+use weir_catalog::{Brief, Tenure, UnarchivedTopics};
 use weir_group::Groups;
 use weir_records::encoding::{self, Undecodable};
-use weir_records::{CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, Stripped, TopicId};
+use weir_records::{
+    CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, Stripped, TopicId,
+    UNSEALED_OFFSET_LIMIT,
+};
 
 use self::allowance::Allowance;
 use self::partition::{Partition, Span};
@@ -43,6 +46,8 @@ pub(crate) struct Ledger {
     pub departures: Departures,
     /// The whole cluster's, sorted.
     pub topics: Vec<TopicId>,
+    /// As of the last brief.
+    pub unarchived: UnarchivedTopics,
     partitions: FxHashMap<PartitionId, Partition>,
     uptime: Uptime,
     /// What the ranges' ages have come to beyond whole seconds.
@@ -203,6 +208,18 @@ impl Ledger {
         self.departures.adopt(&brief.passages, brief.sealed);
         self.adopt_partitions(&brief);
         self.adopt_topics(brief.topics);
+        self.unarchived = brief.unarchived;
+    }
+
+    /// One that is not here has been deleted.
+    pub fn skip_a_hole(&mut self, ids: impl Iterator<Item = PartitionId>) {
+        for id in ids {
+            if let Some(partition) = self.partitions.get_mut(&id) {
+                partition.open = Span::empty(partition.open.end + UNSEALED_OFFSET_LIMIT);
+                partition.producers.forget_all();
+            }
+        }
+        self.count_producers();
     }
 
     /// Forgets the groups' offsets in the topics that have been deleted.

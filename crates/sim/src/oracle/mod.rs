@@ -5,6 +5,7 @@
 
 mod offsets;
 mod records;
+mod survivors;
 mod topics;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ use weir_records::{ProducerId, ShardId};
 
 pub use offsets::{Offsets, Stay};
 pub use records::{BatchId, Expected, Records};
+pub use survivors::Held;
 pub use topics::Topics;
 
 #[derive(Default)]
@@ -40,8 +42,16 @@ impl Oracle {
         self.topics.lose_unarchived();
     }
 
-    pub fn lose_shard(&mut self, catalog: &Catalog, shard: ShardId) {
-        self.records.lose_unsealed(|id| catalog.shard_of(id) == Some(shard));
+    /// Its last changes may be lost, but no record may be, nor the topic that holds it.
+    pub fn lose_the_catalog(&mut self) {
+        self.records.lose_unsealed(|_| false);
+        self.topics.lose_unarchived();
+    }
+
+    /// What the survivors' disks have `held` must be kept.
+    pub fn lose_shard(&mut self, catalog: &Catalog, shard: ShardId, held: &[Held]) {
+        // The catalog may have lost a topic that only this shard had records of.
+        self.records.lose_all_but(held, |id| catalog.shard_of(id).is_none_or(|on| on == shard));
         self.offsets.lose(|group| catalog.shard_of_group(group) == Some(shard));
     }
 }

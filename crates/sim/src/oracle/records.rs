@@ -15,7 +15,7 @@ use weir_records::{
     Timestamp, UNSEALED_OFFSET_LIMIT, batches,
 };
 
-use super::Era;
+use super::{Era, Held, Topics};
 
 /// The broker stamps a base offset and a leader epoch among these first bytes of a batch.
 const STAMPED: usize = 16;
@@ -32,6 +32,14 @@ pub struct Records {
 /// Each record's value ends in the id of its batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchId(usize);
+
+impl BatchId {
+    pub(super) fn in_records(bytes: &[u8]) -> Self {
+        // A count of no headers follows the last value.
+        let id = bytes[..bytes.len() - 1].last_chunk().map_or(0, |id| u64::from_be_bytes(*id));
+        Self(id as usize)
+    }
+}
 
 struct Sent {
     partition: PartitionId,
@@ -50,6 +58,8 @@ struct Partition {
     promised: BTreeMap<u64, Offset>,
     /// By stretch: the part of that which must outlive even a disaster.
     sealed: BTreeMap<u64, Offset>,
+    /// By where each was first seen: a survivor held them, and they have yet to be read again.
+    owed: BTreeMap<Offset, BatchId>,
     start_shown: Offset,
     /// The highest start that anybody has asked for.
     start_asked: Offset,
@@ -201,6 +211,9 @@ impl Records {
                 self.skip(partition, offset..base);
                 let id = self.identify(partition, batch);
                 offset = self.see(id, base, Some(batch.leader_epoch()));
+                if expected.era == self.era {
+                    self.of(partition).owed.retain(|_, owed| *owed != id);
+                }
             }
         }
         offset
@@ -248,12 +261,42 @@ impl Records {
         }
     }
 
-    /// A restore may lose a partition, but none that had sealed anything.
-    pub fn check_none_is_missing(&self, catalog: &Catalog) {
+    /// A disaster may lose a partition, but none that had a record which it must keep.
+    pub fn check_none_is_missing(&self, catalog: &Catalog, topics: &Topics) {
         for (&id, known) in &self.partitions {
             let is_missing =
                 catalog.topic_by_id(id.topic).is_some() && catalog.shard_of(id).is_none();
             assert!(!is_missing || known.sealed.is_empty(), "P2: partition {id} is gone");
+            if catalog.shard_of(id).is_none() && !topics.is_doomed(id.topic) {
+                let kept = self.promised_among(id, Offset(0)..Offset(u64::MAX)).next();
+                assert!(kept.is_none() && known.owed.is_empty(), "P1: partition {id} is gone");
+            }
+        }
+    }
+
+    /// Call once every partition has been read from its start to its end.
+    pub fn check_nothing_is_owed(&self, catalog: &Catalog) {
+        for (&id, known) in
+            self.partitions.iter().filter(|(id, _)| catalog.shard_of(**id).is_some())
+        {
+            let lost = known.owed.range(known.start_shown.max(known.start_asked)..).next();
+            assert!(lost.is_none(), "P1: a survivor had {lost:?} of {id}, and it is lost");
+        }
+    }
+
+    pub(super) fn lose_all_but(&mut self, held: &[Held], is_lost: impl Fn(PartitionId) -> bool) {
+        let is_promised = |it: &&Held| {
+            let known = self.partitions.get(&it.partition);
+            known.and_then(|known| known.seen.get(&it.base)).is_some_and(|seen| seen.id == it.id)
+        };
+        let kept = Vec::from_iter(held.iter().filter(is_promised));
+        self.lose_unsealed(is_lost);
+        for &Held { partition, id, base, is_committed } in kept {
+            let known = self.of(partition);
+            match is_committed {
+                true => raise(&mut known.promised, known.seen[&base].end),
+                false => drop(known.owed.insert(base, id)),
+            }
         }
     }
 
@@ -266,12 +309,11 @@ impl Records {
 
     fn identify(&self, partition: PartitionId, batch: BatchView) -> BatchId {
         let (bytes, base) = (batch.bytes(), batch.base_offset());
-        // A count of no headers follows the last value.
-        let id = bytes[..bytes.len() - 1].last_chunk().map_or(0, |id| u64::from_be_bytes(*id));
-        let sent = self.sent.get(id as usize).filter(|sent| sent.partition == partition);
+        let id = BatchId::in_records(bytes);
+        let sent = self.sent.get(id.0).filter(|sent| sent.partition == partition);
         let is_intact = sent.is_some_and(|sent| sent.batch.bytes()[STAMPED..] == bytes[STAMPED..]);
         assert!(is_intact, "P1: nobody sent the batch at {base} of {partition}");
-        BatchId(id as usize)
+        id
     }
 
     /// Returns the batch's end.

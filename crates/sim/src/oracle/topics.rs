@@ -10,6 +10,8 @@ pub struct Topics {
     ever: BTreeSet<TopicId>,
     live: BTreeSet<TopicId>,
     deleted: BTreeSet<TopicId>,
+    /// Somebody has asked for their deletion, in whatever era.
+    doomed: BTreeSet<TopicId>,
 }
 
 impl Topics {
@@ -21,6 +23,11 @@ impl Topics {
 
     pub fn may_be_deleted(&mut self, id: TopicId) {
         self.live.remove(&id);
+        self.doomed.insert(id);
+    }
+
+    pub fn is_doomed(&self, id: TopicId) -> bool {
+        self.doomed.contains(&id)
     }
 
     pub fn deleted(&mut self, id: TopicId) {

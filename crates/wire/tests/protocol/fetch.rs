@@ -248,7 +248,7 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
     let mut client = Client::of(&fake);
     for (&shard, info) in fake.view().catalog.shards() {
         let (incarnation, among) = (info.incarnation, Default::default());
-        fake.apply(Command::Revive { shard, incarnation, among }).unwrap();
+        fake.apply(Command::Revive { shard, incarnation, among, salvage: Box::default() }).unwrap();
     }
     let end = UNSEALED_OFFSET_LIMIT;
     let request = fetch(&[(0, 5), (1, end as i64 - 1), (2, end as i64 + 5)]);

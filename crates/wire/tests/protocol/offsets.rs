@@ -81,7 +81,13 @@ async fn a_search_by_time_covers_bucket_and_tail_or_gives_no_offset_at_all() {
 async fn a_search_by_time_does_not_wait_for_a_hole_to_be_sealed() {
     let fake = Fake::by_hand();
     let shard = fake.view().catalog.shard_of(fake.partition("scans", 0)).unwrap();
-    fake.apply(Command::Revive { shard, incarnation: Incarnation(0), among: [].into() }).unwrap();
+    fake.apply(Command::Revive {
+        shard,
+        incarnation: Incarnation(0),
+        among: [].into(),
+        salvage: Box::default(),
+    })
+    .unwrap();
     let through = fake.view().catalog.version();
     fake.apply(Command::Archived { slot: SlotNumber::FIRST, through }).unwrap();
     // As the cold reader does when it is asked for more than the history holds.

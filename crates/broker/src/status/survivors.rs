@@ -1,0 +1,42 @@
+//! What is left of a log that has no leader, so that `weir revive` can say what it would give up.
+
+use serde::{Deserialize, Serialize};
+use weir_node::View;
+use weir_records::{BrokerId, LogId, LogIndex};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Survivors {
+    /// The brokers that are up and have some of the log.
+    pub copies: Vec<CopyStatus>,
+    pub best: Option<BrokerId>,
+    /// How far its last leader said that it had come, if this broker heard.
+    pub last_reported: Option<LogIndex>,
+    /// The broker that is reviving it, and what holds that up, if anything does.
+    pub reviving: Option<(BrokerId, Option<String>)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CopyStatus {
+    pub broker: BrokerId,
+    /// It knows the entries to be committed this far.
+    pub committed: LogIndex,
+    pub last: LogIndex,
+    pub unsealed_bytes: u64,
+}
+
+impl Survivors {
+    pub(super) fn of(view: &View, log: LogId) -> Self {
+        let copy = |&broker: &BrokerId| {
+            let holding = view.holding(broker, log)?;
+            let (committed, last) = (holding.remains.committed.index, holding.remains.last?.index);
+            Some(CopyStatus { broker, committed, last, unsealed_bytes: holding.unsealed_bytes })
+        };
+        let mut brokers = view.brokers.iter();
+        Self {
+            copies: view.brokers.keys().filter_map(copy).collect(),
+            best: view.best_survivor(log),
+            last_reported: view.logs.get(&log).map(|report| report.applied),
+            reviving: brokers.find_map(|(&id, it)| Some((id, it.reviving.get(&log)?.clone()))),
+        }
+    }
+}

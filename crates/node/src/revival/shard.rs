@@ -1,0 +1,196 @@
+//! Revives a shard from this broker's replica: it seals what that holds, and only then has the
+//! catalog begin the next incarnation from the bucket, past a hole.
+//!
+//! Invariant (P3): a range that every replica would cut alike is recorded as any leader would
+//! record it. What comes after the last such cut is recorded only by the `Revive` itself.
+
+use weir_catalog::{Command, Salvage as FinalSeals, UnarchivedTopics};
+use weir_records::{Incarnation, LogId, LogIndex, Moment, Position, ShardId};
+use weir_shard::{Certainty, Checkpoint, RangeEnd, Salvage, Salvaged};
+use weir_tier::{Attempt, BucketError, Seal};
+
+use super::TRY_AGAIN_AFTER;
+use crate::catalog_copy::proposals::Purpose;
+use crate::context::Context;
+use crate::host::Host;
+use crate::interface::job::{ReadBackError, Transfer, Work};
+use crate::lead::sealing::{range_name, term_of};
+
+/// No leader's term comes near this, so no leader's upload has the name of a survivor's.
+const SURVIVORS_ATTEMPT: u64 = 1 << 63;
+
+#[derive(Default)]
+pub(super) struct ShardRevival {
+    step: Step,
+    seals: FinalSeals,
+    /// As of the last brief that has been read.
+    unarchived: UnarchivedTopics,
+    try_at: Moment,
+    pub failure: Option<String>,
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Begin,
+    Read(Rest),
+    Reading(Rest),
+    Upload(Rest, Salvaged),
+    Uploading(Rest, Salvaged),
+    Record(Rest, Seal),
+    Revive,
+}
+
+/// What is left to seal of the survivor's log.
+struct Rest {
+    from: LogIndex,
+    before: Checkpoint,
+    committed: LogIndex,
+    last: LogIndex,
+}
+
+impl ShardRevival {
+    /// A job is running, whose result must not be taken for a later revival's.
+    pub fn is_busy(&self) -> bool {
+        matches!(self.step, Step::Reading(_) | Step::Uploading(..))
+    }
+
+    /// `name` is one that this broker has never used, nor any other.
+    pub fn poll(&mut self, cx: &mut Context, log: LogId, host: Option<&Host>, name: u64) {
+        let LogId::Shard(id, incarnation) = log else { return };
+        let recorded = cx.catalog.recorded_end(id);
+        if let Step::Record(_, seal) = &self.step
+            && recorded >= seal.range.to
+        {
+            self.try_at = cx.now;
+        }
+        if cx.now < self.try_at {
+            return;
+        }
+        if let Some(lost) = cx.catalog.lost_change(&self.unarchived) {
+            return self.propose(cx, lost);
+        }
+        self.step = match std::mem::take(&mut self.step) {
+            Step::Begin => host.and_then(|host| rest_of(cx, host)).map_or(Step::Revive, Step::Read),
+            // What has not been sealed is beyond what this replica knows to be committed.
+            Step::Read(rest) if rest.from >= rest.last || recorded > rest.committed => Step::Revive,
+            Step::Read(rest) => {
+                cx.out.start(Work::Salvage { log, range: rest.next_range(incarnation) });
+                Step::Reading(rest)
+            }
+            Step::Upload(rest, range) if range.to <= recorded.max(rest.from) => {
+                Step::Read(rest.after(&range))
+            }
+            Step::Upload(rest, range) => {
+                cx.out.transfer(Transfer::UploadSalvaged {
+                    name: range_name(cx.catalog, id, incarnation, rest.from, range.to),
+                    attempt: Attempt(name | SURVIVORS_ATTEMPT),
+                    runs: range.contents.runs(|topic| cx.catalog.retention_class(topic)),
+                    checkpoint: range.after.clone(),
+                });
+                Step::Uploading(rest, range)
+            }
+            Step::Record(rest, seal) if recorded >= seal.range.to => Step::Read(rest),
+            Step::Record(rest, seal) => {
+                self.propose(cx, Command::Seal(seal.clone()));
+                Step::Record(rest, seal)
+            }
+            Step::Revive => {
+                self.revive(cx, id, incarnation);
+                Step::Revive
+            }
+            busy @ (Step::Reading(_) | Step::Uploading(..)) => busy,
+        };
+    }
+
+    pub fn read(&mut self, now: Moment, range: Result<Salvaged, ReadBackError>) {
+        let Step::Reading(rest) = std::mem::take(&mut self.step) else {
+            unreachable!("a revival outlives its jobs")
+        };
+        match range {
+            Ok(range) => {
+                self.unarchived = range.unarchived.clone();
+                self.step = Step::Upload(rest, range);
+            }
+            // The log has changed under the salvage, which begins again.
+            Err(error) => {
+                *self = Self::default();
+                self.fail(now, &error);
+            }
+        }
+    }
+
+    pub fn uploaded(&mut self, now: Moment, seal: Result<Seal, BucketError>) {
+        let Step::Uploading(rest, range) = std::mem::take(&mut self.step) else {
+            unreachable!("a revival outlives its jobs")
+        };
+        self.failure = None;
+        self.step = match seal {
+            Err(error) => {
+                self.fail(now, &error);
+                Step::Upload(rest, range)
+            }
+            Ok(seal) if range.end == RangeEnd::Cut => Step::Record(rest.after(&range), seal),
+            Ok(seal) => {
+                match range.to <= rest.committed {
+                    true => self.seals.committed = Some(seal),
+                    false => self.seals.uncertain = Some(seal),
+                }
+                Step::Read(rest.after(&range))
+            }
+        };
+    }
+
+    fn revive(&mut self, cx: &mut Context, shard: ShardId, incarnation: Incarnation) {
+        // The lost leader's last seal may have reached the catalog since, and it holds more.
+        let first = self.seals.committed.as_ref().or(self.seals.uncertain.as_ref());
+        if first.is_some_and(|seal| seal.range.from < cx.catalog.recorded_end(shard)) {
+            self.seals = FinalSeals::default();
+        }
+        let brokers = cx.catalog.brokers().keys().copied();
+        let is_fit = |&it: &_| cx.directory.is_ready(it) && !cx.catalog.is_draining(it);
+        let (among, salvage) = (brokers.filter(is_fit).collect(), Box::new(self.seals.clone()));
+        self.propose(cx, Command::Revive { shard, incarnation, among, salvage });
+    }
+
+    fn propose(&mut self, cx: &mut Context, command: Command) {
+        self.try_at = cx.now + TRY_AGAIN_AFTER;
+        cx.proposals.propose(cx.now, command, Purpose::Unwatched);
+    }
+
+    fn fail(&mut self, now: Moment, error: &dyn std::error::Error) {
+        self.try_at = now + TRY_AGAIN_AFTER;
+        self.failure = Some(error.to_string());
+    }
+}
+
+impl Rest {
+    fn next_range(&self, incarnation: Incarnation) -> Salvage {
+        let (through, certainty) = match self.from < self.committed {
+            true => (self.committed, Certainty::Committed),
+            false => (self.last, Certainty::Uncertain(incarnation.next().first_term())),
+        };
+        Salvage { from: self.from, before: self.before.clone(), through, certainty }
+    }
+
+    fn after(self, range: &Salvaged) -> Self {
+        let last = if range.end == RangeEnd::Damage { range.to } else { self.last };
+        Self { from: range.to, before: range.after.clone(), last, ..self }
+    }
+}
+
+/// A replica hears of a commit after it has the entry, so others may know of more than it does.
+fn rest_of(cx: &Context, host: &Host) -> Option<Rest> {
+    let (log, replica) = (host.log(), &host.replica);
+    let (checkpoint, own) = (replica.checkpoint()?, replica.remains());
+    let holdings = cx.directory.brokers.values().filter_map(|report| report.holdings.get(&log));
+    let report = cx.directory.logs.get(&log);
+    let sealed = cx.catalog.history().checkpoint(host.id).map(|object| object.key);
+    let committed = (holdings.map(|holding| holding.remains.committed))
+        .chain(report.map(|report| Position { term: report.term, index: report.applied }))
+        .chain(sealed.map(|key| Position { term: term_of(key.attempt), index: key.range.to }))
+        .filter(|&position| replica.holds(position))
+        .fold(own.committed.index, |known, position| known.max(position.index));
+    let before = Checkpoint::encoded(checkpoint.state.clone());
+    Some(Rest { from: checkpoint.position.index, before, committed, last: own.last?.index })
+}

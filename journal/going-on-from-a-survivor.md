@@ -1,0 +1,64 @@
+# Going on from a survivor
+
+## The problem
+
+A review wiped two of the catalog's three voters in a cluster whose shards mostly kept their majorities. The only remedy was a restore
+onto empty disks, and 1,000 of 6,000 acknowledged records came back. With nine brokers, 3 of the 36 pairs of disks do that. Yet every
+broker had a copy of the catalog. `weir revive` had the same fault for a shard: it started from the bucket and dropped the third replica.
+And the status recommended both.
+
+The simulator could not see it. Its operator sent the command that the test's author had in mind, and its oracle forgave everything unsealed.
+
+None of the options below was timed: they differ in what they lose. Those that were not chosen were only reasoned about.
+
+## A shard
+
+| option | for | against |
+|---|---|---|
+| Force the survivor to be the only voter, as etcd's `--force-new-cluster` does | Needs no bucket. | The old voters share its log's name and can outvote it. The hole would lie in unsealed records, where neither the ledger nor a restore expects one. |
+| Seed a new incarnation with the survivor's log | The old voters are fenced. | The same hole, and a second way to seed. |
+| **Have the survivor seal its log, then revive from the bucket** | Holes stay at the sealed end, and nothing new starts a log. | The shard is down until its backlog is uploaded. |
+
+The third was chosen. A revival needed the bucket anyway, since a hole must be archived before it is shown.
+
+**The last entries.** A follower has an entry before it hears that it is committed, so its last few were probably acknowledged. But it cannot
+know: the leader may have died before its own write, and the other two gone on without those entries while this one was cut off. The two
+cases leave the same disk. At their own offsets the records might reuse some, and dropping them would lose what could be kept. So they are sealed
+just beyond the hole, in order. A consumer that had read them sees them twice. To keep these few, the survivor first takes any commit
+that another broker, the last leader's report or the last seal proves for an entry that it holds.
+
+## The catalog
+
+The survivor's copy and the archive can each be ahead of the other. Going on from the copy alone would be worse than the restore: it may lack
+seals whose ranges the shards have dropped, and the keeper would delete those objects as orphans. So the survivor replays the archive,
+appends what only it has, and claims the next slot. The new catalog is that replay, so no moment exists at which it must be kept from deleting.
+
+The first idea for fencing the old voters was a jump in the term. That is not enough: one message with the new term lets them elect a leader above
+it. So the catalog has an incarnation, which every message carries, and whoever hears of a later one drops its log. A new generation would have
+done that too, but generations do not talk at all, and the old voters may hold a third of the shards' replicas.
+
+**Briefs from lost commands** were the hard part. A shard may have logged a topic, and acknowledged records for it, that neither the survivor nor the archive
+knows. The next brief would drop them.
+
+| option | against |
+|---|---|
+| Brief only what is archived | A topic that is created while the bucket is down would take no records. |
+| Brief only what a majority of the shard's brokers has in its catalog | A round of messages before a new topic's first record, and no help if the old voters never stopped. |
+| Put every unarchived command in the brief | Up to 16 MiB. |
+| **Put the unarchived topics in the brief, and have the shard give them back** | A few bytes a partition, while the archive is behind. |
+
+Hand-overs take the first option, since a move needs the bucket anyway. That adds one PUT to the pause. Giving a hand-over back was sketched, and dropped:
+source and target would have had to agree on an epoch that only the lost catalog knew.
+
+Three more were found on paper, by going through every command:
+
+- A lost deletion brings a topic back, and a shard would open it again at offset 0. Inferring deletions from the topics missing in a brief fails when the
+  catalog is revived twice, and would delete a live topic. So deletions are listed.
+- A seal that was waiting for any catalog could reach the new one before its topic, and be taken for a deleted topic's. The catalog rejects it meanwhile.
+- After a lost cancellation, a deposed leader's hand-over would be accepted while the source took records. So a revival cancels every move.
+
+## Advice
+
+Each replica used to word its own advice, from what it alone knew. Now every broker announces what it holds of each log, and one function
+makes an `Advice` of that. It has two parts: whom to bring back, and a last resort. The status prints it, `weir revive` obeys it, and so does the simulator's
+operator, in every run. The oracle reads the surviving disks itself, and forgives only what none of them holds.
