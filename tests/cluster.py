@@ -3,6 +3,7 @@
 It uses only what an operator has: cluster.json, signals and the admin ports.
 """
 
+import base64
 import contextlib
 import json
 import os
@@ -38,9 +39,15 @@ def wait_until(condition, what, seconds=120):
     return value
 
 
-def http(url, method="GET", body=None):
+def basic_login(user, password):
+    """The header with which a browser logs in to an admin port."""
+    return {"Authorization": "Basic " + base64.b64encode(f"{user}:{password}".encode()).decode()}
+
+
+def http(url, method="GET", body=None, headers=None):
     data = None if body is None else json.dumps(body).encode()
-    request = urllib.request.Request(url, data, {"Content-Type": "application/json"}, method=method)
+    headers = {"Content-Type": "application/json", **(headers or {})}
+    request = urllib.request.Request(url, data, headers, method=method)
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with direct.open(request, timeout=10) as answer:
         return answer.read().decode()
@@ -111,9 +118,10 @@ class Broker(Process):
         self.kafka = description["kafka"]
         self.admin = description["admin"]
         self.data_dir = Path(description["data_dir"])
+        self.login = {}
 
     def status(self):
-        return json.loads(http(f"{self.admin}/v1/status"))
+        return json.loads(http(f"{self.admin}/v1/status", headers=self.login))
 
     def wipe(self):
         shutil.rmtree(self.data_dir)
@@ -168,6 +176,7 @@ class Cluster:
         settings = {"log.mark_dir": self.marks, **(settings or {})}
         self.flags += [f"--set={key}={value}" for key, value in settings.items()]
         self.dev, self.bootstrap, self.bucket, self.brokers = None, None, None, []
+        self.secret_flags = []
 
     def start(self, *more_flags):
         self.marks.mkdir(parents=True, exist_ok=True)
@@ -236,7 +245,8 @@ class Cluster:
         """Waits until `weir status` tells the operator something that matches."""
 
         def is_told():
-            said = subprocess.run([WEIR, "status", f"--dir={self.dir}"], capture_output=True)
+            command = [WEIR, "status", f"--dir={self.dir}", *self.secret_flags]
+            said = subprocess.run(command, capture_output=True)
             return re.search(f"^! .*{pattern}", said.stdout.decode(), re.MULTILINE)
 
         wait_until(is_told, f"weir status to say {pattern!r}")

@@ -15,7 +15,7 @@ from functools import partial
 
 from chaos.network import BUCKET, Network, owner
 from chaos.probe import Target
-from cluster import ROOT, WEIR, http, wait_until
+from cluster import ROOT, WEIR, basic_login, http, wait_until
 
 LOG_CAPACITY = 64_000_000
 # Small and quick, so that sealing, truncation and cold reads never rest.
@@ -41,7 +41,7 @@ def make_secrets(folder):
         "sasl.username": "admin",
         "sasl.password": (folder / "admin-password").read_text().strip(),
     }
-    return {**settings, "auth.encrypt_peers": True}, login
+    return settings, login
 
 
 class Process:
@@ -82,6 +82,7 @@ class Broker(Process):
         self.id = id
         self.config = folder / f"broker-{id}.toml"
         self.data_dir, self.mark_dir = folder / f"broker-{id}", folder / f"marks-{id}"
+        self.login = {}
         self.old_copy = folder / f"broker-{id}-old"
         self.kafka, self.admin, self.peer, self.peer_relay, self.bucket_relay = ports
         command = [WEIR, "broker", "--config", self.config]
@@ -121,7 +122,7 @@ class Broker(Process):
 
     def status(self):
         with contextlib.suppress(OSError):
-            return json.loads(http(f"http://127.0.0.1:{self.admin}/v1/status"))
+            return json.loads(http(f"http://127.0.0.1:{self.admin}/v1/status", headers=self.login))
 
     def ready(self):
         with contextlib.suppress(OSError):
@@ -153,6 +154,7 @@ class Stage(contextlib.AbstractContextManager):
         self.bucket = Process("the bucket", command, folder / "bucket.log", recorder)
         self.target = Target([f"127.0.0.1:{broker.kafka}" for broker in self.brokers], login)
         for broker in self.brokers:
+            broker.login = basic_login("admin", login["sasl.password"]) if secure else {}
             broker.configure(self.brokers, {**SETTINGS, **secured, **settings})
             caller = partial(self.caller, broker.peer_relay)
             self.network.relay(broker.peer_relay, broker.peer, broker.id, caller)

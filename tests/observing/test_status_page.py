@@ -6,6 +6,7 @@ import shutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from security.secured import Secured
 from traffic import Topic
 
 expect.set_options(timeout=120_000)
@@ -68,3 +69,12 @@ def test_it_says_in_plain_words_what_is_wrong(start_cluster, page):
     for broker in cluster.brokers:
         broker.restart()
     expect(verdict).to_contain_text("All is well")
+
+
+def test_on_a_secured_cluster_it_asks_for_a_password_and_then_works(tmp_path, page):
+    with Secured(tmp_path) as cluster:
+        login = {"username": "admin", "password": cluster.admin_password}
+        logged_in = page.context.browser.new_page(http_credentials=login)
+        logged_in.goto(cluster.start().brokers[0].admin)
+        expect(logged_in.locator("#verdict")).to_contain_text("All is well")
+        expect(logged_in.locator(".broker .good")).to_have_count(3)

@@ -62,7 +62,7 @@ def test_an_idle_connection_takes_under_16_kb(start_cluster):
         assert (resident(broker) - before) / count < 16_000
 
 
-def test_at_the_limit_of_open_files_new_clients_are_refused_and_old_ones_served(start_cluster):
+def test_at_the_limit_of_open_files_a_newcomer_takes_the_place_of_the_idlest(start_cluster):
     cluster = start_cluster(brokers=1, settings=SMALL)
     (broker,), topic = cluster.brokers, Topic(cluster)
     broker.kill()
@@ -73,16 +73,19 @@ def test_at_the_limit_of_open_files_new_clients_are_refused_and_old_ones_served(
     topic.settle(producer)
 
     with contextlib.ExitStack() as crowd:
-        connections = [crowd.enter_context(kafka.connect(broker.kafka)) for _ in range(500)]
+        busy, connections = crowd.enter_context(kafka.connect(broker.kafka)), []
+        for _ in range(500):
+            connections.append(crowd.enter_context(kafka.connect(broker.kafka)))
+            assert is_served(connections[-1]) and is_served(busy)
+        cluster.wait_for_trouble("closing the idlest to stay within 188; raise the limit on open files")
         served = [connection for connection in connections if is_served(connection)]
-        assert 150 < len(served) <= 200
-        cluster.wait_for_trouble("refusing more than 200; raise the limit on open files")
+        assert 150 < len(served) <= 200 and served == connections[-len(served) :]
         topic.send(producer, 100_000)
         topic.settle(producer)
         wait_until(cluster.bucket.files, "a seal, which needs descriptors too")
 
     topic.check()
-    cluster.wait_for_all(lambda status: "refusing" not in json.dumps(status), "the alarm to end")
+    cluster.wait_for_all(lambda status: "idlest" not in json.dumps(status), "the alarm to end")
 
 
 def test_producers_that_come_and_go_do_not_grow_the_checkpoint(start_cluster):

@@ -1,15 +1,20 @@
 """A cluster with everything turned on, and the means to be its administrator."""
 
+import contextlib
+import functools
 import os
 import socket
+import ssl
 import subprocess
 import tomllib
 import uuid
 
 from confluent_kafka import KafkaException, admin
 
-from cluster import ROOT, WEIR, Cluster, wait_until
+import raw_kafka as kafka
+from cluster import ROOT, WEIR, Cluster, basic_login, wait_until
 
+SASL_HANDSHAKE, SASL_AUTHENTICATE = 17, 36
 MECHANISMS = [admin.ScramMechanism.SCRAM_SHA_256, admin.ScramMechanism.SCRAM_SHA_512]
 
 
@@ -40,11 +45,17 @@ def read_to_end(connection):
 
 
 class Secured(Cluster):
-    def __init__(self, directory, brokers=3, **settings):
+    def __init__(self, directory, brokers=3, shards=None, **settings):
         self.secrets = directory / "secrets"
-        super().__init__(directory / "weir", brokers, settings=make_secrets(self.secrets) | settings)
+        super().__init__(directory / "weir", brokers, shards, make_secrets(self.secrets) | settings)
         self.certificate = self.secrets / "certificate.pem"
         self.admin_password = (self.secrets / "admin-password").read_text().strip()
+        self.secret_flags = [f"--secret-file={self.secrets / 'secret'}"]
+
+    def start(self, *more_flags):
+        for broker in super().start(*more_flags).brokers:
+            broker.login = basic_login("admin", self.admin_password)
+        return self
 
     def login(self, user, password, mechanism="SCRAM-SHA-256"):
         """In the words of the programs in tests/clients."""
@@ -89,6 +100,26 @@ class Secured(Cluster):
             client.create_acls([acl])[acl].result()
         self.settle()
         return self.login(user, password)
+
+    def tls(self, address):
+        return self.tls_context.wrap_socket(connect(address), server_hostname="127.0.0.1")
+
+    @functools.cached_property
+    def tls_context(self):
+        return ssl.create_default_context(cafile=self.certificate)
+
+    def logged_in(self, address, login):
+        """A socket on which to speak Kafka's protocol by hand."""
+        with contextlib.ExitStack() as on_failure:
+            link = on_failure.enter_context(self.tls(address))
+            token = kafka.sized(f"\0{login['user']}\0{login['password']}".encode())
+            link.sendall(kafka.frame(SASL_HANDSHAKE, 1, kafka.string("PLAIN")))
+            link.sendall(kafka.frame(SASL_AUTHENTICATE, 0, token))
+            with link.makefile("rb") as answers:
+                if any((kafka.receive(answers) or b"")[4:6] != b"\0\0" for _ in range(2)):
+                    raise ConnectionError("the login failed")
+            on_failure.pop_all()
+            return link
 
     def admits(self, login):
         try:

@@ -1,20 +1,28 @@
 """What a stranger gets on each port, and what is left lying about."""
 
+import base64
+import contextlib
 import hashlib
 import hmac
 import os
+import re
+import select
 import shutil
+import socket
 import ssl
 import struct
 import subprocess
+import time
 import urllib.error
 
 import pytest
 
+import raw_kafka as kafka
 from cluster import WEIR, http, wait_until
 from secured import Secured, connect, make_secrets, read_to_end, weir
 
 API_VERSIONS, SASL_HANDSHAKE = 18, 17
+TLS_ALERT = b"\x15\3\3\0\2\2\x32"
 
 
 def tls(cluster, ca=None):
@@ -44,17 +52,43 @@ def test_a_silent_stranger_is_cut_off(cluster):
             read_to_end(connection)
 
 
-def test_a_stranger_on_the_peer_port_hears_only_a_nonce(cluster):
-    first, second = (cluster.peer_address(broker) for broker in cluster.brokers[:2])
+def test_a_stranger_on_the_peer_port_hears_nothing_of_the_cluster(cluster):
+    address = cluster.peer_address(cluster.brokers[0])
     for opening in [b"WEIR\0\0\0\5hello", b"WEIS\0" + os.urandom(64), os.urandom(4096)]:
-        with connect(first) as connection:
+        with connect(address) as connection:
             connection.sendall(opening)
-            assert len(read_to_end(connection)) <= 37
-    # Nor can it have two brokers vouch for it to each other.
-    with connect(first) as one, connect(second) as other:
-        one_said, other_said = one.recv(37), other.recv(37)
-        one.sendall(other_said), other.sendall(one_said)
-        assert read_to_end(one) == read_to_end(other) == b""
+            assert len(read_to_end(connection)) <= len(TLS_ALERT)
+    trusting = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    trusting.check_hostname, trusting.verify_mode = False, ssl.CERT_NONE
+    with connect(address) as connection, contextlib.suppress(ssl.SSLError, ConnectionError):
+        assert trusting.wrap_socket(connection).recv(1) == b""
+
+
+def test_a_listener_on_a_stopped_brokers_port_gains_nothing_by_relaying_the_handshake(tmp_path):
+    with Secured(tmp_path, **{"auth.encrypt_peers": "false"}) as cluster:
+        _, stopped, other = cluster.start().brokers
+        stopped.kill()
+        host, port = cluster.peer_address(stopped).split(":")
+        overheard = b""
+        with socket.create_server((host, int(port))) as impostor:
+            for _ in range(6):
+                with impostor.accept()[0] as caller, connect(cluster.peer_address(other)) as callee:
+                    overheard += relay(caller, callee)
+            # Their greetings would name every broker's address. And whoever can read them can write one.
+            assert len(overheard) > 6 * 64 and host.encode() not in overheard
+            cluster.wait_for_all(lambda status: not status["brokers"][1]["up"], "it to be down")
+
+
+def relay(one, other):
+    """Passes bytes both ways until they stop, and returns them."""
+    passed = b""
+    with contextlib.suppress(ConnectionError):
+        while ready := select.select([one, other], [], [], 2)[0]:
+            if not (more := ready[0].recv(4096)):
+                break
+            passed += more
+            (other if ready[0] is one else one).sendall(more)
+    return passed
 
 
 @pytest.mark.parametrize("has_a_secret", [True, False])
@@ -73,7 +107,7 @@ def test_a_broker_without_the_clusters_secret_cannot_join(own_cluster, tmp_path,
         intruder.wait()
 
 
-def test_encryption_between_brokers_can_be_turned_on_one_broker_at_a_time(tmp_path):
+def test_brokers_that_differ_in_encrypt_peers_still_meet(tmp_path):
     with Secured(tmp_path, **{"auth.encrypt_peers": "false"}) as cluster:
         broker = cluster.start().brokers[1]
         broker.kill()
@@ -118,6 +152,59 @@ def test_a_new_certificate_is_served_without_a_restart_and_half_of_one_is_not(ow
     tls(cluster).close()
     with pytest.raises(ssl.SSLCertVerificationError):
         tls(cluster, old)
+
+
+def certify(cluster, from_days, to_days):
+    """Replaces the certificate with one that is valid between those days from now."""
+    folder = cluster.secrets
+    (folder / "issued").write_text("")
+    (folder / "ca.cnf").write_text(
+        "[ca]\ndefault_ca=it\n[it]\ndatabase=issued\nnew_certs_dir=.\nrand_serial=yes\n"
+        "default_md=sha256\npolicy=any\nx509_extensions=v3\n"
+        "[any]\ncommonName=supplied\n[v3]\nsubjectAltName=IP:127.0.0.1\n"
+    )
+    start, end = (time.strftime("%y%m%d%H%M%SZ", time.gmtime(time.time() + days * 86400)) for days in (from_days, to_days))
+    for command in [
+        "req -new -key key.pem -subj /CN=weir -out asked.pem",
+        f"ca -batch -notext -config ca.cnf -selfsign -keyfile key.pem -in asked.pem -startdate {start} -enddate {end} -out new.pem",
+    ]:
+        subprocess.run(["openssl", *command.split()], cwd=folder, capture_output=True, check=True)
+    (folder / "new.pem").replace(cluster.certificate)
+
+
+def test_a_certificate_that_has_expired_or_soon_will_is_a_trouble(tmp_path):
+    with Secured(tmp_path, brokers=1) as cluster:
+        certify(cluster, -365, -1)
+        cluster.start().wait_for_trouble("certificate: it expired at 2")
+        certify(cluster, -360, 5)
+        cluster.wait_for_trouble("certificate: it expires at 2.*replace tls.certificate")
+        # One that is renewed every day is always about to expire.
+        certify(cluster, -0.1, 0.9)
+        cluster.wait_for_all(lambda status: "certificate" not in str(status["troubles"]), "it to end")
+
+
+def test_a_scram_challenge_does_not_tell_whether_its_user_exists(tmp_path):
+    def challenge(user, mechanism):
+        with tls(cluster) as link, link.makefile("rb") as answers:
+            link.sendall(kafka.frame(SASL_HANDSHAKE, 1, kafka.string(mechanism)))
+            link.sendall(kafka.frame(36, 0, kafka.sized(f"n,,n={user},r=nonce".encode())))
+            *_, said = (kafka.receive(answers) for _ in range(2))
+        salt, iterations = re.search(rb",s=(.*),i=(\d+)", said).groups()
+        return base64.b64decode(salt), iterations
+
+    def form(salt, iterations):
+        return len(salt), salt.isalnum(), iterations
+
+    with Secured(tmp_path, brokers=1) as cluster:
+        # As Kafka's own tools make them.
+        real = cluster.start().add_user(salt=b"1x8kq0zzmw3n5ty7uv2c4ehj6r")["user"]
+        salts = set()
+        for mechanism in ["SCRAM-SHA-256", "SCRAM-SHA-512"]:
+            for guess in ["nobody", "van-17"]:
+                assert form(*challenge(guess, mechanism)) == form(*challenge(real, mechanism))
+                assert challenge(guess, mechanism) == challenge(guess, mechanism)
+                salts.add(challenge(guess, mechanism))
+        assert len(salts) == 4
 
 
 def test_users_and_acls_survive_a_restore_from_a_bucket_that_holds_no_secret(own_cluster):

@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::acl::EVERY;
 use crate::by_user::ByUser;
-use crate::{ADMIN, Acl, Filter, Kind, Mechanism, Operation, Operations, Permission, Resource};
+use crate::{
+    ADMIN, Acl, Filter, Kind, Mechanism, Operation, Operations, Pattern, Permission, Resource,
+};
 
 const MAX_USERS: usize = 200_000;
 const MAX_ACLS: usize = 400_000;
-/// A check reads all of one user's.
 const MAX_ACLS_PER_USER: usize = 4096;
 const LONGEST_NAME: usize = 255;
 
@@ -75,6 +76,10 @@ impl Access {
         self.users.get(name)
     }
 
+    pub(crate) fn some_user(&self, dice: [u8; 32]) -> Option<&User> {
+        self.users.pick(dice)
+    }
+
     pub fn users(&self) -> impl Iterator<Item = (&str, &User)> {
         self.users.iter()
     }
@@ -88,22 +93,55 @@ impl Access {
     }
 
     pub fn operations(&self, user: &str, host: IpAddr, resource: Resource) -> Operations {
-        Operations::under(self.bearing_on(user, host).filter(|acl| acl.covers(resource)))
+        let (kind, name) = match resource {
+            Resource::Topic(name) => (Kind::Topic, name),
+            Resource::Group(name) => (Kind::Group, name),
+            Resource::Cluster => {
+                let on_cluster = self
+                    .sets(user)
+                    .flat_map(|acls| acls.range(Acl::first(Kind::Cluster, Pattern::Literal, "")..));
+                return Operations::under(
+                    on_cluster.filter(|acl| acl.kind == Kind::Cluster && acl.holds_from(host)),
+                );
+            }
+        };
+        Operations::under(self.covering(user, kind, name).filter(|acl| acl.holds_from(host)))
     }
 
     /// Whether the user may write to some topic, which need not exist.
     pub fn writes_somewhere(&self, user: &str, host: IpAddr) -> bool {
-        let on_writing = self.bearing_on(user, host).filter(|acl| {
-            acl.kind == Kind::Topic && matches!(acl.operation, Operation::Write | Operation::All)
-        });
-        let (allowed, denied): (Vec<&Acl>, Vec<&Acl>) =
-            on_writing.partition(|acl| acl.permission == Permission::Allow);
-        allowed.iter().any(|allowance| !denied.iter().any(|denial| denial.covers_all_of(allowance)))
+        let does = |acl: &Acl, permission| {
+            (acl.kind, acl.permission) == (Kind::Topic, permission)
+                && matches!(acl.operation, Operation::Write | Operation::All)
+                && acl.holds_from(host)
+        };
+        self.sets(user).flatten().filter(|acl| does(acl, Permission::Allow)).any(|allowance| {
+            let mut others = self.covering(user, Kind::Topic, &allowance.name);
+            !others.any(|acl| does(acl, Permission::Deny) && acl.covers_all_of(allowance))
+        })
     }
 
-    fn bearing_on(&self, user: &str, host: IpAddr) -> impl Iterator<Item = &Acl> {
-        let acls = [self.acls.get(user), self.acls.get(EVERY)].into_iter().flatten().flatten();
-        acls.filter(move |acl| acl.host.is_none_or(|only| only == host.to_canonical()))
+    fn sets(&self, user: &str) -> impl Iterator<Item = &BTreeSet<Acl>> + use<'_> {
+        [self.acls.get(user), self.acls.get(EVERY)].into_iter().flatten()
+    }
+
+    /// Searched for, because one request may name thousands of topics, and a user have as many ACLs.
+    fn covering<'a>(
+        &'a self,
+        user: &str,
+        kind: Kind,
+        name: &'a str,
+    ) -> impl Iterator<Item = &'a Acl> + use<'a> {
+        self.sets(user).flat_map(move |acls| {
+            let named = move |pattern, name: &'a str| {
+                let from_there = acls.range(Acl::first(kind, pattern, name)..);
+                from_there
+                    .take_while(move |it| (it.kind, it.pattern, &*it.name) == (kind, pattern, name))
+            };
+            let literal = named(Pattern::Literal, name).chain(named(Pattern::Literal, EVERY));
+            literal
+                .chain(prefixes(acls, kind, name).flat_map(move |it| named(Pattern::Prefixed, it)))
+        })
     }
 
     /// Returns the ACLs that it removed. An error has changed nothing.
@@ -176,6 +214,22 @@ impl Access {
     }
 }
 
+/// The prefixes of `name` that may have ACLs, longest first. Any shorter one that has must also be a
+/// prefix of the ACL that sorts just before.
+fn prefixes<'a>(
+    acls: &'a BTreeSet<Acl>,
+    kind: Kind,
+    name: &'a str,
+) -> impl Iterator<Item = &'a str> {
+    let longest = &name[..name.floor_char_boundary(LONGEST_NAME)];
+    std::iter::successors(Some(longest), move |prefix| {
+        let before = acls.range(..Acl::first(kind, Pattern::Prefixed, prefix)).next_back()?;
+        let common = before.name.bytes().zip(prefix.bytes()).take_while(|(a, b)| a == b).count();
+        let is_prefixed = (before.kind, before.pattern) == (kind, Pattern::Prefixed);
+        (is_prefixed && common > 0).then(|| &prefix[..prefix.floor_char_boundary(common)])
+    })
+}
+
 fn check_name(name: &str) -> Result<(), BadChange> {
     if (1..=LONGEST_NAME).contains(&name.len()) { Ok(()) } else { Err(BadChange::BadName) }
 }
@@ -183,10 +237,10 @@ fn check_name(name: &str) -> Result<(), BadChange> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Naming;
     use crate::Operation::*;
     use crate::Pattern::{Literal, Prefixed};
     use crate::Permission::{Allow, Deny};
-    use crate::{Naming, Pattern};
 
     const DEPOT: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 9));
 
@@ -235,6 +289,32 @@ mod tests {
         assert!(!writes((Prefixed, "scans"), (Literal, "*")));
         assert!(writes((Prefixed, "scans"), (Literal, "scans")));
         assert!(writes((Literal, "*"), (Prefixed, "*")));
+    }
+
+    #[test]
+    fn the_search_finds_the_same_acls_as_reading_them_all() {
+        let letters = ["", "a", "b", "é", "è", "*"];
+        let longer = |names: &[String]| {
+            Vec::from_iter(names.iter().flat_map(|it| letters.map(|end| format!("{it}{end}"))))
+        };
+        let names = longer(&longer(&longer(&[String::new()])));
+        for step in [1, 7, 23] {
+            let some = names.iter().filter(|name| !name.is_empty()).step_by(step);
+            let acls = some.zip([Prefixed, Prefixed, Literal].into_iter().cycle());
+            let acls = Vec::from_iter(
+                acls.map(|(name, pattern)| acl("van", Allow, Read, (pattern, name))),
+            );
+            let access = with(&acls);
+            for name in longer(&names) {
+                let covering = Filter {
+                    name: Some(name.clone()),
+                    naming: Naming::Covering,
+                    ..Filter::default()
+                };
+                let found = BTreeSet::from_iter(access.covering("van", Kind::Topic, &name));
+                assert_eq!(found, access.acls(&covering).collect(), "{name}");
+            }
+        }
     }
 
     #[test]

@@ -87,12 +87,22 @@ pub enum Naming {
 }
 
 impl Acl {
-    pub(crate) fn covers(&self, resource: Resource) -> bool {
-        match resource {
-            Resource::Topic(name) => self.kind == Kind::Topic && self.covers_name(name),
-            Resource::Group(name) => self.kind == Kind::Group && self.covers_name(name),
-            Resource::Cluster => self.kind == Kind::Cluster,
+    /// Sorts before every real ACL on that name.
+    pub(crate) fn first(kind: Kind, pattern: Pattern, name: &str) -> Self {
+        let (operation, permission) = (Operation::All, Permission::Deny);
+        Self {
+            kind,
+            pattern,
+            name: name.into(),
+            user: String::new(),
+            host: None,
+            operation,
+            permission,
         }
+    }
+
+    pub(crate) fn holds_from(&self, host: IpAddr) -> bool {
+        self.host.is_none_or(|only| only == host.to_canonical())
     }
 
     /// Whether it bears on every name that `other` does.

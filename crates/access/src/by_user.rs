@@ -33,6 +33,15 @@ impl<T: Clone + Default> ByUser<T> {
         self.0.values().flat_map(|bin| bin.iter()).map(|(name, value)| (&**name, &**value))
     }
 
+    /// One that `dice` choose. Adding or removing a name changes the choice for few dice.
+    pub fn pick(&self, dice: [u8; 32]) -> Option<&T> {
+        let mut bins = self.0.range(dice[0]..).chain(&self.0).map(|(_, bin)| bin);
+        let bin = bins.find(|bin| !bin.is_empty())?;
+        let factor = u32::from_be_bytes([dice[1], dice[2], dice[3], dice[4]]) | 1;
+        let rank = |name: &str| crc32c(name.as_bytes()).wrapping_mul(factor);
+        bin.iter().min_by_key(|(name, _)| rank(name)).map(|(_, value)| &**value)
+    }
+
     pub fn len(&self) -> usize {
         self.0.values().map(|bin| bin.len()).sum()
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use crate::decoy::decoy;
 use crate::{Access, Credential, Mechanism, Purpose, Secret, Verifier};
 
 /// The super user whose password is in a file of the broker's. It makes the first of the others.
@@ -25,7 +26,8 @@ pub struct Identity {
 
 impl Gate {
     pub fn new(secret: Secret, admin_password: Option<&str>, super_users: &[String]) -> Self {
-        let (salt, iterations) = (salt_of(&secret, ADMIN), *Verifier::ITERATIONS.start());
+        let (salt, iterations) =
+            (secret.sign(Purpose::Salts, ADMIN.as_bytes()), *Verifier::ITERATIONS.start());
         let admin = Mechanism::ALL.into_iter().filter_map(|mechanism| {
             let password = admin_password?.as_bytes();
             Some((mechanism, Verifier::of_password(mechanism, password, &salt, iterations)))
@@ -49,12 +51,9 @@ impl Gate {
         mechanisms: &[Mechanism],
     ) -> (Identity, Verifier) {
         let known = mechanisms.iter().find_map(|&mechanism| self.verifier(access, user, mechanism));
-        let verifier = known.unwrap_or_else(|| Verifier {
-            mechanism: mechanisms[0],
-            iterations: *Verifier::ITERATIONS.start(),
-            salt: salt_of(&self.secret, user),
-            keys: Vec::new(),
-        });
+        // Made for a known user too, so that the time taken is the same.
+        let decoy = decoy(&self.secret, access, user, mechanisms);
+        let verifier = known.unwrap_or(decoy);
         let is_super = user == ADMIN || self.super_users.contains(user);
         let since = access.user(user).map(|user| user.since);
         (Identity { user: user.to_owned(), is_super, since }, verifier)
@@ -76,11 +75,6 @@ impl Identity {
     pub fn exists(&self, access: &Access) -> bool {
         access.user(&self.user).map(|user| user.since) == self.since
     }
-}
-
-/// The same on every broker and at every try, as a stored salt would be.
-fn salt_of(secret: &Secret, user: &str) -> Vec<u8> {
-    secret.sign(Purpose::Salts, user.as_bytes()).to_vec()
 }
 
 impl fmt::Debug for Gate {

@@ -13,6 +13,7 @@
 mod access;
 mod acl;
 mod by_user;
+mod decoy;
 mod gate;
 mod scram;
 mod secret;

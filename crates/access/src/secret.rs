@@ -4,7 +4,6 @@
 
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hmac::{self, HMAC_SHA256, Key};
-use subtle::ConstantTimeEq;
 
 const SHORTEST: usize = 32;
 
@@ -16,8 +15,6 @@ pub struct Secret(Key); // A `Key` shows only its algorithm.
 pub enum Purpose {
     Credentials = 1,
     Salts = 2,
-    DiallingPeer = 3,
-    AnsweringPeer = 4,
     PeerTls = 5,
     AdminCalls = 6,
 }
@@ -39,10 +36,6 @@ impl Secret {
     pub fn sign(&self, purpose: Purpose, message: &[u8]) -> [u8; 32] {
         let key = Key::new(HMAC_SHA256, hmac::sign(&self.0, &[purpose as u8]).as_ref());
         hmac::sign(&key, message).as_ref().try_into().expect("SHA-256 gives 32 bytes")
-    }
-
-    pub fn has_signed(&self, purpose: Purpose, message: &[u8], signature: &[u8]) -> bool {
-        self.sign(purpose, message).ct_eq(signature).into()
     }
 
     /// Encrypts `plain`, so that it opens only for the same `owner`. `nonce` must be random.

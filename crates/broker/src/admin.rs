@@ -7,18 +7,14 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use hyper::server::conn::http1;
-use hyper_util::rt::TokioIo;
-use hyper_util::service::TowerToHyperService;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpListener;
 use tokio::time::timeout;
 use weir_catalog::Command;
 use weir_node::{Event, Reply, Request};
 use weir_records::{BrokerId, ClusterId, Incarnation, LogId, PartitionId, ShardId};
 
+use crate::Status;
 use crate::node_thread::NodeHandle;
-use crate::{Status, descriptors};
 
 /// Longer than an election takes, or than a broker that has just started needs to hear of a leader.
 const LEADERLESS_BEFORE_A_REVIVAL: Duration = Duration::from_secs(1);
@@ -67,15 +63,6 @@ pub struct MovePartition {
 }
 
 type Answer = (StatusCode, String);
-
-/// Not `axum::serve`, which has no limit on its connections.
-pub(crate) async fn serve(listener: TcpListener, routes: Router) {
-    let start = |stream| {
-        let service = TowerToHyperService::new(routes.clone());
-        tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service))
-    };
-    descriptors::accept_strangers(listener, start).await;
-}
 
 pub(crate) fn routes(node: NodeHandle) -> Router {
     Router::new()

@@ -9,7 +9,7 @@ use axum::Router;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use weir_catalog::KeeperConfig;
 use weir_cold::{ColdConfig, ColdReader};
@@ -17,17 +17,19 @@ use weir_log::{Log, LogReader};
 use weir_node::{Event, LogReport, Node, NodeConfig, SealRules, View};
 use weir_records::{BrokerId, Life};
 use weir_tier::S3Bucket;
-use weir_wire::WireConfig;
+use weir_wire::{Fairness, Security, WireConfig};
 
-use crate::client_threads::{Accepted, ClientThreads};
+use crate::accepting::Entrance;
+use crate::admin_port::{self, Hosts, Logins};
+use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
 use crate::desk::Replies;
 use crate::nap::Nap;
 use crate::node_thread::{NodeHandle, NodeThread, Outlets};
 use crate::peers::{Peers, Trust};
-use crate::security::{self, ClientTls};
+use crate::security::ClientTls;
 use crate::status::troubles;
-use crate::{Settings, accepting, admin, founding, keeper, log_thread, observe, threads};
+use crate::{Settings, admin, founding, keeper, log_thread, observe, threads};
 
 const POOL_WORKERS: usize = 2;
 const A_LITTLE_NICER: i32 = 3;
@@ -61,14 +63,15 @@ pub fn run(settings: &Settings) -> Result<()> {
     let broker = Broker::new(settings, &pools, config, views.subscribe())?;
 
     let mut desks = Vec::new();
-    let client_threads = broker.start_client_threads(&mut desks)?;
+    let entrance = broker.start_client_threads(&mut desks)?;
     let routes = broker.admin_routes(log.reader())?;
     let outlets = broker.outlets(views, desks, log)?;
     broker.start_node_thread(node, clock, outlets, ports.peer)?;
-    broker.start_background(ports.admin, routes);
+    broker.start_background();
+    broker.start_admin_port(ports.admin, routes)?;
     tracing::info!(broker = %broker.config.me, "started");
 
-    let outcome = pools.background.block_on(broker.serve_clients(ports.kafka, client_threads));
+    let outcome = pools.background.block_on(broker.serve_clients(ports.kafka, entrance));
     drop(entered);
     // The other threads still use the pools, and end with the process.
     std::mem::forget(pools);
@@ -80,6 +83,11 @@ struct Pools {
     background: Runtime,
     cold: Runtime,
     logins: Runtime,
+    /// Apart from the clients', so that no storm of theirs keeps two brokers from meeting.
+    peer_logins: Runtime,
+    admin: Runtime,
+    /// Its worker searches the bucket by time, and its blocking threads open large batches.
+    inflating: Runtime,
 }
 
 impl Pools {
@@ -88,6 +96,9 @@ impl Pools {
             background: threads::pool("background", POOL_WORKERS, A_LITTLE_NICER)?,
             cold: threads::pool("cold", POOL_WORKERS, MUCH_NICER)?,
             logins: threads::pool("logins", POOL_WORKERS, A_LITTLE_NICER)?,
+            peer_logins: threads::pool("peer-logins", 1, A_LITTLE_NICER)?,
+            admin: threads::pool("admin-port", POOL_WORKERS, A_LITTLE_NICER)?,
+            inflating: threads::pool("inflating", 1, MUCH_NICER)?,
         })
     }
 }
@@ -95,9 +106,9 @@ impl Pools {
 struct Ports {
     /// Bound, but it does not listen until the broker has caught up.
     kafka: TcpSocket,
-    /// In the standard form, because it belongs to the node's thread and not to this runtime.
+    /// In the standard form, like the next, because it belongs to another thread than this runtime's.
     peer: std::net::TcpListener,
-    admin: TcpListener,
+    admin: std::net::TcpListener,
 }
 
 impl Ports {
@@ -105,7 +116,7 @@ impl Ports {
         Ok(Self {
             kafka: bind(settings.kafka_address(), "kafka")?,
             peer: bind(settings.peer_address(), "peer")?.listen(1024)?.into_std()?,
-            admin: bind(settings.admin_address(), "admin")?.listen(128)?,
+            admin: bind(settings.admin_address(), "admin")?.listen(1024)?.into_std()?,
         })
     }
 }
@@ -120,6 +131,8 @@ struct Broker<'a> {
     /// It has its own connections, so that no upload waits behind a download (I10).
     cold_bucket: Arc<S3Bucket>,
     cold: ColdReader,
+    /// `None` on an open cluster.
+    security: Option<Arc<Security>>,
 }
 
 impl<'a> Broker<'a> {
@@ -133,26 +146,25 @@ impl<'a> Broker<'a> {
         let bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
         let cold_bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
         let cold_threads = pools.cold.handle().clone();
-        let cold = ColdReader::new(cold_bucket.clone(), cold_threads, cold_config(settings));
-        Ok(Self { settings, config, pools, node, bucket, cold_bucket, cold })
+        let cold = ColdReader::new(cold_bucket.clone(), cold_threads, cold_config(settings))
+            .with_searches_on(pools.inflating.handle().clone());
+        let security = settings.logins(pools.logins.handle())?;
+        Ok(Self { security, settings, config, pools, node, bucket, cold_bucket, cold })
     }
 
-    /// Returns where to send new connections, and adds each thread's desk to `desks`.
-    fn start_client_threads(
-        &self,
-        desks: &mut Vec<Arc<Replies>>,
-    ) -> Result<Vec<mpsc::Sender<Accepted>>> {
-        let settings = self.settings;
-        let logins = self.pools.logins.handle();
-        let pairs = ClientThreads {
-            node: self.node.clone(),
+    /// Adds each thread's desk to `desks`.
+    fn start_client_threads(&self, desks: &mut Vec<Arc<Replies>>) -> Result<Entrance> {
+        let Self { settings, pools, node, security, .. } = self;
+        let fairness = Fairness::new(Some(pools.inflating.handle().clone()));
+        let threads = ClientThreads {
+            node: node.clone(),
             cold: self.cold.clone(),
-            tls: ClientTls::start(&settings.tls, logins, self.node.clone())?,
-            wire: WireConfig { security: settings.logins(logins)?, ..wire_config(settings) },
+            wire: WireConfig { security: security.clone(), fairness, ..wire_config(settings) },
             nap: Nap(settings.tuning.client_nap),
         };
-        let count = usize::from(settings.tuning.client_threads);
-        (0..count).map(|_| Ok(pairs.spawn_pair(desks)?)).collect()
+        let threads = threads.spawn(settings.tuning.client_threads.into(), desks)?;
+        let tls = ClientTls::start(&settings.tls, pools.logins.handle(), node.clone())?;
+        Ok(Entrance::new(node.clone(), tls, security.clone(), threads))
     }
 
     fn admin_routes(&self, log: LogReader) -> Result<Router> {
@@ -163,9 +175,18 @@ impl<'a> Broker<'a> {
             bucket: self.bucket.clone(),
             cold_bucket: self.cold_bucket.clone(),
             cold: self.cold.clone(),
+            secret: self.settings.secret()?,
         })?;
-        let routes = admin::routes(self.node.clone()).merge(observed);
-        Ok(security::guard(routes, self.settings.secret()?))
+        Ok(admin::routes(self.node.clone()).merge(observed))
+    }
+
+    fn start_admin_port(&self, listener: std::net::TcpListener, routes: Router) -> Result<()> {
+        let secured = self.settings.secret()?.zip(self.security.clone());
+        let logins = secured.map(|(secret, users)| Logins::new(secret, users, self.node.clone()));
+        let _entered = self.pools.admin.enter();
+        let listener = TcpListener::from_std(listener)?;
+        tokio::spawn(admin_port::serve(listener, routes, Hosts::of(self.settings), logins));
+        Ok(())
     }
 
     /// Starts the log's thread, which is one of them.
@@ -194,7 +215,7 @@ impl<'a> Broker<'a> {
     ) -> Result<()> {
         let (address, life) = (self.config.info.peer.clone(), self.config.life);
         let join = self.settings.join.clone();
-        let trust = Trust::new(self.settings.secret()?, self.settings.auth.encrypt_peers);
+        let trust = Trust::new(self.settings.secret()?, self.pools.peer_logins.handle().clone());
         let handle = self.node.clone();
         threads::dedicated("node".into(), None, move || async move {
             let listener = TcpListener::from_std(listener).expect("this thread has a reactor");
@@ -204,22 +225,17 @@ impl<'a> Broker<'a> {
         Ok(())
     }
 
-    fn start_background(&self, admin: TcpListener, routes: Router) {
+    fn start_background(&self) {
         let background = &self.pools.background;
         let chores = keeper_config(self.settings);
         background.spawn(keeper::run(self.node.clone(), self.bucket.clone(), chores));
         background.spawn(troubles::log(self.node.clone()));
         background.spawn(watch_cold_reads(self.node.clone(), self.cold.clone(), self.config.seal));
-        background.spawn(admin::serve(admin, routes));
     }
 
     /// Returns once the broker has been told to stop, and has handed over.
-    async fn serve_clients(
-        &self,
-        kafka: TcpSocket,
-        client_threads: Vec<mpsc::Sender<Accepted>>,
-    ) -> Result<()> {
-        let accepting = tokio::spawn(accepting::accept(kafka, self.node.clone(), client_threads));
+    async fn serve_clients(&self, kafka: TcpSocket, entrance: Entrance) -> Result<()> {
+        let accepting = self.pools.logins.spawn(entrance.accept(kafka));
         tokio::select! {
             failed = accepting => failed?.context("cannot serve Kafka clients; check kafka.listen"),
             stopped = leave_when_told(&self.node) => stopped,

@@ -24,6 +24,7 @@ use crate::{ColdConfig, ColdError, ColdStats, driver};
 pub struct ColdReader {
     shared: Arc<Shared>,
     runtime: Handle,
+    searches: Handle,
     _driver: Arc<JoinSet<()>>,
 }
 
@@ -42,7 +43,12 @@ impl ColdReader {
         let shared = Arc::new(Shared::new(bucket, config, now(&runtime)));
         let mut driver = JoinSet::new();
         driver.spawn_on(driver::drive(shared.clone()), &runtime);
-        Self { shared, runtime, _driver: Arc::new(driver) }
+        Self { shared, searches: runtime.clone(), runtime, _driver: Arc::new(driver) }
+    }
+
+    /// Moves the searches, which inflate batches, to where they hold up no download.
+    pub fn with_searches_on(self, searches: Handle) -> Self {
+        Self { searches, ..self }
     }
 
     /// Whole batches from the one that holds `offset`: at least one, even past `max_bytes`.
@@ -137,13 +143,13 @@ impl ColdReader {
         Some(schedule.read(now(&self.runtime), read, &CachedOnly(&self.shared.pages)))
     }
 
-    /// A search inflates batches, so it runs on the cold threads. It ends with its future.
+    /// A search inflates batches, so it does not run on its caller's thread. It ends with its future.
     async fn run_search(
         self,
         search: impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static,
     ) -> Result<Option<RecordTime>, ColdError> {
         let mut task = JoinSet::new();
-        task.spawn_on(search, &self.runtime);
+        task.spawn_on(search, &self.searches);
         let found = match task.join_next().await {
             Some(Ok(found)) => found,
             Some(Err(_)) | None => Err(ColdError::Stopped),

@@ -29,8 +29,9 @@ impl TimeSearch {
             && extent.base < self.offsets.end
         {
             let bytes = self.load(&extent).await?;
-            if let Some(found) = batches(&bytes).find_map(|batch| self.first_in(batch, time)) {
-                return Ok(Some(found));
+            let start = self.offsets.start;
+            if let Some(found) = batches(&bytes).find_map(|batch| batch.find_time(start, time)) {
+                return Ok(Some(found).filter(|found| found.offset < self.offsets.end));
             }
             from = extent.end;
         }
@@ -44,14 +45,15 @@ impl TimeSearch {
         let mut newest = None;
         for extent in self.history.newest(pages, self.partition, offsets).await? {
             let bytes = self.load(&extent).await?;
-            for batch in batches(&bytes) {
-                // Opening a batch may mean inflating it, so ask its header first.
-                let at_best = (batch.max_timestamp(), Reverse(batch.base_offset()));
-                if newest.is_none_or(|newest| at_best > rank(&newest))
-                    && let Some(found) = self.newest_in(batch)
-                    && newest.is_none_or(|newest| rank(&found) >= rank(&newest))
-                {
-                    newest = Some(found);
+            // Opening a batch may mean inflating it. The best comes first, so that its record rules
+            // out the others by their headers.
+            let at_best = |it: &BatchView| (it.max_timestamp(), Reverse(it.base_offset()));
+            let mut wanted = Vec::from_iter(batches(&bytes).filter(|it| self.overlaps(*it)));
+            wanted.sort_unstable_by_key(|batch| Reverse(at_best(batch)));
+            for batch in wanted {
+                if newest.is_none_or(|newest| at_best(&batch) > rank(&newest)) {
+                    let found = batch.newest_among(self.offsets.clone());
+                    newest = found.into_iter().chain(newest).max_by_key(rank);
                 }
             }
         }
@@ -78,27 +80,7 @@ impl TimeSearch {
         Ok(self.reader.wait_for(&read).await?.swap_remove(0))
     }
 
-    fn first_in(&self, batch: BatchView, time: Timestamp) -> Option<RecordTime> {
-        batch.find_time(self.offsets.start, time).filter(|found| found.offset < self.offsets.end)
-    }
-
-    /// The header's timestamp may belong to a record outside the offsets. Then it takes bisection.
-    fn newest_in(&self, batch: BatchView) -> Option<RecordTime> {
-        let mut too_new = batch.max_timestamp();
-        if batch.base_offset() >= self.offsets.end {
-            return None;
-        }
-        if let Some(newest) = self.first_in(batch, too_new) {
-            return Some(newest);
-        }
-        let mut best = self.first_in(batch, Timestamp::MIN)?;
-        while too_new.0.saturating_sub(best.timestamp.0) > 1 {
-            let middle = Timestamp(best.timestamp.0.midpoint(too_new.0));
-            match self.first_in(batch, middle) {
-                Some(newer) => best = newer,
-                None => too_new = middle,
-            }
-        }
-        Some(best)
+    fn overlaps(&self, batch: BatchView) -> bool {
+        batch.base_offset() < self.offsets.end && batch.end_offset() > self.offsets.start
     }
 }

@@ -1,4 +1,4 @@
-//! What a process asks of the operating system for itself: open files, and turns on a processor.
+//! What a process asks of the operating system for itself: open files, turns on a processor, its name.
 //!
 //! Invariant: each is a wish that needs no privilege. If it is refused, things stay as they were.
 
@@ -12,6 +12,10 @@ pub fn allow_many_files() -> u64 {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(MOST_FILES)), maximum });
     getrlimit(Resource::Nofile).current.unwrap_or(MOST_FILES).min(MOST_FILES)
+}
+
+pub fn hostname() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 /// Says that this thread runs for moments at a time, so that it need not wait for a busy thread's

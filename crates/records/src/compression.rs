@@ -1,10 +1,10 @@
 //! The four codecs that producers use. Batches are inflated only to look inside them.
 //!
-//! Invariant: no input makes a decoder produce much more than `INFLATED_LIMIT`.
+//! Invariant: no input makes a decoder produce much more than its [`Effort`] allows.
 
 use std::borrow::Cow;
 use std::cell::Cell;
-use std::io::{Read, Write};
+use std::io::{self, BufRead, Read, Write};
 
 use zstd::zstd_safe::{DCtx, ResetDirective};
 
@@ -12,6 +12,8 @@ use crate::BadBatch;
 
 /// Consumers must inflate whatever is accepted, so this protects them as well as the broker.
 const INFLATED_LIMIT: usize = 64 << 20;
+/// Gzip and zstd can be made to take a microsecond for each few bytes, and to produce nothing.
+const BYTES_BETWEEN_LOOKS: usize = 8 << 10;
 /// A context keeps the window of the last frame, which a producer can make 128 MiB.
 const LARGEST_SPARE_CONTEXT: usize = 16 << 20;
 
@@ -33,21 +35,39 @@ pub enum Compression {
     Zstd = 4,
 }
 
+/// How much may be spent on inflating one batch. Beyond it, the batch [inflates too far](BadBatch).
+#[derive(Clone, Copy)]
+pub struct Effort<'a> {
+    pub inflated_bytes: usize,
+    pub is_out_of_time: &'a dyn Fn() -> bool,
+}
+
+impl Effort<'_> {
+    /// Enough for any batch that is ever accepted.
+    pub const FULL: Self = Self { inflated_bytes: INFLATED_LIMIT, is_out_of_time: &|| false };
+}
+
 impl Compression {
     pub const ALL: [Self; 5] = [Self::None, Self::Gzip, Self::Snappy, Self::Lz4, Self::Zstd];
 
-    pub(crate) fn inflate(self, packed: &[u8]) -> Result<Cow<'_, [u8]>, BadBatch> {
+    pub(crate) fn inflate<'a>(
+        self,
+        packed: &'a [u8],
+        effort: Effort,
+    ) -> Result<Cow<'a, [u8]>, BadBatch> {
+        let limit = effort.inflated_bytes.min(INFLATED_LIMIT);
+        let timed = Timed { rest: packed, until_look: BYTES_BETWEEN_LOOKS, effort };
         let inflated = match self {
             Self::None => return Ok(Cow::Borrowed(packed)),
-            Self::Gzip => read_capped(flate2::bufread::MultiGzDecoder::new(packed)),
-            Self::Snappy => inflate_snappy(packed),
-            Self::Lz4 => inflate_lz4(packed),
-            Self::Zstd => inflate_zstd(packed),
+            Self::Gzip => read_capped(flate2::bufread::MultiGzDecoder::new(timed), limit),
+            Self::Snappy => inflate_snappy(packed, limit),
+            Self::Lz4 => inflate_lz4(packed, limit),
+            Self::Zstd => inflate_zstd(timed, limit),
         };
         inflated.map(Cow::Owned)
     }
 
-    pub(crate) fn deflate(self, plain: &[u8]) -> std::io::Result<Vec<u8>> {
+    pub(crate) fn deflate(self, plain: &[u8]) -> io::Result<Vec<u8>> {
         match self {
             Self::None => Ok(plain.to_vec()),
             Self::Gzip => {
@@ -66,40 +86,72 @@ impl Compression {
     }
 }
 
-fn read_capped(decoder: impl Read) -> Result<Vec<u8>, BadBatch> {
-    let mut inflated = Vec::with_capacity(1024);
-    decoder.take(INFLATED_LIMIT as u64 + 1).read_to_end(&mut inflated).map_err(unreadable)?;
-    if inflated.len() > INFLATED_LIMIT {
-        return Err(BadBatch::InflatesTooFar);
+/// A decoder's input, which fails once the time is up.
+struct Timed<'a> {
+    rest: &'a [u8],
+    until_look: usize,
+    effort: Effort<'a>,
+}
+
+impl BufRead for Timed<'_> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.until_look == 0 {
+            if (self.effort.is_out_of_time)() {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            self.until_look = BYTES_BETWEEN_LOOKS;
+        }
+        Ok(&self.rest[..self.rest.len().min(self.until_look)])
     }
-    Ok(inflated)
+
+    fn consume(&mut self, count: usize) {
+        self.rest = &self.rest[count..];
+        self.until_look -= count;
+    }
+}
+
+impl Read for Timed<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let count = self.fill_buf()?.read(into)?;
+        self.consume(count);
+        Ok(count)
+    }
+}
+
+fn read_capped(decoder: impl Read, limit: usize) -> Result<Vec<u8>, BadBatch> {
+    let mut inflated = Vec::with_capacity(1024);
+    match decoder.take(limit as u64 + 1).read_to_end(&mut inflated) {
+        Ok(size) if size <= limit => Ok(inflated),
+        Err(error) if error.kind() != io::ErrorKind::TimedOut => Err(BadBatch::Unreadable),
+        Ok(_) | Err(_) => Err(BadBatch::InflatesTooFar),
+    }
 }
 
 /// The library takes more kinds of LZ4 than consumers do. The Java client throws on the legacy
 /// format and on linked blocks, and clients disagree about anything after the first frame.
-fn inflate_lz4(mut packed: &[u8]) -> Result<Vec<u8>, BadBatch> {
+fn inflate_lz4(mut packed: &[u8], limit: usize) -> Result<Vec<u8>, BadBatch> {
     let flags = packed.strip_prefix(LZ4_MAGIC).and_then(<[u8]>::first);
     if flags.is_none_or(|flags| flags & LZ4_INDEPENDENT_BLOCKS == 0) {
         return Err(BadBatch::Unreadable);
     }
-    let inflated = read_capped(lz4_flex::frame::FrameDecoder::new(&mut packed))?;
+    let inflated = read_capped(lz4_flex::frame::FrameDecoder::new(&mut packed), limit)?;
     if packed.is_empty() { Ok(inflated) } else { Err(BadBatch::Unreadable) }
 }
 
 /// Making a context costs ten times as much as inflating a small batch, so each thread keeps one.
-fn inflate_zstd(packed: &[u8]) -> Result<Vec<u8>, BadBatch> {
+fn inflate_zstd(packed: Timed, limit: usize) -> Result<Vec<u8>, BadBatch> {
     thread_local!(static SPARE: Cell<Option<DCtx<'static>>> = const { Cell::new(None) });
     let mut context = SPARE.take().unwrap_or_default();
     context.reset(ResetDirective::SessionOnly).map_err(unreadable)?;
-    let inflated = read_capped(zstd::Decoder::with_context(packed, &mut context));
+    let inflated = read_capped(zstd::Decoder::with_context(packed, &mut context), limit);
     SPARE.set(Some(context).filter(|context| context.sizeof() <= LARGEST_SPARE_CONTEXT));
     inflated
 }
 
-fn inflate_snappy(packed: &[u8]) -> Result<Vec<u8>, BadBatch> {
+fn inflate_snappy(packed: &[u8], limit: usize) -> Result<Vec<u8>, BadBatch> {
     let mut inflated = Vec::new();
     if !packed.starts_with(JAVA_SNAPPY_MAGIC) {
-        append_snappy_block(packed, &mut inflated)?;
+        append_snappy_block(packed, &mut inflated, limit)?;
         return Ok(inflated);
     }
     let mut rest = packed.get(JAVA_SNAPPY_HEADER..).ok_or(BadBatch::Unreadable)?;
@@ -107,17 +159,17 @@ fn inflate_snappy(packed: &[u8]) -> Result<Vec<u8>, BadBatch> {
         let (size, after) = rest.split_first_chunk().ok_or(BadBatch::Unreadable)?;
         let size = u32::from_be_bytes(*size) as usize;
         let (block, after) = after.split_at_checked(size).ok_or(BadBatch::Unreadable)?;
-        append_snappy_block(block, &mut inflated)?;
+        append_snappy_block(block, &mut inflated, limit)?;
         rest = after;
     }
     Ok(inflated)
 }
 
-fn append_snappy_block(block: &[u8], inflated: &mut Vec<u8>) -> Result<(), BadBatch> {
+fn append_snappy_block(block: &[u8], inflated: &mut Vec<u8>, limit: usize) -> Result<(), BadBatch> {
     // A block states its own size, and a few bytes can claim 4 GiB: check before allocating.
     let start = inflated.len();
     let end = start + snap::raw::decompress_len(block).map_err(unreadable)?;
-    if end > INFLATED_LIMIT {
+    if end > limit {
         return Err(BadBatch::InflatesTooFar);
     }
     inflated.resize(end, 0);

@@ -18,7 +18,7 @@ pub mod varint;
 
 pub use batch::{Batch, BatchView, Sequence, batches, empty_batch_before, stamp};
 pub use builder::BatchBuilder;
-pub use compression::Compression;
+pub use compression::{Compression, Effort};
 pub use ids::*;
 pub use limit::Limit;
 pub use record::RecordTime;

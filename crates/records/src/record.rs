@@ -1,7 +1,9 @@
 //! The records inside a batch. Weir opens a batch only to validate it and to search it by time.
 
+use std::ops::Range;
+
 use crate::batch::{at, attribute};
-use crate::{BadBatch, BatchView, Compression, Offset, Timestamp, varint};
+use crate::{BadBatch, BatchView, Compression, Effort, Offset, Timestamp, varint};
 
 /// The answer to a search by time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,7 +19,7 @@ impl BatchView<'_> {
             return None;
         }
         let mut found = None;
-        self.walk(|delta, written| {
+        self.walk(Effort::FULL, |delta, written| {
             let offset = self.base_offset() + delta.into();
             let timestamp = self.time_of_record(written);
             if found.is_none() && offset >= from && timestamp >= time {
@@ -28,15 +30,14 @@ impl BatchView<'_> {
         found
     }
 
-    /// The highest timestamp at or after offset `from`.
-    pub fn newest_from(self, from: Offset) -> Option<Timestamp> {
-        if self.base_offset() >= from {
-            return (self.end_offset() > from).then(|| self.max_timestamp());
-        }
-        let mut newest = None;
-        self.walk(|delta, written| {
-            if self.base_offset() + delta.into() >= from {
-                newest = newest.max(Some(self.time_of_record(written)));
+    /// The first record among `offsets` that has their highest timestamp.
+    pub fn newest_among(self, offsets: Range<Offset>) -> Option<RecordTime> {
+        let mut newest: Option<RecordTime> = None;
+        self.walk(Effort::FULL, |delta, written| {
+            let offset = self.base_offset() + delta.into();
+            let timestamp = self.time_of_record(written);
+            if offsets.contains(&offset) && newest.is_none_or(|it| timestamp > it.timestamp) {
+                newest = Some(RecordTime { offset, timestamp });
             }
         })
         .ok()?;
@@ -45,10 +46,14 @@ impl BatchView<'_> {
 
     /// Shows `visit` each record's offset delta and written timestamp. Fails unless the batch holds
     /// exactly the well-formed, densely numbered records that its header counts.
-    pub(crate) fn walk(self, mut visit: impl FnMut(u32, Timestamp)) -> Result<(), BadBatch> {
+    pub(crate) fn walk(
+        self,
+        effort: Effort,
+        mut visit: impl FnMut(u32, Timestamp),
+    ) -> Result<(), BadBatch> {
         let codec = usize::from(self.attributes() & attribute::COMPRESSION);
         let compression = Compression::ALL.get(codec).ok_or(BadBatch::UnknownCompression)?;
-        let records = compression.inflate(&self.bytes()[at::RECORDS..])?;
+        let records = compression.inflate(&self.bytes()[at::RECORDS..], effort)?;
         let base_time = i64::from_be_bytes(self.field(at::BASE_TIMESTAMP));
 
         let mut fields = Fields(&records);

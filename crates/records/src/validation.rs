@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::batch::{FORMAT_V2, at, attribute, put, renew_checksum};
-use crate::{Batch, BatchView, Timestamp};
+use crate::{Batch, BatchView, Effort, Timestamp};
 
 /// What a topic asks of its batches.
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +80,16 @@ pub enum BadBatch {
 impl Batch {
     /// `wall` is the broker's clock.
     pub fn validate(bytes: Bytes, rules: BatchRules, wall: Timestamp) -> Result<Self, BadBatch> {
+        Self::validate_within(Effort::FULL, bytes, rules, wall)
+    }
+
+    /// With less than the full effort, "inflates too far" is no verdict on the batch.
+    pub fn validate_within(
+        effort: Effort,
+        bytes: Bytes,
+        rules: BatchRules,
+        wall: Timestamp,
+    ) -> Result<Self, BadBatch> {
         if bytes.len() > rules.max_bytes {
             return Err(BadBatch::TooLarge);
         }
@@ -91,7 +101,7 @@ impl Batch {
         check_header(batch)?;
 
         let (mut oldest, mut newest) = (wall, Timestamp::MIN);
-        batch.walk(|_, timestamp| {
+        batch.walk(effort, |_, timestamp| {
             newest = newest.max(timestamp);
             oldest = if timestamp == Timestamp::UNSET { oldest } else { oldest.min(timestamp) };
         })?;
@@ -239,6 +249,26 @@ mod tests {
         let mut claims_4_gib = scans(Compression::Snappy)[..at::RECORDS].to_vec();
         claims_4_gib.extend([0xff, 0xff, 0xff, 0xff, 0x0f, 0]);
         assert_eq!(validate_forged(claims_4_gib), Err(BadBatch::InflatesTooFar));
+    }
+
+    #[test]
+    fn a_batch_that_takes_more_than_the_effort_is_given_up_and_not_called_unreadable() {
+        let noise = Vec::from_iter((0..100_000u32).map(|n| crate::crc32c(&n.to_be_bytes()) as u8));
+        let noise =
+            [noise, (0..50_000u32).map(|n| (n.wrapping_pow(5) >> 13) as u8).collect()].concat();
+        let in_few_bytes = Effort { inflated_bytes: 1000, ..Effort::FULL };
+        let in_no_time = Effort { is_out_of_time: &|| true, ..Effort::FULL };
+        for compression in &Compression::ALL[1..] {
+            let builder = BatchBuilder::default().compression(*compression);
+            let batch = builder.record(Timestamp(5), &noise).build();
+            let within =
+                |effort| Batch::validate_within(effort, batch.bytes().clone(), RULES, WALL);
+            assert!(within(Effort::FULL).is_ok());
+            assert_eq!(within(in_few_bytes), Err(BadBatch::InflatesTooFar));
+            if matches!(compression, Compression::Gzip | Compression::Zstd) {
+                assert_eq!(within(in_no_time), Err(BadBatch::InflatesTooFar));
+            }
+        }
     }
 
     #[test]

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
+use anyhow::{Context, Result, bail};
+use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_access::Secret;
-use weir_broker::{Settings, Status, answer_challenge, read_secret};
+use weir_broker::{Settings, Status, read_secret, send_signed};
 use weir_records::ShardId;
 
 use crate::dev::ClusterFile;
@@ -21,7 +21,7 @@ pub struct AdminArgs {
     /// The folder of a running `weir dev`
     #[arg(long, default_value = ".weir")]
     dir: PathBuf,
-    /// The cluster's secret, which a secured cluster asks for before it changes anything
+    /// The cluster's secret, if it is secured
     #[arg(long, value_name = "FILE", env = "WEIR_AUTH_SECRET_FILE")]
     secret_file: Option<PathBuf>,
 }
@@ -32,6 +32,11 @@ pub struct Admin {
     client: reqwest::Client,
     secret: Option<Secret>,
 }
+
+/// Asking again would not help.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NotAdmitted(String);
 
 impl AdminArgs {
     /// The first broker that has caught up, or else the last that was tried, and what it says.
@@ -44,7 +49,7 @@ impl AdminArgs {
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
         let mut outcome = Err(anyhow::anyhow!("no broker is known; give --admin"));
         for url in urls {
-            let admin = Admin { secret: secret.clone(), ..Admin::new(&url)? };
+            let admin = Admin::new(&url, secret.clone())?;
             outcome = admin.status().await.map(|status| (admin, status));
             if outcome.as_ref().is_ok_and(|(_, status)| status.caught_up) {
                 break;
@@ -55,16 +60,16 @@ impl AdminArgs {
 }
 
 impl Admin {
-    pub fn new(url: &str) -> Result<Self> {
+    pub fn new(url: &str, secret: Option<Secret>) -> Result<Self> {
         let scheme = if url.contains("://") { "" } else { "http://" };
         let client =
             reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?;
-        Ok(Self { url: format!("{scheme}{}", url.trim_end_matches('/')), client, secret: None })
+        Ok(Self { url: format!("{scheme}{}", url.trim_end_matches('/')), client, secret })
     }
 
     /// Another broker of the same cluster.
     pub fn at(self, url: &str) -> Result<Self> {
-        Ok(Self { secret: self.secret, ..Self::new(url)? })
+        Self::new(url, self.secret)
     }
 
     pub async fn status(&self) -> Result<Status> {
@@ -83,27 +88,28 @@ impl Admin {
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        let get =
-            async { self.client.get(format!("{}/v1/{path}", self.url)).send().await?.json().await };
-        get.await.with_context(|| self.advice())
+        let response = self.send(self.client.get(format!("{}/v1/{path}", self.url))).await?;
+        response.json().await.with_context(|| self.advice())
     }
 
     pub async fn post(&self, action: &str, body: &impl Serialize) -> Result<()> {
-        let (path, body) = (format!("/v1/{action}"), serde_json::to_vec(body)?);
-        let request = || {
-            let request = self.client.post(format!("{}{path}", self.url));
-            request.header(CONTENT_TYPE, "application/json").body(body.clone())
-        };
-        let mut response = request().send().await.with_context(|| self.advice())?;
-        if let (Some(secret), Some(challenge)) =
-            (&self.secret, response.headers().get(WWW_AUTHENTICATE))
-        {
-            let signed = request()
-                .header(AUTHORIZATION, answer_challenge(secret, challenge.to_str()?, &path, &body));
-            response = signed.send().await.with_context(|| self.advice())?;
+        self.send(self.client.post(format!("{}/v1/{action}", self.url)).json(body)).await.map(drop)
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<Response> {
+        let sent = send_signed(request, self.secret.as_ref()).await;
+        let response = sent.with_context(|| self.advice())?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
         }
-        ensure!(response.status().is_success(), "{}", response.text().await?);
-        Ok(())
+        let reason = response.text().await?;
+        match status {
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Err(NotAdmitted(reason).into()),
+            // Some other server, or a broker that has no such topic.
+            _ if reason.is_empty() || reason.starts_with('<') => bail!("{}", self.advice()),
+            _ => bail!("{reason}"),
+        }
     }
 
     fn advice(&self) -> String {

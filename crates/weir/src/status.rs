@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use weir_broker::{LogStatus, Status};
 use weir_records::BrokerId;
 
-use crate::admin_client::AdminArgs;
+use crate::admin_client::{AdminArgs, NotAdmitted};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,7 +25,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let status =
-        if args.wait { until_well(&args.admin).await } else { args.admin.reach().await?.1 };
+        if args.wait { until_well(&args.admin).await? } else { args.admin.reach().await?.1 };
     if args.json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
@@ -36,17 +36,18 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn until_well(admin: &AdminArgs) -> Status {
+async fn until_well(admin: &AdminArgs) -> Result<Status> {
     let progress = ProgressBar::new_spinner();
     loop {
         progress.set_message(match admin.reach().await {
             Ok((_, status)) if status.is_whole() && status.troubles.is_empty() => {
                 progress.finish_and_clear();
-                return status;
+                return Ok(status);
             }
             Ok((_, status)) => {
                 status.troubles.into_iter().next().unwrap_or("replicas are catching up".into())
             }
+            Err(error) if error.is::<NotAdmitted>() => return Err(error),
             Err(error) => error.to_string(),
         });
         tokio::time::sleep(Duration::from_millis(250)).await;

@@ -8,14 +8,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
+use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::{GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_records::{PartitionId, ProducerId, ShardId};
 
-use crate::codec::{self, put_size};
+use crate::codec::put_size;
 use crate::codes::Code;
+use crate::connection::Room;
 use crate::fetch::Session;
 use crate::frame::Frame;
 use crate::names::NamedTopic;
@@ -37,6 +39,12 @@ pub struct Client {
     pub is_assigned: Cell<bool>,
     /// `None` where nobody logs in.
     pub pass: Option<Box<Pass>>,
+    /// Until when its trivial requests have used up their share of the thread.
+    pub paced_until: Cell<Option<Instant>>,
+    /// What other threads know of it. This goes with each request that is forwarded, and comes back.
+    pub elsewhere: Cell<Option<Box<Client>>>,
+    /// Set in that copy.
+    pub forwarded_from: Option<Room>,
 }
 
 impl Client {
@@ -48,7 +56,15 @@ impl Client {
             ends_told: Cell::new(None),
             is_assigned: Cell::new(false),
             pass: None,
+            paced_until: Cell::new(None),
+            elsewhere: Cell::new(None),
+            forwarded_from: None,
         }
+    }
+
+    /// Whose turn its slow work takes.
+    pub fn user(&self) -> String {
+        self.pass.as_ref().map_or_else(|| self.peer.ip().to_string(), |pass| pass.user().into())
     }
 
     pub fn may(&self, view: &View, operation: Operation, on: Resource) -> Result<(), Code> {
@@ -87,21 +103,20 @@ impl<B: Backend> Call<'_, B> {
     }
 
     pub fn decode<T: Decodable>(&self) -> Result<T, Closed> {
-        let body = self.frame.bytes.slice(self.frame.body().position()..);
-        codec::decode(body, self.version()).map_err(|_| self.malformed())
+        self.frame.decode()
     }
 
     pub fn malformed(&self) -> Closed {
-        Closed::Malformed { api: self.frame.api.key() }
+        self.frame.malformed()
     }
 
     pub fn encode(&self, body: &impl Encodable, version: i16) -> Result<Response, Closed> {
-        let mut out = Vec::with_capacity(64);
-        self.frame.begin_response(&mut out);
-        let api = self.frame.api.key();
-        let encoded = body.encode(&mut out, version);
-        encoded.map_err(|error| Closed::Unencodable { api, reason: error.to_string() })?;
-        Ok(finish(out))
+        self.frame.encode_response(body, version)
+    }
+
+    /// The memory of the thread that will send the response.
+    pub fn room(&self) -> &Room {
+        self.client.forwarded_from.as_ref().unwrap_or(self.wire.budget.room())
     }
 
     pub async fn ask_fetch(&self, fetch: Fetch) -> Vec<Result<Fetched, Refusal>> {
@@ -145,6 +160,7 @@ impl<B: Backend> Call<'_, B> {
         &self,
         command: Command,
     ) -> Result<Result<Outcome, Rejection>, Refusal> {
+        let _turn = self.wire.config.fairness.commands.turn(&self.client.user()).await;
         match self.wire.backend.ask(Request::Catalog(command)).await {
             Reply::Catalog(reply) => reply,
             other => mismatched(other),

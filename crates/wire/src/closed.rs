@@ -29,6 +29,8 @@ pub enum Closed {
     NotLoggedIn { api: ApiKey },
     #[error("the client failed to log in: {0}")]
     LoginFailed(&'static str),
+    #[error("it had been idle longest, and a new connection needed its place")]
+    Evicted,
     #[error("the client's user has been deleted")]
     UserDeleted,
     #[error("another disk or process has taken this broker's place")]

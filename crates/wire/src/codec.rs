@@ -14,6 +14,9 @@ use uuid::Uuid;
 /// Enough to name every partition of a very large cluster at once.
 pub const MAX_ELEMENTS: usize = 1 << 16;
 
+/// A little more than any topic can have.
+pub const LONGEST_TOPIC_NAME: usize = 255;
+
 /// The bytes are not the request that their header announced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Malformed;
@@ -64,13 +67,22 @@ impl<'a> Reader<'a> {
         str::from_utf8(&self.frame[self.string()?.ok_or(Malformed)?]).map_err(|_| Malformed)
     }
 
+    /// It is compared and repeated for each of its partitions, so it must be short.
+    pub fn topic_name(&mut self) -> Result<&'a str, Malformed> {
+        Some(self.text()?).filter(|name| name.len() <= LONGEST_TOPIC_NAME).ok_or(Malformed)
+    }
+
     pub fn blob(&mut self) -> Result<Option<Range<usize>>, Malformed> {
         self.length()?.map(|length| self.skip(length)).transpose()
     }
 
-    /// The length of an array. All of a frame's arrays share one limit.
+    /// The length of an array. All of a frame's arrays and tagged fields share one limit.
     pub fn count(&mut self) -> Result<usize, Malformed> {
         let count = self.length()?.unwrap_or(0);
+        self.add_elements(count)
+    }
+
+    fn add_elements(&mut self, count: usize) -> Result<usize, Malformed> {
         self.elements = self.elements.saturating_add(count);
         let fits = self.elements <= MAX_ELEMENTS && count <= self.frame.len() - self.position;
         fits.then_some(count).ok_or(Malformed)
@@ -79,7 +91,8 @@ impl<'a> Reader<'a> {
     /// Skips the tagged fields that end every struct at a flexible version.
     pub fn end_struct(&mut self) -> Result<(), Malformed> {
         if self.flexible {
-            for _ in 0..self.varint()? {
+            let count = self.varint()?;
+            for _ in 0..self.add_elements(count)? {
                 let (_tag, size) = (self.varint()?, self.varint()?);
                 self.skip(size)?;
             }

@@ -9,18 +9,18 @@ use crate::admin::{acls, configs, records, topics, users};
 use crate::api::Api;
 use crate::call::{Call, Response};
 use crate::codes::Code;
+use crate::frame::Frame;
 use crate::groups::{self, commits, find_coordinator, membership, offset_fetch};
-use crate::{Backend, Closed, fetch, metadata, offsets, producer_id, security};
+use crate::{Backend, Closed, fetch, metadata, offsets, producer_id, routing, security};
 
 pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
 
 /// Nothing happens, not even decoding, until the result is polled.
 pub fn dispatch<B: Backend>(call: Call<'_, B>) -> Running<'_> {
-    // Boxed when it starts, so that a request that waits its turn costs little more than its frame.
-    async move { start(&call).await }.boxed_local()
+    routing::answer(call).boxed_local()
 }
 
-fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
+pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
     // A client that is hung up on asks another broker, where it would believe an old answer (P9).
     if call.view().superseded {
         return async { Err(Closed::Superseded) }.boxed_local();
@@ -29,7 +29,9 @@ fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::Produce => unreachable!("the connection handles {:?} itself", ApiKey::Produce),
         Api::Fetch => fetch::fetch(call).boxed_local(),
         Api::Metadata => metadata::metadata(call).boxed_local(),
-        Api::ApiVersions => async { api_versions(call) }.boxed_local(),
+        Api::ApiVersions => {
+            async { api_versions(&call.frame, call.wire.config.security.is_some()) }.boxed_local()
+        }
         Api::InitProducerId => run(call, producer_id::init),
         Api::ListOffsets => run(call, offsets::list),
         Api::OffsetForLeaderEpoch => run(call, offsets::for_leader_epoch),
@@ -73,14 +75,14 @@ fn run<'a, B: Backend, Asked: Decodable, Answered: Encodable>(
     async move { call.encode(&answer(call, call.decode()?).await, call.version()) }.boxed_local()
 }
 
-pub fn api_versions<B: Backend>(call: &Call<B>) -> Result<Response, Closed> {
-    let advertised = Api::advertise(call.wire.config.security.is_some());
-    if Api::ApiVersions.serves(call.version()) {
-        call.decode::<ApiVersionsRequest>()?;
-        return call.encode(&advertised, call.version());
+pub fn api_versions(frame: &Frame, is_secured: bool) -> Result<Response, Closed> {
+    let advertised = Api::advertise(is_secured);
+    if Api::ApiVersions.serves(frame.version) {
+        frame.decode::<ApiVersionsRequest>()?;
+        return frame.encode_response(&advertised, frame.version);
     }
     // Newer clients open with a version that we lack, and count on this answer to step down.
     let mut refusal = advertised.with_error_code(Code::UnsupportedVersion.code());
     refusal.api_keys.retain(|range| range.api_key == ApiKey::ApiVersions as i16);
-    call.encode(&refusal, 0)
+    frame.encode_response(&refusal, 0)
 }

@@ -3,9 +3,12 @@
 use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
+use kafka_protocol::protocol::{Decodable, Encodable};
 
+use crate::Closed;
 use crate::api::Api;
-use crate::codec::{Malformed, Reader, Writer};
+use crate::call::{Response, finish};
+use crate::codec::{self, Malformed, Reader, Writer};
 
 const LONGEST_CLIENT_ID: usize = 255;
 
@@ -44,6 +47,23 @@ impl Frame {
 
     pub fn body(&self) -> Reader<'_> {
         Reader::new(&self.bytes, self.body, self.is_flexible())
+    }
+
+    pub fn decode<T: Decodable>(&self) -> Result<T, Closed> {
+        codec::decode(self.bytes.slice(self.body..), self.version).map_err(|_| self.malformed())
+    }
+
+    pub fn malformed(&self) -> Closed {
+        Closed::Malformed { api: self.api.key() }
+    }
+
+    pub fn encode_response(&self, body: &impl Encodable, version: i16) -> Result<Response, Closed> {
+        let mut out = Vec::with_capacity(64);
+        self.begin_response(&mut out);
+        let api = self.api.key();
+        let encoded = body.encode(&mut out, version);
+        encoded.map_err(|error| Closed::Unencodable { api, reason: error.to_string() })?;
+        Ok(finish(out))
     }
 
     /// Writes the response's header, after a size field that the caller has yet to fill in.

@@ -3,8 +3,8 @@
 //! This is the only crate that speaks Kafka's types. Names become ids here, `-1` becomes `None`,
 //! and refusals become error codes. It decides nothing that must be remembered.
 //!
-//! Start at [`serve_unless_consumer`]. A produce goes from there to `produce`; any other request goes
-//! through `dispatch` to the module that answers it.
+//! Start at [`log_in`], and then `connection`. A produce goes from there to `produce`; any other request
+//! goes through `routing` to a thread, and through `dispatch` to the module that answers it.
 //!
 //! | subject | modules |
 //! |---|---|
@@ -12,6 +12,7 @@
 //! | one request | `api`, `frame`, `codec`, `call`, `dispatch` |
 //! | records | `produce`, `producer_id`, `fetch`, `offsets` |
 //! | the other requests | `metadata`, `groups`, `admin` |
+//! | slow work | `routing`, `fairness` |
 //! | Kafka's words for Weir's | `names`, `leaders`, `codes` |
 //! | the rest of the broker | `backend` |
 
@@ -24,6 +25,7 @@ mod codec;
 mod codes;
 mod connection;
 mod dispatch;
+mod fairness;
 mod fetch;
 mod frame;
 mod groups;
@@ -33,20 +35,25 @@ mod names;
 mod offsets;
 mod produce;
 mod producer_id;
+mod routing;
 mod security;
 
 use std::cell::RefCell;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::io::{AsyncRead, AsyncWrite};
 use weir_records::BrokerId;
 
 pub use backend::{Backend, ConnectionId};
 pub use closed::Closed;
-pub use connection::{Consumer, Turnstile, serve_unless_consumer};
+pub use connection::{Arrival, Turnstile};
+pub use fairness::Fairness;
 pub use groups::hang_ups::HangUps;
-pub use security::Security;
+pub use routing::{Forwarded, Routes};
+pub use security::{Security, log_in};
 
 use connection::{Budget, ReadBuffer};
 use fetch::Sessions;
@@ -72,6 +79,8 @@ pub struct WireConfig {
     pub security: Option<Arc<Security>>,
     pub hang_ups: HangUps,
     pub turnstile: Turnstile,
+    pub fairness: Arc<Fairness>,
+    pub routes: Routes,
 }
 
 impl Default for WireConfig {
@@ -88,6 +97,8 @@ impl Default for WireConfig {
             security: None,
             hang_ups: HangUps::default(),
             turnstile: Turnstile::default(),
+            fairness: Fairness::new(None),
+            routes: Routes::default(),
         }
     }
 }
@@ -100,11 +111,24 @@ pub struct Wire<B> {
     read_buffer: ReadBuffer,
     sessions: Sessions,
     gaps: RefCell<Gaps>,
-    /// Requests for large Metadata wait here in line.
-    large_metadata: tokio::sync::Mutex<()>,
 }
 
 impl<B: Backend> Wire<B> {
+    /// Logs a client in and serves it, all on this thread, as no broker does.
+    pub async fn serve_alone(
+        self: Rc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        connection: ConnectionId,
+        peer: SocketAddr,
+    ) -> Result<(), Closed> {
+        let (security, view) = (self.config.security.as_deref(), || self.backend.view());
+        let arrival = log_in(security, view, stream, connection, peer).await?;
+        match arrival.serve_unless_consumer(self.clone()).await? {
+            Some(consumer) => consumer.serve(self).await,
+            None => Ok(()),
+        }
+    }
+
     pub fn new(backend: B, config: WireConfig) -> Rc<Self> {
         Rc::new(Self {
             backend,
@@ -112,7 +136,6 @@ impl<B: Backend> Wire<B> {
             read_buffer: ReadBuffer::default(),
             sessions: Sessions::new(config.session_bytes),
             gaps: RefCell::new(Gaps::new()),
-            large_metadata: Default::default(),
             config,
         })
     }

@@ -17,7 +17,7 @@ use weir_node::View;
 use weir_records::{BrokerId, ShardId, Term};
 
 use crate::call::{Call, Response, distinct, finish};
-use crate::codec::Writer;
+use crate::codec::{LONGEST_TOPIC_NAME, Writer};
 use crate::codes::{self, Code};
 use crate::names::{topic_by_uuid, topic_uuid};
 use crate::{Backend, Closed, leaders};
@@ -32,8 +32,8 @@ const TIME_TO_SPREAD: Duration = Duration::from_millis(25);
 /// The rest are created when the client asks again.
 const CREATIONS_PER_REQUEST: usize = 64;
 
-/// An answer with more partitions than this costs as much as several produces.
-const LARGE: usize = 256;
+const FEW_TOPICS: usize = 16;
+const FEW_PARTITIONS: usize = 1024;
 
 /// Kafka's way of saying that it was not asked, or will not tell, what the client may do.
 const NO_OPERATIONS: i32 = i32::MIN;
@@ -46,12 +46,6 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         Some(asked) if may_create => create_missing(call, asked).await,
         _ => BTreeMap::new(),
     };
-
-    if is_large(&call.view(), asked.as_deref()) {
-        // One such answer for each look at the sockets, however many clients ask at once.
-        let _first_in_line = call.wire.large_metadata.lock().await;
-        tokio::task::yield_now().await;
-    }
 
     let view = call.view();
     let me = call.wire.config.me;
@@ -104,9 +98,14 @@ fn topics_asked(request: MetadataRequest, version: i16) -> Option<Vec<MetadataRe
     }))
 }
 
-fn is_large(view: &View, asked: Option<&[MetadataRequestTopic]>) -> bool {
-    let partitions = |asked| find(view, asked).map_or(1, |topic| topic.shards.len());
-    asked.is_none_or(|asked| asked.iter().map(partitions).sum::<usize>() > LARGE)
+/// Whether the answer costs no more than a few produces.
+pub fn is_small<B: Backend>(call: &Call<B>) -> bool {
+    let asked = call.decode().ok().and_then(|request| topics_asked(request, call.version()));
+    let view = call.view();
+    let partitions = |asked| find(&view, asked).map_or(1, |topic| topic.shards.len());
+    asked.as_ref().is_some_and(|asked| {
+        asked.len() <= FEW_TOPICS && asked.iter().map(partitions).sum::<usize>() <= FEW_PARTITIONS
+    })
 }
 
 fn find<'a>(view: &'a View, asked: &MetadataRequestTopic) -> Option<&'a Topic> {
@@ -131,6 +130,9 @@ async fn create_missing<B: Backend>(
         asked.iter().filter_map(name_of).filter(|name| view.catalog.topic(name).is_none());
     let allowed = missing.filter(|name| call.may_create(name).is_ok());
     let creations = allowed.take(CREATIONS_PER_REQUEST).map(async |name| {
+        if name.len() > LONGEST_TOPIC_NAME {
+            return Some((name.to_owned(), Code::InvalidTopicException));
+        }
         let command = Command::CreateTopic {
             name: name.to_owned(),
             partitions: call.wire.config.default_partitions,

@@ -3,7 +3,7 @@
 //! Invariant: a search that could not read the bucket is an error to retry, never an answer from
 //! the tail alone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kafka_protocol::messages::list_offsets_response::{
@@ -19,10 +19,10 @@ use kafka_protocol::messages::{
 use tokio::time::{Instant, timeout_at};
 use weir_access::Operation;
 use weir_node::{Found, Lookup};
-use weir_records::{PartitionId, RecordTime, Timestamp};
+use weir_records::{LeaderEpoch, Offset, PartitionId, RecordTime, Timestamp};
 
 use crate::Backend;
-use crate::call::{Call, side_by_side};
+use crate::call::{Call, distinct, side_by_side};
 use crate::codes::{self, Code};
 use crate::leaders::epoch;
 
@@ -32,6 +32,8 @@ const EARLIEST: i64 = -2;
 const NEWEST: i64 = -3;
 
 const SEARCHES_AT_ONCE: usize = 32;
+/// The node answers each with a batch or two, which stay in memory until they have been opened.
+const UNSEALED_SEARCHES_AT_ONCE: usize = 16;
 
 /// Well within the time that clients give a request, so that they hear of it and ask again.
 const SEARCH_TIME: Duration = Duration::from_secs(15);
@@ -39,18 +41,27 @@ const SEARCH_TIME: Duration = Duration::from_secs(15);
 /// One question about one partition, unless it has been refused already.
 pub type Question = Result<(PartitionId, Lookup), Code>;
 
-/// Puts the questions that are not refused to the node, and returns an answer for each of all.
+/// The node's answer, and for a search the record that it came to.
+#[derive(Clone, Copy)]
+struct Answer {
+    start: Offset,
+    sealed_end: Offset,
+    end: Offset,
+    epoch: LeaderEpoch,
+    record: Option<RecordTime>,
+}
+
+/// Puts the questions that are not refused to the node, and returns an answer for each of all. One
+/// that is repeated is put once.
 pub async fn look_up<B: Backend>(
     call: &Call<'_, B>,
     questions: &[Question],
 ) -> Vec<Result<Found, Code>> {
-    let mut answers =
-        call.ask_lookup(questions.iter().flatten().copied().collect()).await.into_iter();
-    let answer = |question: &Question| {
-        (*question)?;
-        answers.next().ok_or(Code::NotLeaderOrFollower)?.map_err(codes::read)
-    };
-    questions.iter().map(answer).collect()
+    let asked = distinct(questions.iter().flatten().copied().collect(), |&question| question);
+    let answers = call.ask_lookup(asked.clone()).await;
+    assert_eq!(answers.len(), asked.len(), "the node answers each question");
+    let answers = BTreeMap::from_iter(asked.into_iter().zip(answers));
+    questions.iter().map(|&question| answers[&question?].clone().map_err(codes::read)).collect()
 }
 
 pub async fn list<B: Backend>(
@@ -86,8 +97,8 @@ pub async fn list<B: Backend>(
     ListOffsetsResponse::default().with_topics(topics.collect())
 }
 
-/// A search may inflate a batch on the node's thread, so one small request could keep that busy for
-/// minutes. Kafka too refuses a partition that is named twice.
+/// A search may inflate a batch, so one small request could keep a thread busy for
+/// hours. Kafka too refuses a partition that is named twice.
 fn refuse_repeated_searches(questions: &mut [Question]) {
     let mut searched = BTreeSet::new();
     for question in questions {
@@ -104,41 +115,85 @@ fn refuse_repeated_searches(questions: &mut [Question]) {
 async fn answer<B: Backend>(
     call: &Call<'_, B>,
     questions: &[Question],
-) -> Vec<Result<Found, Code>> {
+) -> Vec<Result<Answer, Code>> {
     let deadline = Instant::now() + SEARCH_TIME;
-    let without_time = |question: &Question| match *question {
-        Ok((partition, Lookup::Time(_))) => Ok((partition, Lookup::Bounds)),
-        other => other,
-    };
-    let found = look_up(call, &Vec::from_iter(questions.iter().map(without_time))).await;
-    let mut answers = search_all(call, questions, found, deadline).await;
+    let bounds = questions.iter().map(|&question| Ok((question?.0, Lookup::Bounds)));
+    let bounds = look_up(call, &Vec::from_iter(bounds)).await.into_iter();
+    let bounds = bounds.map(|found| Ok(Answer::of(&found?, None)));
+    let searches = questions.iter().zip(bounds).map(async |(question, bounds)| match *question {
+        Ok((partition, time @ Lookup::Time(_))) => {
+            with_sealed(call, partition, time, bounds?, deadline).await
+        }
+        _ => bounds,
+    });
+    let mut answers = side_by_side(SEARCHES_AT_ONCE, searches).await;
 
     // More may have been sealed by the time that the node looks, so the bucket is searched again.
-    let is_open = |pair: &(&Question, &mut Result<Found, Code>)| {
-        matches!(pair, (Ok((_, Lookup::Time(_))), Ok(Found { record: None, .. })))
+    let open = |(question, answer): (&Question, &Result<Answer, Code>)| {
+        let is_open = answer.is_ok_and(|answer| answer.record.is_none());
+        question.ok().filter(|&(_, lookup)| is_open && lookup != Lookup::Bounds)
     };
-    let (open, places): (Vec<Question>, Vec<_>) =
-        questions.iter().zip(&mut answers).filter(is_open).map(|(q, place)| (*q, place)).unzip();
-    let found = look_up(call, &open).await;
-    for (place, answer) in places.into_iter().zip(search_all(call, &open, found, deadline).await) {
-        *place = answer;
+    let open = questions.iter().zip(&answers).map(open).enumerate();
+    let (places, open): (Vec<_>, Vec<_>) = open.filter_map(|(at, it)| Some((at, it?))).unzip();
+    let mut unsealed = Vec::new();
+    for some in open.chunks(UNSEALED_SEARCHES_AT_ONCE) {
+        let late = || vec![Err(codes::COLD_SEARCH_FAILED); some.len()];
+        let found = timeout_at(deadline, search_unsealed(call, some));
+        unsealed.extend(if Instant::now() < deadline {
+            found.await.unwrap_or_else(|_| late())
+        } else {
+            late()
+        });
+    }
+    let searches = open.into_iter().zip(unsealed).map(async |((partition, lookup), unsealed)| {
+        with_sealed(call, partition, lookup, unsealed?, deadline).await
+    });
+    for (place, answer) in places.into_iter().zip(side_by_side(SEARCHES_AT_ONCE, searches).await) {
+        answers[place] = answer;
     }
     answers
 }
 
-async fn search_all<B: Backend>(
+impl Answer {
+    fn of(found: &Found, record: Option<RecordTime>) -> Self {
+        let Found { start, sealed_end, end, epoch, .. } = *found;
+        Self { start, sealed_end, end, epoch, record }
+    }
+}
+
+/// The node finds the batches by their headers, and another thread opens them.
+async fn search_unsealed<B: Backend>(
     call: &Call<'_, B>,
-    questions: &[Question],
-    from_node: Vec<Result<Found, Code>>,
+    searches: &[(PartitionId, Lookup)],
+) -> Vec<Result<Answer, Code>> {
+    let (fairness, user) = (&call.wire.config.fairness, call.client.user());
+    let _turn = fairness.unsealed_searches.turn(&user).await;
+    let mut answers = Vec::new();
+    for (&(_, lookup), found) in searches.iter().zip(call.ask_lookup(searches.to_vec()).await) {
+        answers.push(match found {
+            Ok(found) if found.batches.is_empty() => Ok(Answer::of(&found, None)),
+            Ok(found) => {
+                Ok(fairness.inflate(&user, move || Answer::of(&found, found.record(lookup))).await)
+            }
+            Err(refusal) => Err(codes::read(refusal)),
+        });
+    }
+    answers
+}
+
+async fn with_sealed<B: Backend>(
+    call: &Call<'_, B>,
+    partition: PartitionId,
+    lookup: Lookup,
+    unsealed: Answer,
     deadline: Instant,
-) -> Vec<Result<Found, Code>> {
-    let searches = questions.iter().copied().zip(from_node).map(async |(question, found)| {
-        let ((partition, lookup), found) = (question?, found?);
-        let search = timeout_at(deadline, search(&call.wire.backend, partition, lookup, found));
-        let Ok(Some(record)) = search.await else { return Err(codes::COLD_SEARCH_FAILED) };
-        Ok(Found { record, ..found })
-    });
-    side_by_side(SEARCHES_AT_ONCE, searches).await
+) -> Result<Answer, Code> {
+    let search = async {
+        let _turn = call.wire.config.fairness.cold_searches.turn(&call.client.user()).await;
+        search(&call.wire.backend, partition, lookup, unsealed).await
+    };
+    let record = timeout_at(deadline, search).await.ok().flatten();
+    Ok(Answer { record: record.ok_or(codes::COLD_SEARCH_FAILED)?, ..unsealed })
 }
 
 /// Completes the node's answer with the sealed part of the partition. `None` if that failed.
@@ -146,7 +201,7 @@ async fn search(
     backend: &impl Backend,
     partition: PartitionId,
     lookup: Lookup,
-    found: Found,
+    found: Answer,
 ) -> Option<Option<RecordTime>> {
     // A hole counts as sealed, but the history ends before it until a later record is.
     let catalog = backend.view().catalog.clone();
@@ -168,7 +223,7 @@ async fn search(
     })
 }
 
-fn listed(time: i64, answer: Result<Found, Code>, version: i16) -> ListOffsetsPartitionResponse {
+fn listed(time: i64, answer: Result<Answer, Code>, version: i16) -> ListOffsetsPartitionResponse {
     let nothing = ListOffsetsPartitionResponse::default();
     let found = match answer {
         Ok(found) => found,

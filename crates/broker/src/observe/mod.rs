@@ -1,6 +1,6 @@
 //! What the admin port shows: Prometheus metrics, and the status page.
 //!
-//! All of it is worked out when somebody asks, on the background threads. However many ask, the
+//! All of it is worked out when somebody asks, on the admin port's threads. However many ask, the
 //! node gives a few samples a second at most.
 
 mod exposition;
@@ -8,27 +8,33 @@ mod lag;
 mod metrics;
 mod overview;
 mod reading;
+mod shared_page;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::Router;
 use axum::extract::State;
+use axum::http::HeaderName;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::{Html, IntoResponse};
 use axum::routing::get;
-use axum::{Json, Router};
+use serde::Serialize;
 use tokio::sync::Mutex;
+use weir_access::Secret;
 use weir_cold::ColdReader;
 use weir_log::LogReader;
 use weir_tier::S3Bucket;
 
 use self::overview::Overview;
 use self::reading::{Detail, Reading};
+use self::shared_page::SharedPage;
 use crate::node_thread::NodeHandle;
 
 const SAMPLE_LASTS: Duration = Duration::from_millis(250);
 /// Group names are the clients' to choose, so the page may run no script but its own.
 const PAGE_POLICY: &str = "default-src 'self'; img-src data:";
+const JSON: [(HeaderName, &str); 1] = [(CONTENT_TYPE, "application/json")];
 
 /// The parts of this broker that have something to show.
 pub(crate) struct Parts {
@@ -38,6 +44,8 @@ pub(crate) struct Parts {
     pub bucket: Arc<S3Bucket>,
     pub cold_bucket: Arc<S3Bucket>,
     pub cold: ColdReader,
+    /// For asking the other brokers.
+    pub secret: Option<Secret>,
 }
 
 struct Observer {
@@ -45,13 +53,28 @@ struct Observer {
     started: Instant,
     client: reqwest::Client,
     latest: Mutex<Option<(Instant, Arc<Reading>)>>,
+    pages: Pages,
+}
+
+#[derive(Default)]
+struct Pages {
+    metrics: SharedPage,
+    overview: SharedPage,
+    ends: SharedPage,
+    groups: SharedPage,
 }
 
 type Shared = State<Arc<Observer>>;
 
 pub(crate) fn routes(parts: Parts) -> reqwest::Result<Router> {
     let client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?;
-    let observer = Observer { parts, started: Instant::now(), client, latest: Mutex::default() };
+    let observer = Observer {
+        parts,
+        started: Instant::now(),
+        client,
+        latest: Mutex::default(),
+        pages: Pages::default(),
+    };
     let page = ([(CONTENT_SECURITY_POLICY, PAGE_POLICY)], Html(include_str!("page/index.html")));
     let file = |kind, text: &'static str| get(([(CONTENT_TYPE, kind)], text));
     Ok(Router::new()
@@ -67,27 +90,43 @@ pub(crate) fn routes(parts: Parts) -> reqwest::Result<Router> {
 }
 
 async fn scrape(State(observer): Shared) -> impl IntoResponse {
-    let own = observer.own().await;
-    // Only a broker that coordinates groups needs to know where the others' partitions end.
-    let others = match own.groups.is_empty() {
-        true => Vec::new(),
-        false => observer.others(Detail::Ends).await,
+    let gather = async {
+        let own = observer.own().await;
+        // Only a broker that coordinates groups needs to know where the others' partitions end.
+        match own.groups.is_empty() {
+            true => (own, Vec::new()),
+            false => (own, observer.others(Detail::Ends).await),
+        }
     };
-    ([(CONTENT_TYPE, exposition::FORMAT)], metrics::render(&observer.parts, &own, &others))
+    let render = |(own, others): (Arc<Reading>, Vec<Reading>)| {
+        metrics::render(&observer.parts, &own, &others).into()
+    };
+    ([(CONTENT_TYPE, exposition::FORMAT)], observer.pages.metrics.get(gather, render).await)
 }
 
-async fn overview(State(observer): Shared) -> Json<Overview> {
-    let mut readings = observer.others(Detail::Groups).await;
-    readings.push(Reading::clone(&*observer.own().await));
-    Json(Overview::of(observer.parts.node.me, &observer.parts.node.view(), readings))
+async fn overview(State(observer): Shared) -> impl IntoResponse {
+    let gather = async {
+        let mut readings = observer.others(Detail::Groups).await;
+        readings.push(Reading::clone(&*observer.own().await));
+        readings
+    };
+    let node = &observer.parts.node;
+    let render = |readings| json(&Overview::of(node.me, &node.view(), readings));
+    (JSON, observer.pages.overview.get(gather, render).await)
 }
 
-async fn without_groups(State(observer): Shared) -> Json<Reading> {
-    Json(Reading { groups: Arc::default(), ..Reading::clone(&*observer.own().await) })
+async fn without_groups(State(observer): Shared) -> impl IntoResponse {
+    let render =
+        |own: Arc<Reading>| json(&Reading { groups: Arc::default(), ..Reading::clone(&own) });
+    (JSON, observer.pages.ends.get(observer.own(), render).await)
 }
 
-async fn with_groups(State(observer): Shared) -> Json<Arc<Reading>> {
-    Json(observer.own().await)
+async fn with_groups(State(observer): Shared) -> impl IntoResponse {
+    (JSON, observer.pages.groups.get(observer.own(), |own| json(&own)).await)
+}
+
+fn json(page: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(page).expect("its maps have numbers or strings for keys")
 }
 
 impl Observer {
@@ -106,9 +145,11 @@ impl Observer {
     async fn others(&self, detail: Detail) -> Vec<Reading> {
         let view = self.parts.node.view();
         let brokers = view.catalog.brokers().iter();
-        let asked = brokers
-            .filter(|&(&id, _)| id != self.parts.node.me && view.is_up(id))
-            .map(|(&id, info)| Reading::fetch(&self.client, id, &info.admin, detail));
+        let asked = brokers.filter(|&(&id, _)| id != self.parts.node.me && view.is_up(id)).map(
+            |(&id, info)| {
+                Reading::fetch(&self.client, self.parts.secret.as_ref(), id, &info.admin, detail)
+            },
+        );
         futures::future::join_all(asked).await.into_iter().flatten().collect()
     }
 }

@@ -7,10 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_access::Secret;
 use weir_node::{LogReport, Meters, Sample};
 use weir_records::{BrokerId, Offset, PartitionId, ShardId};
 
 use super::Parts;
+use crate::send_signed;
 
 const LARGEST_READING: u64 = 64 << 20;
 
@@ -78,11 +80,13 @@ impl Reading {
 
     pub async fn fetch(
         client: &reqwest::Client,
+        secret: Option<&Secret>,
         broker: BrokerId,
         admin: &str,
         detail: Detail,
     ) -> Option<Self> {
-        let response = client.get(format!("http://{admin}{}", detail.path())).send().await.ok()?;
+        let request = client.get(format!("http://{admin}{}", detail.path()));
+        let response = send_signed(request, secret).await.ok()?;
         if response.content_length()? > LARGEST_READING {
             return None;
         }

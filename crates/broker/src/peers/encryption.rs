@@ -24,9 +24,10 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use weir_access::{Purpose, Secret};
 
-use super::socket::Socket;
+use super::Socket;
 use super::trust::Side;
 use crate::security::cryptography;
+use crate::socket::Tcp;
 
 /// What goes before an Ed25519 seed to make it a PKCS #8 key (RFC 8410).
 const PKCS8_ED25519: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -68,7 +69,7 @@ impl Encryption {
         let name = ServerName::from(stream.peer_addr()?.ip());
         // Only the side that answered is sent messages.
         let buffer = if side == Side::Answering { BUFFER_BYTES } else { 4 << 10 };
-        let stream = BufReader::with_capacity(buffer, stream);
+        let stream = BufReader::with_capacity(buffer, Tcp::new(stream));
         let mut tls: TlsStream<_> = match side {
             Side::Dialling => self.connector.connect(name, stream).await?.into(),
             Side::Answering => self.acceptor.accept(stream).await?.into(),

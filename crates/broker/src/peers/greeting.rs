@@ -12,9 +12,9 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use weir_records::{BrokerId, encoding};
 
+use super::Socket;
 use super::duplicates::Process;
 use super::lineage::Lineage;
-use super::socket::Socket;
 use super::trust::Side;
 
 const MAGIC: [u8; 4] = *b"WEIR";
@@ -92,7 +92,7 @@ async fn read(stream: &mut Socket) -> io::Result<Greeting> {
     let mut body = vec![0; size as usize];
     stream.read_exact(&mut body).await?;
     let greeting = encoding::decode(&body);
-    let peer = stream.peer_addr()?;
+    let peer = super::tcp(stream).stream()?.peer_addr()?;
     greeting
         .inspect_err(|why| tracing::warn!(%peer, "a greeting is {why}"))
         .map_err(io::Error::other)
@@ -103,6 +103,7 @@ mod tests {
     use tokio::net::{TcpListener, TcpSocket};
 
     use super::*;
+    use crate::socket::Tcp;
 
     #[tokio::test]
     async fn a_name_whose_first_address_is_silent_is_reached_at_its_second() {
@@ -131,10 +132,16 @@ mod tests {
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
-        let dial = async { exchange(&mut Socket::Plain(stream), Side::Dialling, &of(0)).await };
+        let dial =
+            async { exchange(&mut Socket::Plain(Tcp::new(stream)), Side::Dialling, &of(0)).await };
         let answer = async {
             tokio::time::sleep(PATIENCE * 3 / 2).await;
-            exchange(&mut Socket::Plain(listener.accept().await?.0), Side::Answering, &of(1)).await
+            exchange(
+                &mut Socket::Plain(Tcp::new(listener.accept().await?.0)),
+                Side::Answering,
+                &of(1),
+            )
+            .await
         };
         assert_eq!(tokio::join!(dial, answer).0.unwrap().broker, BrokerId(1));
     }

@@ -13,8 +13,7 @@ use tokio::time::timeout;
 use weir_node::{Event, Lane, PeerMessage};
 use weir_records::BrokerId;
 
-use super::socket::Socket;
-use super::{Peers, frame};
+use super::{Peers, Socket, frame};
 
 const QUEUE_BYTES: usize = 128 << 20;
 const REDIAL_AFTER: Duration = Duration::from_millis(250);

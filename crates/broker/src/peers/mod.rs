@@ -4,8 +4,8 @@
 //! and votes therefore never wait behind entries. A message that cannot be sent is dropped: the
 //! node expects that, and sends again.
 //!
-//! A connection opens with `trust` and perhaps `encryption`, then a `greeting` that shows the peer's
-//! `lineage`, and any `duplicates` of an id. After that the dialler's `link` writes `frame`s to it.
+//! A connection opens with `trust`, which is `encryption` if there is a secret. Then a `greeting` shows
+//! the peer's `lineage`, and any `duplicates` of an id. After that the dialler's `link` writes `frame`s to it.
 
 mod duplicates;
 mod encryption;
@@ -13,7 +13,6 @@ mod frame;
 mod greeting;
 mod lineage;
 mod link;
-mod socket;
 mod trust;
 
 use std::cell::{Cell, RefCell};
@@ -22,7 +21,8 @@ use std::io;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::BufReader;
+use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -37,10 +37,11 @@ use self::frame::FrameReader;
 use self::greeting::Greeting;
 use self::lineage::Lineage;
 use self::link::Link;
-use self::socket::Socket;
 use self::trust::Side;
-use crate::descriptors;
 use crate::node_thread::NodeHandle;
+use crate::socket::{self, Tcp};
+
+type Socket = socket::Socket<BufReader<Tcp>>;
 
 const ASK_AROUND_EVERY: Duration = Duration::from_millis(200);
 const ALARM_LASTS: Duration = Duration::from_secs(2);
@@ -157,7 +158,7 @@ impl Peers {
 
     async fn dial(&self, address: &str) -> io::Result<(BrokerId, Socket)> {
         let stream = greeting::connect(address).await?;
-        let mut stream = self.shared.trust.establish(stream, Side::Dialling).await?;
+        let mut stream = self.shared.trust.dialled(stream).await?;
         Ok((self.greet(&mut stream, Side::Dialling).await?, stream))
     }
 
@@ -232,12 +233,11 @@ impl Peers {
 
     async fn accept(self, listener: TcpListener) {
         let start = |stream| spawn_local(self.clone().answer(stream));
-        descriptors::accept_strangers(listener, start).await;
+        self.shared.trust.accept(listener, start).await.expect("a listener can change threads");
     }
 
     /// Once it is known to be a peer's, the connection gets a task that no stranger can push out.
-    async fn answer(self, stream: TcpStream) -> io::Result<()> {
-        let mut stream = self.shared.trust.establish(stream, Side::Answering).await?;
+    async fn answer(self, mut stream: Socket) -> io::Result<()> {
         let from = self.greet(&mut stream, Side::Answering).await?;
         let replacement = self.replacement_of(from);
         spawn_local(async move {
@@ -260,5 +260,12 @@ impl Peers {
             let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
             self.shared.node.tell(Event::Message(from, message.map_err(io::Error::other)?));
         }
+    }
+}
+
+fn tcp(socket: &mut Socket) -> &mut Tcp {
+    match socket {
+        Socket::Plain(tcp) => tcp,
+        Socket::Encrypted(tls) => tls.get_mut().0.get_mut(),
     }
 }

@@ -1,29 +1,35 @@
 //! Two brokers prove to each other that they hold the cluster's secret, before they say anything else.
 //!
-//! Each sends an opening with a nonce, and signs both openings. The dialler signs first, so a
-//! stranger who dials learns nothing; and the two sides sign with different keys, so no signature can
-//! be reflected, or relayed from one broker's port to another's.
+//! The proof is TLS's, so it is bound to the keys of that one connection. Whoever passes it on between
+//! two brokers can neither read nor add a byte.
+//!
+//! Invariant: where there is a secret, a stranger on the peer port never reaches the node's thread.
 
-use std::cell::Cell;
 use std::io;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use weir_access::{Purpose, Secret};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use weir_access::Secret;
 
+use super::Socket;
 use super::encryption::Encryption;
 use super::greeting::{self, in_time};
-use super::socket::Socket;
+use crate::descriptors::accept_strangers;
+use crate::socket::Tcp;
 
-const MAGIC: [u8; 4] = *b"WEIS";
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
-pub(crate) struct Trust {
-    /// `None` on an open cluster.
-    keys: Option<(Secret, Encryption)>,
-    wants_encryption: bool,
-    complained: Cell<Option<Instant>>,
+/// Empty on an open cluster.
+pub(crate) struct Trust(Option<Arc<Secured>>);
+
+struct Secured {
+    encryption: Encryption,
+    handshakes: Handle,
+    complained: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -33,59 +39,76 @@ pub(super) enum Side {
 }
 
 impl Trust {
-    pub fn new(secret: Option<Secret>, wants_encryption: bool) -> Self {
-        let keys = secret.map(|secret| (secret.clone(), Encryption::new(&secret)));
-        Self { keys, wants_encryption, complained: Cell::new(None) }
+    /// Those who dial this broker prove themselves on `handshakes`.
+    pub fn new(secret: Option<Secret>, handshakes: Handle) -> Self {
+        Self(secret.map(|secret| {
+            let encryption = Encryption::new(&secret);
+            Arc::new(Secured { encryption, handshakes, complained: Mutex::default() })
+        }))
     }
 
-    pub(super) async fn establish(&self, mut stream: TcpStream, side: Side) -> io::Result<Socket> {
-        greeting::tune(&stream)?;
-        let Some((secret, encryption)) = &self.keys else { return Ok(Socket::Plain(stream)) };
-        let address = stream.peer_addr()?;
-        match in_time(side, self.prove(secret, &mut stream, side)).await {
-            Ok(true) => in_time(side, encryption.start(stream, side)).await,
-            Ok(false) => Ok(Socket::Plain(stream)),
-            Err(error) => {
-                let is_due = self.complained.get().is_none_or(|at| at.elapsed() > COMPLAIN_EVERY);
-                if error.kind() == io::ErrorKind::PermissionDenied && is_due {
-                    self.complained.set(Some(Instant::now()));
-                    tracing::warn!(
-                        "{address} does not hold this cluster's secret; if it is one of its \
-                         brokers, give it the same auth.secret_file"
-                    );
-                }
-                Err(error)
-            }
+    pub(super) async fn dialled(&self, stream: TcpStream) -> io::Result<Socket> {
+        match &self.0 {
+            Some(secured) => secured.shake_hands(stream, Side::Dialling).await,
+            None => Ok(plain(stream)),
         }
     }
 
-    /// True if either side wants encryption, so that it can be turned on one broker at a time.
-    async fn prove(&self, secret: &Secret, stream: &mut TcpStream, side: Side) -> io::Result<bool> {
-        let nonce: [u8; 32] = rand::random();
-        let ours = [&MAGIC[..], &[self.wants_encryption.into()], &nonce].concat();
-        stream.write_all(&ours).await?;
-        let mut theirs = vec![0; ours.len()];
-        stream.read_exact(&mut theirs[..MAGIC.len()]).await?;
-        require(theirs.starts_with(&MAGIC))?;
-        stream.read_exact(&mut theirs[MAGIC.len()..]).await?;
-        let is_encrypted = self.wants_encryption || theirs[MAGIC.len()] != 0;
-
-        let mut signature = [0; 32];
-        if side == Side::Dialling {
-            let openings = [ours, theirs].concat();
-            stream.write_all(&secret.sign(Purpose::DiallingPeer, &openings)).await?;
-            stream.read_exact(&mut signature).await?;
-            require(secret.has_signed(Purpose::AnsweringPeer, &openings, &signature))?;
-        } else {
-            let openings = [theirs, ours].concat();
-            stream.read_exact(&mut signature).await?;
-            require(secret.has_signed(Purpose::DiallingPeer, &openings, &signature))?;
-            stream.write_all(&secret.sign(Purpose::AnsweringPeer, &openings)).await?;
+    /// Accepts for ever. `answer` spawns the task that owns a connection which may be a peer's.
+    pub(super) async fn accept<T>(
+        &self,
+        listener: TcpListener,
+        answer: impl Fn(Socket) -> JoinHandle<T>,
+    ) -> io::Result<()> {
+        let Some(secured) = self.0.clone() else {
+            accept_strangers(listener, |stream| answer(plain(stream))).await;
+            return Ok(());
+        };
+        let (listener, (proved, mut peers)) = (listener.into_std()?, mpsc::channel(16));
+        secured.handshakes.clone().spawn(async move {
+            let listener = TcpListener::from_std(listener).expect("this thread has a reactor");
+            let start = |stream| tokio::spawn(secured.clone().pass_on(stream, proved.clone()));
+            accept_strangers(listener, start).await;
+        });
+        while let Some(socket) = peers.recv().await {
+            answer(socket);
         }
-        Ok(is_encrypted)
+        Ok(())
     }
 }
 
-fn require(holds: bool) -> io::Result<()> {
-    holds.then_some(()).ok_or(io::ErrorKind::PermissionDenied.into())
+impl Secured {
+    async fn pass_on(
+        self: Arc<Self>,
+        stream: TcpStream,
+        to: mpsc::Sender<Socket>,
+    ) -> io::Result<()> {
+        let mut socket = self.shake_hands(stream, Side::Answering).await?;
+        super::tcp(&mut socket).leave_thread()?;
+        to.send(socket).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
+    async fn shake_hands(&self, stream: TcpStream, side: Side) -> io::Result<Socket> {
+        greeting::tune(&stream)?;
+        let address = stream.peer_addr()?;
+        let outcome = in_time(side, self.encryption.start(stream, side)).await;
+        // That is how rustls's own errors come, unlike the socket's.
+        if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+            let mut complained = self.complained.lock().expect("nothing panics while it is locked");
+            if complained.is_none_or(|at| at.elapsed() > COMPLAIN_EVERY) {
+                *complained = Some(Instant::now());
+                tracing::warn!(
+                    "{address} does not hold this cluster's secret; if it is one of its \
+                     brokers, give it the same auth.secret_file"
+                );
+            }
+        }
+        outcome
+    }
+}
+
+fn plain(stream: TcpStream) -> Socket {
+    // This fails only if the socket has, and then so does the greeting.
+    let _ = greeting::tune(&stream);
+    Socket::Plain(Tcp::new(stream))
 }

@@ -5,30 +5,33 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::server::TlsStream;
 use weir_node::Event;
 use weir_wire::Security;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::time::Validity;
 
 use super::{Tls, cryptography};
 use crate::node_thread::NodeHandle;
+use crate::socket::{Socket, Tcp};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Or for the last quarter of its life, if that is shorter: some are renewed every day.
+const WARN_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
 
 #[derive(Clone)]
 pub(crate) struct ClientTls {
     acceptor: watch::Receiver<TlsAcceptor>,
-    pool: Handle,
 }
 
 struct Files {
@@ -53,16 +56,13 @@ impl ClientTls {
         let pem = Pem::read(&files)?;
         let (sender, acceptor) = watch::channel(pem.acceptor()?);
         pool.spawn(follow(files, pem, sender, node));
-        Ok(Some(Self { acceptor, pool: pool.clone() }))
+        Ok(Some(Self { acceptor }))
     }
 
-    /// A handshake takes as much processor as hundreds of produces, so it runs on other threads.
-    pub async fn accept(&self, stream: TcpStream) -> io::Result<Box<TlsStream<TcpStream>>> {
+    pub async fn accept(&self, tcp: Tcp) -> io::Result<Socket> {
         let acceptor = self.acceptor.borrow().clone();
-        let handshake = async move {
-            Ok(Box::new(timeout(Security::DEADLINE, acceptor.accept(stream)).await??))
-        };
-        self.pool.spawn(handshake).await?
+        let tls = timeout(Security::DEADLINE, acceptor.accept(tcp)).await??;
+        Ok(Socket::Encrypted(Box::new(tls.into())))
     }
 }
 
@@ -72,23 +72,27 @@ async fn follow(
     acceptor: watch::Sender<TlsAcceptor>,
     node: NodeHandle,
 ) {
-    let mut reload = || {
+    let reload = |in_use: &mut Pem| {
         let pem = Pem::read(&files)?;
-        if pem != in_use {
+        if pem != *in_use {
             acceptor.send_replace(pem.acceptor()?);
-            in_use = pem;
+            *in_use = pem;
             tracing::info!("serving the new certificate in {}", files.certificate.display());
         }
         anyhow::Ok(())
     };
     let mut raised = None;
     loop {
-        sleep(LOOK_EVERY).await;
-        let trouble = reload().err().map(|why| format!("still serving the old one: {why:#}"));
+        let stuck =
+            reload(&mut in_use).err().map(|why| format!("still serving the old one: {why:#}"));
+        let expiry = in_use.expiry(SystemTime::now());
+        let trouble =
+            expiry.into_iter().chain(stuck).reduce(|one, other| format!("{one}; {other}"));
         if trouble != raised {
             raised = trouble.clone();
             node.tell(Event::Alarm("certificate", trouble));
         }
+        sleep(LOOK_EVERY).await;
     }
 }
 
@@ -98,6 +102,26 @@ impl Pem {
             std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))
         };
         Ok(Self { certificate: read(&files.certificate)?, key: read(&files.key)? })
+    }
+
+    /// What to say of the first certificate in the chain that clients refuse, or soon will.
+    fn expiry(&self, now: SystemTime) -> Option<String> {
+        let now = now.duration_since(SystemTime::UNIX_EPOCH).ok()?;
+        CertificateDer::pem_slice_iter(&self.certificate).flatten().find_map(|der| {
+            let certificate = Certificate::from_der(&der).ok()?;
+            let Validity { not_before, not_after, .. } = *certificate.tbs_certificate().validity();
+            let (start, end) = (not_before.to_unix_duration(), not_after.to_unix_duration());
+            let state = if now > end {
+                format!("expired at {not_after}, so clients refuse it")
+            } else if now < start {
+                format!("is not valid until {not_before}, so clients refuse it")
+            } else if end - now < WARN_FOR.min((end - start) / 4) {
+                format!("expires at {not_after}")
+            } else {
+                return None;
+            };
+            Some(format!("it {state}; replace tls.certificate and tls.key, which needs no restart"))
+        })
     }
 
     fn acceptor(&self) -> Result<TlsAcceptor> {

@@ -4,7 +4,6 @@
 //! shown, logged and given as arguments.
 
 mod certificate;
-mod challenge;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -18,8 +17,6 @@ use weir_access::{Gate, Secret};
 use weir_wire::Security;
 
 pub(crate) use certificate::ClientTls;
-pub use challenge::answer_challenge;
-pub(crate) use challenge::guard;
 
 use crate::Settings;
 
@@ -33,7 +30,7 @@ pub struct Auth {
     pub admin_password_file: Option<PathBuf>,
     /// More users who need no ACL.
     pub super_users: Vec<String>,
-    /// Encrypt all traffic between this broker and the others.
+    /// Has no effect: with a secret, all traffic between brokers is encrypted.
     pub encrypt_peers: bool,
 }
 

@@ -33,6 +33,9 @@ pub struct Settings {
     pub join: Vec<String>,
     /// Listen beyond loopback with no authentication: anybody who can connect can do anything.
     pub insecure: bool,
+    /// Names by which the admin port is reached, besides IP addresses, the machine's own names and
+    /// those that are advertised. A request for any other is refused.
+    pub admin_hosts: Vec<String>,
     /// Where clients connect: `127.0.0.1:9092` unless set.
     pub kafka: Listener,
     /// Where the other brokers connect: `127.0.0.1:9117` unless set.

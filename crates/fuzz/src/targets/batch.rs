@@ -34,7 +34,7 @@ impl Target for Batches {
         let stored = BatchView::first_of(&stored).expect("a valid batch is whole");
         assert!(stored.checksum_holds());
         assert!(stored.find_time(Offset(0), stored.max_timestamp()).is_some());
-        stored.newest_from(Offset(101));
+        stored.newest_among(Offset(101)..Offset(u64::MAX));
         true
     }
 }

@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use weir_node::{Refusal, Reply, Request, View};
 use weir_records::{Offset, PartitionId, RecordTime, Timestamp};
-use weir_wire::{Backend, Closed, ConnectionId, Wire, WireConfig, serve_unless_consumer};
+use weir_wire::{Backend, Closed, ConnectionId, Wire, WireConfig};
 
 use crate::Target;
 use crate::brokers::Brokers;
@@ -47,12 +47,7 @@ impl Target for Kafka {
         let frame = [&(input.len() as u32).to_be_bytes()[..], &input].concat();
         let (mut ours, theirs) = duplex(1 << 20);
         let (wire, peer) = (self.wire.clone(), ([10, 0, 0, 9], 1).into());
-        let server = async {
-            match serve_unless_consumer(wire.clone(), theirs, ConnectionId(0), peer).await? {
-                Some(consumer) => consumer.serve(wire).await,
-                None => Ok(()),
-            }
-        };
+        let server = wire.serve_alone(theirs, ConnectionId(0), peer);
         let client = async {
             ours.write_all(&frame).await.ok()?;
             timeout(Duration::from_secs(60), ours.read_u32()).await.ok()?.ok()

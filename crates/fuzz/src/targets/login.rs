@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tokio::io::{join, sink};
 use tokio::runtime::Runtime;
 use weir_access::{Gate, Secret};
-use weir_wire::{Closed, ConnectionId, Security, Wire, WireConfig, serve_unless_consumer};
+use weir_wire::{Closed, ConnectionId, Security, Wire, WireConfig};
 
 use super::kafka::Broker;
 use crate::Target;
@@ -47,7 +47,7 @@ impl Target for Logins {
         exchange[seed % MESSAGES] = input;
         let said: Vec<u8> = exchange.iter().flat_map(|message| sized(message)).collect();
         let (stream, peer) = (join(&said[..], sink()), ([10, 0, 0, 9], 1).into());
-        let server = serve_unless_consumer(self.wire.clone(), stream, ConnectionId(0), peer);
+        let server = self.wire.clone().serve_alone(stream, ConnectionId(0), peer);
         let closed = self.runtime.block_on(server);
         matches!(closed, Err(Closed::LoginFailed(why)) if why.contains("password"))
     }

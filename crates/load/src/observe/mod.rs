@@ -124,8 +124,19 @@ impl Observer {
     }
 
     async fn unsealed_bytes(&self) -> Option<u64> {
-        let status = self.get(self.admin_urls.first()?, "/v1/status").await?;
+        let Some(status) = self.get(self.admin_urls.first()?, "/v1/status").await else {
+            let each = self.admin_urls.iter().map(|url| self.unsealed_bytes_led_by(url));
+            return futures::future::join_all(each).await.into_iter().sum();
+        };
         status["shards"].as_array()?.iter().map(|shard| shard["unsealed_bytes"].as_u64()).sum()
+    }
+
+    /// A secured cluster shows nothing but its metrics without a login.
+    async fn unsealed_bytes_led_by(&self, admin: &str) -> Option<u64> {
+        let url = format!("{}/metrics", admin.trim_end_matches('/'));
+        let metrics = self.http.get(url).send().await.ok()?.text().await.ok()?;
+        let shards = metrics.lines().filter(|line| line.starts_with("weir_shard_unsealed_bytes{"));
+        shards.map(|line| line.rsplit(' ').next()?.parse::<u64>().ok()).sum()
     }
 
     async fn bucket_stats(&self) -> Option<BTreeMap<String, u64>> {

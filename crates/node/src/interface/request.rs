@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::{GroupReply, GroupRequest};
 use weir_records::{
-    Batch, LeaderEpoch, Offset, PartitionId, ProducerId, RecordTime, ShardId, Timestamp,
+    Batch, BatchView, LeaderEpoch, Offset, PartitionId, ProducerId, RecordTime, ShardId, Timestamp,
 };
 use weir_shard::{Appended, Records, Refusal};
 
@@ -58,7 +59,7 @@ pub struct Fetched {
     pub records: Records,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lookup {
     Bounds,
     /// The first record that is no older than this.
@@ -67,12 +68,29 @@ pub enum Lookup {
     Newest,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Found {
     pub start: Offset,
     pub sealed_end: Offset,
     pub end: Offset,
     pub epoch: LeaderEpoch,
-    /// The answer among offsets from `sealed_end` on. Earlier ones must be searched in the bucket.
-    pub record: Option<RecordTime>,
+    /// For a search, the batches that hold its answer among offsets from `sealed_end` on. Earlier
+    /// ones must be searched in the bucket.
+    pub batches: Vec<Bytes>,
+}
+
+impl Found {
+    /// Opens the batches, which is why the node leaves this to another thread.
+    pub fn record(&self, lookup: Lookup) -> Option<RecordTime> {
+        let mut batches = self.batches.iter().filter_map(|batch| BatchView::first_of(batch));
+        match lookup {
+            Lookup::Bounds => None,
+            Lookup::Time(time) => batches.find_map(|batch| batch.find_time(self.start, time)),
+            Lookup::Newest => {
+                let newest = batches.filter_map(|batch| batch.newest_among(self.start..self.end));
+                // Of equals this takes the last, which is the one with the lower offset.
+                newest.rev().max_by_key(|record| record.timestamp)
+            }
+        }
+    }
 }

@@ -25,6 +25,8 @@ use crate::output::Output;
 const LOOK_WHILE_LOADING: Duration = Duration::from_millis(10);
 /// Hundreds of reads can fall due on one tick. Produces get a turn after this many.
 const LOOKS_IN_A_TURN: usize = 64;
+/// Or sooner, once they have looked at this many partitions, or done as much other work.
+const WORK_IN_A_TURN: usize = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ReadKey(usize);
@@ -142,7 +144,11 @@ impl Reads {
     }
 
     pub fn poll(&mut self, now: Moment, catalog: &Catalog, hosts: &mut Hosts, out: &mut Output) {
+        let mut work_left = WORK_IN_A_TURN;
         for _ in 0..LOOKS_IN_A_TURN {
+            if work_left == 0 {
+                break;
+            }
             let Some(&(_, key)) = self.due.first().filter(|(due, _)| *due <= now) else { break };
             self.due.pop_first();
             let read = &mut self.reads[key.0];
@@ -153,11 +159,12 @@ impl Reads {
             let deadline = arrived + max_wait;
 
             let (confirmed, meters) = (&read.confirmed, &mut out.meters);
-            let mut source = Source { now, catalog, hosts, confirmed, meters };
+            let mut source =
+                Source { now, catalog, hosts, confirmed, meters, work_left: &mut work_left };
             let is_paced = now < paced_until;
             match read.query.answer(&mut source, now - arrived, is_paced) {
                 Ok(reply) => out.reply(self.finish(key), reply),
-                Err(Wait::NextTurn) => return self.look_by(key, now),
+                Err(Wait::NextTurn) => self.look_by(key, now),
                 Err(Wait::Loading) => self.look_by(key, deadline.min(now + LOOK_WHILE_LOADING)),
                 // On a busy partition the second look finds records, and nothing is ever watched.
                 Err(Wait::Records) if is_paced => {

@@ -11,8 +11,10 @@ use crate::{Fetch, FetchPartition, Fetched, Found, Lookup, Meters, Records, Refu
 
 /// A consumer that is this far behind is catching up, and is never paced.
 const PLENTY: usize = 256 << 10;
-/// Finding a record by time inflates its batch, and one lookup may name thousands of partitions.
-const RECORDS_FOUND_IN_A_TURN: usize = 4;
+/// The unit of work is a look at one partition. Reading this many bytes is as much, and so is a
+/// search by time, which walks the headers of a chunk or two, this many times over.
+const BYTES_PER_LOOK: usize = 1 << 10;
+const LOOKS_PER_SEARCH: usize = 256;
 const LONGEST_FETCH_WAIT: Duration = Duration::from_secs(30);
 const LONGEST_LOOKUP_WAIT: Duration = Duration::from_secs(5);
 
@@ -42,6 +44,8 @@ pub(crate) struct Source<'a> {
     pub hosts: &'a mut Hosts,
     pub confirmed: &'a [ShardId],
     pub meters: &'a mut Meters,
+    /// What is left of this turn, in looks at a partition.
+    pub work_left: &'a mut usize,
 }
 
 struct Led<'a> {
@@ -90,26 +94,31 @@ impl Query {
         let may_wait = waited < self.max_wait();
         match self {
             Self::Fetch(fetch) => {
+                source.spend(fetch.partitions.len());
                 if may_wait && fetch.min_bytes > 0 {
                     source.has_enough(fetch, paced)?;
                 }
                 Ok(Reply::Fetched(source.fetch(fetch)))
             }
             Self::Lookup(searches) => {
-                let mut records = 0;
                 for search in searches.iter_mut().filter(|search| search.found.is_none()) {
-                    if records == RECORDS_FOUND_IN_A_TURN {
+                    if *source.work_left == 0 {
                         return Err(Wait::NextTurn);
                     }
                     search.found = source.look_up(search.partition, search.lookup).transpose();
-                    if let Some(Ok(Found { record: Some(_), .. })) = search.found {
-                        records += 1;
+                    // One that waits for a range is tried again each turn, and must not use it all up.
+                    if search.found.is_some() {
+                        source.spend(if search.lookup == Lookup::Bounds {
+                            1
+                        } else {
+                            LOOKS_PER_SEARCH
+                        });
                     }
                 }
                 if may_wait && searches.iter().any(|search| search.found.is_none()) {
                     return Err(Wait::Loading);
                 }
-                let found = searches.iter().map(|s| s.found.unwrap_or(Err(Refusal::CatchingUp)));
+                let found = searches.drain(..).map(|s| s.found.unwrap_or(Err(Refusal::CatchingUp)));
                 Ok(Reply::Found(found.collect()))
             }
         }
@@ -117,6 +126,10 @@ impl Query {
 }
 
 impl Source<'_> {
+    fn spend(&mut self, looks: usize) {
+        *self.work_left = self.work_left.saturating_sub(looks);
+    }
+
     fn has_enough(&mut self, fetch: &Fetch, paced: bool) -> Result<(), Wait> {
         let plenty = fetch.min_bytes.max(PLENTY.min(fetch.max_bytes));
         let mut enough = if paced { plenty } else { fetch.min_bytes };
@@ -164,6 +177,7 @@ impl Source<'_> {
         };
         let fetched = fetch.partitions.iter().map(fetch_one).collect();
         self.meters.tail_bytes += taken as u64;
+        self.spend(taken / BYTES_PER_LOOK);
         fetched
     }
 
@@ -171,13 +185,13 @@ impl Source<'_> {
     fn look_up(&mut self, id: PartitionId, lookup: Lookup) -> Result<Option<Found>, Refusal> {
         let now = self.now;
         let Led { shard, tail, epoch, bounds: Bounds { start, end } } = self.led(id)?;
-        let record = match lookup {
-            Lookup::Bounds => Ok(None),
-            Lookup::Time(time) => tail.find_time(now, shard, id, start, time),
-            Lookup::Newest => tail.newest(now, shard, id, start),
+        let batches = match lookup {
+            Lookup::Bounds => Ok(Vec::new()),
+            Lookup::Time(time) => tail.batches_since(now, shard, id, start, time),
+            Lookup::Newest => tail.newest_batches(now, shard, id, start),
         };
         let sealed_end = shard.sealed_end(id).max(start);
-        Ok(record.ok().map(|record| Found { start, sealed_end, end, epoch, record }))
+        Ok(batches.ok().map(|batches| Found { start, sealed_end, end, epoch, batches }))
     }
 
     fn led_at(&mut self, wanted: &FetchPartition) -> Result<Led<'_>, Refusal> {

@@ -51,10 +51,13 @@ async fn a_lookup_that_searches_many_batches_leaves_the_node_turns_in_between() 
     let mut broker = Broker::found().await;
     broker.jobs_hang = true;
     assert_eq!(broker.produce().await, Ok(Offset(0)));
-    let searches = || Request::Lookup(vec![(SCANS, Lookup::Time(Timestamp(0))); 100]);
+    let time = Lookup::Time(Timestamp(0));
+    let searches = || Request::Lookup(vec![(SCANS, time); 200]);
 
     let Reply::Found(found) = broker.ask(searches()).await else { panic!() };
-    assert!(found.iter().all(|found| found.unwrap().record.unwrap().offset == Offset(0)));
+    assert!(
+        found.into_iter().all(|found| found.unwrap().record(time).unwrap().offset == Offset(0))
+    );
     assert!(broker.turns_to_answer(searches()).await >= 25);
     assert!(broker.turns_to_answer(Request::Lookup(vec![(SCANS, Lookup::Bounds); 100])).await < 5);
 }

@@ -12,8 +12,9 @@ pub(crate) mod stock;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use weir_records::{
-    Limit, LogIndex, Moment, Offset, PartitionId, RecordTime, Stripped, Term, Timestamp,
+    BatchView, Limit, LogIndex, Moment, Offset, PartitionId, Stripped, Term, Timestamp,
 };
 
 use self::run::{Run, Scraps};
@@ -177,43 +178,53 @@ impl Tail {
         Ok(slices.map_or(Records::Cold, Records::Tail))
     }
 
-    /// The first unsealed record at or after `from` that is no older than `time`.
-    pub fn find_time(
+    /// The batches, two at most, among which is the first unsealed record at or after `from` that is
+    /// no older than `time`. Only their headers are read: opening one can take most of a second.
+    pub fn batches_since(
         &mut self,
         now: Moment,
         shard: &Shard,
         partition: PartitionId,
         from: Offset,
         time: Timestamp,
-    ) -> Result<Option<RecordTime>, Loading> {
+    ) -> Result<Vec<Bytes>, Loading> {
+        let mut found = Vec::new();
         for (cut, span) in shard.spans(partition) {
-            if span.end > from && span.newest >= time {
-                let run = self.run_in(now, cut, partition)?;
-                if let Some(found) = run.and_then(|run| run.find_time(from, time)) {
-                    return Ok(Some(found));
+            if span.end > from
+                && span.newest >= time
+                && let Some(run) = self.run_in(now, cut, partition)?
+            {
+                // A batch that `from` cuts in two may have lost the records that its header tells of.
+                let at_start = (span.base < from).then(|| run.batch_holding(from));
+                let is_cut = |batch: BatchView| batch.base_offset() < from;
+                found.extend(at_start.filter(|it| BatchView::first_of(it).is_some_and(is_cut)));
+                if let Some(whole) = run.first_batch_since(from, time) {
+                    found.push(whole);
+                    break;
                 }
             }
         }
-        Ok(None)
+        Ok(found)
     }
 
-    /// The first unsealed record at or after `from` with the highest timestamp.
-    pub fn newest(
+    /// Likewise, for the first unsealed record at or after `from` with the highest timestamp.
+    pub fn newest_batches(
         &mut self,
         now: Moment,
         shard: &Shard,
         partition: PartitionId,
         from: Offset,
-    ) -> Result<Option<RecordTime>, Loading> {
-        // Only a range that `from` cuts in two may have lost its newest record, so search it alone.
+    ) -> Result<Vec<Bytes>, Loading> {
         let mut newest = Timestamp::MIN;
         for (cut, span) in shard.spans(partition).filter(|(_, span)| span.end > from) {
-            newest = newest.max(match span.base < from {
-                true => self.run_in(now, cut, partition)?.map_or(newest, |run| run.newest(from)),
-                false => span.newest,
-            });
+            if span.base >= from {
+                newest = newest.max(span.newest);
+            } else if let Some(run) = self.run_in(now, cut, partition)? {
+                // Only a range that `from` cuts in two may have lost its newest record.
+                newest = newest.max(run.newest(from));
+            }
         }
-        self.find_time(now, shard, partition, from, newest)
+        self.batches_since(now, shard, partition, from, newest)
     }
 
     /// `None` if the offset is sealed and no longer in memory.

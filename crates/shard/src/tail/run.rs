@@ -7,9 +7,7 @@ use std::cell::Cell;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::{Bytes, BytesMut};
-use weir_records::{
-    BatchView, LeaderEpoch, Limit, Offset, RecordTime, Stripped, Timestamp, batches,
-};
+use weir_records::{BatchView, LeaderEpoch, Limit, Offset, Stripped, Timestamp, batches};
 use weir_tier::Chunk;
 
 use super::stock::Stock;
@@ -135,15 +133,28 @@ impl Run {
         slice
     }
 
-    pub fn find_time(&self, from: Offset, time: Timestamp) -> Option<RecordTime> {
-        let full = self.full_from(from).iter().filter(|chunk| chunk.max_timestamp >= time);
-        let chunks = full.map(|chunk| &chunk.bytes[..]).chain([self.growing_from(from)]);
-        chunks.flat_map(batches).find_map(|batch| batch.find_time(from, time))
+    /// The batch that holds `offset`, which must exist.
+    pub fn batch_holding(&self, offset: Offset) -> Bytes {
+        match self.full_from(offset).first() {
+            Some(chunk) => first_batch(chunk.bytes.slice(self.place_in(chunk, offset)..)),
+            None => first_batch(self.lend(self.growing_from(offset))),
+        }
     }
 
-    /// The highest timestamp at or after `from`.
+    /// The first batch that begins at or after `from` and has a record no older than `time`.
+    pub fn first_batch_since(&self, from: Offset, time: Timestamp) -> Option<Bytes> {
+        let full = self.full_from(from).iter().filter(|chunk| chunk.max_timestamp >= time);
+        let chunks = full.map(|chunk| &chunk.bytes[..]).chain([self.growing_from(from)]);
+        let is_it = |it: &BatchView| it.base_offset() >= from && it.max_timestamp() >= time;
+        Some(self.batch_holding(chunks.flat_map(batches).find(is_it)?.base_offset()))
+    }
+
+    /// The highest timestamp in the batches that begin at or after `from`.
     pub fn newest(&self, from: Offset) -> Timestamp {
-        let in_batches = |bytes: &[u8]| batches(bytes).filter_map(|b| b.newest_from(from)).max();
+        let in_batches = |bytes: &[u8]| {
+            let whole = batches(bytes).filter(|batch| batch.base_offset() >= from);
+            whole.map(BatchView::max_timestamp).max()
+        };
         let in_chunk = |chunk: &Chunk| {
             if chunk.base < from { in_batches(&chunk.bytes) } else { Some(chunk.max_timestamp) }
         };
@@ -174,6 +185,10 @@ impl Run {
             earlier.map(|batch| batch.bytes().len()).sum()
         }
     }
+}
+
+fn first_batch(bytes: Bytes) -> Bytes {
+    bytes.slice_ref(BatchView::first_of(&bytes).expect("a run holds whole batches").bytes())
 }
 
 /// Where small reads are copied to, many to a block. An allocation for each, freed by another
@@ -267,8 +282,10 @@ mod tests {
     fn a_time_is_found_in_any_chunk() {
         let (run, _) = long_run();
         for time in 0..2000 {
-            assert_eq!(run.find_time(Offset(0), Timestamp(time)).unwrap().offset.0, time as u64);
+            let batch = run.first_batch_since(Offset(0), Timestamp(time)).unwrap();
+            let found = BatchView::first_of(&batch).unwrap().find_time(Offset(0), Timestamp(time));
+            assert_eq!(found.unwrap().offset.0, time as u64);
         }
-        assert_eq!(run.find_time(Offset(0), Timestamp(2000)), None);
+        assert_eq!(run.first_batch_since(Offset(0), Timestamp(2000)), None);
     }
 }

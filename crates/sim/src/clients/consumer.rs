@@ -61,7 +61,8 @@ pub async fn look_up(world: &Rc<World>, partition: PartitionId, lookup: Lookup) 
     patiently(async move {
         let reply = reply.await?;
         let Reply::Found(found) = reply else { panic!("a lookup got {reply:?}") };
-        let found = found[0].ok()?;
+        let found = found[0].clone().ok()?;
+        let unsealed = found.record(lookup);
         take_bounds(&world, &broker, expected, found.start..found.end);
         world.oracle.borrow_mut().records.leader_epoch(expected, found.epoch);
         watch_groups(&found);
@@ -73,13 +74,13 @@ pub async fn look_up(world: &Rc<World>, partition: PartitionId, lookup: Lookup) 
         let (history, sealed) = (catalog.history().clone(), found.start..found.sealed_end);
         let record = match lookup {
             Lookup::Bounds => return Some(found),
-            _ if sealed.is_empty() => found.record,
+            _ if sealed.is_empty() => unsealed,
             Lookup::Time(time) => {
-                broker.cold.find_time(history, partition, sealed, time).await.ok()?.or(found.record)
+                broker.cold.find_time(history, partition, sealed, time).await.ok()?.or(unsealed)
             }
             Lookup::Newest => {
                 let cold = broker.cold.newest(history, partition, sealed).await.ok()?;
-                found.record.into_iter().chain(cold).max_by_key(|record| record.timestamp)
+                unsealed.into_iter().chain(cold).max_by_key(|record| record.timestamp)
             }
         };
         // The broker's catalog may have dropped records that the shard still counts.

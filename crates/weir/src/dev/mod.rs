@@ -7,7 +7,7 @@ mod children;
 mod cluster_file;
 mod layout;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anstream::{eprintln, println};
@@ -76,12 +76,13 @@ async fn serve(args: &Args, layout: &Layout, children: &mut Children) -> Result<
     for settings in &settings {
         brokers.push(start_broker(layout, settings, children)?);
     }
-    let status = wait_until_ready(&brokers, children).await?;
+    let secret_file = settings[0].auth.secret_file.as_deref();
+    let status = wait_until_ready(&brokers, secret_file, children).await?;
 
     let bootstrap = brokers.iter().map(|broker| &*broker.kafka).collect::<Vec<_>>().join(",");
     let cluster = ClusterFile { bootstrap, bucket, brokers };
     cluster.write(&layout.dir)?;
-    welcome(&cluster, &status, layout);
+    welcome(&cluster, &status, layout, secret_file);
     if settings[0].auth.secret_file.is_some() || settings[0].tls.key.is_some() {
         println!("It is secured, so clients need the settings in docs/security.md as well.");
     }
@@ -145,10 +146,15 @@ async fn begin(args: &Args, layout: &Layout, settings: &[Settings]) -> Result<()
 }
 
 /// Until every broker answers clients and sees a leader for everything.
-async fn wait_until_ready(brokers: &[BrokerEntry], children: &mut Children) -> Result<Status> {
+async fn wait_until_ready(
+    brokers: &[BrokerEntry],
+    secret_file: Option<&Path>,
+    children: &mut Children,
+) -> Result<Status> {
+    let secret = secret_file.map(weir_broker::read_secret).transpose()?;
     let mut last = None;
     for broker in brokers {
-        let admin = Admin::new(&broker.admin)?;
+        let admin = Admin::new(&broker.admin, secret.clone())?;
         for look in 1.. {
             children.expect_alive()?;
             last = admin.status().await.ok();
@@ -169,7 +175,9 @@ async fn wait_until_ready(brokers: &[BrokerEntry], children: &mut Children) -> R
     last.context("no broker answered")
 }
 
-fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout) {
+fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout, secret_file: Option<&Path>) {
+    let login =
+        secret_file.map(|file| format!(" --secret-file {}", file.display())).unwrap_or_default();
     let ClusterFile { bootstrap, brokers, .. } = cluster;
     let first = &brokers[0];
     let dir = layout.dir.display();
@@ -182,13 +190,13 @@ fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout) {
     println!("  produce    echo hello | kcat -b {} -P -t scans", first.kafka);
     println!("  consume    kcat -b {} -C -t scans -e", first.kafka);
     println!("  watch      {}  (in a browser)", first.admin);
-    println!("  look       weir status --admin {}", first.admin);
+    println!("  look       weir status --admin {}{login}", first.admin);
     if let [_, _, .., last] = &brokers[..] {
         println!("  break      kill -9 {}  (broker {}; the others carry on)", last.pid, last.id);
     }
     println!("  logs       {}\n", layout.log("*").display());
     if !status.writable {
-        println!("It is read-only until: weir resume --admin {}\n", first.admin);
+        println!("It is read-only until: weir resume --admin {}{login}\n", first.admin);
     }
     println!("Topics are created on first use. Ctrl-C stops it, and keeps the data.");
 }

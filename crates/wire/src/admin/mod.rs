@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome};
 use weir_node::Refusal;
+use weir_records::encoding::encode;
 
 use crate::call::{Call, millis, side_by_side, text};
 use crate::codes::{self, Code};
@@ -29,6 +30,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(25);
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const COMMANDS_AT_ONCE: usize = 32;
+const LARGEST_COMMAND: usize = 4 << 10;
 
 /// A message may quote the client, and must still fit in one of Kafka's strings.
 const MESSAGE_BYTES: usize = 1 << 10;
@@ -89,6 +91,11 @@ async fn submit<B: Backend>(
     command: Command,
     deadline: Instant,
 ) -> Result<Outcome, Failure> {
+    // Every broker's node reads it, even to reject it. New starts are as many as the partitions.
+    if !matches!(command, Command::RaiseStart(_)) && encode(&command).len() > LARGEST_COMMAND {
+        let message = format!("its names and values take over {LARGEST_COMMAND} bytes");
+        return Err(Failure::new(Code::InvalidRequest, message));
+    }
     let mut trouble = "the catalog's brokers have no majority; see `weir status`".to_owned();
     while Instant::now() < deadline
         && let Ok(reply) = timeout_at(deadline, call.ask_catalog(command.clone())).await

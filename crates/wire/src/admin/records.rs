@@ -4,6 +4,8 @@
 //! the shard, tells the catalog, and answers once the shard has heard: from then on no fetch is
 //! served what was deleted.
 
+use std::cmp::Reverse;
+
 use kafka_protocol::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
 };
@@ -77,7 +79,11 @@ async fn raise<B: Backend>(
     raises: Vec<Raise>,
     deadline: Instant,
 ) -> Vec<Result<Offset, Code>> {
-    let starts: Vec<_> = raises.iter().flatten().copied().collect();
+    let mut starts: Vec<_> = raises.iter().flatten().copied().collect();
+    // Of a partition that is named again, only the highest start goes into the catalog's log.
+    starts.sort_by_key(|&start| Reverse(start));
+    starts.dedup_by_key(|&mut (partition, _)| partition);
+    starts.reverse();
     if !starts.is_empty()
         && let Err(failure) = submit(call, Command::RaiseStart(starts), deadline).await
     {

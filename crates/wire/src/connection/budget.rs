@@ -9,6 +9,9 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
@@ -18,28 +21,49 @@ use crate::ConnectionId;
 
 const ALLOWANCE: usize = 16 << 10;
 const LEAST_RESPONSE: usize = 64 << 10;
+/// A response that waits is copied, and on a producers' thread that must not take long.
+const LARGEST_FORWARDED_RESPONSE: usize = 4 << 20;
 
 pub struct Budget {
-    limit: usize,
-    /// Beyond the allowances.
-    used: Cell<usize>,
+    room: Room,
     overdrawn: Cell<bool>,
     waiting: RefCell<BTreeMap<ConnectionId, Waker>>,
 }
 
-impl Budget {
-    pub fn new(limit: usize) -> Self {
-        Self { limit, used: Cell::new(0), overdrawn: Cell::new(false), waiting: RefCell::default() }
-    }
+/// What is left of a budget. Other threads may look, and only its own changes it.
+#[derive(Clone)]
+pub struct Room {
+    limit: usize,
+    /// Beyond the allowances.
+    used: Arc<AtomicUsize>,
+    largest_response: usize,
+}
 
+impl Room {
     /// The most that one response should take now. Responses shrink long before the budget is full,
     /// so that hungry readers leave about half of it to producers.
-    pub fn room_for_response(&self) -> usize {
-        (self.room().saturating_sub(self.limit / 2) / 8).max(LEAST_RESPONSE)
+    pub fn for_response(&self) -> usize {
+        (self.left().saturating_sub(self.limit / 2) / 8)
+            .clamp(LEAST_RESPONSE, self.largest_response)
     }
 
-    fn room(&self) -> usize {
-        self.limit.saturating_sub(self.used.get())
+    pub fn for_another_thread(&self) -> Self {
+        Self { largest_response: LARGEST_FORWARDED_RESPONSE, ..self.clone() }
+    }
+
+    fn left(&self) -> usize {
+        self.limit.saturating_sub(self.used.load(Relaxed))
+    }
+}
+
+impl Budget {
+    pub fn new(limit: usize) -> Self {
+        let room = Room { limit, used: Arc::default(), largest_response: usize::MAX };
+        Self { room, overdrawn: Cell::new(false), waiting: RefCell::default() }
+    }
+
+    pub fn room(&self) -> &Room {
+        &self.room
     }
 
     pub(super) fn share(&self, connection: ConnectionId, patience: Duration) -> Share<'_> {
@@ -77,9 +101,9 @@ impl Share<'_> {
     pub fn hold(&mut self, unread: usize, in_flight: usize) {
         let budget = self.budget;
         let held = unread + in_flight;
-        let was_full = budget.room() == 0;
-        let others = budget.used.get() - self.held.saturating_sub(ALLOWANCE);
-        budget.used.set(others + held.saturating_sub(ALLOWANCE));
+        let was_full = budget.room.left() == 0;
+        let others = budget.room.used.load(Relaxed) - self.held.saturating_sub(ALLOWANCE);
+        budget.room.used.store(others + held.saturating_sub(ALLOWANCE), Relaxed);
         self.held = held;
         self.in_flight = in_flight;
 
@@ -88,7 +112,7 @@ impl Share<'_> {
             self.overdraft = Overdraft::None;
             budget.overdrawn.set(false);
         }
-        if repaid || (was_full && budget.room() > 0) {
+        if repaid || (was_full && budget.room.left() > 0) {
             budget.wake_all();
         }
     }
@@ -104,7 +128,7 @@ impl Share<'_> {
     /// How much may be read now.
     pub fn poll_room(&mut self, cx: &mut Context) -> Poll<usize> {
         let budget = self.budget;
-        if budget.room() > 0 {
+        if budget.room.left() > 0 {
             Poll::Ready(usize::MAX)
         } else if self.held < ALLOWANCE {
             Poll::Ready(ALLOWANCE - self.held)
@@ -137,7 +161,7 @@ impl Share<'_> {
         let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(self.patience)));
         loop {
             ready!(timer.as_mut().poll(cx));
-            if self.budget.room() == 0 {
+            if self.budget.room.left() == 0 {
                 return Poll::Ready(());
             }
             timer.as_mut().reset(Instant::now() + self.patience);

@@ -15,6 +15,10 @@ use crate::Closed;
 use crate::api::Api;
 use crate::frame::Frame;
 
+/// A buffer that grows is copied, and that holds up the thread. So beyond this it grows to the whole
+/// frame at once, and a megabyte that has arrived can count for a hundred.
+const LARGEST_MOVED: usize = 4 << 20;
+
 /// Every connection of a thread reads into this, and copies out exactly what it got. Frames cut
 /// from a shared buffer would save that copy, but one slow produce would pin all of it.
 pub struct ReadBuffer(RefCell<Box<[u8]>>);
@@ -54,6 +58,11 @@ impl Inbox {
     /// Whether the client has begun a frame and not finished it.
     pub fn is_partial(&self) -> bool {
         !self.is_empty() && matches!(self.has_frame(), Ok(false))
+    }
+
+    /// What has yet to come of the first frame, as far as is known.
+    pub fn missing(&self) -> usize {
+        self.front_size().saturating_sub(self.unread.len())
     }
 
     pub fn next(&mut self) -> Result<Option<Frame>, Closed> {
@@ -96,7 +105,8 @@ impl Inbox {
     fn append(&mut self, bytes: &[u8]) {
         let needed = self.unread.len() + bytes.len();
         if needed > self.unread.capacity() {
-            let mut larger = BytesMut::with_capacity(self.front_size().clamp(needed, 4 * needed));
+            let most = if 4 * needed > LARGEST_MOVED { usize::MAX } else { 4 * needed };
+            let mut larger = BytesMut::with_capacity(self.front_size().clamp(needed, most));
             larger.extend_from_slice(&self.unread);
             *self = Self { allocated: larger.capacity(), unread: larger };
         }

@@ -6,17 +6,15 @@
 //!
 //! Invariant: responses leave in the order of their requests.
 
+mod arrival;
 mod budget;
-mod consumer;
 mod inbox;
 mod outbox;
 mod turnstile;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::net::SocketAddr;
 use std::pin::Pin;
-use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -24,8 +22,8 @@ use futures::FutureExt;
 use kafka_protocol::messages::ApiKey;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use budget::Budget;
-pub use consumer::Consumer;
+pub use arrival::Arrival;
+pub use budget::{Budget, Room};
 pub use inbox::ReadBuffer;
 pub use turnstile::Turnstile;
 
@@ -34,7 +32,7 @@ use crate::call::{Call, Client};
 use crate::dispatch::{Running, dispatch};
 use crate::frame::Frame;
 use crate::produce::{Checking, Producing};
-use crate::{Backend, Closed, ConnectionId, Wire, security};
+use crate::{Backend, Closed, Wire};
 use budget::Share;
 use inbox::Inbox;
 use outbox::Outbox;
@@ -49,29 +47,9 @@ const REQUEST_OVERHEAD: usize = 512;
 /// The next response is not built while this much is unsent.
 const UNSENT_LIMIT: usize = 64 << 10;
 
-/// Serves one client until it hangs up (`None`) or has to be cut off. One that has come to consume
-/// is given back, for another thread to [serve](Consumer::serve).
-pub async fn serve_unless_consumer<B: Backend, S: AsyncRead + AsyncWrite + Unpin>(
-    wire: Rc<Wire<B>>,
-    mut stream: S,
-    connection: ConnectionId,
-    peer: SocketAddr,
-) -> Result<Option<Consumer<S>>, Closed> {
-    let mut client = Client::new(connection, peer);
-    if let Some(security) = &wire.config.security {
-        // Boxed, or every connection would carry room for its login for as long as it lasts.
-        let login = Box::pin(security::log_in(&wire, security, &client, &mut stream));
-        client.pass = Some(login.await?);
-    }
-    let moving = Connection::new(&wire, &client, stream).run().await?;
-    Ok(moving.map(|(stream, inbox)| Consumer {
-        stream,
-        connection,
-        peer,
-        pass: client.pass,
-        inbox,
-    }))
-}
+/// Requests other than Produce are answered one at a time, so reading far ahead would only take memory.
+const MOST_OTHERS_QUEUED: usize = 16;
+const READ_AHEAD_OF_OTHERS: usize = 4 << 10;
 
 enum Pause {
     TurnIsOver,
@@ -92,8 +70,11 @@ struct Connection<'a, B: Backend, S> {
     /// Each with what it counts toward `queued_bytes`.
     queue: VecDeque<(Queued<'a, B>, usize)>,
     queued_bytes: usize,
+    queued_others: usize,
+    /// Its last request was a produce.
+    is_producing: bool,
     outbox: Outbox,
-    /// It has neither produced nor consumed here, so this thread remembers nothing of it.
+    /// It has not produced here, so this thread remembers nothing of it.
     may_move: bool,
 }
 
@@ -101,23 +82,25 @@ struct Connection<'a, B: Backend, S> {
 enum Queued<'a, B: Backend> {
     Produce(Producing<B>),
     /// Does nothing until it is polled, which happens only at the front of the queue.
-    Other(Running<'a>),
+    Other(Api, Running<'a>),
 }
 
 impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
-    fn new(wire: &'a Wire<B>, client: &'a Client, stream: S) -> Self {
+    fn new(wire: &'a Wire<B>, client: &'a Client, stream: S, inbox: Inbox, may_move: bool) -> Self {
         Self {
             wire,
             client,
             stream,
             share: wire.budget.share(client.connection, wire.config.patience),
-            inbox: Inbox::default(),
+            inbox,
             checking: None,
             entrant: wire.config.turnstile.entrant(client.connection),
             queue: VecDeque::new(),
             queued_bytes: 0,
+            queued_others: 0,
+            is_producing: false,
             outbox: Outbox::default(),
-            may_move: true,
+            may_move,
         }
     }
 
@@ -138,13 +121,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         let turn_ends = Instant::now() + TURN;
         let turn_is_over = || Instant::now() >= turn_ends;
         loop {
-            if self.may_move
-                && self.in_flight() == 0
-                && self.inbox.api().is_some_and(Api::marks_a_consumer)
-            {
+            if self.is_to_move() && self.in_flight() == 0 {
                 return Poll::Ready(Ok(Pause::IsAConsumer));
             }
-            let mut busy = self.accept(&turn_is_over)?;
+            let mut busy = self.accept(cx, &turn_is_over)?;
             busy |= self.answer(cx, &turn_is_over)?;
             busy |= self.entrant.poll(cx, self.queued_bytes);
             busy |= self.outbox.send(cx, Pin::new(&mut self.stream))?;
@@ -163,21 +143,27 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         }
         let in_flight = self.in_flight();
         self.share.hold(self.inbox.bytes(), in_flight);
-        let waits_for_client =
-            !self.outbox.is_empty() || (self.inbox.is_partial() && in_flight == 0);
+        // A request that is full of bombs holds its memory for minutes, and that is its client's doing.
+        let waits_for_client = !self.outbox.is_empty()
+            || (self.inbox.is_partial() && in_flight == 0)
+            || self.checking.as_ref().is_some_and(|checking| checking.waits());
         self.share.poll_patience(cx, waits_for_client).map(|()| Err(Closed::Stalled))
     }
 
     /// Moves whole requests from the inbox to the queue. True if it did any work.
-    fn accept(&mut self, turn_is_over: &impl Fn() -> bool) -> Result<bool, Closed> {
+    fn accept(
+        &mut self,
+        cx: &mut Context,
+        turn_is_over: &impl Fn() -> bool,
+    ) -> Result<bool, Closed> {
         let mut busy = false;
         if !self.entrant.waits()
-            && let Some(checking) = self.checking.take()
+            && let Some(checking) = self.checking.take_if(|it| it.poll_ready(cx).is_ready())
         {
             self.check(*checking, turn_is_over);
             busy = true;
         }
-        while self.checking.is_none() && self.has_room() {
+        while self.checking.is_none() && self.has_room() && !self.is_to_move() {
             // The first request always goes through. An empty inbox spares a look at the clock.
             if busy && (self.inbox.is_empty() || turn_is_over()) {
                 break;
@@ -195,16 +181,16 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         if let Some(pass) = &self.client.pass {
             pass.check_user(&self.wire.backend.view().catalog)?;
         }
-        if frame.api == Api::Produce || frame.api.marks_a_consumer() {
+        self.is_producing = frame.api == Api::Produce;
+        if self.is_producing {
             self.may_move = false;
-        }
-        if frame.api == Api::Produce {
             let malformed = |_| Closed::Malformed { api: ApiKey::Produce };
             self.check(Checking::decode(frame).map_err(malformed)?, turn_is_over);
         } else {
-            let bytes = frame.bytes.len();
+            let (api, bytes) = (frame.api, frame.bytes.len());
+            self.queued_others += 1;
             let running = dispatch(Call { wire: self.wire, client: self.client, frame });
-            self.enqueue(Queued::Other(running), bytes);
+            self.enqueue(Queued::Other(api, running), bytes);
         }
         Ok(())
     }
@@ -212,7 +198,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     /// Sends the produce to the node, or keeps it in `checking` if it cannot go yet.
     fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
         let backend = &self.wire.backend;
-        if checking.advance(backend, self.client, turn_is_over)
+        if checking.advance(self.wire, self.client, turn_is_over)
             && self.entrant.admits(self.queued_bytes, checking.bytes())
         {
             let bytes = checking.bytes();
@@ -241,8 +227,11 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 Queued::Produce(produce) => {
                     produce.poll(cx, self.wire, self.client, self.outbox.open())?
                 }
-                Queued::Other(_) if busy && turn_is_over() => break,
-                Queued::Other(running) => running.poll_unpin(cx)?.map(|r| self.outbox.push(r)),
+                Queued::Other(..) if busy && turn_is_over() => break,
+                Queued::Other(api, running) => running.poll_unpin(cx)?.map(|response| {
+                    self.queued_others -= 1;
+                    self.outbox.push(response, *api == Api::Fetch);
+                }),
             };
             if answered.is_pending() {
                 break;
@@ -264,13 +253,21 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         if self.checking.is_some() || !self.has_room() || self.inbox.has_frame()? {
             return Ok(Poll::Pending);
         }
-        let Poll::Ready(limit) = self.share.poll_room(cx) else { return Ok(Poll::Pending) };
+        let Poll::Ready(mut limit) = self.share.poll_room(cx) else { return Ok(Poll::Pending) };
+        if !self.is_producing && self.inbox.api() != Some(Api::Produce) {
+            limit = limit.min(self.inbox.missing().max(READ_AHEAD_OF_OTHERS));
+        }
         let stream = Pin::new(&mut self.stream);
         Ok(self.inbox.receive(cx, stream, &self.wire.read_buffer, limit)?)
     }
 
+    fn is_to_move(&self) -> bool {
+        self.may_move && self.inbox.api().is_some_and(Api::marks_a_consumer)
+    }
+
     fn has_room(&self) -> bool {
         self.in_flight() < self.wire.config.connection_bytes
+            && self.queued_others < MOST_OTHERS_QUEUED
     }
 
     fn in_flight(&self) -> usize {

@@ -60,11 +60,12 @@ impl Outbox {
         &mut self.open
     }
 
-    pub fn push(&mut self, response: Response) {
+    /// Only a response with records `borrows` memory.
+    pub fn push(&mut self, response: Response, borrows: bool) {
         self.close_open();
         self.piece_bytes += response.iter().map(Bytes::len).sum::<usize>();
         self.pieces.extend(response.into_iter().filter(|piece| !piece.is_empty()));
-        if let Loan::None = self.loan {
+        if borrows && let Loan::None = self.loan {
             self.loan = Loan::Fresh;
         }
     }

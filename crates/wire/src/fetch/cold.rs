@@ -11,15 +11,15 @@ use weir_records::Limit;
 use super::{Limits, Part, Served, take_warm, warm};
 use crate::Backend;
 use crate::call::Call;
-use crate::connection::Budget;
+use crate::connection::Room;
 
 /// Takes the cold reads that are ready. If that leaves the client with nothing, waits for
 /// whichever comes first: one of them, news of a warm partition, or the deadline.
 pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], limits: Limits) {
     let taken = parts.iter().map(Part::record_bytes).sum();
     let first_served = parts.iter().position(|part| !part.records().is_empty());
-    let (max_bytes, budget) = (limits.max_bytes, &call.wire.budget);
-    let mut portions = Portions { max_bytes, taken, first_served, budget };
+    let (max_bytes, room) = (limits.max_bytes, call.room());
+    let mut portions = Portions { max_bytes, taken, first_served, room };
     let mut reads = Vec::new();
     for (place, part) in parts.iter_mut().enumerate().filter(|(_, part)| part.is_cold()) {
         let Ok(Served { asked, .. }) = part.outcome else { continue };
@@ -82,12 +82,12 @@ struct Portions<'a> {
     /// The place of the first part that has records.
     first_served: Option<usize>,
     /// Asked again each time: hundreds of readers may have begun to wait while it was still empty.
-    budget: &'a Budget,
+    room: &'a Room,
 }
 
 impl Portions<'_> {
     fn left(&self) -> usize {
-        self.max_bytes.min(self.budget.room_for_response()).saturating_sub(self.taken)
+        self.max_bytes.min(self.room.for_response()).saturating_sub(self.taken)
     }
 
     /// It goes by the order of the request, although warm parts are served first. Otherwise a busy

@@ -50,7 +50,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let request = FetchRequest::decode(&call.frame).map_err(|_| call.malformed())?;
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
     let deadline = Instant::now() + max_wait.min(LONGEST_WAIT);
-    let room = call.wire.budget.room_for_response();
+    let room = call.room().for_response();
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
     let limits = Limits { min_bytes: request.min_bytes.min(max_bytes), max_bytes, deadline };
 
@@ -113,6 +113,7 @@ fn resolve(view: &View, client: &Client, wanted: Vec<(TopicKey, Wanted)>) -> Vec
             parts.push(Part { topic, wanted, outcome });
         }
     }
+    parts.shrink_to_fit();
     parts
 }
 

@@ -1,6 +1,6 @@
 //! Decodes a Fetch, v4 to v17.
 
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use uuid::Uuid;
@@ -27,7 +27,7 @@ pub struct FetchRequest {
 /// A topic, in the client's words. An id is never taken for a later topic of the same name.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TopicKey {
-    Name(Rc<str>),
+    Name(Arc<str>),
     Id(Uuid),
 }
 
@@ -120,7 +120,7 @@ fn by_topic<'a, T>(
     for _ in 0..body.count()? {
         let topic = match has_topic_ids {
             true => TopicKey::Id(body.uuid()?),
-            false => TopicKey::Name(body.text()?.into()),
+            false => TopicKey::Name(body.topic_name()?.into()),
         };
         for _ in 0..body.count()? {
             all.push((topic.clone(), partition(body)?));

@@ -6,7 +6,9 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use weir_records::Offset;
 
@@ -20,7 +22,7 @@ const PARTITION_BYTES: usize = 128;
 
 /// Grants one thread's sessions.
 pub struct Sessions {
-    free_bytes: Rc<Cell<usize>>,
+    free_bytes: Arc<AtomicUsize>,
     last_id: Cell<i32>,
 }
 
@@ -33,7 +35,7 @@ pub struct Session {
     /// Which of them is first in line.
     first: usize,
     bytes: usize,
-    free_bytes: Rc<Cell<usize>>,
+    free_bytes: Arc<AtomicUsize>,
 }
 
 struct Followed {
@@ -45,7 +47,7 @@ struct Followed {
 
 impl Sessions {
     pub fn new(bytes: usize) -> Self {
-        Self { free_bytes: Rc::new(Cell::new(bytes)), last_id: Cell::new(0) }
+        Self { free_bytes: Arc::new(bytes.into()), last_id: Cell::new(0) }
     }
 
     /// Opens, continues or ends the connection's session, and lists every partition to fetch.
@@ -116,8 +118,8 @@ impl Session {
         self.followed.shrink_to_fit();
 
         let bytes = self.followed.iter().map(|it| it.topic.bytes() + PARTITION_BYTES).sum();
-        let free = (self.free_bytes.get() + self.bytes).checked_sub(bytes)?;
-        self.free_bytes.set(free);
+        let exchange = |free: usize| (free + self.bytes).checked_sub(bytes);
+        self.free_bytes.fetch_update(Relaxed, Relaxed, exchange).ok()?;
         self.bytes = bytes;
         (self.followed.len() <= MAX_ELEMENTS).then_some(self)
     }
@@ -172,7 +174,7 @@ impl Followed {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.free_bytes.set(self.free_bytes.get() + self.bytes);
+        self.free_bytes.fetch_add(self.bytes, Relaxed);
     }
 }
 

@@ -9,6 +9,7 @@
 //! Invariant: no batch reaches the node unless the whole frame is well formed and that batch valid.
 
 mod gaps;
+mod inflating;
 mod response;
 
 use std::ops::Range;
@@ -24,6 +25,7 @@ use weir_records::{BadBatch, Batch, PartitionId, Timestamp};
 
 pub use gaps::Gaps;
 
+use self::inflating::{Validating, validate_elsewhere, validate_here};
 use crate::call::{Client, mismatched};
 use crate::codec::Malformed;
 use crate::frame::Frame;
@@ -33,6 +35,10 @@ use crate::{Backend, Closed, Wire};
 /// What one partition of a request costs in flight, here and in the node, besides its batch.
 const PART_OVERHEAD: usize = 192;
 
+/// A request is decoded, handed to the node and answered in one step each. No stock client fits this
+/// many batches into its default megabyte.
+const MOST_PARTS: usize = 1 << 14;
+
 /// From this version on, a topic goes by its id and not by its name.
 const TOPIC_IDS_FROM: i16 = 13;
 
@@ -41,6 +47,8 @@ pub struct Checking {
     request: Produce,
     checked: usize,
     valid: Vec<(PartitionId, Batch)>,
+    /// The batch of the part that was last checked, while another thread has it.
+    elsewhere: Option<(PartitionId, Validating)>,
 }
 
 /// A request that waits for the node.
@@ -87,10 +95,14 @@ impl Checking {
             let topic = if frame.version >= TOPIC_IDS_FROM {
                 body.skip(size_of::<Uuid>())?
             } else {
-                let name_bytes = body.text()?.len();
+                let name_bytes = body.topic_name()?.len();
                 body.position() - name_bytes..body.position()
             };
-            for _ in 0..body.count()? {
+            let count = body.count()?;
+            if parts.len() + count > MOST_PARTS {
+                return Err(Malformed);
+            }
+            for _ in 0..count {
                 let (index, batch) = (body.i32()?, body.blob()?.unwrap_or_default());
                 body.end_struct()?;
                 let verdict = Err(Unfit::UnknownPartition);
@@ -101,38 +113,58 @@ impl Checking {
         body.end_struct()?;
         let valid = Vec::with_capacity(parts.len());
         let request = Produce { frame, acks, transactional, parts, wall: None };
-        Ok(Self { request, checked: 0, valid })
+        Ok(Self { request, checked: 0, valid, elsewhere: None })
     }
 
     pub fn bytes(&self) -> usize {
         self.request.frame.bytes.len() + self.request.parts.len() * PART_OVERHEAD
     }
 
-    /// Validates batches until all are done (true) or the turn is over. A few kilobytes can take
-    /// tens of milliseconds to inflate, and a request may hold thousands of such batches.
+    /// Validates batches until all are done (true), the turn is over, or one has gone to another
+    /// thread. A request may hold thousands.
     pub fn advance(
         &mut self,
-        backend: &impl Backend,
+        wire: &Wire<impl Backend>,
         client: &Client,
         turn_is_over: &impl Fn() -> bool,
     ) -> bool {
-        let view = backend.view();
+        let view = wire.backend.view();
         let first = self.checked;
         for place in first..self.request.parts.len() {
             if place > first && turn_is_over() {
                 return false;
             }
-            self.request.parts[place].verdict = self.check(place, backend, client, &view);
+            self.request.parts[place].verdict = self.check(place, wire, client, &view);
             self.checked += 1;
+            if self.waits() {
+                return false;
+            }
         }
         true
+    }
+
+    /// Whether another thread has one of its batches.
+    pub fn waits(&self) -> bool {
+        self.elsewhere.is_some()
+    }
+
+    /// Ready once it no longer [`waits`](Self::waits), and may advance.
+    pub fn poll_ready(&mut self, cx: &mut Context) -> Poll<()> {
+        if let Some((partition, validating)) = &mut self.elsewhere {
+            match ready!(validating.poll_unpin(cx)) {
+                Ok(batch) => self.valid.push((*partition, batch)),
+                Err(bad) => self.request.parts[self.checked - 1].verdict = Err(Unfit::Batch(bad)),
+            }
+            self.elsewhere = None;
+        }
+        Poll::Ready(())
     }
 
     /// Adds the batch of the part at `place` to `valid`, if it is.
     fn check(
         &mut self,
         place: usize,
-        backend: &impl Backend,
+        wire: &Wire<impl Backend>,
         client: &Client,
         view: &View,
     ) -> Result<TimestampType, Unfit> {
@@ -150,9 +182,16 @@ impl Checking {
         let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
 
         let rules = topic.settings.batch_rules();
-        let wall = *wall.get_or_insert_with(|| backend.wall());
-        let batch = Batch::validate(frame.bytes.slice(part.batch.clone()), rules, wall);
-        self.valid.push((partition, batch.map_err(Unfit::Batch)?));
+        let wall = *wall.get_or_insert_with(|| wire.backend.wall());
+        let bytes = || frame.bytes.slice(part.batch.clone());
+        match validate_here(bytes(), rules, wall) {
+            Some(batch) => self.valid.push((partition, batch.map_err(Unfit::Batch)?)),
+            None => {
+                let fairness = wire.config.fairness.clone();
+                let verdict = validate_elsewhere(fairness, client.user(), bytes(), rules, wall);
+                self.elsewhere = Some((partition, verdict));
+            }
+        }
         Ok(topic.settings.timestamp_type)
     }
 

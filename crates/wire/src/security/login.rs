@@ -1,8 +1,10 @@
 //! SASL: the client names a mechanism, and the two sides trade tokens until it has proved who it is.
 //!
-//! Invariant: a stranger costs one small frame of memory, for one deadline. No byte beyond the
+//! Invariant: a stranger costs a few small frames, one at a time, for one deadline. No byte beyond the
 //! exchange is read, so a client may send its first requests right behind it.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,16 +15,19 @@ use kafka_protocol::protocol::Decodable;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use weir_access::{Denied, Hello, Identity, Mechanism, Verifier};
+use weir_node::View;
 
 use super::{Pass, Security};
 use crate::api::Api;
-use crate::call::{Call, Client, Response, finish, text};
+use crate::call::{Response, finish, text};
 use crate::codes::Code;
 use crate::dispatch::api_versions;
 use crate::frame::Frame;
-use crate::{Backend, Closed, Wire};
+use crate::{Arrival, Closed, ConnectionId};
 
 const LARGEST_FRAME: usize = 4 << 10;
+/// A client asks again only to step down to a version that we have.
+const MOST_API_VERSIONS: usize = 4;
 
 /// Slows down a guesser, and a client that would otherwise retry in a tight loop.
 const AFTER_A_WRONG_PASSWORD: Duration = Duration::from_millis(100);
@@ -40,29 +45,31 @@ enum Method {
     Plain,
 }
 
-pub async fn log_in<B: Backend>(
-    wire: &Wire<B>,
-    security: &Security,
-    client: &Client,
-    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-) -> Result<Box<Pass>, Closed> {
-    let mut login = Login { wire, security, client, stream, is_bare: false, unanswered: None };
+/// Needs nothing of a client thread, and should not run on one. `view` gives the latest.
+pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
+    security: Option<&Security>,
+    view: impl Fn() -> Arc<View>,
+    mut stream: S,
+    connection: ConnectionId,
+    peer: SocketAddr,
+) -> Result<Arrival<S>, Closed> {
+    let Some(security) = security else { return Ok(Arrival::new(stream, connection, peer, None)) };
+    let mut login = Login { view, security, stream: &mut stream, is_bare: false, unanswered: None };
     let identity = timeout(Security::DEADLINE, login.run()).await;
     let identity = identity.map_err(|_| Closed::LoginFailed("it took too long"))??;
-    Ok(Box::new(Pass::new(identity, client.peer.ip())))
+    Ok(Arrival::new(stream, connection, peer, Some(Box::new(Pass::new(identity, peer.ip())))))
 }
 
-struct Login<'a, B, S> {
-    wire: &'a Wire<B>,
+struct Login<'a, V, S> {
+    view: V,
     security: &'a Security,
-    client: &'a Client,
     stream: &'a mut S,
     /// After SaslHandshake v0, tokens travel with a length and nothing else.
     is_bare: bool,
-    unanswered: Option<Call<'a, B>>,
+    unanswered: Option<Frame>,
 }
 
-impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Login<'a, B, S> {
+impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
     async fn run(&mut self) -> Result<Identity, Closed> {
         let method = self.handshake().await?;
         let token = self.receive_token().await?;
@@ -74,30 +81,32 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Login<'a, B, S> {
             return self.send_token(&last_word).await.map(|()| identity);
         }
         sleep(AFTER_A_WRONG_PASSWORD).await;
-        if let Some(call) = self.unanswered.take() {
+        if let Some(frame) = self.unanswered.take() {
             let refusal = SaslAuthenticateResponse::default()
                 .with_error_code(Code::SaslAuthenticationFailed.code())
                 .with_error_message(Some(text(format!("Authentication failed: {Denied}"))));
-            self.send(call.encode(&refusal, call.version())?).await?;
+            self.send(frame.encode_response(&refusal, frame.version)?).await?;
         }
         Err(Closed::LoginFailed("wrong user name or password"))
     }
 
     async fn handshake(&mut self) -> Result<Method, Closed> {
-        let mut call = self.receive_call().await?;
-        while call.frame.api == Api::ApiVersions {
-            self.send(api_versions(&call)?).await?;
-            call = self.receive_call().await?;
+        let mut frame = self.receive_frame().await?;
+        for _ in 0..MOST_API_VERSIONS {
+            if frame.api == Api::ApiVersions {
+                self.send(api_versions(&frame, true)?).await?;
+                frame = self.receive_frame().await?;
+            }
         }
-        let request: SaslHandshakeRequest = decode_only(&call, Api::SaslHandshake)?;
+        let request: SaslHandshakeRequest = decode_only(&frame, Api::SaslHandshake)?;
         let offered =
             if self.security.has_tls { &METHODS[..] } else { &METHODS[..METHODS.len() - 1] };
         let chosen = offered.iter().find(|(name, _)| *name == request.mechanism.as_str());
         let response = SaslHandshakeResponse::default()
             .with_mechanisms(offered.iter().map(|&(name, _)| name.into()).collect())
             .with_error_code(chosen.map_or(Code::UnsupportedSaslMechanism.code(), |_| 0));
-        self.send(call.encode(&response, call.version())?).await?;
-        self.is_bare = call.version() == 0;
+        self.send(frame.encode_response(&response, frame.version)?).await?;
+        self.is_bare = frame.version == 0;
         let &(_, method) = chosen.ok_or(Closed::LoginFailed("use SCRAM, or PLAIN with TLS"))?;
         Ok(method)
     }
@@ -115,7 +124,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Login<'a, B, S> {
         Ok(challenged.finish(&self.receive_token().await?).map(|proof| (identity, proof)))
     }
 
-    async fn plain(&self, token: &[u8]) -> Result<Identity, Denied> {
+    async fn plain(&mut self, token: &[u8]) -> Result<Identity, Denied> {
         let fields: Vec<_> = str::from_utf8(token).map_err(|_| Denied)?.splitn(3, '\0').collect();
         let [acting_as, user, password] = fields[..] else { return Err(Denied) };
         if !["", user].contains(&acting_as) {
@@ -126,34 +135,33 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Login<'a, B, S> {
     }
 
     fn claim(&self, user: &str, mechanisms: &[Mechanism]) -> (Identity, Verifier) {
-        self.security.gate.claim(self.wire.backend.view().catalog.access(), user, mechanisms)
+        self.security.gate.claim((self.view)().catalog.access(), user, mechanisms)
     }
 
     async fn receive_token(&mut self) -> Result<Bytes, Closed> {
         if self.is_bare {
             return Ok(self.receive().await?.slice(4..));
         }
-        let call = self.receive_call().await?;
-        let request: SaslAuthenticateRequest = decode_only(&call, Api::SaslAuthenticate)?;
-        self.unanswered = Some(call);
+        let frame = self.receive_frame().await?;
+        let request: SaslAuthenticateRequest = decode_only(&frame, Api::SaslAuthenticate)?;
+        self.unanswered = Some(frame);
         Ok(request.auth_bytes)
     }
 
     async fn send_token(&mut self, token: &str) -> Result<(), Closed> {
-        let Some(call) = self.unanswered.take() else {
+        let Some(frame) = self.unanswered.take() else {
             return self.send(finish([&[0; 4], token.as_bytes()].concat())).await;
         };
         let response = SaslAuthenticateResponse::default()
             .with_auth_bytes(token.to_owned().into())
             .with_error_message(None);
-        self.send(call.encode(&response, call.version())?).await
+        self.send(frame.encode_response(&response, frame.version)?).await
     }
 
-    async fn receive_call(&mut self) -> Result<Call<'a, B>, Closed> {
+    async fn receive_frame(&mut self) -> Result<Frame, Closed> {
         let bytes = self.receive().await?;
         let (api, _) = Api::of_frame(&bytes)?.ok_or(Closed::LoginFailed("a frame is cut short"))?;
-        let frame = Frame::parse(api, bytes).map_err(|_| Closed::Malformed { api: api.key() })?;
-        Ok(Call { wire: self.wire, client: self.client, frame })
+        Frame::parse(api, bytes).map_err(|_| Closed::Malformed { api: api.key() })
     }
 
     /// One frame, with its length.
@@ -175,9 +183,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Login<'a, B, S> {
 }
 
 /// Any request but the one that the login needs next closes the connection.
-fn decode_only<B: Backend, T: Decodable>(call: &Call<B>, expected: Api) -> Result<T, Closed> {
-    if call.frame.api != expected {
-        return Err(Closed::NotLoggedIn { api: call.frame.api.key() });
+fn decode_only<T: Decodable>(frame: &Frame, expected: Api) -> Result<T, Closed> {
+    if frame.api != expected {
+        return Err(Closed::NotLoggedIn { api: frame.api.key() });
     }
-    call.decode()
+    frame.decode()
 }

@@ -5,6 +5,7 @@
 mod login;
 mod pass;
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,8 @@ use kafka_protocol::messages::{
 };
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use weir_access::{Denied, Gate, Verifier};
+use weir_access::{Denied, Gate, Mechanism, Operation, Resource, Verifier};
+use weir_catalog::Catalog;
 
 pub use login::log_in;
 pub use pass::Pass;
@@ -40,6 +42,21 @@ impl Security {
     /// Passwords are hashed on `hashers`, so that a storm of logins delays no acknowledgement.
     pub fn new(gate: Gate, has_tls: bool, hashers: Handle) -> Self {
         Self { gate, has_tls, hashers, turns: Arc::new(Semaphore::new(HASHES_AT_ONCE)) }
+    }
+
+    /// For the admin port: whether this is the password of a user who may describe the cluster.
+    pub async fn lets_look(
+        &self,
+        catalog: &Catalog,
+        user: &str,
+        password: &str,
+        from: IpAddr,
+    ) -> bool {
+        let (identity, verifier) = self.gate.claim(catalog.access(), user, &Mechanism::ALL);
+        self.check(verifier, password.into()).await.is_ok()
+            && Pass::new(identity, from)
+                .allows(catalog, Operation::Describe, Resource::Cluster)
+                .is_ok()
     }
 
     async fn check(&self, verifier: Verifier, password: Vec<u8>) -> Result<(), Denied> {

@@ -16,6 +16,7 @@ use crate::codes::{self, Code};
 /// Eight bytes each.
 const TOPICS_REMEMBERED: usize = 1024;
 
+#[derive(Clone)]
 pub struct Pass {
     identity: Identity,
     host: IpAddr,
@@ -34,6 +35,10 @@ impl Pass {
             user_exists: Cell::new(false),
             topics: RefCell::default(),
         }
+    }
+
+    pub fn user(&self) -> &str {
+        &self.identity.user
     }
 
     /// Deleting a stolen van's user must stop the connections that it already has.

@@ -15,7 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::timeout;
 use uuid::Uuid;
-use weir_wire::{Closed, ConnectionId, Wire, WireConfig, serve_unless_consumer};
+use weir_wire::{Closed, ConnectionId, Wire, WireConfig};
 
 use crate::fake::{Fake, settle};
 
@@ -39,12 +39,7 @@ impl Client {
         let id = ConnectionId(CONNECTIONS.fetch_add(1, Ordering::Relaxed));
         let (stream, theirs) = duplex(64 << 10);
         let (wire, peer) = (wire.clone(), ([10, 0, 0, 9], 5000).into());
-        let server = spawn_local(async move {
-            match serve_unless_consumer(wire.clone(), theirs, id, peer).await? {
-                Some(consumer) => consumer.serve(wire).await,
-                None => Ok(()),
-            }
-        });
+        let server = spawn_local(wire.serve_alone(theirs, id, peer));
         Self { stream, server, awaited: VecDeque::new(), sent: 0 }
     }
 

@@ -26,7 +26,7 @@ pub const FOUND: Found = Found {
     sealed_end: Offset(50),
     end: Offset(90),
     epoch: LeaderEpoch(TERM.0),
-    record: None,
+    batches: Vec::new(),
 };
 
 #[derive(Clone)]

@@ -1,8 +1,11 @@
+use bytes::Bytes;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use weir_catalog::{Command, SlotNumber};
 use weir_node::{Found, Lookup, Reply, Request};
-use weir_records::{Incarnation, Offset, RecordTime, Timestamp, UNSEALED_OFFSET_LIMIT};
+use weir_records::{
+    BatchBuilder, Incarnation, Offset, RecordTime, Timestamp, UNSEALED_OFFSET_LIMIT, stamp,
+};
 use weir_wire::Backend;
 
 use crate::client::{Client, name};
@@ -14,6 +17,12 @@ pub fn list_offsets(time: i64) -> ListOffsetsRequest {
     ListOffsetsRequest::default().with_topics(vec![topic])
 }
 
+fn batch_of(record: RecordTime) -> Bytes {
+    let mut batch = BatchBuilder::default().record(record.timestamp, b"").build().bytes().to_vec();
+    stamp(&mut batch, record.offset, FOUND.epoch);
+    batch.into()
+}
+
 /// Answers as a node that has `found` would, for as long as it is asked. Returns what it was asked.
 async fn play_node(fake: &Fake, found: Found) -> Vec<Lookup> {
     let mut asked = Vec::new();
@@ -21,8 +30,8 @@ async fn play_node(fake: &Fake, found: Found) -> Vec<Lookup> {
     while !fake.asked.borrow().is_empty() {
         let (Request::Lookup(lookups), reply) = fake.next().await else { panic!("not a lookup") };
         let lookup = lookups[0].1;
-        let record = found.record.filter(|_| lookup != Lookup::Bounds);
-        reply.send(Reply::Found(vec![Ok(Found { record, ..found })])).unwrap();
+        let batches = if lookup == Lookup::Bounds { Vec::new() } else { found.batches.clone() };
+        reply.send(Reply::Found(vec![Ok(Found { batches, ..found })])).unwrap();
         asked.push(lookup);
         settle().await;
     }
@@ -70,7 +79,8 @@ async fn a_search_by_time_covers_bucket_and_tail_or_gives_no_offset_at_all() {
     ] {
         fake.cold_search.set(in_bucket);
         client.send(&list_offsets(time), 7).await;
-        play_node(&fake, Found { record: in_tail, ..FOUND }).await;
+        play_node(&fake, Found { batches: in_tail.into_iter().map(batch_of).collect(), ..FOUND })
+            .await;
         let response: ListOffsetsResponse = client.receive().await;
         let said = &response.topics[0].partitions[0];
         assert_eq!((said.error_code, said.offset, said.timestamp), expected);

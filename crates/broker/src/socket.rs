@@ -1,0 +1,143 @@
+//! A connection to a client or a peer, encrypted or not, that can move from thread to thread.
+//!
+//! A connection proves itself on a thread that does not acknowledge, and only then goes to one that
+//! does. Whoever writes must flush before waiting.
+//!
+//! Invariant: only the thread that uses a socket watches it, so no other is woken for its bytes.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+use crate::seats::LastHeard;
+
+/// `T` is what lies under TLS: a [`Tcp`], perhaps with a buffer.
+pub(crate) enum Socket<T = Tcp> {
+    Plain(Tcp),
+    Encrypted(Box<TlsStream<T>>),
+}
+
+/// It has one of its two forms.
+pub(crate) struct Tcp {
+    watched: Option<TcpStream>,
+    unwatched: Option<std::net::TcpStream>,
+    pub last_heard: Option<LastHeard>,
+}
+
+impl Socket {
+    pub fn tcp(&mut self) -> &mut Tcp {
+        match self {
+            Self::Plain(tcp) => tcp,
+            Self::Encrypted(tls) => tls.get_mut().0,
+        }
+    }
+}
+
+impl Tcp {
+    pub fn new(stream: TcpStream) -> Self {
+        Self { watched: Some(stream), unwatched: None, last_heard: None }
+    }
+
+    /// The next thread to use it will watch it.
+    pub fn leave_thread(&mut self) -> io::Result<()> {
+        if let Some(stream) = self.watched.take() {
+            self.unwatched = Some(stream.into_std()?);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if self.watched.is_none() {
+            self.watched = self.unwatched.take().map(TcpStream::from_std).transpose()?;
+        }
+        self.watched.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl AsyncRead for Tcp {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let read = self.stream()?.poll_read(cx, into);
+        if let (Poll::Ready(_), Some(last_heard)) = (&read, &self.last_heard) {
+            last_heard.is_now();
+        }
+        read
+    }
+}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> AsyncRead for Socket<T> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        match self.get_mut() {
+            Self::Plain(tcp) => Pin::new(tcp).poll_read(cx, into),
+            Self::Encrypted(tls) => Pin::new(tls).poll_read(cx, into),
+        }
+    }
+}
+
+macro_rules! to_the_stream {
+    ($tcp:ident.$method:ident($($argument:expr),*)) => {
+        $tcp.get_mut().stream()?.$method($($argument),*)
+    };
+}
+
+macro_rules! to_either {
+    ($socket:ident.$method:ident($($argument:expr),*)) => {
+        match $socket.get_mut() {
+            Socket::Plain(tcp) => Pin::new(tcp).$method($($argument),*),
+            Socket::Encrypted(tls) => Pin::new(tls).$method($($argument),*),
+        }
+    };
+}
+
+/// The methods of `AsyncWrite`, each passed on by the macro `pass`.
+macro_rules! pass_writes {
+    ($pass:ident) => {
+        fn poll_write(
+            self: Pin<&mut Self>,
+            cx: &mut Context,
+            bytes: &[u8],
+        ) -> Poll<io::Result<usize>> {
+            $pass!(self.poll_write(cx, bytes))
+        }
+
+        fn poll_write_vectored(
+            self: Pin<&mut Self>,
+            cx: &mut Context,
+            slices: &[IoSlice],
+        ) -> Poll<io::Result<usize>> {
+            $pass!(self.poll_write_vectored(cx, slices))
+        }
+
+        fn is_write_vectored(&self) -> bool {
+            true
+        }
+
+        fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+            $pass!(self.poll_flush(cx))
+        }
+
+        fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+            $pass!(self.poll_shutdown(cx))
+        }
+    };
+}
+
+impl AsyncWrite for Tcp {
+    pass_writes!(to_the_stream);
+}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Socket<T> {
+    pass_writes!(to_either);
+}

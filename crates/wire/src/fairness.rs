@@ -1,0 +1,118 @@
+//! Shares out slow work among users, so that one with many connections cannot starve the others.
+//!
+//! Each kind of work has one queue, first come, first served. A user may have only so much in it.
+//! Where nobody logs in, an address stands for a user.
+//!
+//! Invariant: what is kept grows with the users who have work, not with all who ever had.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, Weak};
+
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Each may hold a batch of 64 MiB, and as much again in its decoder.
+const INFLATING_AT_ONCE: usize = 2;
+
+/// One for all the threads of a broker.
+#[derive(Debug)]
+pub struct Fairness {
+    /// `None` for the caller's own runtime.
+    inflaters: Option<Handle>,
+    inflating: Arc<Semaphore>,
+    inflating_for: PerUser<1>,
+    /// A search by time holds unsealed batches until they have been opened.
+    pub(crate) unsealed_searches: PerUser<4>,
+    pub(crate) cold_searches: PerUser<128>,
+    /// At the thread for admin requests.
+    pub(crate) answering: PerUser<1>,
+    pub(crate) large_requests: PerUser<1>,
+    pub(crate) unsent_bytes: PerUser<{ 64 << 20 }>,
+    /// On their way to the catalog. Every broker's node applies them, between produces.
+    pub(crate) commands: PerUser<32>,
+}
+
+impl Fairness {
+    /// Large batches are opened on the blocking threads of `inflaters`.
+    pub fn new(inflaters: Option<Handle>) -> Arc<Self> {
+        Arc::new(Self {
+            inflaters,
+            inflating: Arc::new(Semaphore::new(INFLATING_AT_ONCE)),
+            inflating_for: PerUser::default(),
+            unsealed_searches: PerUser::default(),
+            cold_searches: PerUser::default(),
+            answering: PerUser::default(),
+            large_requests: PerUser::default(),
+            unsent_bytes: PerUser::default(),
+            commands: PerUser::default(),
+        })
+    }
+
+    /// Runs `work`, which opens a batch, on another thread. Until then, dropping this withdraws it.
+    pub(crate) async fn inflate<T: Send + 'static>(
+        &self,
+        user: &str,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let turns = (self.inflating_for.turn(user).await, acquire(self.inflating.clone()).await);
+        let inflaters = self.inflaters.clone().unwrap_or_else(Handle::current);
+        let done = inflaters.spawn_blocking(move || {
+            // Held here, or a client that hangs up would start the next beside it.
+            let _turns = turns;
+            work()
+        });
+        done.await.expect("no batch makes a decoder panic")
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct PerUser<const AT_ONCE: usize>(Mutex<HashMap<String, Weak<Semaphore>>>);
+
+impl<const AT_ONCE: usize> PerUser<AT_ONCE> {
+    pub async fn turn(&self, user: &str) -> OwnedSemaphorePermit {
+        acquire(self.semaphore(user)).await
+    }
+
+    /// As many as `count`, or all that a user has.
+    pub async fn turns(&self, user: &str, count: usize) -> OwnedSemaphorePermit {
+        let turns = self.semaphore(user).acquire_many_owned(count.min(AT_ONCE) as u32);
+        turns.await.expect("it is never closed")
+    }
+
+    fn semaphore(&self, user: &str) -> Arc<Semaphore> {
+        let mut users = self.0.lock().expect("nothing panics while it is locked");
+        if let Some(in_use) = users.get(user).and_then(Weak::upgrade) {
+            return in_use;
+        }
+        if users.len() == users.capacity() {
+            users.retain(|_, turns| turns.strong_count() > 0);
+        }
+        let turns = Arc::new(Semaphore::new(AT_ONCE));
+        users.insert(user.to_owned(), Arc::downgrade(&turns));
+        turns
+    }
+}
+
+async fn acquire(turns: Arc<Semaphore>) -> OwnedSemaphorePermit {
+    turns.acquire_owned().await.expect("it is never closed")
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_user_waits_only_for_itself_and_is_forgotten_when_idle() {
+        let turns = PerUser::<1>::default();
+        let held = turns.turn("van").now_or_never().unwrap();
+        for other in 0..1000 {
+            assert!(turns.turn(&other.to_string()).now_or_never().is_some());
+            assert!(turns.turn("van").now_or_never().is_none());
+        }
+        assert!(turns.0.lock().unwrap().len() < 10);
+        drop(held);
+        assert!(turns.turn("van").now_or_never().is_some());
+    }
+}

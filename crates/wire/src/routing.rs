@@ -1,0 +1,184 @@
+//! Decides which thread answers a request that is not a produce, and takes it there and back.
+//!
+//! | request | thread |
+//! |---|---|
+//! | trivial: ApiVersions, InitProducerId, Metadata of a few topics | its connection's own |
+//! | a consumer's | a consumers' thread, where its connection usually is by then |
+//! | any other | the broker's one thread for admin requests, at which users take turns |
+//!
+//! The connection stays where it is, and waits as it would for the node. So its order is kept.
+//!
+//! Invariant: a producers' thread decodes and answers no list but a produce's.
+
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{spawn_local, yield_now};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::api::Api;
+use crate::call::{Call, Client, Response};
+use crate::dispatch::start;
+use crate::frame::Frame;
+use crate::{Backend, Closed, Wire, metadata};
+
+const LARGEST_TRIVIAL: usize = 1 << 10;
+/// A request that waits for nothing could keep the thread for as long as its client sends more.
+const TRIVIAL_PACE: Duration = Duration::from_millis(4);
+const TRIVIAL_BURST: u32 = 100;
+
+/// Decoded, a request can take a hundred times its frame, and keep that while the catalog is slow.
+const LARGE_REQUEST: usize = 16 << 10;
+const LARGE_RESPONSE: usize = 64 << 10;
+/// After this an unread response is left to its thread's budget, which cuts off those who do not read.
+const UNSENT_COUNTS_FOR: Duration = Duration::from_secs(1);
+
+/// Where one thread forwards requests to. Without a route it answers them itself.
+///
+/// A connection has one request under way at most, which bounds these queues (I5).
+#[derive(Clone, Debug, Default)]
+pub struct Routes {
+    pub consumers: Option<mpsc::UnboundedSender<Forwarded>>,
+    pub admin: Option<mpsc::UnboundedSender<Forwarded>>,
+}
+
+/// A request of another thread's connection.
+pub struct Forwarded {
+    frame: Frame,
+    client: Box<Client>,
+    reply: oneshot::Sender<(Box<Client>, Result<Response, Closed>)>,
+}
+
+pub async fn answer<B: Backend>(call: Call<'_, B>) -> Result<Response, Closed> {
+    let (routes, api) = (&call.wire.config.routes, call.frame.api);
+    let route = if api.is_a_consumers() {
+        routes.consumers.as_ref()
+    } else if !is_trivial(&call) {
+        routes.admin.as_ref()
+    } else {
+        // Boxed, or every request that waits its turn would carry room for a timer.
+        Box::pin(pace(&call)).await;
+        None
+    };
+    match route {
+        Some(route) => forward(call, route).await,
+        None => start(&call).await,
+    }
+}
+
+impl Api {
+    fn is_a_consumers(self) -> bool {
+        use Api::*;
+        self.marks_a_consumer()
+            || matches!(self, OffsetForLeaderEpoch | FindCoordinator | LeaveGroup)
+    }
+}
+
+fn is_trivial<B: Backend>(call: &Call<B>) -> bool {
+    call.frame.bytes.len() <= LARGEST_TRIVIAL
+        && match call.frame.api {
+            Api::ApiVersions | Api::InitProducerId => true,
+            Api::Metadata => metadata::is_small(call),
+            _ => false,
+        }
+}
+
+async fn pace<B: Backend>(call: &Call<'_, B>) {
+    // It waits for the node, and so gives up the thread anyway.
+    if call.frame.api == Api::InitProducerId {
+        return;
+    }
+    let (now, paced_until) = (Instant::now(), &call.client.paced_until);
+    let until = paced_until.get().map_or(now, |until| until.max(now)) + TRIVIAL_PACE;
+    paced_until.set(Some(until));
+    if until > now + TRIVIAL_PACE * TRIVIAL_BURST {
+        sleep_until(until - TRIVIAL_PACE * TRIVIAL_BURST).await;
+    }
+}
+
+async fn forward<B: Backend>(
+    Call { wire, client, frame }: Call<'_, B>,
+    route: &mpsc::UnboundedSender<Forwarded>,
+) -> Result<Response, Closed> {
+    let copy = client.elsewhere.take().unwrap_or_else(|| {
+        let forwarded_from = Some(wire.budget.room().for_another_thread());
+        let fresh = Client::new(client.connection, client.peer);
+        Box::new(Client { pass: client.pass.clone(), forwarded_from, ..fresh })
+    });
+    let (reply, answered) = oneshot::channel();
+    let _ = route.send(Forwarded { frame, client: copy, reply });
+    let (copy, response) = answered.await.expect("threads end only with the process");
+    client.elsewhere.set(Some(copy));
+    response
+}
+
+impl Forwarded {
+    /// Gives up if the connection ends.
+    pub async fn answer<B: Backend>(self, wire: Rc<Wire<B>>) {
+        let Self { frame, client, mut reply } = self;
+        let response = {
+            let call = Call { wire: &wire, client: &client, frame };
+            let answering = async {
+                if call.frame.api.is_a_consumers() {
+                    start(&call).await
+                } else {
+                    in_turn(&call).await
+                }
+            };
+            tokio::select! {
+                biased;
+                () = reply.closed() => return,
+                response = answering => response,
+            }
+        };
+        let _ = reply.send((client, response));
+    }
+}
+
+/// A user's turn lasts until its request has to wait for something else, or has been answered.
+async fn in_turn<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    let (fairness, user) = (&call.wire.config.fairness, call.client.user());
+    let _alone = match call.frame.bytes.len() > LARGE_REQUEST {
+        true => Some(fairness.large_requests.turn(&user).await),
+        false => None,
+    };
+    let mut turn = Some(fairness.answering.turn(&user).await);
+    // Whoever else has a turn goes first.
+    yield_now().await;
+    let mut running = start(call);
+    let mut response = match futures::poll!(&mut running) {
+        Poll::Ready(response) => response?,
+        Poll::Pending => {
+            turn = None;
+            running.await?
+        }
+    };
+    // Thirty bytes can ask for megabytes. The user's next request waits until these have room.
+    let size = response.iter().map(Bytes::len).sum();
+    if size > LARGE_RESPONSE {
+        let room = fairness.unsent_bytes.turns(&user, size).await;
+        let (on_drop, sent) = oneshot::channel();
+        let last = response.pop().expect("it has bytes");
+        response.push(Bytes::from_owner(Unsent { bytes: last, _on_drop: on_drop }));
+        spawn_local(async move {
+            let _ = timeout(UNSENT_COUNTS_FOR, sent).await;
+            drop(room);
+        });
+    }
+    drop(turn);
+    Ok(response)
+}
+
+struct Unsent {
+    bytes: Bytes,
+    _on_drop: oneshot::Sender<()>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

@@ -1,0 +1,215 @@
+"""What a stranger, or a user who has one topic and one group, can try on a broker.
+
+Each attack is `attack(target, stop)`. It runs until the event `stop` is set, and returns how many
+answers it got. tests/group_attacks.py has those on groups.
+"""
+
+import contextlib
+import functools
+import itertools
+import multiprocessing
+import os
+import socket
+import ssl
+import struct
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+
+import zstandard
+
+import raw_kafka as kafka
+from cluster import wait_until
+from raw_kafka import string
+from secured import connect
+
+LIST_OFFSETS, API_VERSIONS, DESCRIBE_CONFIGS, ALTER_CONFIGS = 2, 18, 32, 33
+GZIP, ZSTD = 1, 4
+PARTITIONS = 3
+
+
+class Target:
+    """The broker that leads a one-shard cluster, and a user who may use one topic there."""
+
+    def __init__(self, cluster):
+        self.cluster, self.topic = cluster, cluster.create_topic()
+        grants = [(operation, "TOPIC", self.topic) for operation in ["WRITE", "READ", "ALTER_CONFIGS"]]
+        self.login = cluster.add_user(*grants, ("READ", "GROUP", "*"))
+        self.broker = cluster.leader()
+        for partition in range(PARTITIONS):
+            request = kafka.produce_frame(self.topic, partition, bomb())
+            wait_until(lambda: kafka.produce_error(self.topic, self.ask(request)) == 0, "a bomb to be taken")
+
+    def connect(self):
+        return self.cluster.logged_in(self.broker.kafka, self.login)
+
+    def connect_as_producer(self):
+        """A connection that has produced stays on the thread that acknowledges."""
+        link = self.connect()
+        link.sendall(kafka.produce_frame(self.topic, 0, kafka.batch(kafka.record(b"a scan"))))
+        with link.makefile("rb") as answers:
+            kafka.receive(answers)
+        return link
+
+    def ask(self, request):
+        with self.connect() as link, link.makefile("rb") as answers:
+            link.sendall(request)
+            return kafka.receive(answers)
+
+
+def array(items):
+    return struct.pack(">i", len(items)) + b"".join(items)
+
+
+@functools.cache
+def bomb():
+    """A valid batch of a few kilobytes, which inflates to 63 MiB."""
+    return kafka.batch(zstandard.compress(kafka.record(bytes(63 << 20))), codec=ZSTD)
+
+
+def repeat(connect, stop, request):
+    """Sends it again after each answer, on a new connection if the broker closes the old."""
+    answers = 0
+    while not stop.is_set():
+        with contextlib.suppress(OSError), connect() as link, link.makefile("rb") as stream:
+            while not stop.is_set():
+                link.sendall(request)
+                answers += 1
+                if kafka.receive(stream) is None:
+                    break
+    return answers
+
+
+def bombs(target, stop):
+    return repeat(target.connect, stop, kafka.produce_frame(target.topic, 0, bomb()))
+
+
+def empty_blocks(target, stop):
+    """A megabyte of gzip that inflates to nothing, but has its decoder build 80,000 tables."""
+    packer = zlib.compressobj(wbits=31)
+    header, rest = packer.flush(zlib.Z_SYNC_FLUSH), packer.compress(kafka.record(b"")) + packer.flush()
+    two_empty_blocks = bytes.fromhex("04c0810800000000207feb43001c880000000000f2b73e")
+    batch = kafka.batch(header + two_empty_blocks * 40_000 + rest, codec=GZIP)
+    return repeat(target.connect, stop, kafka.produce_frame(target.topic, 1, batch))
+
+
+def searches_by_time(target, stop):
+    """Each finds a bomb."""
+    partitions = array([struct.pack(">iq", partition, 0) for partition in range(PARTITIONS)])
+    body = struct.pack(">i", -1) + array([string(target.topic) + partitions])
+    return repeat(target.connect, stop, kafka.frame(LIST_OFFSETS, 1, body))
+
+
+def repeated_partitions(target, stop):
+    partitions = array([struct.pack(">iq", 0, -1)] * 65_000)
+    body = struct.pack(">i", -1) + array([string(target.topic) + partitions])
+    return repeat(target.connect_as_producer, stop, kafka.frame(LIST_OFFSETS, 1, body))
+
+
+def long_metadata(target, stop):
+    names = array([string(f"{number:x}") for number in range(65_000)])
+    return repeat(target.connect_as_producer, stop, kafka.frame(kafka.METADATA, 1, names))
+
+
+def long_descriptions(target, stop):
+    resources = array([b"\2" + string(f"{number:x}") + array([]) for number in range(65_000)])
+    return repeat(target.connect_as_producer, stop, kafka.frame(DESCRIBE_CONFIGS, 1, resources + b"\0"))
+
+
+def long_commands(target, stop):
+    """One setting, 50,000 times over, for every broker's node to read."""
+    resource = b"\2" + string(target.topic) + array([string("retention.ms") + string("-1")] * 50_000)
+    return repeat(target.connect, stop, kafka.frame(ALTER_CONFIGS, 0, array([resource]) + b"\0"))
+
+
+def tagged_fields(target, stop):
+    """Four million of them, in a produce's header."""
+    return repeat(target.connect, stop, kafka.frame(kafka.PRODUCE, 9, b"\x80\x80\x80\2" + bytes(8 << 20)))
+
+
+def pipelined_versions(target, stop):
+    """Needs no login."""
+    requests, answers = kafka.frame(API_VERSIONS, 0, b"") * 500, 0
+    while not stop.is_set():
+        with contextlib.suppress(OSError), target.cluster.tls(target.broker.kafka) as link:
+            with link.makefile("rb") as stream:
+                while not stop.is_set():
+                    link.sendall(requests)
+                    heard = sum(1 for _ in itertools.takewhile(bool, (kafka.receive(stream) for _ in range(500))))
+                    answers += heard
+                    if heard < 500:
+                        break
+    return answers
+
+
+def peer_handshakes(target, stop):
+    """Needs no login."""
+    hello, tries = ssl.MemoryBIO(), 0
+    with contextlib.suppress(ssl.SSLWantReadError):
+        target.cluster.tls_context.wrap_bio(ssl.MemoryBIO(), hello, server_hostname="weir").do_handshake()
+    hello, address = hello.read(), target.cluster.peer_address(target.broker)
+    while not stop.is_set():
+        with contextlib.suppress(OSError), connect(address) as link:
+            # A reset leaves no port in TIME_WAIT, of which there would not be enough.
+            link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            link.sendall(hello)
+            tries += bool(link.recv(1))
+    return tries
+
+
+def unread_pages(target, stop, login=None):
+    """Keeps 200 requests to the admin port open, and reads one byte of each. Needs no login."""
+    headers = "".join(f"{name}: {value}\r\n" for name, value in (login or {}).items())
+    links, answers = [], 0
+    for path in itertools.cycle(["/reading/groups", "/metrics"]):
+        if stop.wait(0.02):
+            break
+        with contextlib.suppress(OSError):
+            links.append(connect(target.broker.admin.removeprefix("http://")))
+            links[-1].sendall(f"GET {path} HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n".encode())
+            answers += bool(links[-1].recv(1))
+        if len(links) > 200:
+            links.pop(0).close()
+    for link in links:
+        link.close()
+    return answers
+
+
+# Each with the number of connections on which it is made.
+ATTACKS = {
+    bombs: 8,
+    empty_blocks: 2,
+    searches_by_time: 8,
+    repeated_partitions: 2,
+    long_metadata: 4,
+    long_descriptions: 4,
+    long_commands: 2,
+    tagged_fields: 1,
+    pipelined_versions: 8,
+    peer_handshakes: 2,
+    unread_pages: 1,
+}
+
+
+@contextlib.contextmanager
+def attacking(target, attacks):
+    """Runs each attack in a process of its own. Gives a dict that has their answers afterwards."""
+    forking = multiprocessing.get_context("fork")
+    stop, answers = forking.Event(), {}
+
+    def run(attack, connections, count):
+        # It stands for another machine, whose work would not take the brokers' processors.
+        os.nice(10)
+        with ThreadPoolExecutor(connections) as threads:
+            count.value = sum(threads.map(lambda _: attack(target, stop), range(connections)))
+
+    counts = {attack: forking.Value("q") for attack in attacks}
+    processes = [forking.Process(target=run, args=[it, attacks[it], counts[it]], daemon=True) for it in attacks]
+    for process in processes:
+        process.start()
+    try:
+        yield answers
+    finally:
+        stop.set()
+        for process in processes:
+            process.join()
+    answers |= {attack.__name__: count.value for attack, count in counts.items()}

@@ -1,0 +1,81 @@
+"""Who may use the admin port, from where, and for how long."""
+
+import contextlib
+import json
+import socket
+import urllib.error
+
+import pytest
+
+from cluster import SMALL_LOG, basic_login, http, wait_until
+from secured import connect, make_secrets, read_to_end, weir
+
+OPEN = ["/healthz", "/readyz", "/metrics"]
+GUARDED = ["/", "/page/overview", "/reading/groups", "/reading/ends", "/v1/status", "/v1/topics/a/shards"]
+
+
+def code(url, method="GET", **headers):
+    try:
+        http(url, method, {"broker": 0} if method == "POST" else None, headers)
+        return 200
+    except urllib.error.HTTPError as refusal:
+        return refusal.code
+
+
+def test_all_but_health_and_metrics_needs_a_login(cluster):
+    admin = cluster.brokers[0].admin
+    assert [code(admin + path) for path in OPEN] == [200] * len(OPEN)
+    assert [code(admin + path) for path in GUARDED] == [401] * len(GUARDED)
+
+
+def test_a_password_lets_a_user_look_if_it_may_describe_the_cluster_and_never_change(cluster):
+    admin = cluster.brokers[0].admin
+    viewer, van = cluster.add_user(("DESCRIBE", "BROKER", "kafka-cluster")), cluster.add_user()
+    as_viewer = basic_login(viewer["user"], viewer["password"])
+    assert code(f"{admin}/", **as_viewer) == 200
+    assert code(f"{admin}/", **basic_login(van["user"], van["password"])) == 401
+    assert code(f"{admin}/", **basic_login(viewer["user"], "a guess")) == 401
+    assert code(f"{admin}/v1/vouch", "POST", **basic_login("admin", cluster.admin_password)) == 401
+
+    def brokers_heard():
+        return len(json.loads(http(f"{admin}/page/overview", headers=as_viewer))["totals"])
+
+    wait_until(lambda: brokers_heard() == 3, "the brokers to let each other look")
+
+
+def test_weir_status_needs_the_secret_and_says_so_instead_of_waiting(cluster, tmp_path):
+    status = ["status", "--wait", f"--dir={cluster.dir}"]
+    assert "All is well" in weir(*status, *cluster.secret_flags).stdout
+    for flags in [[], ["--secret-file", make_secrets(tmp_path)["auth.secret_file"]]]:
+        refused = weir(*status, *flags)
+        assert refused.returncode == 1 and "--secret-file" in refused.stderr
+
+
+def test_another_sites_page_can_neither_read_nor_change_an_open_cluster(start_cluster):
+    names = {"admin_hosts": '["weir.example.org"]', "kafka.advertise": "weir-0.example.org:9092"}
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | names)
+    admin = cluster.brokers[0].admin
+    status, vouch = f"{admin}/v1/status", f"{admin}/v1/vouch"
+    own = ["localhost", socket.gethostname(), "Weir.Example.org.", "weir-0.example.org"]
+    # As behind port forwarding, the port is not the broker's.
+    for host in [*own, "10.1.2.3", "[2001:db8::1]"]:
+        assert code(status, Host=host) == code(status, Host=f"{host}:8080") == 200, host
+        assert code(vouch, "POST", Host=f"{host}:8080", Origin=f"http://{host}:8080") == 200, host
+    for host in ["evil.example", "localhost.evil.example", "127.0.0.1.evil.example:9142"]:
+        assert code(status, Host=host) == code(f"{admin}/metrics", Host=host) == 403, host
+        assert code(f"{admin}/healthz", Host=host) == 200
+    for origin in ["http://evil.example", "http://127.0.0.1:1", "null"]:
+        assert code(vouch, "POST", Origin=origin) == 403, origin
+
+
+def test_a_request_that_is_slow_or_too_large_is_cut_off(cluster):
+    address = cluster.brokers[0].admin.removeprefix("http://")
+    head = b"POST /v1/vouch HTTP/1.1\r\nHost: localhost\r\n"
+    with contextlib.ExitStack() as stack:
+        openings = [b"", head, head + b"Content-Length: 9\r\n\r\n{", head + b"X: " + b"x" * 100_000]
+        links = [stack.enter_context(connect(address)) for _ in openings]
+        for link, opening in zip(links, openings):
+            with contextlib.suppress(ConnectionError):
+                link.sendall(opening)
+        for link in links:
+            assert b" 200 " not in read_to_end(link)
