@@ -151,13 +151,27 @@ impl Atlas {
 
     /// Notes a frame, in place of any older copy of its bytes.
     pub fn place(&mut self, segment: SegmentId, frame: &Frame) {
+        self.place_part(segment, frame, 0..u64::MAX);
+    }
+
+    /// Notes those of a frame's bytes that have no other copy.
+    pub fn place_where_missing(&mut self, segment: SegmentId, frame: &Frame) {
+        let Range { start: mut from, end } = frame.offsets();
+        let held: Vec<_> = self.fragments(frame.strand, from..end).collect();
+        for (offset, fragment) in held {
+            self.place_part(segment, frame, from..offset);
+            from = offset + u64::from(fragment.len);
+        }
+        self.place_part(segment, frame, from..end);
+    }
+
+    fn place_part(&mut self, segment: SegmentId, frame: &Frame, part: Range<u64>) {
         let (at, span) = (frame.at as u32, (frame.payload().end - frame.at) as u32);
         let whole =
             Fragment { segment, several_frames: false, at, span, skipped: 0, len: frame.len };
-        let live = self.strands.get(&frame.strand).map(|strand| &strand.live);
-        let Some((start, fragment)) = live.and_then(|live| whole.clip(frame.offset, live)) else {
-            return;
-        };
+        let Some(Strand { live, .. }) = self.strands.get(&frame.strand) else { return };
+        let kept = live.start.max(part.start)..live.end.min(part.end);
+        let Some((start, fragment)) = whole.clip(frame.offset, &kept) else { return };
         let end = start + u64::from(fragment.len);
         self.forget(frame.strand, start..end);
 
@@ -212,16 +226,6 @@ impl Atlas {
         }
     }
 
-    /// Is there a place for all that is live of a frame's bytes?
-    pub fn holds(&self, frame: &Frame) -> bool {
-        let Some(Strand { live, .. }) = self.strands.get(&frame.strand) else { return true };
-        let wanted = frame.offset.max(live.start)..frame.offsets().end.min(live.end);
-        let held = self
-            .fragments(frame.strand, wanted.clone())
-            .map(|(_, fragment)| u64::from(fragment.len));
-        held.sum::<u64>() >= wanted.end.saturating_sub(wanted.start)
-    }
-
     /// The fragments of a strand in order, cut to `range`.
     pub fn fragments(
         &self,
@@ -265,8 +269,8 @@ impl Atlas {
     }
 
     pub fn add_landmark(&mut self, id: StrandId, landmark: Landmark) {
-        if let Some(strand) = self.strands.get_mut(&id) {
-            strand.landmarks.push_back(landmark);
+        if let Some(Strand { landmarks, .. }) = self.strands.get_mut(&id) {
+            landmarks.insert(landmarks.partition_point(|it| it.index < landmark.index), landmark);
         }
     }
 

@@ -6,13 +6,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, LogIndex, Position, Term};
 
-use crate::{OwnDisk, Registration, Registry};
+use crate::{Damage, OwnDisk, Registration, Registry};
 
 /// One change to one replica's log. Changes become durable in the order in which they were made.
 #[derive(Clone, Debug)]
 pub enum Change {
     /// Consecutive entries. They replace whatever the log held from the first one's index on.
     Append(Vec<Entry>),
+    /// Good copies of consecutive entries that are damaged. Nothing else in the log changes.
+    Repair(Vec<Entry>),
+    /// Drops the entries from this one on.
+    Discard(LogIndex),
     Vote(Vote),
     /// A hint, so that a restart can apply this far without a leader. It may be lost.
     Commit(LogIndex),
@@ -22,7 +26,7 @@ pub enum Change {
     Reset(Checkpoint),
     /// The replica has rejoined or was just seeded: its log is complete, and it gets a mark.
     Prove,
-    /// The replica has found damage: it loses its mark, and its log is not complete until `Prove`.
+    /// The replica has given entries up: it loses its mark, and its log is not complete until `Prove`.
     Doubt,
     /// The replica was dismissed from a log that was committed this far. Only `Remove` forgets it.
     Dismiss(Position),
@@ -89,13 +93,15 @@ pub struct Recovered {
     pub vote: Vote,
     /// Between the checkpoint and `last`.
     pub commit: LogIndex,
+    /// It has no state if that is damaged.
     pub checkpoint: Checkpoint,
     /// The first entry of each term after the checkpoint.
     pub term_starts: Vec<Position>,
     /// The membership entries after the checkpoint.
     pub membership_entries: Vec<Entry>,
-    /// The last entry that can be read, or the checkpoint's position.
+    /// The last entry, damaged or not, or the checkpoint's position.
     pub last: Position,
+    pub damage: Damage,
     /// The entries after the checkpoint, a few at a time: the last index of each few, and the sum
     /// of their footprints.
     pub footprints: Vec<(LogIndex, u64)>,
@@ -112,7 +118,7 @@ pub enum Standing {
     Current,
     /// Nothing is wrong with the log, but no mark says that it is not an old copy.
     Unproven,
-    /// The log is known to lack something: it is damaged, behind its mark, or was still being
-    /// refilled. What is reported is the intact part.
+    /// The log is known to lack something, but not what: it has lost its last writes, is behind its
+    /// mark, or was still being refilled. Mere `Damage` does not change a standing.
     Incomplete,
 }

@@ -53,6 +53,6 @@ pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
 pub enum ReadError {
     #[error("the log does not hold that entry")]
     Gone,
-    #[error("the entry is damaged on disk; the replica will copy it again from its peers")]
-    Damaged,
+    #[error("entries {first} to {last} are damaged on disk; the replica will repair them")]
+    Damaged { first: LogIndex, last: LogIndex },
 }

@@ -10,7 +10,8 @@
 //!   live.
 //!
 //! Recovery replays nothing. The newest whole write says what there should be; a replica that then
-//! misses some of it is damaged, and no other is.
+//! misses some of it is damaged, and no other is. It still knows just what it misses, and a
+//! `Repair` puts that back.
 //!
 //! Start with `change` and `log`. Each of these uses only those below it.
 //!
@@ -19,6 +20,7 @@
 //! | `log` | what each change does to a replica's head and strands, and keeping room for the next |
 //! | `recovery` | works out at start what the disk holds |
 //! | `writer` | turns bytes of strands into durable writes, and advances the `mark` |
+//! | `scrub` | looks for `damage` before a reader meets it |
 //! | `reader` | reads entries back, from any thread |
 //! | `volume`, `atlas` | the bytes of a strand, and where each live one is |
 //! | `format`, `space` | how things lie on disk, and how its capacity is divided |
@@ -28,6 +30,7 @@
 
 mod atlas;
 mod change;
+mod damage;
 mod disk;
 mod error;
 mod format;
@@ -36,14 +39,17 @@ mod mark;
 mod reader;
 mod recovery;
 mod registry;
+mod scrub;
 mod space;
 mod volume;
 mod writer;
 
 pub use change::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Standing, Vote};
+pub use damage::Damage;
 pub use disk::{Disk, DiskFile, DiskImage, FileDisk, MemoryDisk};
 pub use error::{LogError, ReadError};
 pub use log::{Log, LogConfig};
 pub use reader::LogReader;
 pub use registry::{DiskId, OwnDisk, Registration, Registry};
+pub use scrub::Scrubbed;
 pub use space::{footprint, quota_pool};

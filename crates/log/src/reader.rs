@@ -1,10 +1,11 @@
 //! Reads a replica's entries back, from any thread, and checks them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use weir_records::{LogId, LogIndex};
 
-use crate::format::entry::{self, Landmark, Parser};
-use crate::format::frame::StrandId;
+use crate::format::entry::{self, Landmark, Parsed, Parser};
 use crate::format::manifest::Stretch;
 use crate::volume::Volume;
 use crate::{Entry, ReadError, footprint};
@@ -15,12 +16,12 @@ const WIDEST_GAP: u32 = 384 << 10;
 
 #[derive(Clone)]
 pub struct LogReader {
-    volume: Volume,
+    pub(crate) volume: Volume,
 }
 
 /// Where a read begins, and about where it ends.
 struct Route {
-    strand: StrandId,
+    stretch: Stretch,
     start: Landmark,
     last: LogIndex,
     end: u64,
@@ -47,7 +48,7 @@ impl LogReader {
         {
             // The log may have been truncated or overwritten under the read.
             let now = self.route(log, from, through).ok_or(ReadError::Gone)?;
-            if (now.strand, now.start) == (route.strand, route.start) {
+            if (now.stretch.strand, now.start) == (route.stretch.strand, route.start) {
                 return Err(error);
             }
             route = now;
@@ -70,69 +71,69 @@ impl LogReader {
     /// overwrite.
     fn route(&self, log: LogId, from: LogIndex, through: LogIndex) -> Option<Route> {
         let atlas = self.volume.atlas();
-        let head =
-            atlas.heads.get(&log).filter(|head| head.base.index < from && from <= through)?;
-        let stretch = head.stretches.iter().find(|stretch| stretch.last >= from)?;
+        let stretch = atlas.heads.get(&log)?.stretch_of(from).filter(|_| from <= through)?.clone();
         let (strand, last) = (stretch.strand, through.min(stretch.last));
         let start = atlas.landmark_before(strand, from).unwrap_or(stretch.start());
         let beyond = atlas.landmark_after(strand, last);
         let end = beyond.map_or(stretch.offsets.end, |landmark| landmark.offset);
-        Some(Route { strand, start, last, end })
+        Some(Route { stretch, start, last, end })
     }
 
     fn follow(&self, route: &Route, from: LogIndex, out: &mut Entries) -> Result<(), ReadError> {
-        let mut parser = Parser::new(route.strand, route.start, from);
+        let mut parser = Parser::new(self.volume.secret(), &route.stretch, route.start, from);
         let reach = self.volume.landmark_spacing().saturating_add(out.max_bytes as u64);
         let end = route.end.min(route.start.offset.saturating_add(reach));
         while parser.next().index <= route.last {
-            if let Some(entry) = parser.pop()? {
-                if !out.admits(entry.data.len()) {
-                    break;
+            match parser.pop() {
+                Some(Parsed::Intact(entry)) if out.admits(entry.data.len()) => {
+                    out.bytes += entry.data.len();
+                    out.read.push(entry);
                 }
-                out.bytes += entry.data.len();
-                out.read.push(entry);
-            } else if out.admits(parser.lacks().saturating_sub(entry::HEADER)) {
-                let wanted = parser.lacks().max(end.saturating_sub(parser.fed()) as usize);
-                parser.feed(self.read_bytes(route.strand, parser.fed(), wanted)?);
-            } else {
-                break;
+                Some(Parsed::Damaged(run)) => {
+                    return Err(ReadError::Damaged { first: run.first, last: run.last });
+                }
+                None if out.admits(parser.lacks().saturating_sub(entry::HEADER)) => {
+                    let bytes = self.read_for(&parser, &route.stretch, end);
+                    parser.feed(bytes.ok_or(ReadError::Damaged { first: from, last: from })?);
+                }
+                Some(Parsed::Intact(_)) | None => break,
             }
         }
         Ok(())
     }
 
-    /// The offset of an entry in its stretch. If damage hides it: an offset not far beyond.
-    pub(crate) fn offset_of(&self, stretch: &Stretch, index: LogIndex) -> u64 {
-        let atlas = self.volume.atlas();
-        let before = atlas.landmark_before(stretch.strand, index);
-        let after = atlas.landmark_after(stretch.strand, index);
-        drop(atlas);
-        let bound = after.map_or(u64::MAX, |after| after.offset).min(stretch.offsets.end);
-        let previous = LogIndex(index.0 - 1);
-        let mut parser = Parser::new(stretch.strand, before.unwrap_or(stretch.start()), previous);
+    /// The offset of an entry in its stretch. If damage hides it: the offsets among which it lies,
+    /// unless not even those could be read.
+    pub(crate) fn locate(
+        &self,
+        stretch: &Stretch,
+        index: LogIndex,
+    ) -> Result<u64, Option<Range<u64>>> {
+        let after = self.volume.atlas().landmark_after(stretch.strand, index);
+        let end = after.map_or(stretch.offsets.end, |after| after.offset);
+        let (start, previous) = (self.start_for(stretch, index), LogIndex(index.0 - 1));
+        let mut parser = Parser::new(self.volume.secret(), stretch, start, previous);
         while parser.next().index < index {
-            let wanted = bound.saturating_sub(parser.fed()) as usize;
             match parser.pop() {
-                Ok(Some(_)) => {}
-                Ok(None) => match self.read_bytes(stretch.strand, parser.fed(), wanted) {
-                    Ok(bytes) => parser.feed(bytes),
-                    Err(_) => return bound,
-                },
-                Err(_) => return bound,
+                Some(Parsed::Damaged(run)) if run.last >= index => return Err(Some(run.offsets)),
+                Some(_) => {}
+                None => parser.feed(self.read_for(&parser, stretch, end).ok_or(None)?),
             }
         }
-        parser.next().offset
+        Ok(parser.next().offset)
     }
 
-    /// Bytes that are missing or unreadable count as damage.
-    fn read_bytes(&self, id: StrandId, from: u64, wanted: usize) -> Result<Bytes, ReadError> {
-        match self.volume.read_across(id, from, wanted, WIDEST_GAP) {
-            Ok(bytes) => bytes.ok_or(ReadError::Damaged),
-            Err(error) => {
-                tracing::warn!(%error, "a read of the log failed");
-                Err(ReadError::Damaged)
-            }
-        }
+    pub(crate) fn start_for(&self, stretch: &Stretch, index: LogIndex) -> Landmark {
+        self.volume.atlas().landmark_before(stretch.strand, index).unwrap_or(stretch.start())
+    }
+
+    /// The next bytes for a parser that is expected to stop at `end`. Damage can take it further.
+    fn read_for(&self, parser: &Parser, stretch: &Stretch, end: u64) -> Option<Bytes> {
+        let from = parser.fed();
+        let ahead = end.checked_sub(from).filter(|&ahead| ahead > 0);
+        let wanted = parser.lacks().max(ahead.unwrap_or(self.volume.landmark_spacing()) as usize);
+        let read = self.volume.read_or_zeros(stretch, from, wanted, WIDEST_GAP);
+        read.inspect_err(|error| tracing::warn!(%error, "a read of the log failed")).ok()
     }
 }
 

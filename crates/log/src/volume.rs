@@ -11,8 +11,9 @@ use bytes::Bytes;
 
 use crate::atlas::{Atlas, Fragment, Segment};
 use crate::disk::{self, LARGEST_READ};
-use crate::format::frame::{Framing, SegmentId, StrandId};
+use crate::format::frame::{self, Framing, SegmentId, StrandId};
 use crate::format::identity::Identity;
+use crate::format::manifest::Stretch;
 use crate::{DiskFile, space};
 
 /// A handle: its clones share one atlas.
@@ -36,6 +37,10 @@ impl Volume {
         Framing { secret: self.identity.secret, block: self.block, segment }
     }
 
+    pub fn secret(&self) -> u64 {
+        self.identity.secret
+    }
+
     pub fn segment_size(&self) -> usize {
         self.identity.segment_size as usize
     }
@@ -50,8 +55,53 @@ impl Volume {
         self.read_across(id, from, wanted, 0)
     }
 
+    /// Like `read_across`, but bytes that are on no segment read as zeros, and so as damage.
+    pub fn read_or_zeros(
+        &self,
+        stretch: &Stretch,
+        from: u64,
+        wanted: usize,
+        gap: u32,
+    ) -> io::Result<Bytes> {
+        let bytes = self.read_across(stretch.strand, from, wanted, gap)?;
+        Ok(bytes.unwrap_or_else(|| {
+            let next = self.atlas().fragments(stretch.strand, from..stretch.offsets.end).next();
+            let missing = next.map_or(stretch.offsets.end, |(offset, _)| offset) - from;
+            vec![0; missing.min(LARGEST_READ as u64) as usize].into()
+        }))
+    }
+
+    /// Like `read_or_zeros`, but from the disk itself, and with zeros for all that a restart would
+    /// not find. Also says about how much it read for that.
+    pub fn read_strictly(&self, stretch: &Stretch, from: u64, wanted: usize) -> (Bytes, usize) {
+        let atlas = self.atlas();
+        let fragment = atlas.neighbours(stretch.strand, from, wanted, 0).pop();
+        let segment = fragment.and_then(|it| atlas.segment(it.segment));
+        let file = segment.and_then(|segment| Some((segment.file.clone()?, segment.reuses)));
+        drop(atlas);
+        let mut is_framed = true;
+        if let Some((fragment, (file, reuses))) = fragment.zip(file) {
+            file.forget_cached();
+            // A read of several frames looks for their headers anyway.
+            if !fragment.several_frames {
+                let at = fragment.at as usize;
+                let header = disk::read(&*file, self.block, at..at + frame::HEADER);
+                let framing = self.framing(fragment.segment);
+                is_framed = header.is_ok_and(|header| framing.parse(&header, at).is_some())
+                    || self.atlas().segment(fragment.segment).is_none_or(|it| it.reuses != reuses);
+            }
+        }
+        let bytes = match self.read_or_zeros(stretch, from, wanted, 0) {
+            Ok(bytes) if is_framed => bytes,
+            _ => vec![0; fragment.map_or(1, |it| it.len as usize)].into(),
+        };
+        let read =
+            fragment.filter(|it| it.several_frames).map_or(bytes.len(), |it| it.span as usize);
+        (bytes, read + 2 * self.block)
+    }
+
     /// Like `read`, but its one read of the disk goes on across gaps that are narrower than `gap`.
-    pub fn read_across(
+    fn read_across(
         &self,
         id: StrandId,
         from: u64,

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use weir_log::{Change, Checkpoint, Entry};
 use weir_records::{BrokerId, Incarnation, LogId, Moment, Ticket};
-use weir_replica::{Effect, Replica, WriteId};
+use weir_replica::{DamageNews, Effect, Replica, WriteId};
 
 use crate::interface::job::{Transfer, Work};
 use crate::interface::message::Body;
@@ -88,7 +88,24 @@ impl Output {
             }
         }
         self.effects = effects;
+        if let Some(news) = replica.take_damage_news() {
+            self.note_damage(log, news, replica);
+        }
         committed
+    }
+
+    #[cold]
+    fn note_damage(&mut self, log: LogId, news: DamageNews, replica: &Replica) {
+        let (DamageNews { found, repaired }, left) = (news, replica.damage().parts());
+        self.meters.damage_found += found;
+        self.meters.damage_repaired += repaired;
+        if found > 0 {
+            let first = replica.damage().first_entry().map(|index| index.0);
+            tracing::warn!(%log, parts = found, first, "found damage in the log; check the disk");
+        }
+        if repaired > 0 && left == 0 {
+            tracing::info!(%log, "the damage in the log is repaired");
+        }
     }
 
     /// A later replica of the same log must not take this one's writes for its own.

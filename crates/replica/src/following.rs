@@ -72,6 +72,7 @@ fn report(local: &Local) -> Report {
         disk_lag: local.writes.lag(local.now),
         is_leaving: local.orders.is_leaving,
         is_applying_from_disk: local.is_applying_from_disk(),
+        is_damaged: !local.store().damage.is_empty(),
     }
 }
 

@@ -10,6 +10,7 @@
 //!    ├─ leader       proposals, replication, hand-over and changes of membership
 //!    ├─ following    what is done with a leader's messages
 //!    ├─ election     when to stand, and when to vote
+//!    ├─ repair       how damaged entries are fetched again from any peer (I13)
 //!    └─ rejoin       how a mute replica earns its voice (I12)
 //!         │
 //! local       what every role works with: the log, its disk, the library and the way to the peers
@@ -31,6 +32,7 @@ mod local;
 mod message;
 mod raft_event;
 mod rejoin;
+mod repair;
 mod replica;
 mod trouble;
 
@@ -40,5 +42,5 @@ pub use leader::NotLeader;
 pub use local::Round;
 pub use message::{Lane, Message};
 pub use raft_event::{RaftEvent, TransferReason};
-pub use replica::{Remains, Replica};
-pub use trouble::Trouble;
+pub use replica::{DamageNews, Remains, Replica};
+pub use trouble::{DamagedPart, Trouble};

@@ -87,6 +87,42 @@ pub(crate) enum Body {
     },
     /// The source no longer holds the log that is being copied.
     CopyGone(Nonce),
+
+    /// This is damaged on my disk.
+    WantCopy(Wanted),
+    GoodEntries(Piece),
+    GoodCheckpoint(Parcel),
+    NoCopy(Wanted, NoCopy),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Wanted {
+    /// This one, or any later one.
+    Checkpoint(Position),
+    Entries {
+        first: Position,
+        last: LogIndex,
+    },
+}
+
+impl Wanted {
+    pub fn start(self) -> Position {
+        match self {
+            Self::Checkpoint(position) | Self::Entries { first: position, .. } => position,
+        }
+    }
+}
+
+/// Why a replica has no good copy of the start of what was wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum NoCopy {
+    DamagedThrough(LogIndex),
+    /// Its log has gone on to a later term without it, so it was never committed.
+    Overwritten,
+    /// Its log does not hold it, and has lost nothing.
+    NeverHeld,
+    /// Its log does not hold it, but may have.
+    NotHeld,
 }
 
 /// How many lives of the challenged peer the challenger has adopted so far.
@@ -172,6 +208,8 @@ pub(crate) struct Report {
     pub is_leaving: bool,
     /// As after a restart. If it were elected now, it could serve nobody until it had finished.
     pub is_applying_from_disk: bool,
+    /// It has damage to repair, and will not stand before it has.
+    pub is_damaged: bool,
 }
 
 /// Names one round of asking within one life. Answers are addressed to the life, so together the
@@ -238,7 +276,9 @@ impl Message {
             Body::Append(_)
             | Body::Install { .. }
             | Body::CopiedCheckpoint(..)
-            | Body::CopiedEntries { .. } => Lane::Bulk,
+            | Body::CopiedEntries { .. }
+            | Body::GoodEntries(_)
+            | Body::GoodCheckpoint(_) => Lane::Bulk,
             _ => Lane::Control,
         }
     }
@@ -246,12 +286,12 @@ impl Message {
     /// Appends the frame's parts to `out`.
     pub fn encode(&self, out: &mut Vec<Bytes>) {
         let (entries, state): (&[Entry], _) = match &self.body {
-            Body::Append(Append { piece, .. }) | Body::CopiedEntries { piece, .. } => {
-                (&piece.entries, None)
-            }
-            Body::Install { checkpoint, .. } | Body::CopiedCheckpoint(_, checkpoint) => {
-                (&[], Some(&checkpoint.state))
-            }
+            Body::Append(Append { piece, .. })
+            | Body::CopiedEntries { piece, .. }
+            | Body::GoodEntries(piece) => (&piece.entries, None),
+            Body::Install { checkpoint, .. }
+            | Body::CopiedCheckpoint(_, checkpoint)
+            | Body::GoodCheckpoint(checkpoint) => (&[], Some(&checkpoint.state)),
             _ => (&[], None),
         };
         let labels: Vec<Label> = entries
@@ -271,10 +311,14 @@ impl Message {
         let (sender, receiver, credentials, mut body, labels): (_, _, _, Body, Vec<Label>) =
             encoding::decode(&header)?;
         match &mut body {
-            Body::Append(Append { piece, .. }) | Body::CopiedEntries { piece, .. } => {
+            Body::Append(Append { piece, .. })
+            | Body::CopiedEntries { piece, .. }
+            | Body::GoodEntries(piece) => {
                 piece.fill(&labels, &mut bytes)?;
             }
-            Body::Install { checkpoint, .. } | Body::CopiedCheckpoint(_, checkpoint) => {
+            Body::Install { checkpoint, .. }
+            | Body::CopiedCheckpoint(_, checkpoint)
+            | Body::GoodCheckpoint(checkpoint) => {
                 checkpoint.state = std::mem::take(&mut bytes);
             }
             _ => {}
@@ -349,12 +393,20 @@ impl Body {
             }
             Self::Ruling(ruling) => is_term(ruling.term) && is_plausible(ruling.checkpoint),
             Self::NextPiece(asked) => is_plausible(asked.after),
-            Self::CopiedCheckpoint(_, checkpoint) => checkpoint.is_well_formed(),
+            Self::CopiedCheckpoint(_, checkpoint) | Self::GoodCheckpoint(checkpoint) => {
+                checkpoint.is_well_formed()
+            }
+            Self::WantCopy(Wanted::Checkpoint(position)) => is_plausible(*position),
+            Self::WantCopy(Wanted::Entries { first, last }) => {
+                is_plausible(*first) && (first.index.0..CEILING).contains(&last.0)
+            }
             Self::Challenge(_)
             | Self::Proof(_)
             | Self::Ask(_)
             | Self::CopiedEntries { .. }
-            | Self::CopyGone(_) => true,
+            | Self::CopyGone(_)
+            | Self::GoodEntries(_)
+            | Self::NoCopy(..) => true,
         }
     }
 }

@@ -82,7 +82,8 @@ pub enum MuteReason {
     Unproven,
     Incomplete,
     Superseded,
-    Damage,
+    /// From this one on, which is damaged.
+    GaveUpEntries(LogIndex),
 }
 
 /// What has been told under the present leader. A replica that is cut off asks for pre-votes
@@ -212,7 +213,12 @@ impl Display for MuteReason {
             Self::Unproven => "it cannot prove its disk current",
             Self::Superseded => "another disk or process has superseded this one",
             Self::Incomplete => "its log is incomplete",
-            Self::Damage => "its log is damaged",
+            Self::GaveUpEntries(first) => {
+                return write!(
+                    f,
+                    "it has dropped entry {first}, which was damaged and which no majority had"
+                );
+            }
         })
     }
 }

@@ -1,7 +1,11 @@
 //! What keeps a replica from doing its job, in words for the operator.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, LogIndex};
+
+use crate::message::Wanted;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Trouble {
@@ -21,10 +25,22 @@ pub enum Trouble {
         list(.0)
     )]
     Superseded(Vec<BrokerId>),
+    #[error(
+        "its log is known to lack writes, and it waits for broker {}, which may have the only copy of them; start it",
+        list(.0)
+    )]
+    Incomplete(Vec<BrokerId>),
+    /// `silent` are those that were asked for a good copy, and have not answered.
+    #[error("its log is damaged in {part}, and {}", search(silent))]
+    Damaged { part: DamagedPart, silent: Vec<BrokerId> },
+    #[error(
+        "its log is damaged in {part}, and no replica has a good copy; the {entries_after} entries after that cannot be applied without it"
+    )]
+    NoGoodCopy { part: DamagedPart, entries_after: u64 },
     #[error("it is copying the log from broker {from}, and has reached entry {at} of {end}")]
     Copying { from: BrokerId, at: LogIndex, end: LogIndex },
     #[error(
-        "a majority has empty or damaged disks (broker {}); put their disks back, or else `weir status` says how to revive it from a survivor",
+        "a majority has disks that are empty or have lost writes (broker {}); put their disks back, or else `weir status` says how to revive it from a survivor",
         list(.0)
     )]
     MajorityLost(Vec<BrokerId>),
@@ -34,6 +50,40 @@ pub enum Trouble {
     DiskStalled { millis: u64 },
     #[error("its log is at its quota and takes no more entries; check that sealing keeps up")]
     Full,
+}
+
+/// The first damage in a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DamagedPart {
+    Checkpoint(LogIndex),
+    Entries { first: LogIndex, last: LogIndex },
+}
+
+impl From<Wanted> for DamagedPart {
+    fn from(wanted: Wanted) -> Self {
+        match wanted {
+            Wanted::Checkpoint(position) => Self::Checkpoint(position.index),
+            Wanted::Entries { first, last } => Self::Entries { first: first.index, last },
+        }
+    }
+}
+
+impl fmt::Display for DamagedPart {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Checkpoint(index) => write!(f, "the checkpoint at entry {index}"),
+            Self::Entries { first, last } if first == last => write!(f, "entry {first}"),
+            Self::Entries { first, last } => write!(f, "entries {first} to {last}"),
+        }
+    }
+}
+
+fn search(silent: &[BrokerId]) -> String {
+    if silent.is_empty() {
+        "it is asking its peers for a good copy".into()
+    } else {
+        format!("it waits for broker {}, which may have a good copy; start it", list(silent))
+    }
 }
 
 pub(crate) fn list<'a>(brokers: impl IntoIterator<Item = &'a BrokerId>) -> String {

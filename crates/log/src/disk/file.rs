@@ -249,6 +249,12 @@ impl DiskFile for File {
         rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed)?;
         Ok(())
     }
+
+    fn forget_cached(&self) {
+        // Only a file system that refuses direct reads has anything cached. This is a hint.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+    }
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -1,6 +1,6 @@
 //! A disk in memory that fails on demand, the same way for the same seed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -26,6 +26,8 @@ struct Contents {
     bytes: Vec<u8>,
     /// What each sector held before a write that was never synced.
     unsynced: BTreeMap<usize, Vec<u8>>,
+    /// The sectors that cannot be read until they are written again.
+    unreadable: BTreeSet<usize>,
 }
 
 struct State {
@@ -116,6 +118,13 @@ impl MemoryDisk {
         let State { files, rng, .. } = &mut *self.state();
         if let Some(byte) = files.get_mut(name).and_then(|file| file.bytes.get_mut(at as usize)) {
             *byte ^= 1 << rng.random_range(0..8);
+        }
+    }
+
+    /// Any read of the sector around `at` fails with EIO, until that sector is written again.
+    pub fn spoil_sector(&self, name: &str, at: u64) {
+        if let Some(file) = self.state().files.get_mut(name) {
+            file.unreadable.insert(at as usize / SECTOR * SECTOR);
         }
     }
 
@@ -272,6 +281,10 @@ impl DiskFile for Handle {
         state.reads += 1;
         state.bytes_read += buffer.len() as u64;
         let file = state.files.get(&self.name);
+        let wanted = at as usize..at as usize + buffer.len();
+        if file.is_some_and(|file| file.unreadable.range(wanted).next().is_some()) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let rest = file.and_then(|file| file.bytes.get(at as usize..)).unwrap_or_default();
         let (held, beyond) = buffer.split_at_mut(rest.len().min(buffer.len()));
         held.copy_from_slice(&rest[..held.len()]);
@@ -299,6 +312,7 @@ impl DiskFile for Handle {
                     file.unsynced.remove(&at);
                 }
                 sector.copy_from_slice(new);
+                file.unreadable.remove(&at);
             }
             if fails {
                 file.tear(&mut state.rng);

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rustix::io::Errno;
 use weir_records::BrokerId;
 
 pub use self::file::FileDisk;
@@ -40,9 +41,12 @@ pub trait DiskFile: Send + Sync {
     fn write_at(&self, at: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes durable whatever an earlier process left half written.
     fn sync(&self) -> io::Result<()>;
+    /// Has the next reads come from the disk itself, if they do not anyway.
+    fn forget_cached(&self) {}
 }
 
-/// Reads any range of a file, by way of the whole blocks that cover it.
+/// Reads any range of a file, by way of the whole blocks that cover it. A block that the disk
+/// cannot read comes as zeros, so it is damage to just what lies in it.
 pub fn read(file: &dyn DiskFile, block: usize, range: Range<usize>) -> io::Result<Bytes> {
     let start = range.start - range.start % block;
     let len = range.end.next_multiple_of(block) - start;
@@ -51,10 +55,47 @@ pub fn read(file: &dyn DiskFile, block: usize, range: Range<usize>) -> io::Resul
     // A write that arrives meanwhile waits behind one part at most.
     let parts = memory[aligned..aligned + len].chunks_mut(LARGEST_READ);
     for (at, part) in (start..).step_by(LARGEST_READ).zip(parts) {
-        file.read_at(at as u64, part)?;
+        match file.read_at(at as u64, part) {
+            Err(error) if is_bad_sector(&error) => read_around_bad_sectors(file, block, at, part)?,
+            outcome => outcome?,
+        }
     }
     let first = aligned + range.start - start;
     Ok(Bytes::from(memory).slice(first..first + range.len()))
+}
+
+fn read_around_bad_sectors(
+    file: &dyn DiskFile,
+    block: usize,
+    at: usize,
+    part: &mut [u8],
+) -> io::Result<()> {
+    let mut unreadable = 0;
+    for (at, one) in (at..).step_by(block).zip(part.chunks_mut(block)) {
+        match file.read_at(at as u64, one) {
+            // If nothing at all can be read, the disk has gone away, and may yet come back whole.
+            Err(error) if is_bad_sector(&error) && unreadable + block < LARGEST_READ => {
+                one.fill(0);
+                unreadable += block;
+            }
+            outcome => outcome?,
+        }
+    }
+    if unreadable > 0 {
+        tracing::warn!(
+            bytes = unreadable,
+            "the disk under the log has sectors that cannot be read"
+        );
+    }
+    Ok(())
+}
+
+/// How disks and file systems say that the bytes at one place are lost.
+pub fn is_bad_sector(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::BADMSG | Errno::ILSEQ | Errno::NODATA)
+    )
 }
 
 pub const LARGEST_READ: usize = 1 << 20;

@@ -1,11 +1,11 @@
-//! A checkpoint on disk is a strand of two entries: its position and membership, then its state.
-//! It is written a little at a time, and counts for nothing until a head names it.
+//! A checkpoint on disk is a strand of one entry, which has its position and its state. It is
+//! written a little at a time, and counts for nothing until a head names it.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use weir_records::encoding::{decode, encode};
-use weir_records::{LogId, LogIndex, Position, Term};
+use weir_records::encoding::encode;
+use weir_records::{LogId, Position};
 
 use crate::format::entry;
 use crate::format::frame::StrandId;
@@ -16,23 +16,21 @@ use crate::{Checkpoint, Entry, EntryKind};
 pub struct PendingCheckpoint {
     pub log: LogId,
     pub position: Position,
+    /// Encoded, for the head.
+    pub membership: Bytes,
     pub stretch: Stretch,
     parts: VecDeque<Bytes>,
     offset: u64,
 }
 
 impl PendingCheckpoint {
-    pub fn new(log: LogId, strand: StrandId, checkpoint: &Checkpoint) -> Self {
-        let Checkpoint { position, membership, state } = checkpoint;
-        let mut parts = VecDeque::new();
-        for (index, data) in [(1, encode(&(position, membership))), (2, state.clone())] {
-            let position = Position { term: Term(0), index: LogIndex(index) };
-            let entry = Entry { position, kind: EntryKind::Command, data };
-            parts.extend([Bytes::copy_from_slice(&entry::header(strand, &entry)), entry.data]);
-        }
-        let offsets = 0..parts.iter().map(|part| part.len() as u64).sum();
-        let stretch = Stretch { strand, offsets, first: LogIndex(1), last: LogIndex(2) };
-        Self { log, position: *position, stretch, parts, offset: 0 }
+    pub fn new(log: LogId, secret: u64, strand: StrandId, checkpoint: &Checkpoint) -> Self {
+        let (position, membership) = (checkpoint.position, encode(&checkpoint.membership));
+        let entry = Entry { position, kind: EntryKind::Command, data: checkpoint.state.clone() };
+        let offsets = 0..(entry::HEADER + entry.data.len()) as u64;
+        let parts = [Bytes::copy_from_slice(&entry::header(secret, strand, &entry)), entry.data];
+        let stretch = Stretch { strand, offsets, first: position.index, last: position.index };
+        Self { log, position, membership, stretch, parts: parts.into(), offset: 0 }
     }
 
     pub fn bytes_left(&self) -> usize {
@@ -49,10 +47,4 @@ impl PendingCheckpoint {
         self.offset += part.len() as u64;
         (offset, part)
     }
-}
-
-pub fn from_entries(entries: &[Entry]) -> Option<Checkpoint> {
-    let [description, state] = entries else { return None };
-    let (position, membership) = decode(&description.data).ok()?;
-    Some(Checkpoint { position, membership, state: state.data.clone() })
 }

@@ -12,6 +12,7 @@ use weir_records::{Life, LogId, LogIndex, Position};
 
 use crate::format::entry::Landmark;
 use crate::format::frame::{SegmentId, StrandId, WriteNumber};
+use crate::format::outline::Outline;
 use crate::{OwnDisk, Registry, Standing, Vote};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,7 +45,7 @@ pub struct WriteName {
 pub struct Head {
     pub vote: Vote,
     pub commit: LogIndex,
-    /// It has had a `Prove`, and since then neither a `Doubt` nor damage.
+    /// It has had a `Prove`, and since then neither a `Doubt` nor a loss of whole writes.
     pub complete: bool,
     /// The mark vouches for it. A disk cannot say that of itself, so this is not stored.
     #[serde(skip)]
@@ -55,6 +56,7 @@ pub struct Head {
     pub checkpoint: Option<Stretch>,
     /// The entries, in order and with no gap. Each start and each overwrite begins a new stretch.
     pub stretches: Vec<Stretch>,
+    pub outline: Outline,
     /// The position of the entry appended last. It serves only to compare the head with its mark.
     pub newest: Position,
     /// It outlasts a `Reset`, since the log that is copied next may begin before it.
@@ -66,6 +68,21 @@ pub struct Head {
 impl Head {
     pub fn last_index(&self) -> LogIndex {
         self.stretches.last().map_or(self.base.index, |stretch| stretch.last)
+    }
+
+    pub fn last(&self) -> Position {
+        self.outline.position_at(self.last_index()).unwrap_or(self.base)
+    }
+
+    /// Whether this is one of the entries after the checkpoint.
+    pub fn holds(&self, position: Position) -> bool {
+        position.index <= self.last_index()
+            && self.outline.position_at(position.index) == Some(position)
+    }
+
+    /// The stretch that has this entry, if it comes after the checkpoint.
+    pub fn stretch_of(&self, index: LogIndex) -> Option<&Stretch> {
+        self.stretches.iter().find(|stretch| stretch.last >= index && index > self.base.index)
     }
 
     pub fn standing(&self) -> Standing {

@@ -1,5 +1,6 @@
 //! How things lie on disk, from the inside out: an `entry` or a `checkpoint` in its strand, a
-//! `frame` in its segment, the `manifest` that ends each write, and the `identity` of the whole.
+//! `frame` in its segment, the `manifest` that ends each write, with an `outline` of each log, and
+//! the `identity` of the whole.
 
 pub mod checkpoint;
 pub mod entry;
@@ -7,3 +8,4 @@ pub mod envelope;
 pub mod frame;
 pub mod identity;
 pub mod manifest;
+pub mod outline;

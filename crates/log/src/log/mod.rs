@@ -4,6 +4,7 @@
 //! `Append`. Only a `Commit` or a `Truncate` may be lost from before that point.
 
 mod relocation;
+mod repair;
 mod truncation;
 
 use std::collections::BTreeMap;
@@ -18,7 +19,7 @@ use crate::format::frame::StrandId;
 use crate::format::manifest::{Head, Stretch};
 use crate::recovery::{self, Recovery};
 use crate::writer::Writer;
-use crate::{Change, Disk, Entry, LogError, LogReader, Recovered, space};
+use crate::{Change, Disk, Entry, EntryKind, LogError, LogReader, Recovered, space};
 
 /// How much of the waiting checkpoints rides along with a write, and how much a step of `tidy`
 /// writes.
@@ -115,6 +116,8 @@ impl Log {
         self.writer.prepare()?;
         match change {
             Change::Append(entries) => self.append(log, entries)?,
+            Change::Repair(entries) => self.repair(log, entries)?,
+            Change::Discard(from) => self.discard(log, *from)?,
             Change::Vote(vote) => self.writer.head(log).vote = *vote,
             Change::Commit(index) => {
                 if let Some(head) = self.writer.head_for_hint(log) {
@@ -124,7 +127,7 @@ impl Log {
             Change::Truncate(checkpoint) => self.truncate(log, checkpoint)?,
             Change::Reset(checkpoint) => self.reset(log, checkpoint)?,
             Change::Prove => {
-                // The replica may count as complete only because it has truncated its damage away.
+                // The replica may count as complete only because of the checkpoint that it copied.
                 self.finish_checkpoint(log)?;
                 let head = self.writer.head(log);
                 head.complete = true;
@@ -154,18 +157,25 @@ impl Log {
 
     fn append(&mut self, log: LogId, entries: &[Entry]) -> Result<(), LogError> {
         let Some(first) = entries.first().map(|entry| entry.position.index) else { return Ok(()) };
-        if self.checkpoints.iter().any(|next| next.log == log && next.position.index >= first) {
-            self.finish_checkpoint(log)?;
-        }
-        let head = self.started_head(log).ok_or(LogError::Gap { log, index: first })?;
-        let (base, last) = (head.base.index, head.last_index());
-        if first <= last {
-            self.drop_from(log, first.max(base.next()))?;
-        }
+        self.discard(log, first)?;
+        let base = self.started_head(log).ok_or(LogError::Gap { log, index: first })?.base.index;
         entries
             .iter()
             .filter(|entry| entry.position.index > base)
             .try_for_each(|entry| self.append_entry(log, entry))
+    }
+
+    /// Drops whatever entries there are from `from` on, but none that a checkpoint covers.
+    fn discard(&mut self, log: LogId, from: LogIndex) -> Result<(), LogError> {
+        if self.checkpoints.iter().any(|next| next.log == log && next.position.index >= from) {
+            self.finish_checkpoint(log)?;
+        }
+        match self.started_head(log) {
+            Some(head) if from <= head.last_index() => {
+                self.drop_from(log, from.max(head.base.index.next()))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn append_entry(&mut self, log: LogId, entry: &Entry) -> Result<(), LogError> {
@@ -180,7 +190,11 @@ impl Log {
             Some(growing) => *growing,
             None => GrowingStrand { strand: self.writer.new_strand(), end: 0, last_landmark: 0 },
         };
-        self.writer.put(strand, offset, &entry::header(strand, entry))?;
+        self.writer.put(
+            strand,
+            offset,
+            &entry::header(self.writer.volume.secret(), strand, entry),
+        )?;
         let end = self.put_data(strand, offset + entry::HEADER as u64, &entry.data)?;
 
         if offset - last_landmark >= self.writer.volume.landmark_spacing() {
@@ -188,6 +202,11 @@ impl Log {
             last_landmark = offset;
         }
         self.growing.insert(log, GrowingStrand { strand, end, last_landmark });
+        if self.writer.head(log).outline.grows_with(entry) {
+            let is_kept_whole = entry.kind == EntryKind::Membership;
+            self.writer.prepare_for(if is_kept_whole { entry.data.len() } else { 0 })?;
+            self.writer.head(log).outline.push(entry);
+        }
         let head = self.writer.head(log);
         head.newest = entry.position;
         match head.stretches.last_mut() {
@@ -232,6 +251,7 @@ impl Log {
         let last_kept = LogIndex(from.0 - 1);
         let head = self.writer.head(log);
         head.commit = head.commit.min(last_kept);
+        head.outline.drop_from(from);
         let base = head.base.index;
         let stretches = std::mem::take(&mut head.stretches);
         for mut stretch in stretches {
@@ -240,12 +260,18 @@ impl Log {
                 continue;
             }
             if stretch.last >= from {
-                stretch.offsets.end = self.reader().offset_of(&stretch, from);
+                // If damage hides the place, some bytes of dropped entries stay. They do no harm.
+                stretch.offsets.end = match self.reader().locate(&stretch, from) {
+                    Ok(offset) => offset,
+                    Err(hidden) => hidden.unwrap_or(stretch.offsets.clone()).end,
+                };
                 stretch.last = last_kept;
                 self.writer.keep_only(stretch.strand, stretch.offsets.clone());
             }
             self.writer.head(log).stretches.push(stretch);
         }
+        let head = self.writer.head(log);
+        head.newest = head.last();
         Ok(())
     }
 

@@ -11,6 +11,7 @@ use super::{Log, relocation};
 use crate::format::checkpoint::PendingCheckpoint;
 use crate::format::entry::Landmark;
 use crate::format::manifest::Head;
+use crate::format::outline::Outline;
 use crate::{Checkpoint, LogError};
 
 impl Log {
@@ -22,11 +23,8 @@ impl Log {
         let overtaken = |next: &PendingCheckpoint| next.log == log && next.position.index > index;
         if index >= head.base.index && !self.checkpoints.iter().any(overtaken) {
             self.abandon_checkpoint(log);
-            self.checkpoints.push(PendingCheckpoint::new(
-                log,
-                self.writer.new_strand(),
-                checkpoint,
-            ));
+            let next = self.begin_checkpoint(log, checkpoint);
+            self.checkpoints.push(next);
         }
         Ok(())
     }
@@ -34,9 +32,9 @@ impl Log {
     pub(super) fn reset(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
         self.abandon_checkpoint(log);
         self.write_checkpoints(usize::MAX)?;
-        let mut unwritten = PendingCheckpoint::new(log, self.writer.new_strand(), checkpoint);
+        let mut unwritten = self.begin_checkpoint(log, checkpoint);
         self.put_checkpoint(&mut unwritten, usize::MAX)?;
-        self.writer.prepare()?;
+        self.writer.prepare_for(unwritten.membership.len())?;
         self.growing.remove(&log);
         let head = self.writer.head(log);
         let old = head.clone();
@@ -45,6 +43,7 @@ impl Log {
             base: checkpoint.position,
             checkpoint: Some(unwritten.stretch),
             stretches: Vec::new(),
+            outline: Outline::at_checkpoint(unwritten.membership),
             newest: checkpoint.position,
             ..old.clone()
         };
@@ -88,6 +87,11 @@ impl Log {
         }
     }
 
+    fn begin_checkpoint(&mut self, log: LogId, checkpoint: &Checkpoint) -> PendingCheckpoint {
+        let strand = self.writer.new_strand();
+        PendingCheckpoint::new(log, self.writer.volume.secret(), strand, checkpoint)
+    }
+
     fn remove_pending(&mut self, log: LogId) -> Option<PendingCheckpoint> {
         let place = self.checkpoints.iter().position(|next| next.log == log)?;
         Some(self.checkpoints.remove(place))
@@ -110,9 +114,10 @@ impl Log {
 
     /// Makes a `Truncate` take effect, now that its checkpoint has been put.
     fn adopt(&mut self, checkpoint: PendingCheckpoint) -> Result<(), LogError> {
-        let PendingCheckpoint { log, position, stretch, .. } = checkpoint;
-        self.writer.prepare()?;
+        let PendingCheckpoint { log, position, membership, stretch, .. } = checkpoint;
+        self.writer.prepare_for(membership.len())?;
         let head = self.writer.head(log);
+        head.outline.drop_through(position.index, head.last_index(), membership);
         head.base = position;
         head.commit = head.commit.max(position.index);
         let covered = head.stretches.partition_point(|stretch| stretch.last <= position.index);

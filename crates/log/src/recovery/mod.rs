@@ -1,7 +1,7 @@
 //! Works out at start what the disk holds, and how far each replica may trust it.
 //!
-//! Invariant: every entry that is reported has passed its checksum, and a replica that is known to
-//! lack anything that it once made durable is `Incomplete`.
+//! Invariant: every entry has passed its checksum or is reported as damaged, and none is dropped. A
+//! replica that is known to have lost writes, and so cannot say what it lacks, is `Incomplete`.
 
 mod scan;
 mod survey;
@@ -9,18 +9,20 @@ mod survey;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use bytes::Bytes;
+use weir_records::encoding::decode;
 use weir_records::{BrokerId, LogId};
 
 use self::scan::{NewestWrite, WrittenSegment};
 use self::survey::Survey;
-use crate::format::checkpoint;
+use crate::format::entry;
 use crate::format::frame::{SegmentId, StrandId, WriteNumber};
 use crate::format::identity::Identity;
 use crate::format::manifest::{Head, Manifest};
 use crate::mark::{self, Mark};
 use crate::volume::Volume;
 use crate::writer::Resume;
-use crate::{Disk, LogConfig, LogError, Recovered};
+use crate::{Checkpoint, Damage, Disk, LogConfig, LogError, Recovered};
 
 type Surveys = BTreeMap<StrandId, Survey>;
 
@@ -55,7 +57,7 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
 
     let mut surveys = survey(&volume, &written, &newest).map_err(unreadable)?;
     newest.manifest.heads.retain(|&log, head| {
-        let Some(found) = keep_what_is_intact(&volume, log, head, &mut surveys) else {
+        let Some(found) = describe(log, head, &mut surveys) else {
             return false;
         };
         replicas.insert(log, found);
@@ -147,13 +149,15 @@ fn survey(
 ) -> io::Result<Surveys> {
     let mut surveys = Surveys::new();
     for head in newest.manifest.heads.values() {
-        let log = head.stretches.iter().map(|stretch| Survey::of_log(stretch, head.base.index));
-        let all = head.checkpoint.iter().map(Survey::of_checkpoint).chain(log);
+        let first = head.base.index.next();
+        let log = head.stretches.iter().map(|stretch| Survey::of_entries(volume, stretch, first));
+        let all = head.checkpoint.iter().map(|it| Survey::of_checkpoint(volume, it)).chain(log);
         for (stretch, survey) in head.all_stretches().zip(all) {
             volume.atlas().add_strand(stretch.strand, stretch.offsets.clone());
             surveys.insert(stretch.strand, survey);
         }
     }
+    let mut doubtful = Vec::new();
     for segment in written.iter().filter(|segment| newest.manifest.uses(segment.id)) {
         let (bytes, writes) = segment.read(volume)?;
         for write in writes.iter().filter(|write| write.number <= newest.name.number) {
@@ -161,62 +165,47 @@ fn survey(
                 let Some(survey) = surveys.get_mut(&frame.strand) else { continue };
                 if write.whole.is_some() {
                     survey.offer(volume, frame, &bytes[frame.payload()]);
-                }
-                // A frame of a damaged write may well be intact, but any other copy is better.
-                let mut atlas = volume.atlas();
-                if write.whole.is_some() || !atlas.holds(frame) {
-                    atlas.place(segment.id, frame);
+                    volume.atlas().place(segment.id, frame);
+                } else {
+                    doubtful.push((write.has_end, segment.id, *frame));
                 }
             }
         }
+    }
+    // A frame of a damaged write may well be intact, but any other copy is better. Of two such
+    // frames, the later may be the repair of the earlier.
+    doubtful.sort_by_key(|&(has_end, ..)| has_end);
+    for (_, segment, frame) in doubtful.iter().rev() {
+        volume.atlas().place_where_missing(*segment, frame);
     }
     surveys.values_mut().try_for_each(|survey| survey.finish(volume))?;
     Ok(surveys)
 }
 
-/// Cuts a head back to what is intact. `None` if that is nothing, for want of its checkpoint.
-fn keep_what_is_intact(
-    volume: &Volume,
-    log: LogId,
-    head: &mut Head,
-    surveys: &mut Surveys,
-) -> Option<Recovered> {
-    let found = head.checkpoint.as_ref().and_then(|stretch| surveys.remove(&stretch.strand));
-    let Some(checkpoint) = found.and_then(|survey| checkpoint::from_entries(&survey.entries))
-    else {
-        tracing::warn!(%log, "the replica has no intact checkpoint, and starts empty");
-        head.all_stretches().for_each(|stretch| volume.atlas().keep_only(stretch.strand, 0..0));
-        return None;
-    };
+/// `None` if the replica has only a vote, and no log.
+fn describe(log: LogId, head: &mut Head, surveys: &mut Surveys) -> Option<Recovered> {
+    let stretch = head.checkpoint.as_ref()?;
+    // An empty state, such as a tombstone's, cannot be lost.
+    let empty = (stretch.offsets.end == entry::HEADER as u64).then(Bytes::new);
+    let state = surveys.remove(&stretch.strand)?.data.or(empty);
+    let mut damage = Damage { checkpoint: state.is_none(), entries: Vec::new() };
+    let membership = decode(&head.outline.first_membership).ok()?;
+    let checkpoint =
+        Checkpoint { position: head.base, membership, state: state.unwrap_or_default() };
 
-    let mut last = checkpoint.position;
-    let (mut term_starts, mut membership_entries, mut footprints) = (vec![], vec![], vec![]);
-    let mut intact = true;
-    head.stretches.retain_mut(|stretch| {
-        // Nothing after the first damage is kept, since a log has no gaps.
-        let survey = surveys.remove(&stretch.strand).filter(|_| intact);
-        intact = survey.as_ref().is_some_and(Survey::is_intact);
-        let Some(survey @ Survey { last: Some((position, end)), .. }) = survey else {
-            volume.atlas().keep_only(stretch.strand, 0..0);
-            return false;
-        };
-        last = position;
-        stretch.last = position.index;
-        stretch.offsets.end = end;
-        volume.atlas().keep_only(stretch.strand, stretch.offsets.clone());
-        term_starts.extend(survey.term_starts);
-        membership_entries.extend(survey.entries);
+    let mut footprints = Vec::new();
+    for survey in head.stretches.iter().filter_map(|stretch| surveys.remove(&stretch.strand)) {
+        survey.damage.entries.iter().for_each(|run| damage.add(*run.start(), *run.end()));
         footprints.extend(survey.footprints);
-        true
-    });
-    term_starts.dedup_by_key(|start| start.term);
-    if !intact {
-        tracing::warn!(%log, after = %last.index, "the replica's log is damaged");
+    }
+    if !damage.is_empty() {
+        let (entries, first) = (damage.entry_count(), damage.first_entry().map(|it| it.0));
+        tracing::warn!(%log, checkpoint = damage.checkpoint, entries, first, "the log is damaged");
     }
 
-    head.complete &= intact;
+    let last = head.last();
     head.proven &= head.complete;
-    head.commit = head.commit.min(last.index).max(checkpoint.position.index);
+    head.commit = head.commit.min(last.index).max(head.base.index);
     head.newest = last;
     let Head { vote, commit, dismissed_at, .. } = *head;
     Some(Recovered {
@@ -224,9 +213,10 @@ fn keep_what_is_intact(
         vote,
         commit,
         checkpoint,
-        term_starts,
-        membership_entries,
+        term_starts: head.outline.term_starts.clone(),
+        membership_entries: head.outline.membership_entries(),
         last,
+        damage,
         footprints,
         dismissed_at,
         own_disk: head.own_disk,

@@ -24,6 +24,8 @@ pub struct WrittenSegment {
 pub struct Write {
     pub number: WriteNumber,
     pub frames: Vec<Frame>,
+    /// Its manifest's frame was found, so it is less likely torn than damaged.
+    pub has_end: bool,
     /// Its manifest and its checksum, if every byte of it is as it was written.
     pub whole: Option<(Frame, u32)>,
 }
@@ -67,9 +69,11 @@ impl WrittenSegment {
             let mut write = writes.pop_if(|write| write.number == frame.write).unwrap_or(Write {
                 number: frame.write,
                 frames: Vec::new(),
+                has_end: false,
                 whole: None,
             });
             if frame.strand == StrandId::MANIFEST {
+                write.has_end = true;
                 write.whole = checked(&bytes, &frame).map(|checksum| (frame, checksum));
             } else {
                 write.frames.push(frame);

@@ -3,93 +3,96 @@
 use std::io;
 
 use bytes::Bytes;
-use weir_records::{LogIndex, Position};
+use weir_records::LogIndex;
 
 use crate::disk::LARGEST_READ;
-use crate::format::entry::{self, Landmark, Parser};
+use crate::format::entry::{self, Landmark, Parsed, Parser};
 use crate::format::frame::Frame;
 use crate::format::manifest::Stretch;
 use crate::volume::Volume;
-use crate::{Entry, EntryKind};
+use crate::{Damage, Entry, footprint};
 
 pub struct Survey {
     stretch: Stretch,
+    /// The first entry that matters.
+    from: LogIndex,
     parser: Parser,
-    /// It is a checkpoint's, whose entries are all wanted.
-    keeps_all: bool,
-    damaged: bool,
+    takes_offers: bool,
     /// The offset of the last landmark.
     last_landmark: u64,
-    /// The last intact entry, and the offset at which it ends.
-    pub last: Option<(Position, u64)>,
-    pub term_starts: Vec<Position>,
+    pub damage: Damage,
     pub footprints: Vec<(LogIndex, u64)>,
-    /// All of a checkpoint's; of a log's, only those about membership.
-    pub entries: Vec<Entry>,
+    /// Only a checkpoint's entry is kept.
+    keeps_data: bool,
+    pub data: Option<Bytes>,
 }
 
 impl Survey {
-    /// Of the entries that come after `base`.
-    pub fn of_log(stretch: &Stretch, base: LogIndex) -> Self {
+    pub fn of_entries(volume: &Volume, stretch: &Stretch, from: LogIndex) -> Self {
         Self {
             stretch: stretch.clone(),
-            parser: Parser::new(stretch.strand, stretch.start(), base.next()),
-            keeps_all: false,
-            damaged: false,
+            from,
+            parser: Parser::new(volume.secret(), stretch, stretch.start(), from),
+            takes_offers: true,
             last_landmark: stretch.offsets.start,
-            last: None,
-            term_starts: Vec::new(),
+            damage: Damage::default(),
             footprints: Vec::new(),
-            entries: Vec::new(),
+            keeps_data: false,
+            data: None,
         }
     }
 
-    pub fn of_checkpoint(stretch: &Stretch) -> Self {
-        Self { keeps_all: true, ..Self::of_log(stretch, LogIndex(0)) }
-    }
-
-    pub fn is_intact(&self) -> bool {
-        self.parser.next().index > self.stretch.last
+    pub fn of_checkpoint(volume: &Volume, stretch: &Stretch) -> Self {
+        Self { keeps_data: true, ..Self::of_entries(volume, stretch, stretch.first) }
     }
 
     /// Frames mostly come in the order of their strand, and then nothing has to be read twice.
     pub fn offer(&mut self, volume: &Volume, frame: &Frame, payload: &[u8]) {
-        if !self.is_over() && frame.offsets().contains(&self.parser.fed()) {
-            let unseen = &payload[(self.parser.fed() - frame.offset) as usize..];
-            self.feed(volume, Bytes::copy_from_slice(unseen));
+        if !self.takes_offers || !frame.offsets().contains(&self.parser.fed()) {
+            return;
+        }
+        let unseen = &payload[(self.parser.fed() - frame.offset) as usize..];
+        self.parser.feed(Bytes::copy_from_slice(unseen));
+        while let Some(parsed) = self.parser.pop() {
+            match parsed {
+                Parsed::Intact(entry) => self.note(volume, entry),
+                // A later write may have repaired it.
+                Parsed::Damaged(run) => {
+                    let start = Landmark { index: run.first, offset: run.offsets.start };
+                    self.parser = Parser::new(volume.secret(), &self.stretch, start, self.from);
+                    self.takes_offers = false;
+                }
+            }
         }
     }
 
-    /// Reads what was not offered, as far as it is intact.
+    /// Reads what was not offered. The atlas must be complete.
     pub fn finish(&mut self, volume: &Volume) -> io::Result<()> {
-        while !self.is_over() {
-            match volume.read(self.stretch.strand, self.parser.fed(), LARGEST_READ)? {
-                Some(bytes) => self.feed(volume, bytes),
-                None => self.damaged = true,
+        // The part of an entry that was offered may have been repaired since.
+        self.parser = Parser::new(volume.secret(), &self.stretch, self.parser.next(), self.from);
+        while self.parser.next().index <= self.stretch.last {
+            match self.parser.pop() {
+                Some(Parsed::Intact(entry)) => self.note(volume, entry),
+                Some(Parsed::Damaged(run)) => {
+                    let (first, bytes) =
+                        (run.first.max(self.from), run.offsets.end - run.offsets.start);
+                    self.damage.add(first, run.last);
+                    // Their headers are counted twice: a footprint may be too high, but not too low.
+                    self.footprints
+                        .push((run.last, bytes + (run.last.0 - first.0 + 1) * footprint(0)));
+                }
+                None => {
+                    let from = self.parser.fed();
+                    self.parser.feed(volume.read_or_zeros(&self.stretch, from, LARGEST_READ, 0)?);
+                }
             }
         }
         Ok(())
     }
 
-    fn is_over(&self) -> bool {
-        self.damaged || self.is_intact()
-    }
-
-    fn feed(&mut self, volume: &Volume, bytes: Bytes) {
-        self.parser.feed(bytes);
-        while !self.is_over() {
-            match self.parser.pop() {
-                Ok(Some(entry)) => self.note(volume, entry),
-                Ok(None) => break,
-                Err(_) => self.damaged = true,
-            }
-        }
-    }
-
     fn note(&mut self, volume: &Volume, entry: Entry) {
-        let Position { term, index } = entry.position;
-        let end = self.parser.next().offset;
-        let offset = end - (entry::HEADER + entry.data.len()) as u64;
+        let index = entry.position.index;
+        let offset = self.parser.next().offset - (entry::HEADER + entry.data.len()) as u64;
         let is_landmark = offset - self.last_landmark >= volume.landmark_spacing();
         if is_landmark {
             volume.atlas().add_landmark(self.stretch.strand, Landmark { index, offset });
@@ -103,15 +106,8 @@ impl Survey {
             }
             _ => self.footprints.push((index, bytes)),
         }
-        if self.last.is_none_or(|(last, _)| last.term != term) {
-            self.term_starts.push(entry.position);
-        }
-        self.last = Some((entry.position, end));
-        if self.keeps_all {
-            self.entries.push(entry);
-        } else if entry.kind == EntryKind::Membership {
-            // A copy, so as not to hold on to all that was read with it.
-            self.entries.push(Entry { data: Bytes::copy_from_slice(&entry.data), ..entry });
+        if self.keeps_data {
+            self.data = Some(entry.data);
         }
     }
 }

@@ -22,7 +22,7 @@ use crate::volume::Volume;
 use crate::{Disk, LogError};
 
 const LARGEST_WRITE: usize = 4 << 20;
-/// No single change adds this much to the manifest.
+/// No single change adds this much to the manifest, but for a membership.
 const MANIFEST_GROWTH: usize = 192;
 /// A write with less room than this for bytes is not worth its manifest.
 const SMALLEST_FRAME: usize = 64;
@@ -94,8 +94,13 @@ impl Writer {
 
     /// Comes before each change to a head: keeps room for the manifest as the change will leave it.
     pub fn prepare(&mut self) -> Result<(), LogError> {
+        self.prepare_for(0)
+    }
+
+    /// Likewise, for a change that also puts this many bytes of a membership into the head.
+    pub fn prepare_for(&mut self, membership: usize) -> Result<(), LogError> {
         let bitmap = self.segment_limit / 8;
-        let room = encode(&self.manifest).len() + bitmap + MANIFEST_GROWTH;
+        let room = encode(&self.manifest).len() + bitmap + MANIFEST_GROWTH + membership;
         if !self.draft.is_empty() && self.draft.len() + room + FRAME_OVERHEAD > self.write_limit() {
             self.flush()?;
         }

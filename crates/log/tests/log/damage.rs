@@ -2,8 +2,8 @@
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_log::ReadError;
 use weir_log::Standing::{Current, Incomplete, Unproven};
+use weir_log::{Damage, ReadError};
 
 use super::standing::standings;
 use super::*;
@@ -23,41 +23,192 @@ fn spoil(disk: &MemoryDisk, text: &str) {
     disk.flip_bit(&file, at);
 }
 
+/// The first byte of an entry's header.
+fn spoil_header(disk: &MemoryDisk, id: LogId, index: u64) {
+    let (file, at) = disk.find(label(id, 1, index).as_bytes()).unwrap();
+    disk.flip_bit(&file, at - 25);
+}
+
+fn only(first: u64, last: u64) -> Damage {
+    Damage::of_entries(LogIndex(first), LogIndex(last))
+}
+
+fn repair(log: &mut Log, id: LogId, indexes: RangeInclusive<u64>) {
+    log.write(&[(id, Change::Repair(entries(id, 1, indexes, 600)))]).unwrap();
+}
+
+fn scrub(log: &Log, id: LogId) -> Damage {
+    let (mut all, mut next) = (Damage::default(), Some(LogIndex(0)));
+    while let Some(from) = next {
+        let step = log.reader().scrub(id, from, 2000);
+        all.checkpoint |= step.damage.checkpoint;
+        step.damage.entries.iter().for_each(|run| all.add(*run.start(), *run.end()));
+        next = step.next;
+    }
+    all
+}
+
 #[test]
-fn a_flipped_bit_costs_one_replica_its_standing_until_it_is_repaired_and_proven() {
+fn a_flipped_bit_costs_one_entry_until_it_is_repaired_and_nothing_else() {
     let (disk, _) = filled();
     spoil(&disk, &label(A, 1, 20));
-    let (mut log, found) = open(&disk);
-    assert_eq!((found[&A].standing, found[&A].last), (Incomplete, position(1, 19)));
-    assert_eq!((found[&B].standing, found[&B].last), (Current, position(1, 40)));
-
-    append(&mut log, A, 1, 20..=40, 600);
-    assert_eq!(standings(&disk), [Incomplete, Current]);
-    open(&disk).0.write(&[(A, Change::Prove)]).unwrap();
-    assert_eq!(standings(&disk), [Current, Current]);
-    assert_eq!(read_all(&open(&disk).0, A, 1..=40), entries(A, 1, 1..=40, 600));
-}
-
-#[test]
-fn damage_that_a_read_finds_is_repaired_by_appending_over_it() {
-    let (disk, mut log) = filled();
-    spoil(&disk, &label(A, 1, 20));
-    let read = |from| log.reader().read(A, LogIndex(from), LogIndex(40), usize::MAX);
-    assert_eq!(read(1).unwrap().len(), 19);
-    assert_eq!(read(20), Err(ReadError::Damaged));
-    assert_eq!(read(21).unwrap().len(), 20);
-    append(&mut log, A, 1, 20..=40, 600);
+    for _ in 0..2 {
+        let (log, found) = open(&disk);
+        assert_eq!((found[&A].standing, found[&A].last), (Current, position(1, 40)));
+        assert_eq!([&found[&A].damage, &found[&B].damage], [&only(20, 20), &Damage::default()]);
+        assert_eq!(read_all(&log, A, 21..=40), entries(A, 1, 21..=40, 600));
+    }
+    repair(&mut open(&disk).0, A, 20..=20);
+    let (log, found) = open(&disk);
+    assert!(found[&A].damage.is_empty());
     assert_eq!(read_all(&log, A, 1..=40), entries(A, 1, 1..=40, 600));
-    assert_eq!(standings(&disk), [Current, Current]);
 }
 
 #[test]
-fn a_replica_whose_checkpoint_is_lost_is_absent() {
+fn damage_that_a_read_finds_is_repaired_in_place_or_by_appending_over_it() {
+    for is_in_place in [true, false] {
+        let (disk, mut log) = filled();
+        spoil(&disk, &label(A, 1, 20));
+        let read = |from| log.reader().read(A, LogIndex(from), LogIndex(40), usize::MAX);
+        assert_eq!(read(1).unwrap().len(), 19);
+        assert_eq!(read(20), Err(ReadError::Damaged { first: LogIndex(20), last: LogIndex(20) }));
+        assert_eq!(read(21).unwrap().len(), 20);
+        if is_in_place {
+            repair(&mut log, A, 20..=20)
+        } else {
+            append(&mut log, A, 1, 20..=40, 600)
+        }
+        assert_eq!(read_all(&log, A, 1..=40), entries(A, 1, 1..=40, 600));
+        assert_eq!(standings(&disk), [Current, Current]);
+    }
+}
+
+#[test]
+fn damaged_headers_hide_neither_the_entries_behind_them_nor_terms_and_memberships() {
+    let (disk, mut log) = seeded();
+    let mut written = [entries(A, 1, 1..=5, 50), entries(A, 3, 6..=9, 50)].concat();
+    written[4].kind = EntryKind::Membership;
+    log.write(&[(A, Change::Append(written.clone())), (A, vote(3))]).unwrap();
+    log.write(&[(B, vote(2))]).unwrap();
+    for (term, index) in [(1, 5), (3, 6), (3, 9)] {
+        let (file, at) = disk.find(label(A, term, index).as_bytes()).unwrap();
+        disk.flip_bit(&file, at - 10);
+    }
+    let (mut log, found) = open(&disk);
+    let found = &found[&A];
+    assert_eq!(found.damage.entries, [LogIndex(5)..=LogIndex(6), LogIndex(9)..=LogIndex(9)]);
+    assert_eq!((found.vote.term, found.last), (Term(3), position(3, 9)));
+    assert_eq!(found.term_starts, [position(1, 1), position(3, 6)]);
+    assert_eq!(found.membership_entries, [written[4].clone()]);
+    assert_eq!(read_all(&log, A, 7..=8), written[6..8]);
+    for place in [4, 5, 8] {
+        log.write(&[(A, Change::Repair(vec![written[place].clone()]))]).unwrap();
+    }
+    assert_eq!(read_all(&open(&disk).0, A, 1..=9), written);
+}
+
+#[test]
+fn a_repair_needs_no_copy_of_damaged_entries_that_the_checkpoint_covers() {
+    let disk = MemoryDisk::new(0);
+    // In so large a log, no landmark lies among these entries.
+    let reopen = || Log::open(Arc::new(disk.clone()), config(512 << 20)).unwrap();
+    let (mut log, _) = reopen();
+    seed(&mut log);
+    append(&mut log, A, 1, 1..=20, 600);
+    log.write(&[(A, Change::Truncate(checkpoint(10, 100)))]).unwrap();
+    (8..=13).for_each(|index| spoil_header(&disk, A, index));
+    let (mut log, found) = reopen();
+    assert_eq!(found[&A].damage, only(11, 13));
+    repair(&mut log, A, 11..=11);
+    assert_eq!(reopen().1[&A].damage, only(12, 13));
+    repair(&mut reopen().0, A, 12..=13);
+    let (log, found) = reopen();
+    assert!(found[&A].damage.is_empty() && scrub(&log, A).is_empty());
+    assert_eq!(read_all(&log, A, 11..=20), entries(A, 1, 11..=20, 600));
+}
+
+#[test]
+fn a_repair_with_an_entry_of_another_term_changes_nothing() {
+    let (_, mut log) = filled();
+    log.write(&[(A, Change::Repair(entries(A, 2, 20..=20, 900)))]).unwrap();
+    assert_eq!(read_all(&log, A, 1..=40), entries(A, 1, 1..=40, 600));
+}
+
+#[test]
+fn a_replica_whose_checkpoint_is_damaged_keeps_its_vote_its_members_and_its_entries() {
+    let (disk, mut log) = filled();
+    let mut good = checkpoint(5, 100);
+    good.membership.voters.insert(BrokerId(7));
+    log.write(&[(A, Change::Truncate(good.clone())), (A, vote(4))]).unwrap();
+    log.write(&[(B, vote(2))]).unwrap();
+    spoil(&disk, "<state 5>");
+    let (mut log, found) = open(&disk);
+    let found = &found[&A];
+    assert_eq!(found.damage, Damage { checkpoint: true, entries: vec![] });
+    assert_eq!(found.checkpoint, Checkpoint { state: Bytes::new(), ..good.clone() });
+    assert_eq!((found.standing, found.vote.term, found.last), (Current, Term(4), position(1, 40)));
+    log.write(&[(A, Change::Truncate(good.clone()))]).unwrap();
+    let (log, found) = open(&disk);
+    assert_eq!(found[&A].checkpoint, good);
+    assert_eq!(read_all(&log, A, 6..=40), entries(A, 1, 6..=40, 600));
+}
+
+#[test]
+fn an_unreadable_sector_is_damage_to_just_what_lies_in_it() {
+    let (disk, mut log) = filled();
+    log.write(&[(B, vote(2))]).unwrap();
+    log.write(&[(B, vote(2))]).unwrap();
+    let (image, mut harmless) = (disk.image(), 0);
+    for (name, size) in disk.files() {
+        for at in (0..size).step_by(512) {
+            disk.roll_back(&image);
+            disk.power_loss();
+            disk.spoil_sector(&name, at);
+            let (mut log, found) = open(&disk);
+            harmless += u64::from(found.values().all(|found| found.damage.is_empty()));
+            for id in [A, B] {
+                let Recovered { standing, last, damage, .. } = &found[&id];
+                assert_eq!((*standing, *last), (Unproven, position(1, 40)), "{name} {at}");
+                assert!(damage.parts() <= 1, "{name} {at}: {damage:?}");
+                damage.first_entry().inspect(|index| repair(&mut log, id, index.0..=index.0));
+                assert_eq!(read_all(&log, id, 1..=40), entries(id, 1, 1..=40, 600));
+            }
+        }
+    }
+    assert!(harmless > 0);
+}
+
+#[test]
+fn the_scrubber_finds_all_that_a_restart_would() {
     let (disk, mut log) = filled();
     log.write(&[(A, Change::Truncate(checkpoint(5, 100)))]).unwrap();
     log.write(&[(B, vote(2))]).unwrap();
+    assert!(scrub(&log, A).is_empty());
     spoil(&disk, "<state 5>");
-    assert_eq!(open(&disk).1.into_keys().collect::<Vec<_>>(), [B]);
+    spoil(&disk, &label(A, 1, 10));
+    spoil_header(&disk, A, 20);
+    // The header of its frame, which a reader does not need.
+    let (file, at) = disk.find(label(A, 1, 30).as_bytes()).unwrap();
+    disk.flip_bit(&file, at - 25 - 20);
+    let (file, at) = disk.find(label(A, 1, 35).as_bytes()).unwrap();
+    disk.spoil_sector(&file, at);
+    let found = scrub(&log, A);
+    assert_eq!((found.checkpoint, found.entry_count()), (true, 4));
+    assert_eq!(found, open(&disk).1[&A].damage);
+}
+
+#[test]
+fn a_segment_with_an_unreadable_sector_can_still_be_emptied() {
+    let (disk, mut log) = filled();
+    let (file, at) = disk.find(label(A, 1, 20).as_bytes()).unwrap();
+    disk.spoil_sector(&file, at);
+    for index in 41..3000 {
+        append(&mut log, B, 1, index..=index, 600);
+        append(&mut log, A, 1, index..=index, 10);
+        log.write(&[(B, Change::Truncate(checkpoint(index, 10)))]).unwrap();
+        tidy(&mut log);
+    }
+    assert_eq!(open(&disk).1[&A].damage, only(20, 20));
 }
 
 #[test]
@@ -125,8 +276,11 @@ fn mutated_files_never_cause_a_panic_or_a_wrong_entry() {
             let at = rng.random_range(0..*size);
             (at..at + (1 << rng.random_range(0..7))).for_each(|at| disk.flip_bit(name, at));
         }
-        let (log, found) = open(&disk);
+        let (mut log, found) = open(&disk);
         for (id, found) in found {
+            for run in found.damage.entries {
+                repair(&mut log, id, run.start().0..=run.end().0);
+            }
             let indexes = 1..=found.last.index.0;
             assert_eq!(read_all(&log, id, indexes.clone()), entries(id, 1, indexes, 600));
         }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_log::{DiskImage, LogError, Standing, footprint, quota_pool};
+use weir_log::{Damage, DiskImage, LogError, Standing, footprint, quota_pool};
 
 use super::*;
 
@@ -182,18 +182,17 @@ impl Run {
         let room = quota_pool(CAPACITY).saturating_sub(used);
         let replica = self.model.get(&id).cloned().unwrap_or_default();
         let (base, last) = (replica.base(), replica.last());
-        let size = self.rng.random_range(0..6000);
         let change = match self.rng.random_range(0..1000) {
-            _ if replica.checkpoints.is_empty() => Change::Reset(checkpoint(3, size)),
+            _ if replica.checkpoints.is_empty() => Change::Reset(checkpoint_at(3)),
             0 => Change::Remove,
-            1 => Change::Reset(checkpoint(self.rng.random_range(0..last + 9), size)),
+            1 => Change::Reset(checkpoint_at(self.rng.random_range(0..last + 9))),
             2..5 => Change::Doubt,
             5..50 => Change::Prove,
             50..80 => vote(self.rng.random_range(0..99)),
             80..130 => Change::Commit(LogIndex(base)),
             // The catalog is all but stuck, so that its entries have to be relocated.
-            130..190 if id != A || size < 60 => {
-                Change::Truncate(checkpoint(self.rng.random_range(base..=last), size))
+            130..190 if id != A || self.rng.random_bool(0.01) => {
+                Change::Truncate(checkpoint_at(self.rng.random_range(base..=last)))
             }
             190..200 if last > base => {
                 self.term += 1;
@@ -209,12 +208,57 @@ impl Run {
     fn append(&mut self, id: LogId, from: u64, mut room: u64) -> Change {
         let mut appended = Vec::new();
         for index in from..from + self.rng.random_range(1..4) {
-            let size = self.rng.random_range(0..self.largest_entry) / if id == A { 20 } else { 1 };
-            let Some(left) = room.checked_sub(footprint(size)) else { break };
+            let entry = self.entry_at(id, position(self.term, index));
+            let Some(left) = room.checked_sub(entry.footprint()) else { break };
             room = left;
-            appended.extend(entries(id, self.term, index..=index, size));
+            appended.push(entry);
         }
         Change::Append(appended)
+    }
+
+    /// An entry follows from its position, as it does among replicas, so it can be made again.
+    fn entry_at(&self, id: LogId, Position { term, index }: Position) -> Entry {
+        let size = scattered(term.0 << 32 | index.0) % self.largest_entry;
+        entries(id, term.0, index.0..=index.0, if id == A { size / 20 } else { size }).remove(0)
+    }
+
+    /// Does what the replicas and their peers would, a few entries at a time.
+    fn repair(
+        &mut self,
+        log: &mut Log,
+        found: &mut BTreeMap<LogId, Recovered>,
+    ) -> Result<(), LogError> {
+        for (&id, found) in found {
+            let Damage { checkpoint, entries } = &found.damage;
+            if *checkpoint {
+                found.checkpoint = checkpoint_at(found.checkpoint.position.index.0);
+                log.write(&[(id, Change::Truncate(found.checkpoint.clone()))])?;
+                while log.tidy()? {}
+            }
+            if let Some(run) = entries.first()
+                && self.rng.random()
+            {
+                // As when no majority had the entry.
+                let (from, base) = (*run.start(), found.checkpoint.position);
+                log.write(&[(id, Change::Doubt), (id, Change::Discard(from))])?;
+                found.term_starts.retain(|start| start.index < from);
+                let last = found.term_starts.last().map(|it| position(it.term.0, from.0 - 1));
+                (found.last, found.standing) = (last.unwrap_or(base), Standing::Incomplete);
+                found.commit = found.commit.min(found.last.index);
+                continue;
+            }
+            for run in entries {
+                let copy = |index| {
+                    let start = found.term_starts.iter().rfind(|it| it.index.0 <= index).unwrap();
+                    self.entry_at(id, position(start.term.0, index))
+                };
+                let copies: Vec<_> = (run.start().0..=run.end().0).map(copy).collect();
+                for few in copies.chunks(self.rng.random_range(1..20)) {
+                    log.write(&[(id, Change::Repair(few.to_vec()))])?;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn apply(&mut self, id: LogId, change: &Change) {
@@ -247,7 +291,11 @@ impl Run {
             }),
             Change::Prove => edit(&|replica| (replica.whole, replica.proven) = (true, true)),
             Change::Doubt => edit(&|replica| (replica.whole, replica.proven) = (false, false)),
-            Change::Dismiss(_) | Change::Register(..) | Change::Identify(_) => {
+            Change::Dismiss(_)
+            | Change::Register(..)
+            | Change::Identify(_)
+            | Change::Repair(_)
+            | Change::Discard(_) => {
                 unreachable!("none is drawn")
             }
             Change::Remove => edit(&|replica| *replica = Replica::default()),
@@ -283,6 +331,7 @@ impl Run {
             }
             (1, _) => self.disk.remove_file(name),
             (2, _) => self.disk.truncate_file(name, self.rng.random_range(0..size)),
+            (3, _) => self.disk.spoil_sector(name, self.rng.random_range(0..size)),
             _ => self.disk.flip_bit(name, self.rng.random_range(0..size)),
         }
         Fault::Damage
@@ -305,7 +354,15 @@ impl Run {
                 self.disk.crash_after(self.rng.random_range(0..5));
             }
             let config = LogConfig { life: Life(self.rng.random()), ..config(CAPACITY) };
-            match Log::open(Arc::new(self.disk.clone()), config) {
+            let opened =
+                Log::open(Arc::new(self.disk.clone()), config).and_then(|(mut log, mut found)| {
+                    assert!(
+                        spoiled || found.values().all(|it| it.damage.is_empty()),
+                        "a crash did damage"
+                    );
+                    self.repair(&mut log, &mut found).map(|()| (log, found))
+                });
+            match opened {
                 Ok(opened) => break opened,
                 Err(_) if spoiled && self.dies_when_spoiled && self.disk.has_crashed() => {
                     self.disk.restart();
@@ -340,10 +397,9 @@ impl Run {
         term_starts.dedup_by_key(|position| position.term);
         assert_eq!(found.term_starts, term_starts);
         assert!((base.index..=found.last.index).contains(&found.commit));
-        assert_eq!(
-            found.footprints.iter().map(|(_, sum)| sum).sum::<u64>(),
-            entries.iter().map(|entry| footprint(entry.data.len())).sum()
-        );
+        let counted: u64 = found.footprints.iter().map(|(_, sum)| sum).sum();
+        let used: u64 = entries.iter().map(Entry::footprint).sum();
+        assert!(counted == used || (counted > used && !found.damage.entries.is_empty()));
         Replica {
             vote: found.vote,
             whole: found.standing != Standing::Incomplete,
@@ -392,6 +448,14 @@ impl Run {
             assert!(past.any(|was| was.holds(replica, true)), "{id} holds what it never held");
         }
     }
+}
+
+fn checkpoint_at(index: u64) -> Checkpoint {
+    checkpoint(index, scattered(index) % 6000)
+}
+
+fn scattered(number: u64) -> usize {
+    weir_records::crc32c(&number.to_le_bytes()) as usize
 }
 
 /// More states than fit in the segment that one fault can take.

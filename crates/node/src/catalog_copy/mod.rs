@@ -26,6 +26,8 @@ use crate::{LogReport, NodeConfig, Refusal};
 
 /// The catalog's log is dropped behind a checkpoint as often as this much has been added.
 const CHECKPOINT_EVERY: u64 = 16 << 20;
+/// Or sooner, once it holds this many new terms and changes of membership.
+const MOST_TERMS_AND_MEMBERSHIPS: u64 = 32;
 /// A share of the quota. The rest is left for changes of membership and of leader.
 const TAKES_COMMANDS_BELOW: f64 = 0.9;
 
@@ -104,12 +106,23 @@ impl CatalogCopy {
             self.taken = Taken::default();
             self.has_news = true;
         }
-        // A leader takes no command once the smallest voter is full, so it must not wait for more.
-        if self.since_checkpoint >= CHECKPOINT_EVERY.min(self.replica.smallest_wanted_quota() / 4) {
+        if self.is_checkpoint_due() {
             self.since_checkpoint = 0;
             out.start(Work::EncodeCatalog { at: self.applied, catalog: self.catalog.clone() });
         }
         settled
+    }
+
+    /// A leader takes no command once the smallest voter is full, so it must not wait for more.
+    fn checkpoint_every(&self) -> u64 {
+        CHECKPOINT_EVERY.min(self.replica.smallest_wanted_quota() / 4)
+    }
+
+    fn is_checkpoint_due(&mut self) -> bool {
+        let ends_damage = self.replica.take_checkpoint_wanted().is_some()
+            || self.replica.damage_to_outlive().is_some();
+        self.since_checkpoint >= self.checkpoint_every()
+            || (ends_damage && self.since_checkpoint > 0)
     }
 
     /// Sends the proposals that are due. Returns whether this broker's own replica took any.
@@ -176,6 +189,8 @@ impl CatalogCopy {
         self.contact.is_unanswered = false;
         self.since_checkpoint += footprint(entry.data.len());
         if entry.kind == EntryKind::Membership || entry.data.is_empty() {
+            // Every write of this broker's disk lists these, so they must not gather for months.
+            self.since_checkpoint += self.checkpoint_every() / MOST_TERMS_AND_MEMBERSHIPS;
             return None;
         }
         let Proposal { id, command } = encoding::decode(&entry.data)

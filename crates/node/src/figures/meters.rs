@@ -28,6 +28,11 @@ pub struct Meters {
     pub tail_bytes: u64,
     /// The terms in which this broker came to lead a shard.
     pub elections: u64,
+    /// What the scrubber has read from the disk.
+    pub scrubbed_bytes: u64,
+    /// Entries and checkpoints in this broker's log.
+    pub damage_found: u64,
+    pub damage_repaired: u64,
     /// By [`Refusal::name`]: batches, partitions of a fetch, and requests of other kinds.
     pub refusals: BTreeMap<Cow<'static, str>, u64>,
 }

@@ -29,6 +29,12 @@ impl Host {
                 }
             }
         }
+        // A peer had truncated its log there, so the range is sealed, though no brief says so yet.
+        if let Some(range) =
+            self.replica.take_checkpoint_wanted().and_then(|to| self.shard.range(to))
+        {
+            self.replica.truncate(range.to, range.after.bytes());
+        }
         if self.lead.as_ref().is_some_and(|lead| self.replica.leading() != Some(lead.term)) {
             self.step_down(cx);
         }

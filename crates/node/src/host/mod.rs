@@ -10,7 +10,7 @@ mod proposing;
 use std::time::Duration;
 
 use weir_group::GroupRequest;
-use weir_log::ReadError;
+use weir_log::{Damage, ReadError};
 use weir_records::{Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
 use weir_replica::Replica;
 use weir_shard::{Intake, Shard};
@@ -92,10 +92,10 @@ impl Host {
     }
 
     pub fn finished(&mut self, now: Moment, term: Term, finished: ForLead) {
-        if let ForLead::ReadBack { contents: Err(ReadBackError::Log(ReadError::Damaged)), .. } =
-            finished
+        if let ForLead::ReadBack { contents: Err(ReadBackError::Log(error)), .. } = finished
+            && let ReadError::Damaged { first, last } = error
         {
-            self.replica.report_damage(now);
+            self.replica.report_damage(now, Damage::of_entries(first, last));
         }
         if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) {
             lead.finished(now, finished);

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::{Catalog, Command, ShardInfo};
-use weir_log::{Change, Checkpoint, Membership, OwnDisk, Recovered, Registry, Standing, Vote};
+use weir_log::{
+    Change, Checkpoint, Damage, Membership, OwnDisk, Recovered, Registry, Standing, Vote,
+};
 use weir_records::{Incarnation, LogId, Moment, Position};
 use weir_shard::Shard;
 use weir_tier::ReadFailure;
@@ -162,6 +164,7 @@ impl Seeds {
             term_starts: Vec::new(),
             membership_entries: Vec::new(),
             last: position,
+            damage: Damage::default(),
             footprints: Vec::new(),
             dismissed_at: Position::default(),
             own_disk: OwnDisk::default(),

@@ -136,7 +136,7 @@ fn read_up_to_damage(
 ) -> Result<Vec<Entry>, ReadBackError> {
     let entries = reader.read(log, from, through, READ_BACK_STEP);
     match entries.or_else(|_| reader.read(log, from, from, READ_BACK_STEP)) {
-        Err(ReadError::Damaged) => Ok(Vec::new()),
+        Err(ReadError::Damaged { .. }) => Ok(Vec::new()),
         entries => Ok(entries?),
     }
 }

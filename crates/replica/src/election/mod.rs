@@ -182,6 +182,7 @@ fn reason_to_refuse(
 fn may_stand(local: &Local) -> bool {
     local.standing == Standing::Current
         && !local.orders.is_leaving
+        && local.store().damage.is_empty()
         && local.is_voter()
         && local.library.is_log_durable()
         && local.writes.is_vote_durable()

@@ -46,7 +46,7 @@ impl Follower {
 
     /// If it were elected now, it could serve at once.
     pub fn is_ready(&self) -> bool {
-        !self.report.is_applying_from_disk
+        !self.report.is_applying_from_disk && !self.report.is_damaged
     }
 
     pub fn was_heard_within(&self, time: Duration, now: Moment) -> bool {

@@ -61,14 +61,16 @@ impl Followers {
 
     /// The voters that would stand if they were asked to.
     pub fn heirs(&self, local: &Local) -> impl Iterator<Item = (BrokerId, &Follower)> {
-        self.staying_voters(local).filter(|&(voter, _)| self.is_live(local, voter))
+        let whole = self.staying_voters(local).filter(|(_, it)| !it.report.is_damaged);
+        whole.filter(|&(voter, _)| self.is_live(local, voter))
     }
 
-    /// The voters that have kept up lately, and the leader itself, in order.
+    /// The voters that have kept up lately, and the leader itself, in order. None is damaged.
     pub fn in_sync(&self, local: &Local, now: Moment) -> Vec<BrokerId> {
         let lately = local.config.timing.election_max * 2;
         let others = self.staying_voters(local).filter(|(_, it)| it.kept_up_within(lately, now));
-        let mut voters: Vec<_> = others.map(|(voter, _)| voter).chain([local.config.me]).collect();
+        let me = local.store().damage.is_empty().then_some(local.config.me);
+        let mut voters: Vec<_> = others.map(|(voter, _)| voter).chain(me).collect();
         voters.sort_unstable();
         voters
     }

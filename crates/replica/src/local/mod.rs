@@ -6,6 +6,7 @@
 
 mod cache;
 mod confirmation;
+mod damage;
 mod disks;
 mod hint;
 mod library;
@@ -42,6 +43,7 @@ use self::reads::Reads;
 use self::translation::Output;
 use self::writes::Writes;
 use crate::config::Orders;
+use crate::message::Body;
 use crate::raft_event::{StepDownReason, Told};
 use crate::{Effect, RaftEvent, ReadId, ReplicaConfig, WriteId};
 
@@ -68,6 +70,8 @@ pub(crate) struct Local {
     applied_membership: Membership,
     shipments: VecDeque<(BrokerId, Shipment)>,
     told: Told,
+    /// What it has said to itself.
+    kept: VecDeque<Body>,
     effects: Vec<Effect>,
 }
 
@@ -95,6 +99,7 @@ impl Local {
             applied_membership: Membership::default(),
             shipments: VecDeque::new(),
             told: Told::default(),
+            kept: VecDeque::new(),
             effects: Vec::new(),
         }
     }
@@ -235,6 +240,7 @@ impl Local {
     /// Moves the start of the log up to the checkpoint, keeping whatever entries follow from it.
     pub fn take_checkpoint(&mut self, checkpoint: Checkpoint) {
         let (position, is_first) = (checkpoint.position, !self.store().exists());
+        let had_no_state = is_first || self.store().damage.checkpoint;
         if !is_first && self.store().holds(position) {
             self.library.store_mut().truncate(checkpoint.clone());
             self.write(Change::Truncate(checkpoint));
@@ -246,7 +252,7 @@ impl Local {
         self.hint.cover(position.index);
         self.is_full = false;
         self.library.realign(self.writes.persisted());
-        if is_first || self.applied < position.index {
+        if had_no_state || self.applied < position.index {
             self.restore();
         }
     }
@@ -257,17 +263,6 @@ impl Local {
         let store = self.library.store_mut();
         store.commit = store.commit.max(commit);
         self.library.realign(self.writes.persisted());
-    }
-
-    /// Forgets every entry after the checkpoint. The disk keeps them until `erase_disowned`.
-    pub fn disown_entries(&mut self) {
-        self.cut_after(self.store().base());
-        self.library.realign(self.writes.persisted());
-        self.write(Change::Doubt);
-    }
-
-    pub fn erase_disowned(&mut self) {
-        self.write(Change::Reset(self.store().checkpoint.clone()));
     }
 
     /// Writes the commit hint of a log that has gone quiet. Returns when to look again.
@@ -350,7 +345,9 @@ impl Local {
             return Some(entries);
         }
         let through = through.min(self.writes.persisted());
+        let is_damaged = self.store().damage.run_at(from).is_some() || self.is_repairing();
         if from <= through
+            && (!is_damaged || matches!(reader, Reader::Repair(_)))
             && let Some(id) = self.reads.start(self.now, reader)
         {
             self.effects.push(Effect::Read { id, from, through, max_bytes: max_bytes as usize });
@@ -399,7 +396,7 @@ impl Local {
 
     /// A committed entry is durable on a majority, so this does not wait for the local disk.
     pub fn apply_committed(&mut self) {
-        while self.applied < self.store().commit {
+        while self.applied < self.store().commit && !self.store().damage.checkpoint {
             let next = self.applied.next();
             let Some(entry) = self.store().cache.get(next).cloned() else {
                 self.load(Reader::StateMachine, next..=self.store().commit, u64::MAX);

@@ -12,6 +12,8 @@ pub(crate) enum Reader {
     StateMachine,
     Follower(BrokerId),
     Copier(BrokerId),
+    /// A replica whose own copy is damaged, which may be this one.
+    Repair(BrokerId),
 }
 
 #[derive(Default)]

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use weir_log::{Checkpoint, Entry, EntryKind, Membership, Recovered};
+use weir_log::{Checkpoint, Damage, Entry, EntryKind, Membership, Recovered};
 use weir_records::{BrokerId, LogIndex, Position, Term, encoding};
 
 use super::cache::Cache;
@@ -15,6 +15,8 @@ pub(crate) struct Store {
     pub last: Position,
     /// Between the checkpoint and `last`.
     pub commit: LogIndex,
+    /// What is neither on the disk nor sure to be in memory. A damaged checkpoint has no state.
+    pub damage: Damage,
     /// The first entry of each term, in order. The first may precede the checkpoint.
     term_starts: Vec<Position>,
     /// The membership entries after the checkpoint.
@@ -50,6 +52,7 @@ impl Store {
             },
             last: position,
             commit: position.index,
+            damage: Damage::default(),
             term_starts: Vec::new(),
             memberships: Vec::new(),
             cache: Cache::default(),
@@ -67,6 +70,7 @@ impl Store {
                 .min(recovered.last.index)
                 .max(recovered.checkpoint.position.index),
             checkpoint: recovered.checkpoint,
+            damage: recovered.damage,
             term_starts: recovered.term_starts,
             memberships: memberships
                 .filter_map(|entry| Some((entry.position.index, membership_in(entry)?)))
@@ -92,6 +96,10 @@ impl Store {
             let started = self.term_starts.partition_point(|start| start.index <= index);
             self.term_starts[..started].last().unwrap_or(&self.checkpoint.position).term
         })
+    }
+
+    pub fn position_at(&self, index: LogIndex) -> Option<Position> {
+        self.term_at(index).map(|term| Position { term, index })
     }
 
     pub fn holds(&self, position: Position) -> bool {
@@ -136,11 +144,13 @@ impl Store {
         previous.map_or(self.commit, |(index, _)| self.commit.max(*index))
     }
 
-    /// Whether the checkpoint is newer than ours, and agrees with what we know to be committed.
+    /// Whether the checkpoint is newer than ours or replaces a damaged one, and agrees with what we
+    /// know to be committed.
     pub fn is_advanced_by(&self, checkpoint: &Checkpoint) -> bool {
         let (position, committed) = (checkpoint.position, self.committed());
         let is_beyond = position.index > committed.index && position.term >= committed.term;
-        !self.exists() || (position.index > self.base() && (is_beyond || self.holds(position)))
+        let is_newer = position.index > self.base() || self.damage.checkpoint;
+        !self.exists() || (is_newer && (is_beyond || self.holds(position)))
     }
 
     /// `spare` bytes are to stay free. Only a leader's first entry, which is empty, may use those.
@@ -180,6 +190,7 @@ impl Store {
         self.commit = self.commit.min(index);
         self.term_starts.retain(|start| start.index <= index);
         self.memberships.retain(|(at, _)| *at <= index);
+        self.damage.remove(index.next(), LogIndex(u64::MAX));
         self.cache.cut_after(index);
         self.space.cut_after(index);
         self.space.drop_through(self.base());
@@ -193,6 +204,8 @@ impl Store {
         self.commit = self.commit.max(index);
         self.term_starts.retain(|start| start.index > index);
         self.memberships.retain(|(at, _)| *at > index);
+        self.damage.checkpoint = false;
+        self.damage.remove(LogIndex(0), index);
         self.cache.shrink(0, index);
         self.space.drop_through(index);
     }

@@ -26,6 +26,8 @@ pub(crate) struct Writes {
     gate: WriteId,
     /// The latest write of its disk's id.
     identified: WriteId,
+    /// The latest write of a repair.
+    repair: WriteId,
     pending: VecDeque<Pending>,
     backlog: u64,
     persisted: LogIndex,
@@ -79,6 +81,10 @@ impl Writes {
         self.gate <= self.durable
     }
 
+    pub(super) fn is_repair_durable(&self) -> bool {
+        self.repair <= self.durable
+    }
+
     /// With this change, the log ends at `last`.
     pub(super) fn start(&mut self, now: Moment, change: &Change, last: LogIndex) -> WriteId {
         self.latest.0 += 1;
@@ -89,6 +95,7 @@ impl Writes {
                 self.gate = self.latest;
             }
             Change::Identify(_) => (self.gate, self.identified) = (self.latest, self.latest),
+            Change::Repair(_) => self.repair = self.latest,
             _ => {}
         }
         self.backlog += bytes;

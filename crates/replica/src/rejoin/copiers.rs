@@ -18,16 +18,17 @@ pub(crate) struct Copiers(BTreeMap<BrokerId, NextPiece>);
 impl Copiers {
     pub fn on_next_piece(&mut self, local: &mut Local, from: BrokerId, asked: NextPiece) {
         let store = local.store();
-        if store.exists() && asked.base.is_none_or(|theirs| theirs < store.base()) {
+        let has_checkpoint = store.exists() && !store.damage.checkpoint;
+        if has_checkpoint && asked.base.is_none_or(|theirs| theirs < store.base()) {
             let checkpoint = store.checkpoint.clone().into();
             local.send(from, Body::CopiedCheckpoint(asked.nonce, checkpoint));
-        } else if can_serve(store, &asked) {
+        } else if asked.base.is_some() && can_serve(store, &asked) {
             self.0.insert(from, asked);
             let wanted = asked.after.index.next()..=asked.target.index;
             if let Some(entries) = local.load(Reader::Copier(from), wanted, u64::MAX) {
                 self.on_read(local, from, entries);
             }
-        } else {
+        } else if !store.damage.checkpoint {
             local.send(from, Body::CopyGone(asked.nonce));
         }
     }

@@ -45,8 +45,6 @@ pub(crate) struct Rejoin {
     registered: Option<DiskId>,
     /// It has a log, and has heard that another disk has taken its place.
     is_superseded: bool,
-    /// The disk still holds entries that this replica has disowned as damaged.
-    has_damage: bool,
     /// `None` while it is still asking.
     conditions: Option<Conditions>,
 }
@@ -69,19 +67,6 @@ impl Rejoin {
         let mut rejoin = Self { waiting_since: local.now, ..Self::default() };
         rejoin.begin_round(local);
         rejoin
-    }
-
-    /// Disowns every entry. The disk keeps them until there is a peer to copy from.
-    pub fn after_damage(local: &mut Local) -> Self {
-        // Its own testimony is taken first, since the entries may say who the voters are.
-        let mut rejoin = Self { has_damage: true, ..Self::new(local) };
-        local.disown_entries();
-        rejoin.begin_round(local);
-        rejoin
-    }
-
-    pub fn has_damage(&self) -> bool {
-        self.has_damage
     }
 
     pub fn vouch(&mut self) {
@@ -190,7 +175,7 @@ impl Rejoin {
             if !is_voter {
                 self.start_as_learner(local);
             }
-            self.stop_asking(local, Conditions { copying, term, probation: Probation::default() });
+            self.conditions = Some(Conditions { copying, term, probation: Probation::default() });
         }
     }
 
@@ -228,13 +213,6 @@ impl Rejoin {
 
     fn silent_peers(&self, local: &Local) -> impl Iterator<Item = BrokerId> {
         self.whom_to_ask(local).into_iter().filter(|&peer| !self.census.has_answered(peer))
-    }
-
-    fn stop_asking(&mut self, local: &mut Local, conditions: Conditions) {
-        self.conditions = Some(conditions);
-        if std::mem::take(&mut self.has_damage) {
-            local.erase_disowned();
-        }
     }
 
     /// All that a mute replica heeds, but for a ruling and what others want of it.
@@ -279,7 +257,7 @@ impl Rejoin {
             let (copying, probation) =
                 (Copying::new(local, from, target), Probation(ruling.commit));
             self.start_as_learner(local);
-            self.stop_asking(local, Conditions { copying, term: ruling.term, probation });
+            self.conditions = Some(Conditions { copying, term: ruling.term, probation });
         }
     }
 
@@ -303,6 +281,11 @@ impl Rejoin {
         }
     }
 
+    /// Who votes, as far as it has heard. Its own log may be out of date.
+    pub fn voters(&self) -> BTreeSet<BrokerId> {
+        self.census.voters()
+    }
+
     /// The voters without whose answers it cannot go on.
     pub fn awaited(&self) -> Vec<BrokerId> {
         if self.is_asking() { self.census.missing() } else { Vec::new() }
@@ -318,6 +301,8 @@ impl Rejoin {
             Trouble::NoLog
         } else if self.is_superseded && !missing.is_empty() {
             Trouble::Superseded(missing)
+        } else if !missing.is_empty() && local.standing == Standing::Incomplete {
+            Trouble::Incomplete(missing)
         } else if !missing.is_empty() {
             Trouble::WaitingFor(missing)
         } else if voters.len() == 1 && self.lacks_peers(local) {

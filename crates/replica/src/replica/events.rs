@@ -1,15 +1,13 @@
 //! What happens to a replica: messages, closed sockets and the disk's answers. Each is taken to the
 //! part that it is for, which depends on the role.
 
-use weir_log::{Entry, ReadError, Standing};
+use weir_log::{Damage, Entry, ReadError};
 use weir_records::{BrokerId, Moment, Position};
 
 use super::{Replica, Role};
 use crate::local::{Heard, Input, Reader};
 use crate::message::{Alive, Body, Message, Mismatch, Ruling};
-use crate::raft_event::{MuteReason, StepDownReason};
-use crate::rejoin::{self, Copiers, Rejoin};
-use crate::{RaftEvent, ReadId, WriteId, following};
+use crate::{ReadId, WriteId, following, rejoin};
 
 impl Replica {
     pub fn receive(&mut self, now: Moment, from: BrokerId, message: Message) {
@@ -30,8 +28,8 @@ impl Replica {
         self.follow_library();
     }
 
-    fn on_body(&mut self, from: BrokerId, body: Body) {
-        let Self { local, role, election, copiers, .. } = self;
+    pub(super) fn on_body(&mut self, from: BrokerId, body: Body) {
+        let Self { local, role, election, copiers, repair, donor, .. } = self;
         if let Role::Leader(leader) = role
             && matches!(body, Body::Ask(_) | Body::Canvass(_))
         {
@@ -42,6 +40,12 @@ impl Replica {
             (Body::Ask(nonce), _) => rejoin::answer(local, from, nonce),
             (Body::NextPiece(asked), _) => copiers.on_next_piece(local, from, asked),
             (Body::Ruling(ruling), _) => self.on_ruling(from, ruling),
+
+            // And damage is repaired in every role.
+            (Body::WantCopy(wanted), _) => donor.on_want_copy(local, from, wanted),
+            (Body::GoodEntries(piece), _) => repair.on_entries(local, from, piece.entries),
+            (Body::GoodCheckpoint(parcel), _) => repair.on_checkpoint(local, from, parcel.into()),
+            (Body::NoCopy(wanted, why), _) => repair.on_no_copy(from, wanted, why),
 
             (body, Role::Mute(rejoin)) => rejoin.hear(local, from, body),
 
@@ -114,6 +118,7 @@ impl Replica {
         if !is_first {
             self.election.on_restart_of(local, peer);
         }
+        self.repair.on_new_life(local, peer);
         match &mut self.role {
             Role::Mute(rejoin) => rejoin.ask(local, peer),
             Role::OnProbation(_) => {}
@@ -146,7 +151,12 @@ impl Replica {
         let Some(reader) = local.finish_read(id) else { return };
         let mut entries = match result {
             Ok(entries) => entries,
-            Err(ReadError::Damaged) => return self.report_damage(now),
+            Err(ReadError::Damaged { first, last }) => {
+                if let Reader::Repair(peer) = reader {
+                    self.donor.on_damage(local, peer, first, last);
+                }
+                return self.report_damage(now, Damage::of_entries(first, last));
+            }
             Err(ReadError::Gone) => return local.pause_reads(now),
         };
         // The log may have been cut or truncated while the read was under way.
@@ -155,27 +165,11 @@ impl Replica {
         match (reader, &mut self.role) {
             (Reader::StateMachine, _) => entries.into_iter().for_each(|it| local.apply_if_next(it)),
             (Reader::Copier(peer), _) => self.copiers.on_read(local, peer, entries),
+            (Reader::Repair(peer), _) => self.donor.on_read(local, peer, entries),
             (Reader::Follower(peer), Role::Leader(leader)) => {
                 leader.replication.on_read(local, peer, entries);
             }
             (Reader::Follower(_), _) => {}
         }
-    }
-
-    /// Some entry on the disk is damaged. The replica disowns all of them, starts a new life as a
-    /// mute one, and copies them again.
-    pub fn report_damage(&mut self, now: Moment) {
-        self.stir(now);
-        let is_known = matches!(&self.role, Role::Mute(rejoin) if rejoin.has_damage());
-        if is_known || !self.local.store().exists() {
-            return;
-        }
-        self.step_down(StepDownReason::Damage);
-        self.local.tell(RaftEvent::Mute(MuteReason::Damage));
-        self.local.begin_new_life();
-        self.local.standing = Standing::Incomplete;
-        self.copiers = Copiers::default();
-        self.goal = None;
-        self.role = Role::Mute(Rejoin::after_damage(&mut self.local));
     }
 }

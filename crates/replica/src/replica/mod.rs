@@ -3,6 +3,7 @@
 //! Its methods are the crate's interface. What happens to it is in `events`, what the node wants of
 //! it in `requests`, and what the node can ask in `status`.
 
+mod damage;
 mod events;
 mod remains;
 mod requests;
@@ -12,13 +13,16 @@ mod superseding;
 use weir_log::{Checkpoint, Recovered, Standing, Vote};
 use weir_records::{LogIndex, Moment, Position, Term};
 
+pub use self::damage::DamageNews;
 pub use self::remains::Remains;
 
+use self::damage::DamageCount;
 use crate::election::Election;
 use crate::leader::Leader;
 use crate::local::{Local, Store};
 use crate::raft_event::{MuteReason, StepDownReason};
 use crate::rejoin::{self, Copiers, Probation, Rejoin};
+use crate::repair::{Donor, Repair};
 use crate::{Effect, RaftEvent, ReplicaConfig};
 
 /// One member of one Raft log. Call `poll` after every batch of other calls, and at `next_wake`.
@@ -27,6 +31,9 @@ pub struct Replica {
     role: Role,
     election: Election,
     copiers: Copiers,
+    repair: Repair,
+    donor: Donor,
+    damage_count: DamageCount,
     /// How far it must apply to have caught up (P9), once that is known.
     goal: Option<LogIndex>,
     /// The last word from a leader was that it is no member.
@@ -62,7 +69,9 @@ impl Replica {
         local.standing = standing;
         local.dismissed_at = dismissed_at;
         local.recover_disks(own_disk, registry);
-        local.restore();
+        if !local.store().damage.checkpoint {
+            local.restore();
+        }
         let mut replica = Self::new(local);
         if replica.local.disks.is_superseded() {
             replica.stand_down();
@@ -102,6 +111,9 @@ impl Replica {
             role: if is_current { Role::Follower } else { Role::Mute(Rejoin::new(&local)) },
             election: Election::new(&local.config, local.now),
             copiers: Copiers::default(),
+            repair: Repair::default(),
+            donor: Donor::default(),
+            damage_count: DamageCount::of(&local.store().damage),
             goal: is_current.then_some(local.store().commit),
             is_ruled_out: false,
             was_superseded: false,
@@ -120,7 +132,7 @@ impl Replica {
         self.stir(now);
         self.excuse_oversleeping();
         // Each role may end in the next, which then runs in the same poll.
-        let mut wake = self.run_rejoin();
+        let mut wake = self.run_repair().min(self.run_rejoin());
         self.end_probation();
         self.stand_down_if_another_was_promoted();
         wake = wake.min(self.run_election());

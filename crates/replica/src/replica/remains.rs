@@ -13,10 +13,11 @@ use crate::Trouble;
 pub struct Remains {
     /// By its own log, so none if it has no log.
     pub voters: BTreeSet<BrokerId>,
+    /// `Incomplete` also while it has damage to repair.
     pub standing: Standing,
     /// The last entry that it knows to be committed.
     pub committed: Position,
-    /// The last entry that it can read. `None` if it has no log.
+    /// The last entry before any damage. `None` if it has no log.
     pub last: Option<Position>,
     /// It has heard from enough voters to know that no majority can vouch for every commit.
     pub is_beyond_repair: bool,
@@ -25,18 +26,21 @@ pub struct Remains {
 impl Replica {
     pub fn remains(&self) -> Remains {
         let store = self.local.store();
+        let last = self.intact_through().or(store.exists().then_some(store.checkpoint.position));
+        let is_lost = |it| matches!(it, Trouble::MajorityLost(_) | Trouble::NoGoodCopy { .. });
         Remains {
             voters: store.voters().clone(),
-            standing: self.local.standing,
-            committed: store.committed(),
-            last: store.exists().then_some(store.last),
-            is_beyond_repair: matches!(self.trouble(), Some(Trouble::MajorityLost(_))),
+            standing: if self.is_damaged() { Standing::Incomplete } else { self.local.standing },
+            committed: store.committed().min(last.unwrap_or_default()),
+            last,
+            is_beyond_repair: self.trouble().is_some_and(is_lost),
         }
     }
 
-    /// What its entries follow on from, if it has a log.
+    /// What its entries follow on from, if it has a log and that is not damaged.
     pub fn checkpoint(&self) -> Option<&Checkpoint> {
-        Some(self.local.store()).filter(|store| store.exists()).map(|store| &store.checkpoint)
+        let store = self.local.store();
+        (store.exists() && !store.damage.checkpoint).then_some(&store.checkpoint)
     }
 
     /// Whether its log has this very entry, and so all that came before it.

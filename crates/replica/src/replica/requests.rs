@@ -61,9 +61,11 @@ impl Replica {
 
     /// The operator says that this mute replica's disk is current. It starts without the answers
     /// that are missing, but still takes a better log from a voter that does answer.
+    ///
+    /// Nothing happens if the replica knows better.
     pub fn vouch(&mut self) {
-        if let Role::Mute(rejoin) = &mut self.role
-            && self.local.store().exists()
+        if !self.is_damaged()
+            && let Role::Mute(rejoin) = &mut self.role
         {
             rejoin.vouch();
             self.is_stirred = true;

@@ -50,7 +50,7 @@ impl Replica {
     /// In this life it has applied all that some leader had committed (P9), or its disk was
     /// current and it has applied as far as that knew to be committed.
     pub fn caught_up(&self) -> bool {
-        self.goal.is_some_and(|goal| self.applied() >= goal)
+        self.goal.is_some_and(|goal| self.applied() >= goal) && !self.damage().checkpoint
     }
 
     /// Whether a voter has had the chance to tell it that it is superseded, or there is no other.
@@ -115,6 +115,8 @@ impl Replica {
         let delay = local.writes.delay(local.now);
         if delay >= local.config.timing.stall {
             Some(Trouble::DiskStalled { millis: delay.as_millis() as u64 })
+        } else if let Some(damaged) = self.repair.trouble(local) {
+            Some(damaged)
         } else if local.is_full {
             Some(Trouble::Full)
         } else if let Role::Mute(rejoin) = &self.role {

@@ -99,7 +99,7 @@ impl Chaos {
 
     fn harm(&mut self, victim: usize) {
         let cluster = &mut self.cluster;
-        let is_healed = |disk: &Disk| disk.is_marked && disk.damaged.is_none();
+        let is_healed = |disk: &Disk| disk.is_marked && disk.damage.is_empty();
         if self.harmed.is_some_and(|b| b != victim && !is_healed(&cluster.brokers[b].disk)) {
             return;
         }
@@ -109,7 +109,7 @@ impl Chaos {
             0 => cluster.restart_with(victim, Disk::default()),
             1 if disk.last() > disk.base() => {
                 let offset = cluster.rng.random_range(1..=disk.last().0 - disk.base().0);
-                disk.damaged = disk.damaged.or(Some(disk.base() + offset));
+                disk.spoil(disk.base() + offset);
             }
             _ => cluster.restart_with(victim, self.images[victim].clone()),
         }

@@ -141,21 +141,6 @@ fn a_founder_that_expects_peers_does_not_lead_before_it_has_heard_them() {
 }
 
 #[test]
-fn damage_found_by_a_read_is_repaired_from_a_peer() {
-    let mut cluster = Cluster::of_three();
-    cluster.kill(C);
-    let entries: Vec<_> = (0..100).map(|_| cluster.commit(300)).collect();
-    cluster.brokers[A].disk.damaged = Some(entries[5].index);
-    cluster.start(C);
-    cluster.run_until(500, |cluster| cluster.replica(A).is_mute());
-    cluster.run_until(2000, |cluster| {
-        cluster.has_applied(C, entries[99]) && cluster.replica(A).caught_up()
-    });
-    assert_eq!(cluster.brokers[A].disk.damaged, None);
-    assert!(cluster.brokers[A].disk.last() >= entries[99].index);
-}
-
-#[test]
 fn an_acknowledgement_from_an_earlier_life_commits_nothing() {
     let mut cluster = Cluster::of_three();
     cluster.tapped = Some(Vec::new());

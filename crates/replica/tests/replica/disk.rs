@@ -1,8 +1,8 @@
 //! What a disk does with a replica's changes, reduced to their meaning.
 
 use weir_log::{
-    Change, Checkpoint, Entry, EntryKind, OwnDisk, ReadError, Recovered, Registry, Standing, Vote,
-    footprint,
+    Change, Checkpoint, Damage, Entry, EntryKind, OwnDisk, ReadError, Recovered, Registry,
+    Standing, Vote, footprint,
 };
 use weir_records::{LogIndex, Position};
 
@@ -18,7 +18,7 @@ pub struct Disk {
     registry: Registry,
     /// Lost with the power, and never part of an image.
     pub is_marked: bool,
-    pub damaged: Option<LogIndex>,
+    pub damage: Damage,
 }
 
 impl Disk {
@@ -28,9 +28,21 @@ impl Disk {
                 let first = entries[0].position.index;
                 assert!(first > self.commit, "entry {first} is committed, and was replaced");
                 assert!(first <= self.last().next(), "entry {first} leaves a gap");
-                self.entries.truncate((first.0 - self.base().0 - 1) as usize);
+                self.change(Change::Discard(first));
                 self.entries.extend(entries);
-                self.damaged = self.damaged.filter(|&index| index < first);
+            }
+            Change::Discard(from) => {
+                assert!(from > self.commit, "entry {from} is committed, and was dropped");
+                self.entries.truncate((from.0 - self.base().0 - 1) as usize);
+                self.damage.remove(from, LogIndex(u64::MAX));
+            }
+            Change::Repair(entries) => {
+                for entry in entries {
+                    let index = entry.position.index;
+                    let original = &self.entries[(index.0 - self.base().0 - 1) as usize];
+                    assert_eq!(&entry, original, "entry {index} was repaired with another");
+                    self.damage.remove(index, index);
+                }
             }
             Change::Vote(vote) => {
                 assert!(vote.term >= self.vote.term, "the term went back");
@@ -42,15 +54,17 @@ impl Disk {
             }
             Change::Truncate(checkpoint) => {
                 let position = checkpoint.position;
-                assert!(self.entries.iter().any(|entry| entry.position == position));
+                let is_again = self.checkpoint.as_ref().is_some_and(|it| it.position == position);
+                assert!(is_again || self.holds(position));
                 self.entries.retain(|entry| entry.position.index > position.index);
-                self.damaged = self.damaged.filter(|&index| index > position.index);
+                self.damage.checkpoint = false;
+                self.damage.remove(LogIndex(0), position.index);
                 self.commit = self.commit.max(position.index);
                 self.checkpoint = Some(checkpoint);
             }
             Change::Reset(checkpoint) => {
                 self.entries.clear();
-                (self.commit, self.damaged) = (checkpoint.position.index, None);
+                (self.commit, self.damage) = (checkpoint.position.index, Damage::default());
                 self.checkpoint = Some(checkpoint);
             }
             Change::Prove => (self.is_whole, self.is_marked) = (true, true),
@@ -79,8 +93,12 @@ impl Disk {
             if !entries.is_empty() && (entry.position.index > through || bytes > max_bytes) {
                 break;
             }
-            if self.damaged == Some(entry.position.index) {
-                return Err(ReadError::Damaged);
+            match self.damage.run_at(entry.position.index) {
+                Some(run) if entries.is_empty() => {
+                    return Err(ReadError::Damaged { first: *run.start(), last: *run.end() });
+                }
+                Some(_) => break,
+                None => {}
             }
             entries.push(entry.clone());
         }
@@ -88,11 +106,9 @@ impl Disk {
     }
 
     pub fn recover(&mut self) -> Option<Recovered> {
-        let checkpoint = self.checkpoint.clone()?;
-        if let Some(damaged) = self.damaged.take() {
-            self.entries.retain(|entry| entry.position.index < damaged);
-            self.commit = self.commit.min(self.last());
-            self.change(Change::Doubt);
+        let mut checkpoint = self.checkpoint.clone()?;
+        if self.damage.checkpoint {
+            checkpoint.state.clear();
         }
         let mut term_starts: Vec<_> = self.entries.iter().map(|entry| entry.position).collect();
         term_starts.dedup_by_key(|position| position.term);
@@ -111,11 +127,26 @@ impl Disk {
             footprints: (self.entries.chunks(3))
                 .map(|stretch| (stretch[stretch.len() - 1].position.index, used(stretch)))
                 .collect(),
+            damage: self.damage.clone(),
             checkpoint,
             dismissed_at: self.dismissed_at,
             own_disk: self.own_disk,
             registry: self.registry.clone(),
         })
+    }
+
+    pub fn spoil(&mut self, index: LogIndex) {
+        assert!(index > self.base() && index <= self.last());
+        self.damage.add(index, index);
+    }
+
+    pub fn position_at(&self, index: LogIndex) -> Option<Position> {
+        let place = index.0.checked_sub(self.base().0 + 1)?;
+        self.entries.get(place as usize).map(|entry| entry.position)
+    }
+
+    pub fn holds(&self, position: Position) -> bool {
+        self.position_at(position.index) == Some(position)
     }
 
     pub fn image(&self) -> Self {

@@ -4,6 +4,7 @@ mod catching_up;
 mod chaos;
 mod cluster;
 mod coming_back;
+mod damage;
 mod disk;
 mod framing;
 mod leading;
