@@ -43,6 +43,10 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Exact retention](exact-retention.md): one extent read for each start, within a ration.
 - [Restore](restore.md): skipping what the archive never heard of.
 - [Going on from a survivor](going-on-from-a-survivor.md): reviving the catalog and a shard without losing what is left, and advice that the simulator follows.
+- [Restoring over a running cluster](restoring-over-a-running-cluster.md): a roll call through the bucket, and what time a shard came back to.
+- [A broker with the wrong bucket](a-broker-with-the-wrong-bucket.md): why reading the bucket cannot tell a copy from the original.
+- [Sealing under a throttle](sealing-under-a-throttle.md): a backlog that grew with requests to spare.
+- [Searching petabytes for orphans](searching-for-orphans.md): sixteen listings, merged.
 
 ## Clients
 

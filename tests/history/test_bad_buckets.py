@@ -1,10 +1,12 @@
 """A bucket that is damaged, wrongly set up or not really S3 gives an alarm, never wrong data."""
 
 import os
+import socket
+import subprocess
 
 import pytest
 
-from cluster import wait_until, weir
+from cluster import WEIR, wait_until, weir
 from traffic import Topic
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms"}
@@ -127,3 +129,16 @@ def test_a_bucket_that_ignores_create_only_is_not_sealed_to(start_cluster, tmp_p
 
     found = ["found", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={tmp_path}/new"]
     assert "If-None-Match" in weir(*found, "--set=bucket.prefix=other", succeeds=False)
+
+
+def test_the_region_comes_from_the_environment_though_the_keys_are_in_the_settings():
+    with socket.create_server(("127.0.0.1", 0)) as store:
+        endpoint = f"http://127.0.0.1:{store.getsockname()[1]}"
+        settings = [f"endpoint={endpoint}", "name=weir", "access_key=a", "secret_key=b"]
+        command = [WEIR, "verify", *(f"--set=bucket.{setting}" for setting in settings)]
+        environment = {"AWS_REGION": "eu-north-1", "AWS_SESSION_TOKEN": "not-for-these-keys"}
+        with subprocess.Popen(command, env=environment) as verify:
+            store.settimeout(120)
+            request = store.accept()[0].recv(1 << 16).decode()
+            verify.kill()
+    assert "/eu-north-1/s3/" in request and "not-for-these-keys" not in request

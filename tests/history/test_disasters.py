@@ -1,10 +1,12 @@
 """The bucket is enough by itself (P2), and no offset is ever handed out twice (P3)."""
 
+import json
 import shutil
 import time
 
 import raw_kafka
-from cluster import wait_until, weir
+from cluster import Cluster, wait_until, weir
+from relay import Relay
 from traffic import MB, Topic
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "300ms", "tuning.chore_interval": "200ms"}
@@ -92,26 +94,112 @@ def test_offsets_that_were_only_ever_unsealed_are_not_reused_by_a_second_restore
 
 def test_survivors_of_the_old_cluster_change_nothing_that_the_new_one_reads(start_cluster):
     old = start_cluster(settings=QUICK)
-    topic, stray = Topic(old), Topic(old, "stray")
-    topic.write(4000)
-    old.wait_sealed()
+    with Relay(old.bucket.url) as relay:
+        for broker in old.brokers:
+            broker.kill()
+            broker.command.append(f"--set=bucket.endpoint={relay.url}")
+            broker.restart()
+        topic, stray = Topic(old), Topic(old, "stray")
+        topic.write(4000)
+        old.wait_sealed()
 
-    new = start_cluster("--restore", settings=QUICK | {"bucket.endpoint": old.bucket.url})
-    stray.write(1000)
-    admin = topic.admin()
-    admin.delete_topics([topic.name])[topic.name].result()
-    old.wait_for_trouble("was restored from this cluster's bucket")
-    # Long enough for the survivors' chores to have run many times.
-    time.sleep(3)
+        # Cut off from the bucket, the old cluster can neither answer the restore nor notice it.
+        relay.cut()
+        new = start_cluster("--restore", settings=QUICK | {"bucket.endpoint": old.bucket.url})
+        stray.write(1000)
+        admin = topic.admin()
+        admin.delete_topics([topic.name])[topic.name].result()
+        relay.mend()
+        old.wait_for_trouble("was restored from this cluster's bucket")
+        # Long enough for the survivors' chores to have run many times.
+        time.sleep(3)
 
-    topic.cluster = stray.cluster = new
+        # It is told to save what it alone has, and that can be done.
+        advice = " ".join(old.status()["troubles"])
+        assert "read them out" in advice and "resume" not in advice
+        assert "read them out" in weir("resume", f"--dir={old.dir}", succeeds=False)
+        stray.check()
+
+        topic.cluster = stray.cluster = new
+        topic.check()
+        assert not any(stray.read().values())
+        weir("resume", f"--dir={new.dir}")
+        topic.write(1000)
+        new.wait_sealed()
+        topic.check(dense=False)
+        assert old.verify()["records"] == 5000
+
+
+def restore(cluster, data_dir, *flags, **options):
+    config = [f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={data_dir}"]
+    return weir("restore", *config, *flags, **options)
+
+
+def test_a_running_cluster_is_restored_over_only_by_accepting_the_loss(start_cluster, tmp_path):
+    cluster = start_cluster(settings=QUICK)
+    topic = Topic(cluster)
+    topic.write(400)
+    cluster.wait_sealed()
+
+    # It is idle, so only an answer can show that it runs.
+    assert "--accept-data-loss" in restore(cluster, tmp_path / "new", succeeds=False)
+    with Cluster(tmp_path / "dev", settings=QUICK | {"bucket.endpoint": cluster.bucket.url}) as dev:
+        dev.marks.mkdir(parents=True)
+        assert "--accept-data-loss" in weir("dev", *dev.flags, "--restore", succeeds=False)
+    topic.write(400)
+    cluster.wait_sealed()
+    assert cluster.verify()["generation"] == 0
+
+    # One broker is enough, though it has no majority: it may have what nobody else has.
+    for broker in cluster.brokers[:2]:
+        broker.kill()
+    assert "broker 2 answered" in restore(cluster, tmp_path / "new", succeeds=False)
+    assert "generation 1" in restore(cluster, tmp_path / "new", "--accept-data-loss")
+
+
+def test_a_restore_is_rehearsed_and_says_until_when_each_shard_is_whole(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2, settings=QUICK)
+    topic = Topic(cluster)
+    began_ms = time.time() * 1000 // 1
+    topic.write(400)
+    cluster.wait_sealed()
+    sealed_ms = time.time() * 1000
+    write_what_will_be_lost(cluster, topic)
+    for process in [*cluster.brokers, cluster.bucket]:
+        process.kill()
+    cluster.bucket.restart()
+
+    rehearsal = json.loads(restore(cluster, tmp_path / "new", "--dry-run", "--json"))
+    assert [cluster.bucket.stats()[count] for count in ["puts", "deletes"]] == [0, 0]
+    assert not (tmp_path / "new").exists()
+    assert [began_ms <= it["complete_until_ms"] <= sealed_ms for it in rehearsal["shards"]] == [True] * 2
+    assert rehearsal["shards"][0]["complete_until"] in restore(cluster, tmp_path / "new", "--dry-run")
+
+    # The cluster died a moment ago, and that needs no flag.
+    assert json.loads(restore(cluster, tmp_path / "new", "--json")) == rehearsal | {"dry_run": False}
+
+
+def test_a_restored_cluster_deletes_nothing_until_it_is_resumed(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    topic = Topic(cluster)
+    topic.write(400)
+    cluster.wait_sealed()
+    # Without the catalog's log, an upload that was never archived is the only copy of its records.
+    sealed, bucket, brokers = cluster.bucket.files()[0], cluster.bucket, cluster.brokers
+    unarchived = sealed.with_name(sealed.name.replace(".data-", ".data-9"))
+    cluster.stop()
+    shutil.copy(sealed, unarchived)
+    for broker in brokers:
+        broker.wipe()
+    before = set(bucket.files("*-*.*"))
+
+    cluster.start("--restore")
+    # Long enough for several searches for orphans.
+    time.sleep(5)
+    assert cluster.bucket.stats()["deletes"] == 0 and before <= set(bucket.files("*-*.*"))
+    weir("resume", f"--dir={cluster.dir}")
+    wait_until(lambda: not unarchived.exists(), "the orphan to go")
     topic.check()
-    assert not any(stray.read().values())
-    weir("resume", f"--dir={new.dir}")
-    topic.write(1000)
-    new.wait_sealed()
-    topic.check(dense=False)
-    assert old.verify()["records"] == 5000
 
 
 def test_a_disk_from_before_the_restore_is_kept_out_of_the_new_cluster(start_cluster, tmp_path):

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use weir_catalog::{Catalog, Founding, check_unused};
+use weir_catalog::{Catalog, Founding, check_not_running, claim_unused};
 use weir_log::{FileDisk, Log, LogConfig, Recovered};
 use weir_records::{BrokerId, ClusterId, Life, LogId};
-use weir_tier::{S3Bucket, probe};
+use weir_tier::S3Bucket;
 
 use crate::Settings;
 
@@ -21,18 +21,28 @@ pub async fn found(settings: &Settings, brokers: u16, shards: u16) -> Result<Cat
     ensure!(brokers > 0 && shards > 0, "a cluster needs at least one broker and one shard");
     let log = open_empty_log(settings)?;
     let bucket = S3Bucket::new(&settings.bucket)?;
-    check_unused(&bucket).await?;
-    probe(&bucket).await?;
     let cluster = ClusterId(rand::random::<u64>().max(1));
     let replicas = REPLICAS.min(brokers) as u8;
-    begin(settings, log, Catalog::found(Founding { cluster, brokers, shards, replicas }))
+    let catalog = Catalog::found(Founding { cluster, brokers, shards, replicas });
+    claim_unused(&bucket, &catalog).await?;
+    begin(settings, log, catalog)
+}
+
+/// What a restore does about a cluster that still uses the bucket.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IfRunning {
+    Refuse,
+    EndIt,
 }
 
 /// Begins the next generation of the cluster whose archive is in the bucket.
-pub async fn restore(settings: &Settings, brokers: u16) -> Result<Catalog> {
+pub async fn restore(settings: &Settings, brokers: u16, if_running: IfRunning) -> Result<Catalog> {
     ensure!(brokers > 0, "a cluster needs at least one broker");
     let log = open_empty_log(settings)?;
     let bucket = S3Bucket::new(&settings.bucket)?;
+    if if_running == IfRunning::Refuse {
+        check_not_running(&bucket).await?;
+    }
     begin(settings, log, weir_catalog::restore(&bucket, brokers, Life(rand::random())).await?)
 }
 

@@ -1,4 +1,4 @@
-//! Runs the catalog's keeper for as long as this broker leads the catalog.
+//! Runs the catalog's keeper for as long as this broker leads the catalog, with the right bucket.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -13,7 +13,7 @@ use crate::clock;
 use crate::node_thread::NodeHandle;
 
 pub(crate) async fn run(node: NodeHandle, bucket: Arc<dyn Bucket>, config: KeeperConfig) {
-    let leads = |view: &View| view.catalog_leader() == Some(node.me);
+    let leads = |view: &View| view.is_keeper(node.me);
     loop {
         node.wait_for(leads).await;
         let seat = Arc::new(NodeSeat { node: node.clone(), raised: Mutex::default() });

@@ -11,7 +11,7 @@ use weir_node::{Event, Flush, Node, Outbox, Reply, Request, Sample, View};
 use weir_records::{BrokerId, Moment, Ticket};
 use weir_tier::Bucket;
 
-use crate::clock::Clock;
+use crate::clock::{self, Clock};
 use crate::desk::{self, Replies};
 use crate::mailbox::Mailbox;
 use crate::peers::Peers;
@@ -155,8 +155,8 @@ impl NodeThread {
             background.spawn_blocking(move || node.tell(Event::Done(job.run(&reader))));
         }
         for job in outbox.bucket_jobs.drain(..) {
-            let (node, bucket) = (self.handle.clone(), bucket.clone());
-            background.spawn(async move { node.tell(Event::Done(job.run(&*bucket).await)) });
+            let (node, bucket, wall) = (self.handle.clone(), bucket.clone(), clock::wall());
+            background.spawn(async move { node.tell(Event::Done(job.run(&*bucket, wall).await)) });
         }
     }
 }

@@ -106,6 +106,10 @@ impl Catalog {
                 Ok(Accepted::Changed(Outcome::AccessChanged(removed), Reveals::Nothing))
             }
             Command::Swept(swept) => Ok(self.record_sweep(&swept)),
+            Command::SearchedForOrphans { position } => {
+                self.orphan_search = position;
+                Ok(Accepted::DONE)
+            }
             Command::ChooseVoters(voters) => self.choose_voters(voters),
             Command::Drain(broker) => self.drain(broker),
             Command::Undrain(broker) => self.undrain(broker),

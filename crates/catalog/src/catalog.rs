@@ -13,9 +13,9 @@ use weir_access::Access;
 use weir_records::encoding::{self, Undecodable};
 use weir_records::{
     BrokerId, CatalogVersion, ClusterId, Generation, Incarnation, LogIndex, Offset, PartitionId,
-    ProducerId, ShardId, TopicId, crc32c,
+    ProducerId, ShardId, Timestamp, TopicId, crc32c,
 };
-use weir_tier::History;
+use weir_tier::{Bucket, History, Judge};
 
 use crate::backlog::Backlog;
 use crate::numbering::Numbering;
@@ -23,11 +23,13 @@ use crate::revival::Revival;
 use crate::roles::Roles;
 use crate::shards::Progress;
 use crate::topics::Topics;
-use crate::{BrokerInfo, Move, ShardInfo, SlotNumber, Topic};
+use crate::{BrokerInfo, Move, RollCall, ShardInfo, SlotNumber, Topic};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Catalog {
     pub(crate) founding: Founding,
+    /// As it was before any restore: the content of the archive's first slot.
+    pub(crate) first_founding: Founding,
     pub(crate) generation: Generation,
     pub(crate) incarnation: Incarnation,
     /// A later incarnation has claimed the archive, so whatever this one did would be lost.
@@ -44,6 +46,8 @@ pub struct Catalog {
     pub(crate) deleted_names: Arc<BTreeMap<String, CatalogVersion>>,
     pub(crate) moves: Arc<BTreeMap<PartitionId, Move>>,
     pub(crate) history: Arc<History>,
+    /// Where the next keeper goes on with the search for orphans.
+    pub(crate) orphan_search: Option<String>,
     pub(crate) next_producer: ProducerId,
     /// When something last changed that is in every shard's brief.
     pub(crate) all_briefed: CatalogVersion,
@@ -89,6 +93,7 @@ impl Catalog {
     pub fn found(founding: Founding) -> Self {
         Self {
             founding,
+            first_founding: founding,
             generation: Generation(0),
             incarnation: Incarnation(0),
             is_superseded: false,
@@ -102,6 +107,7 @@ impl Catalog {
             deleted_names: Arc::default(),
             moves: Arc::default(),
             history: Arc::default(),
+            orphan_search: None,
             next_producer: ProducerId(0),
             all_briefed: CatalogVersion(0),
             writes: Writes::Allowed(CatalogVersion(0)),
@@ -210,6 +216,15 @@ impl Catalog {
         self.history.recorded_end(shard)
     }
 
+    /// For each shard, a time until which all that it acknowledged is recorded.
+    pub fn recorded_until(&self) -> impl Iterator<Item = (ShardId, Option<Timestamp>)> {
+        (0..).map(ShardId).zip(self.progress.iter().map(|progress| progress.recorded_until))
+    }
+
+    pub fn roll_call(&self) -> RollCall {
+        RollCall(self.cluster(), self.generation)
+    }
+
     /// False from a restore until `Resume` is archived, and for good once fenced.
     pub fn is_writable(&self) -> bool {
         matches!(self.writes, Writes::Allowed(since) if since <= self.archive.through)
@@ -226,6 +241,11 @@ impl Catalog {
     /// Whether no command waits to be archived.
     pub fn is_archived(&self) -> bool {
         self.backlog.newest().is_none()
+    }
+
+    /// Its verdicts are proofs only if this catalog is archived.
+    pub(crate) fn judge<'a>(&'a self, bucket: &'a dyn Bucket) -> Judge<'a> {
+        Judge::new(bucket, &self.history, self.cluster(), self.generation)
     }
 
     pub(crate) fn numbering(&self, partition: PartitionId) -> Option<&Numbering> {

@@ -139,6 +139,10 @@ pub enum Command {
     Supersede {
         incarnation: Incarnation,
     },
+    /// The keeper's: how far its search of the bucket has come, or with `None`, that it is over.
+    SearchedForOrphans {
+        position: Option<String>,
+    },
 }
 
 impl Command {
@@ -182,7 +186,11 @@ pub enum Rejection {
         "a change to the shard is not archived yet; see that the brokers can write to the bucket"
     )]
     NotArchivedYet,
-    #[error("generation {by} was restored from this cluster's bucket; stop this cluster's brokers")]
+    #[error(
+        "generation {by} was restored from this cluster's bucket, so this one can never seal or \
+         take writes again; it still serves the records that it had not sealed, and has the only \
+         copy: read them out, then stop this cluster's brokers"
+    )]
     Fenced { by: Generation },
 
     #[error("topic {0} already exists")]

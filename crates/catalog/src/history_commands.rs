@@ -16,7 +16,7 @@ use crate::{Catalog, Outcome, Rejection};
 impl Catalog {
     /// The shard hears of it, and drops the range, only once this is archived.
     pub(crate) fn record_seal(&mut self, seal: Seal) -> Result<Accepted, Rejection> {
-        let (shard, to) = (seal.range.shard, seal.range.to);
+        let (shard, to, cut_at) = (seal.range.shard, seal.range.to, seal.cut_at);
         self.check_generation(seal.range.generation)?;
         self.check_incarnation(shard, seal.range.incarnation)?;
         if self.revival.is_some() && seal.extents().any(|it| self.may_be_recovered(it.partition)) {
@@ -26,6 +26,9 @@ impl Catalog {
         Arc::make_mut(&mut self.history).record(seal, |partition, sealed_end| {
             Some(topics.numbering(partition)?.past_holes(sealed_end, version))
         })?;
+        if let Some(progress) = self.progress_mut(shard) {
+            progress.recorded_until = cut_at.or(progress.recorded_until);
+        }
         Ok(Accepted::Changed(Outcome::Done, Reveals::Sealed(shard, to)))
     }
 

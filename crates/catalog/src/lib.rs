@@ -14,7 +14,7 @@
 //! | what is sealed | `history_commands` |
 //! | what a shard is told | `brief` |
 //! | the way to the bucket | `backlog`, `keeper`, `archive` |
-//! | the way back | `restore`, `disaster`, `survivor`, `revival`, `verify` |
+//! | the way back | `restore`, `roll_call`, `disaster`, `survivor`, `revival`, `verify` |
 //!
 //! Invariant: whatever lets data be dropped, or an offset be skipped, waits for the archive.
 
@@ -37,6 +37,7 @@ mod placement;
 mod restore;
 mod revival;
 mod roles;
+mod roll_call;
 mod settings;
 mod shards;
 mod survivor;
@@ -44,7 +45,7 @@ mod topic_commands;
 mod topics;
 mod verify;
 
-pub use archive::{ArchiveError, SlotNumber};
+pub use archive::{ArchiveError, SlotNumber, check_holds_archive};
 pub use brief::{Brief, PartitionBrief, Passage};
 pub use broker::{Address, BrokerInfo};
 pub use catalog::{Catalog, Founding};
@@ -52,8 +53,9 @@ pub use command::{Command, Outcome, Rejection};
 pub use disaster::Salvage;
 pub use keeper::{KeeperConfig, Seat, keep};
 pub use moves::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, Tenure};
-pub use restore::{check_unused, restore};
+pub use restore::{check_not_running, check_unused, claim_unused, rehearse_restore, restore};
 pub use revival::{TopicOutline, UnarchivedTopics};
+pub use roll_call::{ANSWER_ROLL_CALL_EVERY, ROLL_CALL_LASTS, RollCall};
 pub use settings::{BadSetting, Setting, SettingKind, TimestampType, TopicSettings};
 pub use shards::{Seed, ShardInfo};
 pub use survivor::revive;

@@ -3,8 +3,8 @@
 use weir_records::Life;
 use weir_tier::{Bucket, OBJECTS, probe, retry};
 
-use crate::archive::{Archive, Body, catch_up, try_read_catalog};
-use crate::{ArchiveError, Catalog};
+use crate::archive::{Archive, Body, catch_up, read_catalog, try_read_catalog};
+use crate::{ArchiveError, Catalog, RollCall, SlotNumber};
 
 /// Fails if a cluster has used the bucket, so that empty disks never found a new one over it.
 pub async fn check_unused(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
@@ -14,6 +14,31 @@ pub async fn check_unused(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
         }
     }
     Ok(())
+}
+
+/// Makes an unused bucket a new cluster's. Of two that are founded on it at once, one fails.
+pub async fn claim_unused(bucket: &dyn Bucket, catalog: &Catalog) -> Result<(), ArchiveError> {
+    check_unused(bucket).await?;
+    probe(bucket).await?;
+    let found = Archive(bucket).fill(catalog.first_slot()).await?.founding.cluster;
+    if found == catalog.cluster() { Ok(()) } else { Err(ArchiveError::Foreign { found }) }
+}
+
+/// Fails if any broker of the archive's present generation is running and can reach the bucket.
+/// To find that none is takes [`ROLL_CALL_LASTS`](crate::ROLL_CALL_LASTS).
+pub async fn check_not_running(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
+    let archive = Archive(bucket);
+    let newest = archive.slots(SlotNumber::FIRST).await?.pop().ok_or(ArchiveError::Empty)?;
+    let newest = archive.existing_slot(newest).await?;
+    let running = RollCall(newest.founding.cluster, newest.generation).call(bucket).await?;
+    running.first().map_or(Ok(()), |&broker| Err(ArchiveError::StillRunning { broker }))
+}
+
+/// The catalog that [`restore`] would build now. It only reads, so no broker may be given it.
+pub async fn rehearse_restore(bucket: &dyn Bucket, brokers: u16) -> Result<Catalog, ArchiveError> {
+    let (mut catalog, _) = read_catalog(Archive(bucket)).await?;
+    catalog.begin_generation(brokers);
+    Ok(catalog)
 }
 
 /// Builds the next generation's catalog from the archive alone, and fences the generation before.

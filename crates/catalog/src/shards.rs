@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_records::{BrokerId, CatalogVersion, Incarnation, LogIndex, ShardId};
+use weir_records::{BrokerId, CatalogVersion, Incarnation, LogIndex, ShardId, Timestamp};
 use weir_tier::{ObjectKey, ObjectRef};
 
 use crate::apply::Accepted;
@@ -40,6 +40,8 @@ pub(crate) struct Progress {
     pub began: CatalogVersion,
     /// Recorded and archived.
     pub sealed: LogIndex,
+    /// The time of the last recorded cut whose time is known.
+    pub recorded_until: Option<Timestamp>,
     /// When something last changed that is in this shard's brief alone.
     pub briefed: CatalogVersion,
 }

@@ -5,7 +5,7 @@
 
 use serde::Serialize;
 use weir_records::{ClusterId, Generation};
-use weir_tier::{Audit, Bucket, Judge, OBJECTS, ObjectKey, ReadFailure, Verdict, audit, retry};
+use weir_tier::{Audit, Bucket, Listing, ObjectKey, ReadFailure, Verdict, audit};
 
 use crate::archive::{Archive, read_catalog};
 use crate::{ArchiveError, Catalog, SlotNumber};
@@ -101,8 +101,8 @@ pub async fn verify(bucket: &dyn Bucket, mut progress: impl FnMut(&Report) + Sen
 async fn read_archive(archive: Archive<'_>, report: &mut Report) -> Result<Catalog, ArchiveError> {
     let (catalog, damage) = read_catalog(archive).await?;
     damage.iter().for_each(|error| report.note(error));
-    // A replay may start after these, but a keeper archives nothing without the first, and the
-    // generation before is fenced by the second.
+    // A replay may start after these, but neither is ever pruned, and the generation before is
+    // fenced by the second.
     for slot in [SlotNumber::FIRST, catalog.archive.claim] {
         if let Err(error) = archive.existing_slot(slot).await {
             report.note(error);
@@ -117,17 +117,16 @@ async fn find_orphans(
     report: &mut Report,
     progress: &mut impl FnMut(&Report),
 ) -> Result<(), ArchiveError> {
-    let mut judge = Judge::new(bucket, catalog.history(), catalog.generation());
-    let mut after = None;
+    let mut judge = catalog.judge(bucket);
+    let mut listing = Listing::new(bucket, None);
     loop {
-        let mut page = retry(|| bucket.list(OBJECTS, after.as_deref())).await?;
-        for listed in &page {
+        for listed in listing.next().await? {
             let Some(key) = ObjectKey::parse(&listed.key).filter(|key| !catalog.is_seed(key))
             else {
                 continue;
             };
             match judge.verdict(&key, catalog.progress(key.range.shard).incarnation).await {
-                Ok(Verdict::Named) => {}
+                Ok(Verdict::Named | Verdict::Foreign) => {}
                 Ok(Verdict::Pending) => report.pending += 1,
                 Ok(Verdict::Orphan) => {
                     report.orphans += 1;
@@ -143,7 +142,8 @@ async fn find_orphans(
             }
         }
         progress(report);
-        let Some(last) = page.pop() else { return Ok(()) };
-        after = Some(last.key);
+        if listing.position().is_none() {
+            return Ok(());
+        }
     }
 }

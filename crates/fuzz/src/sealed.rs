@@ -86,7 +86,14 @@ impl Chair {
             let runs =
                 vec![FinishedRun { partition: SCANS, retention_class: 0, chunks: vec![chunk] }];
             let (generation, incarnation) = Default::default();
-            let range = RangeName { generation, shard: SHARD, incarnation, from, to: from.next() };
+            let range = RangeName {
+                cluster: ClusterId(1),
+                generation,
+                shard: SHARD,
+                incarnation,
+                from,
+                to: from.next(),
+            };
             let seal =
                 upload(bucket, range, Attempt(1), Layout::new(runs, None), "state".into()).await;
             self.propose(Command::Seal(seal.expect("the bucket is perfect"))).await;

@@ -2,8 +2,10 @@
 
 use weir_catalog::Catalog;
 use weir_records::Moment;
+use weir_tier::UploadWindow;
 
 use crate::NodeConfig;
+use crate::bucket_check::BucketCheck;
 use crate::catalog_copy::proposals::Proposals;
 use crate::directory::Directory;
 use crate::output::Output;
@@ -15,6 +17,8 @@ pub(crate) struct Context<'a> {
     pub config: &'a NodeConfig,
     pub catalog: &'a Catalog,
     pub directory: &'a Directory,
+    pub bucket_check: &'a BucketCheck,
+    pub upload_window: &'a UploadWindow,
     pub proposals: &'a mut Proposals,
     pub produces: &'a mut Produces,
     pub reads: &'a mut Reads,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, Incarnation, LogId, Moment};
 
-use crate::{BrokerReport, Leader, LogReport};
+use crate::{BrokerReport, BucketStanding, Leader, LogReport};
 
 pub(crate) const ANNOUNCE_EVERY: Duration = Duration::from_millis(200);
 const DOWN_AFTER: Duration = Duration::from_millis(1500);
@@ -96,6 +96,10 @@ impl Directory {
 
     pub fn reaches_catalog(&self, broker: BrokerId) -> bool {
         self.brokers.get(&broker).is_some_and(|report| report.reaches_catalog)
+    }
+
+    pub fn bucket_standing(&self, broker: BrokerId) -> BucketStanding {
+        self.brokers.get(&broker).map(|report| report.bucket.standing).unwrap_or_default()
     }
 
     pub fn is_awaited(&self, log: LogId, broker: BrokerId) -> bool {

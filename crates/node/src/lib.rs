@@ -20,11 +20,13 @@
 //! | `planner` | where the catalog's leader wants everything to be |
 //! | `directory` | who is up, and who leads |
 //! | `advice`, `revival` | what to do about a log that has lost its majority, and doing it |
+//! | `bucket_check` | whether this broker's bucket is the cluster's |
 //! | `figures` | what the operator is shown |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod advice;
+mod bucket_check;
 mod catalog_copy;
 mod context;
 mod directory;
@@ -41,6 +43,7 @@ mod reads;
 mod revival;
 
 pub use advice::{Advice, Holding, Remedy};
+pub use bucket_check::{BucketReport, BucketStanding};
 pub use catalog_copy::first_changes;
 pub use figures::meters::{Histogram, Meters};
 pub use figures::sample::{LedShard, Sample};

@@ -25,6 +25,8 @@ pub(crate) struct Orders {
     pub expected_peers: usize,
     /// Its broker is shutting down.
     pub is_leaving: bool,
+    /// Any other voter should lead in its place.
+    pub avoids_leading: bool,
 }
 
 /// These only decide when something is tried. No setting of them is unsafe.

@@ -71,6 +71,7 @@ fn report(local: &Local) -> Report {
         may_vote_as: (local.standing == Standing::Current).then(|| local.disks.own()),
         disk_lag: local.writes.lag(local.now),
         is_leaving: local.orders.is_leaving,
+        avoids_leading: local.orders.avoids_leading,
         is_applying_from_disk: local.is_applying_from_disk(),
         is_damaged: !local.store().damage.is_empty(),
     }

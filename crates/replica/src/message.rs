@@ -206,6 +206,7 @@ pub(crate) struct Report {
     pub disk_lag: Duration,
     /// Its broker is shutting down.
     pub is_leaving: bool,
+    pub avoids_leading: bool,
     /// As after a restart. If it were elected now, it could serve nobody until it had finished.
     pub is_applying_from_disk: bool,
     /// It has damage to repair, and will not stand before it has.

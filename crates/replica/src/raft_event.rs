@@ -68,6 +68,8 @@ pub enum TransferReason {
     Removed,
     DiskStalled,
     LogFull,
+    /// Its broker could neither seal nor serve history.
+    WrongBucket,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -193,6 +195,7 @@ impl Display for TransferReason {
             Self::Removed => "this replica is to be removed",
             Self::DiskStalled => "this broker's disk has stalled",
             Self::LogFull => "this replica's log is full",
+            Self::WrongBucket => "this broker has the wrong bucket",
         })
     }
 }

@@ -49,7 +49,10 @@ pub struct Sealer {
     dirty_since: Option<Moment>,
     /// Likewise for each closed range, by its cut, as far as this leader knows.
     unsealed_since: BTreeMap<LogIndex, Moment>,
-    cut_proposed: bool,
+    /// When the cut that is on its way through the log was proposed.
+    cut_proposed: Option<Moment>,
+    /// Likewise for each closed range that this sealer cut.
+    cut_at: BTreeMap<LogIndex, Moment>,
     /// How far each range has come, by the cut that ends it.
     stages: BTreeMap<LogIndex, Stage>,
     /// The pace of the newest range's upload. Each earlier one has been hurried.
@@ -74,7 +77,8 @@ impl Sealer {
             rules,
             dirty_since: None,
             unsealed_since,
-            cut_proposed: false,
+            cut_proposed: None,
+            cut_at: BTreeMap::new(),
             stages: BTreeMap::new(),
             pace: Pace::none(),
         }
@@ -90,23 +94,24 @@ impl Sealer {
         let large = shard.open_footprint() >= self.rules.size.min(quota / 16);
         // Behind a backlog, cutting by age would only pile up small ranges and their checkpoints.
         let old = age.is_some_and(|age| age >= self.rules.interval) && shard.unsealed().is_empty();
-        if self.cut_proposed || !(large || old) {
+        if self.cut_proposed.is_some() || !(large || old) {
             return None;
         }
-        self.cut_proposed = true;
+        self.cut_proposed = Some(now);
         Some(Command::Cut { age: age.unwrap_or_default() })
     }
 
     /// The log had no room for it.
     pub fn cut_refused(&mut self) {
-        self.cut_proposed = false;
+        self.cut_proposed = None;
     }
 
     pub fn cut_applied(&mut self, now: Moment, shard: &Shard, to: LogIndex) {
         let since = self.dirty_since.take().unwrap_or(now);
         self.unsealed_since.insert(to, since);
         self.pace.hurry();
-        if std::mem::take(&mut self.cut_proposed) {
+        if let Some(proposed) = self.cut_proposed.take() {
+            self.cut_at.insert(to, proposed);
             let bytes = shard.range(to).map_or(0, |range| range.record_bytes);
             self.pace = self.rules.pace(bytes, now - since);
         }
@@ -114,7 +119,13 @@ impl Sealer {
 
     pub fn sealed(&mut self, through: LogIndex) {
         self.unsealed_since.retain(|&to, _| to > through);
+        self.cut_at.retain(|&to, _| to > through);
         self.stages.retain(|&to, _| to > through);
+    }
+
+    /// A time by which the shard had acknowledged nothing beyond this cut.
+    pub fn cut_at(&self, to: LogIndex) -> Option<Moment> {
+        self.cut_at.get(&to).copied()
     }
 
     /// When the oldest unsealed record arrived.

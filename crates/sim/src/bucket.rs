@@ -20,6 +20,8 @@ pub struct WatchedBucket {
     pub store: MemoryBucket,
     /// Ranges are then uploaded and recorded, but never sealed.
     pub refuses_the_archive: AtomicBool,
+    /// It is not the cluster's, and one broker has it by mistake.
+    is_wrong: bool,
     checksums: Mutex<BTreeMap<String, u32>>,
 }
 
@@ -27,7 +29,17 @@ impl WatchedBucket {
     pub fn new(seed: u64) -> Self {
         let store = MemoryBucket::new(seed);
         store.set_faults(healthy());
-        Self { store, refuses_the_archive: false.into(), checksums: Mutex::default() }
+        Self {
+            store,
+            refuses_the_archive: false.into(),
+            is_wrong: false,
+            checksums: Mutex::default(),
+        }
+    }
+
+    pub fn wrong(store: MemoryBucket, down: bool) -> Self {
+        store.set_faults(Faults { down, ..healthy() });
+        Self { store, is_wrong: true, ..Self::new(0) }
     }
 
     pub fn heal(&self) {
@@ -44,6 +56,8 @@ pub fn healthy() -> Faults {
 #[async_trait]
 impl Bucket for WatchedBucket {
     async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+        let matters = key.starts_with(OBJECTS) || key.starts_with(ARCHIVE);
+        assert!(!(self.is_wrong && matters), "I13: {key} goes to the wrong bucket");
         if key.starts_with(OBJECTS) {
             let checksum = crc32c(&parts.concat());
             let first = *self.checksums.lock().unwrap().entry(key.into()).or_insert(checksum);
@@ -64,6 +78,7 @@ impl Bucket for WatchedBucket {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        assert!(!self.is_wrong, "I13: {keys:?} are deleted from the wrong bucket");
         self.store.delete(keys).await
     }
 }

@@ -13,8 +13,8 @@ use crate::bucket::healthy;
 use crate::cluster::Cluster;
 use crate::machine::Machine;
 use crate::network::{Cut, Weather};
-use crate::reshaping;
 use crate::world::World;
+use crate::{reshaping, wrong_bucket};
 
 const LONGEST_FAULT_MS: u64 = 5000;
 pub const LONGEST_FAULT: Duration = Duration::from_millis(LONGEST_FAULT_MS);
@@ -54,6 +54,7 @@ pub enum Fault {
     BucketSlow,
     BucketDown,
     ArchiveDown,
+    WrongBucket,
     MoveReplicas,
     MovePartitions,
     AddShard,
@@ -76,7 +77,7 @@ pub struct Strike<'a> {
 }
 
 impl Fault {
-    pub const ALL: [Self; 30] = [
+    pub const ALL: [Self; 31] = [
         Self::Kill,
         Self::Leave,
         Self::PowerLoss,
@@ -103,6 +104,7 @@ impl Fault {
         Self::BucketSlow,
         Self::BucketDown,
         Self::ArchiveDown,
+        Self::WrongBucket,
         Self::MoveReplicas,
         Self::MovePartitions,
         Self::AddShard,
@@ -148,6 +150,7 @@ impl Fault {
             Self::BucketSlow => strike.spoil_bucket(slow_bucket(world), 2),
             Self::BucketDown => strike.spoil_bucket(dead_bucket(world), 4),
             Self::ArchiveDown => strike.refuse_the_archive(),
+            Self::WrongBucket => strike.give_the_wrong_bucket(),
             Self::MoveReplicas => reshaping::move_replicas(world),
             Self::MovePartitions => reshaping::move_partitions(world),
             Self::AddShard => reshaping::add_shard(world),
@@ -175,6 +178,7 @@ pub fn calm(world: &Rc<World>) {
     world.bucket.heal();
     for cluster in world.clusters.borrow().iter() {
         cluster.trap.take();
+        wrong_bucket::put_right(world, cluster);
         cluster.network.weather.take();
         cluster.network.cuts.take();
         cluster.processes().for_each(|process| process.resume());

@@ -17,7 +17,7 @@ use crate::machine::Machine;
 use crate::world::{World, wall};
 
 pub async fn run(world: Rc<World>, machine: Rc<Machine>, desk: Arc<Desk>) {
-    let leads = |view: &View| view.catalog_leader() == Some(machine.id);
+    let leads = |view: &View| view.is_keeper(machine.id);
     loop {
         desk.wait_for(leads).await;
         let config = KeeperConfig {
@@ -38,7 +38,7 @@ pub async fn run(world: Rc<World>, machine: Rc<Machine>, desk: Arc<Desk>) {
         tokio::select! {
             biased;
             () = desk.wait_for(|view| !leads(view)) => {}
-            () = keep(world.bucket.clone(), seat.clone(), config) => {}
+            () = keep(machine.bucket(&world), seat.clone(), config) => {}
         }
         for &chore in seat.raised.lock().unwrap().iter() {
             desk.tell(Event::Alarm(chore, None));

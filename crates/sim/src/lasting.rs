@@ -19,7 +19,7 @@ use crate::faults::Strike;
 use crate::harm::Victim;
 use crate::machine::Machine;
 use crate::world::World;
-use crate::{audit, faults, storm};
+use crate::{audit, faults, storm, wrong_bucket};
 
 const FOR_GOOD: Duration = Duration::from_secs(24 * 3600);
 /// By then every broker has been heard in its present life, so "in sync" is no old news.
@@ -45,10 +45,11 @@ pub enum Illness {
     Stuttering,
     DiskStalled,
     DiskFull,
+    WrongBucket,
 }
 
 impl Illness {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Dead,
         Self::Unplugged,
         Self::CutOff,
@@ -59,6 +60,7 @@ impl Illness {
         Self::Stuttering,
         Self::DiskStalled,
         Self::DiskFull,
+        Self::WrongBucket,
     ];
 
     fn befall(self, strike: Strike) {
@@ -81,6 +83,7 @@ impl Illness {
             Self::Stuttering => strike.stutter(),
             Self::DiskStalled => strike.machine.stalled_until.set(Instant::now() + strike.lasts),
             Self::DiskFull => strike.machine.disk.set_full(true),
+            Self::WrongBucket => strike.give_the_wrong_bucket(),
         }
     }
 }
@@ -100,6 +103,9 @@ pub async fn endure(world: &Rc<World>, illness: Illness) {
     world.rest(0..=3000).await;
 
     demand_progress(world).await;
+    if illness == Illness::WrongBucket {
+        wrong_bucket::wait_until_it_leads_nothing(world, ill).await;
+    }
     wait_for_leaders_to_rest(world, ill).await;
     demand_progress(world).await;
     // One that stutters is never silent for a timeout, so it may go on leading the catalog. Seals

@@ -32,6 +32,7 @@ mod reshaping;
 mod run;
 mod storm;
 mod world;
+mod wrong_bucket;
 
 pub use faults::Fault;
 pub use lasting::Illness;

@@ -12,6 +12,7 @@ use weir_log::{DiskImage, Log, LogConfig, LogError, MemoryDisk, Recovered};
 use weir_node::Event;
 use weir_records::{BrokerId, Life, LogId};
 
+use crate::bucket::WatchedBucket;
 use crate::cluster::Cluster;
 use crate::network::Inbound;
 use crate::process::Process;
@@ -28,6 +29,8 @@ pub struct Machine {
     /// The write at which the process dies is cut short by a power loss.
     pub is_losing_power: Cell<bool>,
     pub wall_skew_ms: Arc<AtomicI64>,
+    /// What its settings lead to, if that is not the cluster's bucket.
+    pub wrong_bucket: RefCell<Option<Arc<WatchedBucket>>>,
     pub inbound: RefCell<Inbound>,
     process: RefCell<Option<Rc<Process>>>,
 }
@@ -41,6 +44,7 @@ impl Machine {
             stalled_until: Cell::new(Instant::now()),
             is_losing_power: Cell::new(false),
             wall_skew_ms: Arc::default(),
+            wrong_bucket: RefCell::default(),
             inbound: RefCell::default(),
             process: RefCell::default(),
         })
@@ -48,6 +52,11 @@ impl Machine {
 
     pub fn process(&self) -> Option<Rc<Process>> {
         self.process.borrow().clone()
+    }
+
+    /// For the process that runs, which is ended whenever this changes.
+    pub fn bucket(&self, world: &World) -> Arc<WatchedBucket> {
+        self.wrong_bucket.borrow().as_ref().unwrap_or(&world.bucket).clone()
     }
 
     pub fn open_log(&self, world: &World) -> Result<(Log, BTreeMap<LogId, Recovered>), LogError> {

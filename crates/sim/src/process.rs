@@ -88,7 +88,7 @@ impl Process {
         let process = Rc::new(Self {
             id: machine.id,
             desk: Arc::new(Desk::new(view)),
-            cold: ColdReader::new(world.bucket.clone(), Handle::current(), cold),
+            cold: ColdReader::new(machine.bucket(world), Handle::current(), cold),
             clock_ahead: Cell::default(),
             running_since: Cell::new(Instant::now()),
             is_leaving: Cell::new(false),
@@ -234,8 +234,11 @@ impl Threads {
         for job in outbox.bucket_jobs.drain(..) {
             let this = self.clone();
             process.spawn(async move {
-                let done = job.run(&*this.world.bucket).await;
-                faults::spring_trap(&this.world, &this.cluster, &this.machine);
+                let is_upload = job.is_upload();
+                let done = job.run(&*this.machine.bucket(&this.world), this.world.wall()).await;
+                if is_upload {
+                    faults::spring_trap(&this.world, &this.cluster, &this.machine);
+                }
                 this.process.desk.tell(Event::Done(done));
             });
         }

@@ -48,6 +48,7 @@ pub struct Counts {
     pub faults: u64,
     pub uploads_interrupted: u64,
     pub disks_harmed: u64,
+    pub wrong_buckets: u64,
     /// Topics that were created under the name of a deleted one.
     pub namesakes: u64,
     pub disasters: u64,
@@ -162,6 +163,7 @@ impl AddAssign for Counts {
         self.faults += more.faults;
         self.uploads_interrupted += more.uploads_interrupted;
         self.disks_harmed += more.disks_harmed;
+        self.wrong_buckets += more.wrong_buckets;
         self.namesakes += more.namesakes;
         self.disasters += more.disasters;
         self.revivals += more.revivals;

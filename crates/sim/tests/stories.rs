@@ -105,6 +105,15 @@ fn a_log_that_fills_while_the_bucket_is_down_survives_new_leaders_and_then_drain
 }
 
 #[test]
+fn a_broker_with_the_wrong_bucket_seals_nothing_there_even_after_a_power_cut() {
+    let wrong = [Recover, wait(500), Strike(Fault::WrongBucket), wait(300)];
+    let blackout = [Strike(Fault::PowerLossEverywhere), wait(4000)];
+    let acts = [&wrong[..], &[wait(4000)], &wrong, &blackout].concat().repeat(3);
+    let plan = |seed| Plan { ends_in_a_restore: true, ..story(seed, &acts) };
+    assert_eq!(tell(TELLINGS, plan).wrong_buckets, 6 * TELLINGS);
+}
+
+#[test]
 fn no_offset_is_reused_after_two_restores_with_survivors() {
     let disaster = [Strike(Fault::BucketErrors), wait(3000), Restore { with_survivors: true }];
     let acts = [&[Recover][..], &disaster, &disaster, &[wait(4000)]].concat();

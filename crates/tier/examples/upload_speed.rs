@@ -40,6 +40,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         ..BucketConfig::default()
     })?;
     let range = RangeName {
+        cluster: ClusterId(1),
         generation: Generation(0),
         shard: ShardId(0),
         incarnation: Incarnation(0),

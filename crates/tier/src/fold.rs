@@ -13,7 +13,7 @@ use crate::history::{Root, RootName};
 use crate::index::{IndexContents, live_children, point_at};
 use crate::object::Draft;
 use crate::table::Table;
-use crate::{Attempt, Bucket, BucketError, Extent, History, Kind, ObjectKey, RangeName};
+use crate::{Attempt, Bucket, BucketError, Extent, History, Kind, ObjectKey, RangeName, retry};
 
 /// How many roots of one level are folded into one of the next.
 pub const FANOUT: usize = 64;
@@ -67,9 +67,11 @@ pub(crate) async fn fold_roots(
     }
     let pages = pointers.iter().map(|pointer| pointer.place).collect();
     let contents = IndexContents { children: live_children(history, &below), pages };
-    let object = draft.create(bucket, &contents).await?;
+    let closed = draft.close(&contents);
+    retry(|| closed.store(bucket)).await?;
 
-    let table = Table::new(vec![object], pointers).expect("each pointer is into this object");
+    let table =
+        Table::new(vec![closed.object], pointers).expect("each pointer is into this object");
     Ok(Fold {
         inputs: inputs.iter().map(|root| root.name).collect(),
         root: Root { name: key.into(), table: Arc::new(table) },

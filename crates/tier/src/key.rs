@@ -1,20 +1,24 @@
 //! The names of objects.
 //!
-//! A key says which range its object was made from, so that a listed object can be proved an
-//! orphan without being read (I8).
+//! A key says which cluster and range its object was made from, so that a listed object can be
+//! proved an orphan without being read, and another cluster's never is (I8).
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use weir_records::{Generation, Incarnation, LogIndex, ShardId, crc32c};
+use weir_records::{ClusterId, Generation, Incarnation, LogIndex, ShardId, crc32c};
 
 /// The directory of every data, checkpoint and index object.
 pub const OBJECTS: &str = "objects/";
+/// They are spread over this many directories in it, each named by one hexadecimal digit. S3 limits
+/// requests per prefix, and a replay reads many neighbouring ranges at once.
+pub(crate) const SPREAD: u32 = 16;
 
 /// The entries `from + 1 ..= to` of a shard's log. A shard's indexes run on through new
 /// incarnations and generations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RangeName {
+    pub cluster: ClusterId,
     pub generation: Generation,
     pub shard: ShardId,
     pub incarnation: Incarnation,
@@ -59,6 +63,7 @@ impl ObjectKey {
         let mut fields = text.strip_prefix(OBJECTS)?.split(['/', '-', '.']).skip(1);
         let mut field = |label: &str| fields.next()?.strip_prefix(label);
         let range = RangeName {
+            cluster: ClusterId(field("c")?.parse().ok()?),
             generation: Generation(field("g")?.parse().ok()?),
             shard: ShardId(field("s")?.parse().ok()?),
             incarnation: Incarnation(field("i")?.parse().ok()?),
@@ -78,10 +83,9 @@ impl ObjectKey {
 
 impl fmt::Display for ObjectKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let RangeName { generation, shard, incarnation, from, to } = self.range;
-        // S3 limits requests per prefix, and a replay reads many neighbouring ranges at once.
-        let spread = crc32c(&self.attempt.0.to_le_bytes()) % 16;
-        write!(f, "{OBJECTS}{spread:x}/g{generation}-s{shard}-i{incarnation}/")?;
+        let RangeName { cluster, generation, shard, incarnation, from, to } = self.range;
+        let spread = crc32c(&self.attempt.0.to_le_bytes()) % SPREAD;
+        write!(f, "{OBJECTS}{spread:x}/c{cluster}-g{generation}-s{shard}-i{incarnation}/")?;
         write!(f, "{from:014}-{to:014}-{:016x}.", self.attempt.0)?;
         match self.kind {
             Kind::Data(number) => write!(f, "data-{number}"),

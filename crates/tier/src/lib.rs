@@ -1,6 +1,6 @@
 //! History in the bucket: objects, the index over them, and the bucket's client.
 //!
-//! A range's runs get a [`Layout`], and go up with [`upload()`], which yields a [`Seal`]. The
+//! A range's runs get a [`Layout`], and go up in an [`Upload`], which yields a [`Seal`]. The
 //! catalog records that in its [`History`], whose oldest roots [`fold()`] moves into index objects.
 //! Readers find [`Extent`]s there, and [`sweep()`] and [`Judge`] say what may be deleted.
 //!
@@ -9,7 +9,7 @@
 //! | what is in the bucket | `key`, `object`, `extent`, `read` |
 //! | writing a range | `layout`, `upload` |
 //! | the index | `table`, `history`, `fold`, `index`, `lookup` |
-//! | letting go | `front`, `sweep`, `orphan` |
+//! | letting go | `front`, `sweep`, `listing`, `orphan` |
 //! | checking it all | `audit` |
 //! | the way there | `bucket` |
 //!
@@ -30,6 +30,7 @@ mod history;
 mod index;
 mod key;
 mod layout;
+mod listing;
 mod lookup;
 #[cfg(test)]
 mod ninety_days;
@@ -43,7 +44,7 @@ mod upload;
 pub use audit::{Audit, Problem, audit};
 pub use bucket::{
     Bucket, BucketConfig, BucketCounts, BucketError, Faults, KEYS_PER_DELETE, LISTING_PAGE, Listed,
-    MemoryBucket, Pace, S3Bucket, probe, retry,
+    MemoryBucket, Pace, S3Bucket, UploadWindow, probe, retry,
 };
 pub use extent::Extent;
 pub use fold::{FANOUT, Fold, fold};
@@ -52,9 +53,10 @@ pub use history::{History, HistoryRejection};
 pub use index::{IndexSource, Page, Uncached, read_page};
 pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName};
 pub use layout::{Chunk, FinishedRun, Layout};
+pub use listing::Listing;
 pub use lookup::SizedStart;
 pub use object::{ObjectRef, Place};
 pub use orphan::{Judge, Verdict};
 pub use read::{ReadFailure, read_once};
 pub use sweep::{Starts, Sweep, Swept, sweep};
-pub use upload::{Seal, download_checkpoint, upload};
+pub use upload::{Seal, Upload, download_checkpoint, upload};

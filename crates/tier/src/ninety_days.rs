@@ -34,7 +34,14 @@ fn time_at(range: u64) -> Timestamp {
 fn next_seal(history: &History, shard: ShardId, partitions: u32, ranges: u64) -> Seal {
     let from = history.recorded_end(shard);
     let to = from + ranges * ENTRIES_PER_RANGE;
-    let range = RangeName { generation: NOW, shard, incarnation: Incarnation(0), from, to };
+    let range = RangeName {
+        cluster: ClusterId(u64::MAX),
+        generation: NOW,
+        shard,
+        incarnation: Incarnation(0),
+        from,
+        to,
+    };
     let place = Place { position: 30_000_000, length: 335_000, checksum: u32::MAX };
     let key = |kind| ObjectKey { range, attempt: Attempt(u64::MAX), kind };
     let object = |kind| ObjectRef { key: key(kind), contents: place };
@@ -55,7 +62,7 @@ fn next_seal(history: &History, shard: ShardId, partitions: u32, ranges: u64) ->
     });
     let objects = (0..45).map(|number| object(Kind::Data(number))).collect();
     let table = Arc::new(Table::new(objects, extents.collect()).unwrap());
-    Seal { range, checkpoint: object(Kind::Checkpoint), table }
+    Seal { cut_at: None, range, checkpoint: object(Kind::Checkpoint), table }
 }
 
 /// Every range of the 90 days, for one partition. Others would only add pages that it never reads.

@@ -89,27 +89,34 @@ impl Draft {
         }
     }
 
-    /// Closes the object with its contents and trailer, and stores it.
-    pub async fn create(
-        mut self,
-        bucket: &dyn Bucket,
-        contents: &(impl Serialize + Sync),
-    ) -> Result<ObjectRef, BucketError> {
+    /// Closes the object with its contents and trailer.
+    pub fn close(mut self, contents: &impl Serialize) -> Closed {
         let contents = self.push([encoding::encode(&(self.key, contents))]);
         let object = ObjectRef { key: self.key, contents };
         self.pieces.push(object.trailer());
-        let key = self.key.to_string();
-        match retry(|| bucket.create(&key, self.pieces.clone())).await {
+        Closed { object, pieces: self.pieces }
+    }
+}
+
+/// An object that is ready to be stored.
+pub(crate) struct Closed {
+    pub object: ObjectRef,
+    pieces: Vec<Bytes>,
+}
+
+impl Closed {
+    /// One try. `AlreadyExists` means that the key holds something else.
+    pub async fn store(&self, bucket: &dyn Bucket) -> Result<(), BucketError> {
+        let (object, key) = (self.object, self.object.key.to_string());
+        match bucket.create(&key, self.pieces.clone()).await {
             // Very likely our own write, whose reply was lost. But the log is truncated on the
             // strength of this answer, so look.
             Err(BucketError::AlreadyExists) => {
-                let trailer = contents.range().end..object.size();
-                if retry(|| bucket.get(&key, Some(trailer.clone()))).await? != object.trailer() {
-                    return Err(BucketError::AlreadyExists);
-                }
-                Ok(object)
+                let trailer = object.contents.range().end..object.size();
+                let found = retry(|| bucket.get(&key, Some(trailer.clone()))).await?;
+                if found == object.trailer() { Ok(()) } else { Err(BucketError::AlreadyExists) }
             }
-            outcome => outcome.map(|()| object),
+            outcome => outcome,
         }
     }
 }

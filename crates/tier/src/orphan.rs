@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use weir_records::encoding::Undecodable;
-use weir_records::{Generation, Incarnation};
+use weir_records::{ClusterId, Generation, Incarnation};
 
 use crate::index::{Child, IndexContents, live_children, read_index};
 use crate::{Bucket, History, ObjectKey, ObjectRef, ReadFailure};
@@ -22,19 +22,27 @@ pub enum Verdict {
     /// It may yet be recorded, or belongs to a later generation, which alone may judge it.
     Pending,
     Orphan,
+    /// Another cluster made it.
+    Foreign,
 }
 
 pub struct Judge<'a> {
     bucket: &'a dyn Bucket,
     history: &'a History,
+    cluster: ClusterId,
     generation: Generation,
     remembered: VecDeque<(ObjectKey, Vec<Child>)>,
 }
 
 impl<'a> Judge<'a> {
     /// `history` and `generation` must come from the *archived* catalog.
-    pub fn new(bucket: &'a dyn Bucket, history: &'a History, generation: Generation) -> Self {
-        Self { bucket, history, generation, remembered: VecDeque::new() }
+    pub fn new(
+        bucket: &'a dyn Bucket,
+        history: &'a History,
+        cluster: ClusterId,
+        generation: Generation,
+    ) -> Self {
+        Self { bucket, history, cluster, generation, remembered: VecDeque::new() }
     }
 
     /// `incarnation` is that of the key's shard, in the same catalog.
@@ -43,7 +51,9 @@ impl<'a> Judge<'a> {
         key: &ObjectKey,
         incarnation: Incarnation,
     ) -> Result<Verdict, ReadFailure> {
-        Ok(if self.may_be_recorded(key, incarnation) {
+        Ok(if key.range.cluster != self.cluster {
+            Verdict::Foreign
+        } else if self.may_be_recorded(key, incarnation) {
             Verdict::Pending
         } else if self.is_named(key).await? {
             Verdict::Named

@@ -1,29 +1,40 @@
 //! Uploads a range: its records as data objects, and its checkpoint as one more.
 //!
-//! Invariant: a [`Seal`] exists only once every object that it names is in the bucket.
+//! Invariant: a [`Seal`] exists only once every object that it names is in the bucket. An object
+//! that is known to have landed is not sent again.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, future, stream};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, sleep_until};
 use weir_records::{BatchView, Timestamp};
 
-use crate::object::Draft;
+use crate::bucket::{Backoff, Rank};
+use crate::object::{Closed, Draft};
 use crate::table::Table;
 use crate::{
     Attempt, Bucket, BucketError, Extent, FinishedRun, Kind, Layout, ObjectKey, ObjectRef, Place,
-    RangeName, ReadFailure,
+    RangeName, ReadFailure, UploadWindow,
 };
 
 /// Enough for all of a range's objects at once. Each further wave would wait for its slowest PUT.
 const PARALLEL_PUTS: usize = 128;
+/// A run fails once an object has been refused for this long, so that its leader can say why, and
+/// so that one that has been deposed stops trying.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// An uploaded range, for the catalog to record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
     pub range: RangeName,
     pub checkpoint: ObjectRef,
+    /// All that the shard had acknowledged by this time is in this range or an earlier one. Only
+    /// the leader that proposed the cut knows it.
+    pub cut_at: Option<Timestamp>,
     pub(crate) table: Arc<Table>,
 }
 
@@ -39,8 +50,18 @@ impl Seal {
     }
 }
 
-/// Retries each PUT for a while. After an error, what was uploaded is orphaned: start again under
-/// a new `attempt`.
+/// One attempt at one range. It can be run again after an error, and goes on where it was.
+/// Clones share their progress.
+#[derive(Clone, Debug)]
+pub struct Upload {
+    pub range: RangeName,
+    attempt: Attempt,
+    window: UploadWindow,
+    rank: Rank,
+    landed: Arc<Mutex<BTreeSet<Kind>>>,
+}
+
+/// An [`Upload`] that is run once, and shares its window with no other.
 pub async fn upload(
     bucket: &dyn Bucket,
     range: RangeName,
@@ -48,32 +69,101 @@ pub async fn upload(
     layout: Layout,
     checkpoint: Bytes,
 ) -> Result<Seal, BucketError> {
-    let key = |kind| ObjectKey { range, attempt, kind };
-    let puts: Vec<_> = (layout.objects.into_iter().zip(0..))
-        .map(|(runs, number)| upload_data(bucket, key(Kind::Data(number)), runs))
-        .collect();
-    let data = stream::iter(puts).buffer_unordered(PARALLEL_PUTS).try_collect::<Vec<_>>();
-    let checkpoint = upload_checkpoint(bucket, key(Kind::Checkpoint), checkpoint);
-    let (mut data, checkpoint) = future::try_join(data, checkpoint).await?;
-
-    data.sort_by_key(|(object, _)| object.key);
-    let (objects, extents): (Vec<_>, Vec<_>) = data.into_iter().unzip();
-    let table = Table::new(objects, extents.concat()).expect("every chunk holds a record");
-    Ok(Seal { range, checkpoint, table: Arc::new(table) })
+    Upload::new(range, attempt, &UploadWindow::default()).run(bucket, layout, checkpoint).await
 }
 
-/// Each of `runs` becomes one extent.
-async fn upload_data(
-    bucket: &dyn Bucket,
-    object: ObjectKey,
-    runs: Vec<FinishedRun>,
-) -> Result<(ObjectRef, Vec<Extent>), BucketError> {
-    let mut draft = Draft::new(object);
-    let extents: Vec<_> =
-        runs.into_iter().map(|run| push_extent(&mut draft, object, run)).collect();
-    // Checksums take milliseconds an object, and the thread is shared.
-    tokio::task::yield_now().await;
-    Ok((draft.create(bucket, &extents).await?, extents))
+impl Upload {
+    pub fn new(range: RangeName, attempt: Attempt, window: &UploadWindow) -> Self {
+        let (window, rank) = (window.clone(), window.next_rank());
+        Self { range, attempt, window, rank, landed: Arc::default() }
+    }
+
+    /// Every run must be given the same layout and checkpoint. After `AlreadyExists` a key holds
+    /// something else, and only a new attempt can succeed.
+    pub async fn run(
+        &self,
+        bucket: &dyn Bucket,
+        layout: Layout,
+        checkpoint: Bytes,
+    ) -> Result<Seal, BucketError> {
+        let puts: Vec<_> = (layout.objects.into_iter().zip(0..))
+            .map(|(runs, number)| self.put_data(bucket, Kind::Data(number), runs))
+            .collect();
+        // One failure does not drop the other PUTs: nobody would know which of those had landed.
+        let data = stream::iter(puts).buffer_unordered(PARALLEL_PUTS).collect::<Vec<_>>();
+        let (data, checkpoint) = future::join(data, self.put_checkpoint(bucket, checkpoint)).await;
+
+        let mut data = data.into_iter().collect::<Result<Vec<_>, _>>()?;
+        data.sort_by_key(|(object, _)| object.key);
+        let (objects, extents): (Vec<_>, Vec<_>) = data.into_iter().unzip();
+        let table = Table::new(objects, extents.concat()).expect("every chunk holds a record");
+        Ok(Seal { range: self.range, checkpoint: checkpoint?, cut_at: None, table: table.into() })
+    }
+
+    /// Each of `runs` becomes one extent.
+    async fn put_data(
+        &self,
+        bucket: &dyn Bucket,
+        kind: Kind,
+        runs: Vec<FinishedRun>,
+    ) -> Result<(ObjectRef, Vec<Extent>), BucketError> {
+        let mut draft = Draft::new(self.key(kind));
+        let extents: Vec<_> =
+            runs.into_iter().map(|run| push_extent(&mut draft, self.key(kind), run)).collect();
+        // Checksums take milliseconds an object, and the thread is shared.
+        tokio::task::yield_now().await;
+        Ok((self.put(bucket, draft.close(&extents)).await?, extents))
+    }
+
+    async fn put_checkpoint(
+        &self,
+        bucket: &dyn Bucket,
+        state: Bytes,
+    ) -> Result<ObjectRef, BucketError> {
+        let mut draft = Draft::new(self.key(Kind::Checkpoint));
+        let place = draft.push([state]);
+        self.put(bucket, draft.close(&place)).await
+    }
+
+    async fn put(&self, bucket: &dyn Bucket, closed: Closed) -> Result<ObjectRef, BucketError> {
+        let key = closed.object.key;
+        let (deadline, mut backoff) = (Instant::now() + PATIENCE, Backoff::new(&key.to_string()));
+        while !self.landed().contains(&key.kind) {
+            let permit = tokio::select! {
+                biased;
+                permit = self.window.enter(self.rank) => permit,
+                () = self.throttled_past(deadline) => return Err(BucketError::Throttled),
+            };
+            let outcome = closed.store(bucket).await;
+            permit.report(&outcome);
+            match outcome {
+                Ok(()) => drop(self.landed().insert(key.kind)),
+                // It keeps its permit meanwhile. A bucket that refuses at once would otherwise be
+                // asked hundreds of times a second even through a window of one.
+                Err(error) if error.is_transient() && Instant::now() < deadline => {
+                    backoff.pause().await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(closed.object)
+    }
+
+    /// To wait behind PUTs that are merely slow is no error.
+    async fn throttled_past(&self, deadline: Instant) {
+        sleep_until(deadline).await;
+        while !self.window.is_throttled() {
+            sleep(PATIENCE).await;
+        }
+    }
+
+    fn key(&self, kind: Kind) -> ObjectKey {
+        ObjectKey { range: self.range, attempt: self.attempt, kind }
+    }
+
+    fn landed(&self) -> MutexGuard<'_, BTreeSet<Kind>> {
+        self.landed.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 fn push_extent(draft: &mut Draft, object: ObjectKey, run: FinishedRun) -> Extent {
@@ -88,17 +178,7 @@ fn push_extent(draft: &mut Draft, object: ObjectKey, run: FinishedRun) -> Extent
     Extent { partition, base, end, first_timestamp, max_timestamp, bytes, object, place }
 }
 
-async fn upload_checkpoint(
-    bucket: &dyn Bucket,
-    key: ObjectKey,
-    state: Bytes,
-) -> Result<ObjectRef, BucketError> {
-    let mut draft = Draft::new(key);
-    let place = draft.push([state]);
-    draft.create(bucket, &place).await
-}
-
-/// Reads back what [`upload`] stored, for a log that starts anew from it.
+/// Reads back what an [`Upload`] stored, for a log that starts anew from it.
 pub async fn download_checkpoint(
     bucket: &dyn Bucket,
     checkpoint: &ObjectRef,

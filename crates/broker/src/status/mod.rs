@@ -153,7 +153,9 @@ impl Status {
                 "this broker has not caught up with the cluster, and serves no client".into(),
             );
         }
-        if !self.writable {
+        if let Some(by) = view.catalog.fenced_by() {
+            troubles.push(Rejection::Fenced { by }.to_string());
+        } else if !self.writable {
             troubles.push("the cluster is read-only after a restore; run `weir resume`".into());
         }
         for broker in self.brokers.iter().filter(|broker| !broker.up) {

@@ -1,7 +1,7 @@
 //! Why the archive cannot be read, or may not be written.
 
 use weir_records::encoding::Undecodable;
-use weir_records::{ClusterId, Generation};
+use weir_records::{BrokerId, ClusterId, Generation};
 use weir_tier::BucketError;
 
 use super::SlotNumber;
@@ -16,13 +16,25 @@ pub enum ArchiveError {
     InUse { key: String },
     #[error("the bucket belongs to cluster {found}; give this cluster its own bucket or prefix")]
     Foreign { found: ClusterId },
-    #[error("generation {by} was restored from this cluster's bucket; stop this cluster's brokers")]
+    #[error(
+        "the bucket lacks this cluster's archive/slots/{:020}; if it is an old copy, correct the \
+         bucket's name, prefix and endpoint, and if not, put that object back",
+        lacks.0
+    )]
+    OldCopy { lacks: SlotNumber },
+    #[error("{}", crate::Rejection::Fenced { by: *by })]
     Fenced { by: Generation },
     #[error(
-        "a restore is taking over this cluster's bucket; stop this cluster's brokers, or delete \
-         the keys under archive/notices/ if the restore was given up"
+        "a restore is taking over this cluster's bucket, so nothing is sealed; if the restore was \
+         given up, delete the keys under archive/notices/"
     )]
     GivingWay,
+    #[error(
+        "the bucket's cluster is still running (broker {broker} answered), and a restore would end \
+         it for good, with all that it has not sealed; mend that cluster or stop its brokers, or \
+         add --accept-data-loss"
+    )]
+    StillRunning { broker: BrokerId },
     #[error("{key} is missing from the bucket; put it back from a copy or an older version")]
     Missing { key: String },
     #[error("{key} fails its checksum; put it back from a copy or an older version")]

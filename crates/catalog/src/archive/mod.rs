@@ -4,7 +4,7 @@
 //! decided it, so the bucket itself settles races between leaders and between generations.
 //!
 //! ```text
-//! archive/slots/0      the founding: names the cluster         never pruned
+//! archive/slots/0      the founding, which every slot repeats  never pruned
 //! archive/slots/1..    commands                                pruned behind two snapshots
 //! archive/slots/n      a restore's claim: begins a generation  never pruned
 //! archive/slots/n      a revival's claim: begins an incarnation of the catalog; likewise
@@ -17,11 +17,13 @@
 //! to slot `n` is true if, afterwards, there is no snapshot beyond `n`.
 
 mod error;
+mod ownership;
 mod replay;
 mod slot;
 mod store;
 
 pub use error::ArchiveError;
+pub use ownership::check_holds_archive;
 pub(crate) use replay::{catch_up, read_catalog, try_read_catalog};
 pub use slot::SlotNumber;
 pub(crate) use slot::{Body, Slot};

@@ -98,13 +98,17 @@ async fn starting_point(
     if snapshots.is_empty() && archive.slots(SlotNumber::FIRST).await?.is_empty() {
         return Err(ArchiveError::Empty);
     }
-    match archive.existing_slot(SlotNumber::FIRST).await?.body {
-        Body::Founding(founding) => Ok(Catalog::found(founding)),
-        Body::Commands(_) | Body::Claim { .. } | Body::Revival { .. } => {
-            let why = "it founds no cluster".to_owned();
-            Err(ArchiveError::Inconsistent { slot: SlotNumber::FIRST, why })
+    let founding = match archive.existing_slot(SlotNumber::FIRST).await {
+        Err(lost @ (ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. })) => {
+            let second = archive.slot(SlotNumber::FIRST.next()).await?;
+            damage.push(lost.clone());
+            second.ok_or(lost)?.founding
         }
-    }
+        first => first?.founding,
+    };
+    let mut catalog = Catalog::found(founding);
+    catalog.replay(catalog.first_slot())?;
+    Ok(catalog)
 }
 
 impl Catalog {
@@ -115,7 +119,7 @@ impl Catalog {
             return Err(inconsistent("it is of another cluster, generation or place".to_owned()));
         }
         match slot.body {
-            Body::Founding(_) => {}
+            Body::Founding => {}
             Body::Commands(commands) => {
                 for applied in commands {
                     self.replay_command(applied).map_err(inconsistent)?;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use weir_records::{BrokerId, CatalogVersion, ClusterId, Generation, Life};
+use weir_records::{BrokerId, CatalogVersion, Generation, Life};
 
 use crate::backlog::Applied;
 use crate::catalog::ArchiveEnd;
@@ -39,7 +39,8 @@ impl fmt::Display for SlotNumber {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Slot {
-    pub cluster: ClusterId,
+    /// It names the cluster. Every slot has it, so that the first can be lost.
+    pub founding: Founding,
     pub generation: Generation,
     pub number: SlotNumber,
     /// Where the slot before ended.
@@ -49,7 +50,7 @@ pub(crate) struct Slot {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Body {
-    Founding(Founding),
+    Founding,
     Commands(Vec<Applied>),
     /// `by` tells a restore that lost its reply whether the claim is its own or a rival's.
     Claim {
@@ -68,7 +69,7 @@ impl Slot {
     pub fn through(&self) -> CatalogVersion {
         match &self.body {
             Body::Commands(commands) => commands.last().map_or(self.after, |last| last.version),
-            Body::Founding(_) | Body::Claim { .. } | Body::Revival { .. } => self.after,
+            Body::Founding | Body::Claim { .. } | Body::Revival { .. } => self.after,
         }
     }
 }
@@ -82,7 +83,7 @@ impl Catalog {
     /// What this catalog has for the next slot of an archive that ends at `end`.
     pub(crate) fn unarchived_beyond(&self, end: ArchiveEnd) -> Option<Body> {
         if end.next_slot == SlotNumber::FIRST {
-            return Some(Body::Founding(self.founding));
+            return Some(Body::Founding);
         }
         let unarchived = self.backlog.iter().skip_while(|applied| applied.version <= end.through);
         let (mut commands, mut bytes) = (Vec::new(), 0);
@@ -96,12 +97,16 @@ impl Catalog {
         (!commands.is_empty()).then_some(Body::Commands(commands))
     }
 
+    pub(crate) fn first_slot(&self) -> Slot {
+        Self::found(self.first_founding).next_slot(Body::Founding)
+    }
+
     pub(crate) fn next_slot(&self, body: Body) -> Slot {
         let generation = match body {
             Body::Claim { .. } => self.generation.next(),
-            Body::Founding(_) | Body::Commands(_) | Body::Revival { .. } => self.generation,
+            Body::Founding | Body::Commands(_) | Body::Revival { .. } => self.generation,
         };
         let (number, after) = (self.archive.next_slot, self.archive.through);
-        Slot { cluster: self.cluster(), generation, number, after, body }
+        Slot { founding: self.first_founding, generation, number, after, body }
     }
 }

@@ -10,7 +10,7 @@ use weir_tier::probe;
 
 use super::Keeper;
 use crate::archive::{Archive, Slot};
-use crate::{ArchiveError, Catalog, Command};
+use crate::{ArchiveError, Catalog, Command, SlotNumber};
 
 pub(super) const CHORE: &str = "archive";
 
@@ -30,6 +30,28 @@ pub(super) async fn wait_for_usable_bucket(keeper: &Keeper<'_>) {
         keeper.rest(CHORE, Err(error.into()), RETRY_AFTER).await;
     }
     keeper.seat.alarm(CHORE, None);
+}
+
+/// Writes the first slot again if it is lost. Nothing waits for that.
+pub(super) async fn keep_first_slot(keeper: &Keeper<'_>) {
+    let mend = async || {
+        let (archive, catalog) = (keeper.archive(), keeper.seat.catalog());
+        let was_written = catalog.archive.next_slot > SlotNumber::FIRST;
+        if was_written && archive.slot(SlotNumber::FIRST).await?.is_none() {
+            keeper.check_standing().await?;
+            archive.fill(catalog.first_slot()).await?;
+        }
+        Ok::<_, ArchiveError>(())
+    };
+    loop {
+        let result = mend().await.map_err(|error| match error {
+            ArchiveError::Corrupt { key } => {
+                format!("{key} fails its checksum; delete it, and it is written again").into()
+            }
+            error => error.into(),
+        });
+        keeper.rest("first slot", result, keeper.config.orphan_interval).await;
+    }
 }
 
 pub(super) async fn run(keeper: &Keeper<'_>) {

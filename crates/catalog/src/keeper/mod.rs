@@ -36,7 +36,7 @@ pub struct KeeperConfig {
     pub chore_interval: Duration,
     /// The wait between two listings of the whole bucket for orphans.
     pub orphan_interval: Duration,
-    /// The wait after each page of that listing.
+    /// The wait after each step of that listing, which is about 16,000 keys.
     pub orphan_page_pause: Duration,
     pub deletes_per_second: u32,
     pub slots_per_snapshot: u64,
@@ -88,8 +88,22 @@ impl Keeper<'_> {
         archiving::wait_for_usable_bucket(self).await;
         futures::join!(
             archiving::run(self),
-            snapshots::run(self),
+            archiving::keep_first_slot(self),
+            self.tidy(),
             folding::run(self),
+        );
+    }
+
+    /// The chores that delete. A restored cluster's operator may still want what they would take:
+    /// records that are about to expire, or uploads that the lost cluster never archived.
+    async fn tidy(&self) {
+        while let catalog = self.seat.catalog()
+            && !catalog.is_writable()
+        {
+            self.seat.changed(catalog.version()).await;
+        }
+        futures::join!(
+            snapshots::run(self),
             retention::run(self),
             deletion::run(self),
             orphans::run(self),

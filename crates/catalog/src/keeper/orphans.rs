@@ -2,12 +2,20 @@
 //!
 //! A listing only suggests where to look: each key is judged against an archived catalog (I8), and
 //! one that cannot be judged is left alone. The listing repeats for ever, because a PUT can land
-//! at any time after it was given up.
+//! at any time after it was given up. A pass over petabytes takes hours, so the catalog keeps its
+//! position, and neither an outage nor a change of leader sends it back to the start.
 
-use tokio::time::sleep;
-use weir_tier::{Judge, Listed, OBJECTS, ObjectKey, Verdict, retry};
+use std::time::Duration;
+
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep};
+use weir_tier::{LISTING_PAGE, Listed, Listing, ObjectKey, Verdict};
 
 use super::{Keeper, Trouble};
+use crate::Command;
+
+/// Each time costs a slot of the archive.
+const SAVE_POSITION_EVERY: Duration = Duration::from_secs(10);
 
 pub(super) async fn run(keeper: &Keeper<'_>) {
     // A change of leader is what makes orphans, but their ranges are not yet sealed again.
@@ -19,36 +27,43 @@ pub(super) async fn run(keeper: &Keeper<'_>) {
 }
 
 async fn search(keeper: &Keeper<'_>) -> Result<(), Trouble> {
-    let (mut after, mut result) = (None, Ok(()));
+    let saved = || keeper.seat.catalog().orphan_search.clone();
+    let mut listing = Listing::new(keeper.bucket, saved());
+    let (mut result, mut saved_at) = (Ok(()), Instant::now());
     loop {
-        // A pass over petabytes takes days, so an outage must not send it back to the start.
-        let mut page = match retry(|| keeper.bucket.list(OBJECTS, after.as_deref())).await {
-            Ok(page) => page,
+        match listing.next().await {
+            Ok(listed) => result = result.and(clear(keeper, &listed).await),
             Err(error) => {
                 keeper.rest("orphans", Err(error.into()), keeper.config.orphan_interval).await;
                 continue;
             }
-        };
-        if page.is_empty() {
+        }
+        let position = listing.position().cloned();
+        let is_over = position.is_none();
+        if position != saved() && (is_over || saved_at.elapsed() >= SAVE_POSITION_EVERY) {
+            keeper.seat.propose(Command::SearchedForOrphans { position }).await;
+            saved_at = Instant::now();
+        }
+        if is_over {
             return result;
         }
-        result = result.and(clear_page(keeper, &page).await);
-        after = page.pop().map(|last| last.key);
         sleep(keeper.config.orphan_page_pause).await;
     }
 }
 
-async fn clear_page(keeper: &Keeper<'_>, page: &[Listed]) -> Result<(), Trouble> {
+async fn clear(keeper: &Keeper<'_>, listed: &[Listed]) -> Result<(), Trouble> {
     let _turn = keeper.deleting.lock().await;
     let archived = keeper.archived_catalog().await;
-    let mut judge = Judge::new(keeper.bucket, archived.history(), archived.generation());
-    let mut orphans = Vec::new();
-    for listed in page {
-        let Some(key) = ObjectKey::parse(&listed.key) else { continue };
-        let incarnation = archived.progress(key.range.shard).incarnation;
-        if matches!(judge.verdict(&key, incarnation).await?, Verdict::Orphan) {
-            orphans.push(key);
+    let (mut judge, mut orphans) = (archived.judge(keeper.bucket), Vec::new());
+    for page in listed.chunks(LISTING_PAGE) {
+        for key in page.iter().filter_map(|listed| ObjectKey::parse(&listed.key)) {
+            let incarnation = archived.progress(key.range.shard).incarnation;
+            if matches!(judge.verdict(&key, incarnation).await?, Verdict::Orphan) {
+                orphans.push(key);
+            }
         }
+        // A page takes milliseconds, and the thread is shared.
+        yield_now().await;
     }
     keeper.delete(&archived, &[orphans]).await
 }

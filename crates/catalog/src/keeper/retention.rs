@@ -68,10 +68,6 @@ struct Look {
 impl Trimmer<'_> {
     async fn trim(&mut self) -> Result<(), Trouble> {
         let catalog = self.keeper.seat.catalog();
-        // Until a restored cluster is resumed, its operator can still save what is about to expire.
-        if !catalog.is_writable() {
-            return Ok(());
-        }
         // The starts differ after DeleteRecords, or if the command to raise one was lost.
         self.looks.retain(|&partition, look| {
             catalog.start(partition) == Some(look.front.start)

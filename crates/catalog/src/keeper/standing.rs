@@ -5,17 +5,13 @@
 
 use super::Keeper;
 use crate::archive::{Body, Slot};
-use crate::{ArchiveError, Catalog, Command, SlotNumber};
+use crate::{ArchiveError, Catalog, Command, check_holds_archive};
 
 impl Keeper<'_> {
     pub(super) async fn check_standing(&self) -> Result<(), ArchiveError> {
         let (archive, catalog) = (self.archive(), self.seat.catalog());
         let next = catalog.archive.next_slot;
-        match archive.slot(SlotNumber::FIRST).await? {
-            Some(founding) => self.check_owner(&catalog, &founding).await?,
-            None if next == SlotNumber::FIRST => {}
-            None => return Err(ArchiveError::Empty),
-        }
+        check_holds_archive(self.bucket, &catalog).await?;
         if let Some(ahead) = archive.slot(next).await? {
             self.check_owner(&catalog, &ahead).await?;
             if ahead.through() > self.seat.catalog().version() {
@@ -23,7 +19,7 @@ impl Keeper<'_> {
             }
         }
         archive.check_never_pruned(next).await?;
-        // A bucket that was put back from an old copy ends too early, and going on would leave a gap.
+        // Without it, going on would leave a gap in the archive.
         if let Some(last) = next.previous() {
             archive.existing_slot(last).await?;
         }
@@ -38,7 +34,7 @@ impl Keeper<'_> {
     ) -> Result<(), ArchiveError> {
         self.check_owner(catalog, held).await?;
         let is_own = match &held.body {
-            Body::Founding(founding) => *founding == catalog.founding,
+            Body::Founding => held.founding == catalog.first_founding,
             Body::Commands(commands) => {
                 commands.iter().eq(catalog.backlog.iter().take(commands.len()))
             }
@@ -52,8 +48,8 @@ impl Keeper<'_> {
     }
 
     async fn check_owner(&self, catalog: &Catalog, slot: &Slot) -> Result<(), ArchiveError> {
-        if slot.cluster != catalog.cluster() {
-            return Err(ArchiveError::Foreign { found: slot.cluster });
+        if slot.founding.cluster != catalog.cluster() {
+            return Err(ArchiveError::Foreign { found: slot.founding.cluster });
         }
         if slot.generation > catalog.generation() {
             // If this is lost, the claim is found again: it is never pruned.

@@ -165,8 +165,14 @@ impl Cluster {
             });
         }
         let (from, incarnation) = (catalog.recorded_end(shard), brief.incarnation);
-        let range =
-            RangeName { generation: catalog.generation(), shard, incarnation, from, to: from + 10 };
+        let range = RangeName {
+            cluster: catalog.cluster(),
+            generation: catalog.generation(),
+            shard,
+            incarnation,
+            from,
+            to: from + 10,
+        };
         loop {
             let (attempt, state) = (Attempt(self.draw()), Bytes::from(range.to.to_string()));
             if let Ok(seal) =

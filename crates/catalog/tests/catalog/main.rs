@@ -6,6 +6,7 @@ mod deletion;
 mod disaster;
 mod formats;
 mod moves;
+mod ownership;
 mod placement;
 mod revival;
 mod storm;

@@ -34,7 +34,14 @@ impl Sealed {
         });
         let from = history.recorded_end(shard);
         let (generation, incarnation, attempt) = (Generation(0), Incarnation(0), Attempt(from.0));
-        let range = RangeName { generation, shard, incarnation, from, to: from.next() };
+        let range = RangeName {
+            cluster: ClusterId(1),
+            generation,
+            shard,
+            incarnation,
+            from,
+            to: from.next(),
+        };
         let seal = upload(
             &*self.bucket,
             range,

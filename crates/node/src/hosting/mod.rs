@@ -20,10 +20,10 @@ use weir_replica::{Replica, ReplicaConfig, TransferReason};
 
 use self::seeds::{Claim, Seeds};
 use self::tombstones::Tombstones;
-use crate::NodeConfig;
 use crate::context::Context;
 use crate::host::Host;
 use crate::output::Output;
+use crate::{BucketStanding, NodeConfig};
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
 const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
@@ -241,6 +241,7 @@ fn ready_preferred_leader(cx: &Context, host: &Host) -> Option<BrokerId> {
     let is_ready = preferred != cx.config.me
         && cx.directory.is_ready(preferred)
         && (cx.directory.reaches_catalog(preferred) || !cx.directory.reaches_catalog(cx.config.me))
+        && cx.directory.bucket_standing(preferred) != BucketStanding::Checking
         && host.replica.is_fit_to_lead(preferred, cx.now);
     is_ready.then_some(preferred)
 }

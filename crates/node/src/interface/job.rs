@@ -10,13 +10,14 @@ use bytes::Bytes;
 use weir_catalog::{ArchiveError, Catalog};
 use weir_log::{Entry, LogReader, ReadError};
 use weir_records::encoding::Undecodable;
-use weir_records::{BrokerId, Life, LogId, LogIndex, Position, Term};
+use weir_records::{BrokerId, Life, LogId, LogIndex, Position, Term, Timestamp};
 use weir_replica::ReadId;
 use weir_shard::{Checkpoint, Contents, ReadBack, Salvage, Salvaged, Shard, Slab, SlabOrder};
 use weir_tier::{
-    Attempt, Bucket, BucketError, FinishedRun, Layout, ObjectRef, Pace, RangeName, ReadFailure,
-    Seal,
+    Bucket, BucketError, FinishedRun, Layout, ObjectRef, Pace, RangeName, ReadFailure, Seal, Upload,
 };
+
+use crate::bucket_check::jobs::{CheckJob, Checked};
 
 const READ_BACK_STEP: usize = 4 << 20;
 
@@ -41,16 +42,15 @@ pub(crate) enum Work {
 pub(crate) enum Transfer {
     Upload {
         term: Term,
-        name: RangeName,
-        attempt: Attempt,
+        upload: Upload,
         runs: Vec<FinishedRun>,
         age: Option<Duration>,
+        since_cut: Option<Duration>,
         checkpoint: Checkpoint,
         pace: Pace,
     },
     UploadSalvaged {
-        name: RangeName,
-        attempt: Attempt,
+        upload: Upload,
         runs: Vec<FinishedRun>,
         checkpoint: Checkpoint,
     },
@@ -59,6 +59,7 @@ pub(crate) enum Transfer {
         up: BTreeSet<BrokerId>,
         by: Life,
     },
+    Check(CheckJob),
     DownloadSeed {
         log: LogId,
         checkpoint: ObjectRef,
@@ -70,6 +71,7 @@ pub(crate) enum Finished {
     CheckpointEncoded,
     CatalogEncoded(Position, Bytes),
     SeedDownloaded(Result<Bytes, ReadFailure>),
+    Checked(Checked),
     /// Of use only to the lead of this term, which may have ended meanwhile.
     ForLead(Term, ForLead),
     ForRevival(ForRevival),
@@ -142,25 +144,34 @@ fn read_up_to_damage(
 }
 
 impl BucketJob {
-    pub async fn run(self, bucket: &dyn Bucket) -> Done {
+    pub fn is_upload(&self) -> bool {
+        matches!(self.0, Transfer::Upload { .. } | Transfer::UploadSalvaged { .. })
+    }
+
+    /// `wall` is the time at which the node handed the job out.
+    pub async fn run(self, bucket: &dyn Bucket, wall: Timestamp) -> Done {
         match self.0 {
-            Transfer::Upload { term, name, attempt, runs, age, checkpoint, pace } => {
+            Transfer::Upload { term, upload, runs, age, since_cut, checkpoint, pace } => {
                 let (bucket, layout) = (&pace.govern(bucket), Layout::new(runs, age));
-                let seal =
-                    weir_tier::upload(bucket, name, attempt, layout, checkpoint.bytes()).await;
-                let log = LogId::Shard(name.shard, name.incarnation);
-                Done(log, Finished::ForLead(term, ForLead::Uploaded { to: name.to, seal }))
+                let mut seal = upload.run(bucket, layout, checkpoint.bytes()).await;
+                if let Ok(seal) = &mut seal {
+                    seal.cut_at = since_cut.map(|time| wall - time);
+                }
+                let RangeName { shard, incarnation, to, .. } = upload.range;
+                let uploaded = Finished::ForLead(term, ForLead::Uploaded { to, seal });
+                Done(LogId::Shard(shard, incarnation), uploaded)
             }
-            Transfer::UploadSalvaged { name, attempt, runs, checkpoint } => {
+            Transfer::UploadSalvaged { upload, runs, checkpoint } => {
                 let (layout, checkpoint) = (Layout::new(runs, None), checkpoint.bytes());
-                let seal = weir_tier::upload(bucket, name, attempt, layout, checkpoint).await;
-                let log = LogId::Shard(name.shard, name.incarnation);
+                let seal = upload.run(bucket, layout, checkpoint).await;
+                let log = LogId::Shard(upload.range.shard, upload.range.incarnation);
                 Done(log, Finished::ForRevival(ForRevival::Uploaded(seal)))
             }
             Transfer::ReviveCatalog { survivor, up, by } => {
                 let revived = weir_catalog::revive(bucket, &survivor, up, by).await.map(Box::new);
                 Done(LogId::Catalog, Finished::ForRevival(ForRevival::Catalog(revived)))
             }
+            Transfer::Check(job) => Done(LogId::Catalog, Finished::Checked(job.run(bucket).await)),
             Transfer::DownloadSeed { log, checkpoint } => {
                 let sealed = weir_tier::download_checkpoint(bucket, &checkpoint).await;
                 let unreadable = |why| ReadFailure::Unreadable(checkpoint.key, why);

@@ -14,7 +14,7 @@ use weir_records::{
 };
 use weir_replica::Replica;
 
-use crate::{Holding, Traffic};
+use crate::{BucketReport, BucketStanding, Holding, Traffic};
 
 #[derive(Clone)]
 pub struct View {
@@ -69,6 +69,7 @@ pub struct BrokerReport {
     pub catalog_version: CatalogVersion,
     /// Its copy of the catalog keeps up, and its proposals are answered.
     pub reaches_catalog: bool,
+    pub bucket: BucketReport,
     /// What is wrong, in plain words.
     pub troubles: Vec<String>,
     pub holdings: BTreeMap<LogId, Holding>,
@@ -123,6 +124,12 @@ impl View {
 
     pub fn catalog_leader(&self) -> Option<BrokerId> {
         self.logs.get(&LogId::Catalog)?.leader
+    }
+
+    /// Whether this broker should run the keeper (I13).
+    pub fn is_keeper(&self, me: BrokerId) -> bool {
+        let is_confirmed = |own: &BrokerReport| own.bucket.standing == BucketStanding::Confirmed;
+        self.catalog_leader() == Some(me) && self.brokers.get(&me).is_some_and(is_confirmed)
     }
 
     pub fn shard(&self, shard: ShardId) -> Option<&LogReport> {

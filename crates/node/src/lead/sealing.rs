@@ -1,14 +1,16 @@
 //! Carries out what a shard's sealer decides: its cuts go to the log, its uploads to the bucket, and
 //! its seals to the catalog.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_catalog::{Catalog, Command as CatalogCommand};
 use weir_records::{Incarnation, LogIndex, Moment, ShardId, Term};
 use weir_replica::Replica;
 use weir_shard::{SealStep, Sealer, Shard, Tail};
-use weir_tier::{Attempt, BucketError, RangeName, Seal};
+use weir_tier::{Attempt, BucketError, RangeName, Seal, Upload, UploadWindow};
 
+use crate::BucketStanding;
 use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
 use crate::interface::job::Transfer;
@@ -18,13 +20,16 @@ pub(super) struct Sealing {
     term: Term,
     /// How many uploads this term has begun.
     uploads: u64,
+    /// Those that have yet to succeed, by the cut that ends the range.
+    unfinished: BTreeMap<LogIndex, Upload>,
     /// Why the last upload failed, and the cut that ends its range.
     failure: Option<(LogIndex, BucketError)>,
 }
 
 impl Sealing {
     pub fn new(cx: &Context, term: Term, shard: &Shard) -> Self {
-        Self { sealer: Sealer::new(cx.now, cx.config.seal, shard), term, uploads: 0, failure: None }
+        let sealer = Sealer::new(cx.now, cx.config.seal, shard);
+        Self { sealer, term, uploads: 0, unfinished: BTreeMap::new(), failure: None }
     }
 
     pub fn cut_if_due(&mut self, now: Moment, shard: &Shard, replica: &mut Replica) {
@@ -44,21 +49,30 @@ impl Sealing {
         shard: &Shard,
         tail: &mut Tail,
     ) {
+        // The other brokers could not read what this one put into another bucket (I13).
+        if !cx.bucket_check.is(BucketStanding::Confirmed) {
+            return;
+        }
         let Some(oldest) = shard.unsealed().front() else { return };
         // A catalog that lags behind the shard's own brief would hold up the next record.
         let recorded = cx.catalog.recorded_end(id).max(oldest.from);
+        self.unfinished.retain(|&to, _| to > recorded);
         let class = |topic| cx.catalog.retention_class(topic);
         while let Some(step) = self.sealer.poll(cx.now, shard, tail, recorded, class) {
             match step {
-                SealStep::Upload(range, runs, pace) => cx.out.transfer(Transfer::Upload {
-                    term: self.term,
-                    name: range_name(cx.catalog, id, incarnation, range.from, range.to.index),
-                    attempt: self.next_attempt(),
-                    runs,
-                    age: range.age,
-                    checkpoint: range.after.clone(),
-                    pace,
-                }),
+                SealStep::Upload(range, runs, pace) => {
+                    let to = range.to.index;
+                    let name = range_name(cx.catalog, id, incarnation, range.from, to);
+                    cx.out.transfer(Transfer::Upload {
+                        term: self.term,
+                        upload: self.upload_of(name, cx.upload_window),
+                        runs,
+                        age: range.age,
+                        since_cut: self.sealer.cut_at(to).map(|cut| cx.now - cut),
+                        checkpoint: range.after.clone(),
+                        pace,
+                    });
+                }
                 SealStep::Record(seal) => {
                     cx.proposals.propose(cx.now, CatalogCommand::Seal(seal), Purpose::Unwatched);
                 }
@@ -67,6 +81,9 @@ impl Sealing {
     }
 
     pub fn uploaded(&mut self, now: Moment, to: LogIndex, seal: Result<Seal, BucketError>) {
+        if matches!(seal, Ok(_) | Err(BucketError::AlreadyExists)) {
+            self.unfinished.remove(&to);
+        }
         self.failure = seal.as_ref().err().map(|error| (to, error.clone()));
         self.sealer.uploaded(now, to, seal.ok());
     }
@@ -80,6 +97,15 @@ impl Sealing {
 
     pub fn unsealed_for(&self, now: Moment) -> Duration {
         self.sealer.unsealed_since().map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// An upload that failed goes on under the same names, so that what has landed counts.
+    fn upload_of(&mut self, range: RangeName, window: &UploadWindow) -> Upload {
+        if !self.unfinished.contains_key(&range.to) {
+            let upload = Upload::new(range, self.next_attempt(), window);
+            self.unfinished.insert(range.to, upload);
+        }
+        self.unfinished[&range.to].clone()
     }
 
     /// A term has one leader, so no one else can ever use this attempt's names.
@@ -101,5 +127,12 @@ pub(crate) fn range_name(
     from: LogIndex,
     to: LogIndex,
 ) -> RangeName {
-    RangeName { generation: catalog.generation(), shard, incarnation, from, to }
+    RangeName {
+        cluster: catalog.cluster(),
+        generation: catalog.generation(),
+        shard,
+        incarnation,
+        from,
+        to,
+    }
 }

@@ -7,6 +7,7 @@ use weir_records::Moment;
 use weir_replica::TransferReason;
 
 use super::Node;
+use crate::BucketStanding;
 use crate::catalog_copy::proposals::Purpose;
 
 /// Deadlines that need no precision are checked this often, and have no timers of their own.
@@ -25,6 +26,7 @@ impl Node {
         self.follow_placement(now);
         self.revive(now);
         self.plan(now);
+        self.check_bucket(now);
         self.hand_over_if_unfit(now);
     }
 
@@ -85,6 +87,21 @@ impl Node {
             for step in self.planner.plan(now, &self.view()) {
                 tracing::info!(?step, "planned");
                 self.copy.proposals.propose(now, step, Purpose::Plan);
+            }
+        }
+    }
+
+    /// A broker with the wrong bucket could neither seal nor serve history. If all have the wrong
+    /// one they go on leading, as they would if it were down.
+    fn check_bucket(&mut self, now: Moment) {
+        self.bucket_check.poll(now, &self.copy.catalog, &self.directory, &mut self.out);
+        let is_better = |&id| self.directory.bucket_standing(id) != BucketStanding::Wrong;
+        let avoids_leading = self.bucket_check.is(BucketStanding::Wrong)
+            && self.directory.brokers.keys().any(is_better);
+        for (_, replica) in self.replicas() {
+            replica.avoid_leading(avoids_leading);
+            if avoids_leading {
+                replica.hand_over(None, TransferReason::WrongBucket);
             }
         }
     }

@@ -10,7 +10,9 @@ use weir_catalog::Outcome;
 use weir_log::Recovered;
 use weir_records::{Batch, BrokerId, Incarnation, LogId, Moment, PartitionId, Ticket};
 use weir_replica::Replica;
+use weir_tier::UploadWindow;
 
+use crate::bucket_check::BucketCheck;
 use crate::catalog_copy::producer_ids::ProducerIds;
 use crate::catalog_copy::proposals::Purpose;
 use crate::catalog_copy::{CatalogCopy, Settled};
@@ -33,6 +35,8 @@ pub struct Node {
     copy: CatalogCopy,
     hosting: Hosting,
     directory: Directory,
+    bucket_check: BucketCheck,
+    upload_window: UploadWindow,
     produces: Produces,
     reads: Reads,
     producer_ids: ProducerIds,
@@ -63,6 +67,8 @@ impl Node {
             copy: CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog)),
             hosting: Hosting::open(now, &config, recovered, &mut out),
             directory: Directory::default(),
+            bucket_check: BucketCheck::new(config.me, config.life),
+            upload_window: UploadWindow::default(),
             produces: Produces::default(),
             reads: Reads::new(config.fetch_pace),
             producer_ids: ProducerIds::default(),
@@ -243,6 +249,9 @@ impl Node {
             Finished::CheckpointEncoded => {}
             Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state),
             Finished::SeedDownloaded(state) => self.hosting.seeds.downloaded(now, log, state),
+            Finished::Checked(checked) => {
+                self.bucket_check.finished(now, checked, &self.copy.catalog, &self.directory);
+            }
             Finished::Entries(id, entries) => {
                 if let Some(replica) = self.replica(log) {
                     replica.read_done(now, id, entries);
@@ -347,6 +356,8 @@ impl Node {
             config: &self.config,
             catalog: &self.copy.catalog,
             directory: &self.directory,
+            bucket_check: &self.bucket_check,
+            upload_window: &self.upload_window,
             proposals: &mut self.copy.proposals,
             produces: &mut self.produces,
             reads: &mut self.reads,

@@ -15,6 +15,7 @@ impl Node {
         let leader = self.directory.leader(LogId::Catalog);
         let announced = leader.filter(|it| it.broker == self.config.me).map(|it| it.term);
         let mut is_due = now >= self.announce_at || announced != self.copy.leading;
+        is_due |= std::mem::take(&mut self.bucket_check.has_news);
         for host in self.hosting.hosts.values_mut() {
             is_due |= std::mem::take(&mut host.has_news);
         }
@@ -47,6 +48,7 @@ impl Node {
                 catching_up: self.catching_up(now),
                 catalog_version: self.copy.catalog.version(),
                 reaches_catalog: self.copy.contact.is_good(now),
+                bucket: self.bucket_check.report(),
                 troubles: self.troubles(),
                 holdings: self.holdings(),
                 reviving: self.revivals.under_way(),
@@ -94,6 +96,7 @@ impl Node {
         if let Some(trouble) = self.copy.replica.trouble() {
             troubles.push(format!("catalog: {trouble}"));
         }
+        troubles.extend(self.bucket_check.trouble());
         troubles.extend(self.hosting.troubles());
         troubles.extend(self.alarms.iter().map(|(source, trouble)| format!("{source}: {trouble}")));
         troubles

@@ -8,7 +8,7 @@ mod shard;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_catalog::{ArchiveError, Catalog};
+use weir_catalog::Catalog;
 use weir_records::{Life, LogId, Moment};
 
 use self::shard::ShardRevival;
@@ -17,6 +17,8 @@ use crate::hosting::{Hosts, is_replaced};
 use crate::interface::job::{ForRevival, Transfer};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
+const UNSURE_OF_THE_BUCKET: &str =
+    "it waits for the other brokers to agree that it has the right bucket";
 
 #[derive(Default)]
 pub(crate) struct Revivals {
@@ -30,7 +32,7 @@ pub(crate) struct Revivals {
 struct CatalogRevival {
     /// `NEVER` while it is under way.
     try_at: Moment,
-    failure: Option<ArchiveError>,
+    failure: Option<String>,
 }
 
 impl Revivals {
@@ -54,10 +56,14 @@ impl Revivals {
             life.0.wrapping_add(self.jobs)
         };
         if let Some(revival) = self.catalog.as_mut().filter(|it| cx.now >= it.try_at) {
-            revival.try_at = Moment::NEVER;
-            let up = cx.directory.brokers.keys().copied().collect();
-            let survivor = Box::new(cx.catalog.clone());
-            cx.out.transfer(Transfer::ReviveCatalog { survivor, up, by: Life(next_name()) });
+            if cx.bucket_check.is_right_by_those_left(cx.now, cx.directory) {
+                revival.try_at = Moment::NEVER;
+                let up = cx.directory.brokers.keys().copied().collect();
+                let survivor = Box::new(cx.catalog.clone());
+                cx.out.transfer(Transfer::ReviveCatalog { survivor, up, by: Life(next_name()) });
+            } else {
+                revival.failure = Some(UNSURE_OF_THE_BUCKET.into());
+            }
         }
         for (&log, revival) in &mut self.shards {
             revival.poll(cx, log, hosts.values().find(|host| host.log() == log), next_name());
@@ -72,7 +78,7 @@ impl Revivals {
                 return Some(revived);
             }
             ForRevival::Catalog(Err(error)) => {
-                let (try_at, failure) = (now + TRY_AGAIN_AFTER, Some(error));
+                let (try_at, failure) = (now + TRY_AGAIN_AFTER, Some(error.to_string()));
                 self.catalog = Some(CatalogRevival { try_at, failure });
             }
             ForRevival::Read(range) => self.shards.get_mut(&log)?.read(now, range),
@@ -83,8 +89,7 @@ impl Revivals {
 
     /// Each, with what holds it up if anything does.
     pub fn under_way(&self) -> BTreeMap<LogId, Option<String>> {
-        let failure = |it: &CatalogRevival| it.failure.as_ref().map(ToString::to_string);
-        let catalog = self.catalog.iter().map(|it| (LogId::Catalog, failure(it)));
+        let catalog = self.catalog.iter().map(|it| (LogId::Catalog, it.failure.clone()));
         catalog.chain(self.shards.iter().map(|(&log, it)| (log, it.failure.clone()))).collect()
     }
 }

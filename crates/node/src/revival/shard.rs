@@ -7,9 +7,10 @@
 use weir_catalog::{Command, Salvage as FinalSeals, UnarchivedTopics};
 use weir_records::{Incarnation, LogId, LogIndex, Moment, Position, ShardId};
 use weir_shard::{Certainty, Checkpoint, RangeEnd, Salvage, Salvaged};
-use weir_tier::{Attempt, BucketError, Seal};
+use weir_tier::{Attempt, BucketError, FinishedRun, Seal, Upload};
 
-use super::TRY_AGAIN_AFTER;
+use super::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
+use crate::BucketStanding;
 use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
 use crate::host::Host;
@@ -25,6 +26,8 @@ pub(super) struct ShardRevival {
     seals: FinalSeals,
     /// As of the last brief that has been read.
     unarchived: UnarchivedTopics,
+    /// An upload that failed goes on with the objects that have not landed.
+    unfinished: Option<(Upload, Vec<FinishedRun>)>,
     try_at: Moment,
     pub failure: Option<String>,
 }
@@ -81,13 +84,22 @@ impl ShardRevival {
             Step::Upload(rest, range) if range.to <= recorded.max(rest.from) => {
                 Step::Read(rest.after(&range))
             }
+            // The other brokers could not read what this one put into another bucket (I13).
+            waiting @ Step::Upload(..) if !cx.bucket_check.is(BucketStanding::Confirmed) => {
+                self.failure = Some(UNSURE_OF_THE_BUCKET.into());
+                waiting
+            }
             Step::Upload(rest, range) => {
-                cx.out.transfer(Transfer::UploadSalvaged {
-                    name: range_name(cx.catalog, id, incarnation, rest.from, range.to),
-                    attempt: Attempt(name | SURVIVORS_ATTEMPT),
-                    runs: range.contents.runs(|topic| cx.catalog.retention_class(topic)),
-                    checkpoint: range.after.clone(),
-                });
+                let of = range_name(cx.catalog, id, incarnation, rest.from, range.to);
+                self.unfinished.take_if(|(upload, _)| upload.range != of);
+                let begin = || {
+                    let upload =
+                        Upload::new(of, Attempt(name | SURVIVORS_ATTEMPT), cx.upload_window);
+                    (upload, range.contents.runs(|topic| cx.catalog.retention_class(topic)))
+                };
+                let (upload, runs) = self.unfinished.get_or_insert_with(begin).clone();
+                let checkpoint = range.after.clone();
+                cx.out.transfer(Transfer::UploadSalvaged { upload, runs, checkpoint });
                 Step::Uploading(rest, range)
             }
             Step::Record(rest, seal) if recorded >= seal.range.to => Step::Read(rest),
@@ -125,6 +137,9 @@ impl ShardRevival {
             unreachable!("a revival outlives its jobs")
         };
         self.failure = None;
+        if matches!(seal, Ok(_) | Err(BucketError::AlreadyExists)) {
+            self.unfinished = None;
+        }
         self.step = match seal {
             Err(error) => {
                 self.fail(now, &error);

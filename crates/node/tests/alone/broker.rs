@@ -9,7 +9,7 @@ use weir_group::{Commit, Committed, GroupReply, GroupRequest};
 use weir_log::{Change, Log, LogConfig, MemoryDisk};
 use weir_node::*;
 use weir_records::*;
-use weir_tier::MemoryBucket;
+use weir_tier::{Faults, MemoryBucket};
 
 pub const ME: BrokerId = BrokerId(0);
 const CAPACITY: u64 = 1 << 20;
@@ -26,6 +26,7 @@ pub struct Broker {
     replies: BTreeMap<Ticket, Reply>,
     /// No upload ends, and no read of the log.
     pub jobs_hang: bool,
+    has_archived: bool,
     /// While this is `Some`, the bucket is down, and uploads wait here.
     pub held_uploads: Option<VecDeque<BucketJob>>,
 }
@@ -86,6 +87,7 @@ impl Broker {
             written: Vec::new(),
             replies: BTreeMap::new(),
             jobs_hang: false,
+            has_archived: false,
             held_uploads: None,
         }
     }
@@ -115,14 +117,17 @@ impl Broker {
         }
         for job in outbox.bucket_jobs {
             match &mut self.held_uploads {
-                Some(held) => held.push_back(job),
-                None => self.upload(job).await,
+                Some(held) if job.is_upload() => held.push_back(job),
+                _ => self.upload(job).await,
             }
         }
     }
 
     async fn upload(&mut self, job: BucketJob) {
-        self.node.handle(self.now, Event::Done(job.run(&MemoryBucket::new(1)).await));
+        // An archive that is only pretended must not be looked for.
+        let (bucket, denied) = (MemoryBucket::new(1), self.has_archived && !job.is_upload());
+        bucket.set_faults(Faults { denied, ..Faults::default() });
+        self.node.handle(self.now, Event::Done(job.run(&bucket, Timestamp(0)).await));
     }
 
     /// The bucket comes back, and so slowly that each range is archived before the next is recorded.
@@ -151,6 +156,7 @@ impl Broker {
     }
 
     async fn archive(&mut self) {
+        self.has_archived = true;
         let through = self.view.as_ref().unwrap().catalog.version();
         let archived = |slot| Request::Catalog(Command::Archived { slot, through });
         let reply = self.ask(archived(SlotNumber(0))).await;

@@ -54,7 +54,10 @@ impl Election {
             (_, None) => CampaignReason::NoLeader,
         };
         self.timer.restart(local.now);
-        let stands = may_stand(local);
+        // If it never stood, a log would stay without a leader when no other is as long as its own.
+        let lets_others_lead =
+            local.orders.avoids_leading && !self.timer.has_long_heard_no_leader(local.now);
+        let stands = may_stand(local) && !lets_others_lead;
         if stands {
             local.tell(RaftEvent::PreVoting(why));
             local.step(local.config.me, Term(0), Input::TimedOut);

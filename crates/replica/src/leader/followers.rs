@@ -61,8 +61,8 @@ impl Followers {
 
     /// The voters that would stand if they were asked to.
     pub fn heirs(&self, local: &Local) -> impl Iterator<Item = (BrokerId, &Follower)> {
-        let whole = self.staying_voters(local).filter(|(_, it)| !it.report.is_damaged);
-        whole.filter(|&(voter, _)| self.is_live(local, voter))
+        let willing = self.staying_voters(local).filter(|(_, it)| !it.report.avoids_leading);
+        willing.filter(|&(voter, it)| !it.report.is_damaged && self.is_live(local, voter))
     }
 
     /// The voters that have kept up lately, and the leader itself, in order. None is damaged.

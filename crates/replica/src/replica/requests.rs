@@ -59,6 +59,11 @@ impl Replica {
         self.local.orders.is_leaving = true;
     }
 
+    /// While this is set it stands only once the others have failed to, and is handed no lead.
+    pub fn avoid_leading(&mut self, avoids: bool) {
+        self.local.orders.avoids_leading = avoids;
+    }
+
     /// The operator says that this mute replica's disk is current. It starts without the answers
     /// that are missing, but still takes a better log from a voter that does answer.
     ///

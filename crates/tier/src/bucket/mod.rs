@@ -1,21 +1,26 @@
 //! What Weir needs from a bucket: create, read, list and delete. There is no way to overwrite (I6).
 
+mod backoff;
 mod memory;
 mod pace;
 mod paced_http;
 mod s3;
+mod window;
 
 use std::ops::Range;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use serde::Serialize;
 
+pub(crate) use backoff::Backoff;
+pub use backoff::retry;
 pub use memory::{Faults, MemoryBucket};
 pub use pace::Pace;
 pub use s3::{BucketConfig, S3Bucket};
+pub(crate) use window::Rank;
+pub use window::UploadWindow;
 
 /// Each call is one try: callers decide what is worth another, usually with [`retry`].
 #[async_trait]
@@ -98,29 +103,6 @@ pub struct BucketCounts {
     pub get_bytes: u64,
     /// Without `AlreadyExists` and `NotFound`, which are answers.
     pub errors: u64,
-}
-
-const TRIES: u32 = 10;
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-/// Short, because after an outage a backlog waits this long for nothing.
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-
-/// Repeats a request through transient errors for about ten seconds, then gives up so that the
-/// caller can raise an alarm.
-pub async fn retry<T, F>(mut request: impl FnMut() -> F) -> Result<T, BucketError>
-where
-    F: Future<Output = Result<T, BucketError>>,
-{
-    let mut pause = FIRST_PAUSE;
-    for _ in 1..TRIES {
-        match request().await {
-            Err(error) if error.is_transient() => {}
-            outcome => return outcome,
-        }
-        tokio::time::sleep(pause).await;
-        pause = (pause * 2).min(LONGEST_PAUSE);
-    }
-    request().await
 }
 
 /// Never deleted: that could fall between another broker's two writes and fail its probe.

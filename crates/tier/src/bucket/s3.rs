@@ -16,19 +16,15 @@ use object_store::{
     ClientConfigKey, GetOptions, ObjectStore, PutMode, PutOptions, PutPayload, RetryConfig,
 };
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 
 use super::paced_http::{PacedBody, PacingConnector};
 use super::{Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pace};
-use crate::OBJECTS;
 
 /// Long enough for a full object at a quarter of a megabyte a second: a throttled bucket must
 /// still make progress.
 pub(super) const PUT_TIMEOUT: Duration = Duration::from_secs(150);
 /// A connection that has gone silent should not hold a small request for as long as a large PUT.
 const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// Each takes a descriptor, and every shard that has a backlog would start a thousand.
-const OBJECTS_AT_ONCE: usize = 512;
 
 /// What is left out is taken from the `AWS_*` variables and the machine's own credentials.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,7 +63,6 @@ pub struct S3Bucket {
     /// Empty, or ending in a slash.
     prefix: String,
     counts: Mutex<BucketCounts>,
-    object_puts: Semaphore,
 }
 
 impl S3Bucket {
@@ -84,8 +79,7 @@ impl S3Bucket {
             "" => String::new(),
             directory => format!("{directory}/"),
         };
-        let object_puts = Semaphore::new(OBJECTS_AT_ONCE);
-        Ok(Self { store, name: config.name.clone(), prefix, counts: Mutex::default(), object_puts })
+        Ok(Self { store, name: config.name.clone(), prefix, counts: Mutex::default() })
     }
 
     pub fn counts(&self) -> BucketCounts {
@@ -101,11 +95,6 @@ impl S3Bucket {
     }
 
     async fn put(&self, key: &str, parts: Vec<Bytes>, how: PutOptions) -> Result<(), BucketError> {
-        // The archive writes little, and every seal waits for it, so it skips this line.
-        let _turn = match key.starts_with(OBJECTS) {
-            true => self.object_puts.acquire().await.ok(),
-            false => None,
-        };
         self.count().puts += 1;
         let payload = PutPayload::from_iter(parts);
         let size = payload.content_length() as u64;
@@ -139,10 +128,9 @@ impl S3Bucket {
 
 fn builder(config: &BucketConfig) -> Result<AmazonS3Builder, BucketError> {
     let mut builder = match (&config.access_key, &config.secret_key) {
-        // Not from the environment: a session token found there would not fit these keys.
-        (Some(access), Some(secret)) => {
-            AmazonS3Builder::new().with_access_key_id(access).with_secret_access_key(secret)
-        }
+        (Some(access), Some(secret)) => with_region_of(&AmazonS3Builder::from_env())
+            .with_access_key_id(access)
+            .with_secret_access_key(secret),
         (None, None) => AmazonS3Builder::from_env(),
         _ => return Err(misconfigured("give both the access key and the secret key, or neither")),
     };
@@ -165,6 +153,14 @@ fn builder(config: &BucketConfig) -> Result<AmazonS3Builder, BucketError> {
         .with_checksum_algorithm(Checksum::CRC64NVME)
         .with_http_connector(PacingConnector)
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout))
+}
+
+/// Takes nothing else from the environment: a session token found there would not fit other keys.
+fn with_region_of(environment: &AmazonS3Builder) -> AmazonS3Builder {
+    match environment.get_config_value(&AmazonS3ConfigKey::Region) {
+        Some(region) => AmazonS3Builder::new().with_region(region),
+        None => AmazonS3Builder::new(),
+    }
 }
 
 fn misconfigured(reason: impl ToString) -> BucketError {
@@ -279,35 +275,5 @@ impl Bucket for S3Bucket {
             self.promptly(deleted.try_collect::<Vec<_>>()).await?;
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    #[expect(clippy::disallowed_types, reason = "it stands for a bucket that never answers")]
-    async fn only_so_many_objects_go_up_at_once_and_the_archive_does_not_wait_for_them() {
-        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let config = BucketConfig {
-            endpoint: Some(format!("http://{}", silent.local_addr().unwrap())),
-            name: "weir".into(),
-            access_key: Some("access".into()),
-            secret_key: Some("secret".into()),
-            ..BucketConfig::default()
-        };
-        let bucket = S3Bucket { object_puts: Semaphore::new(2), ..S3Bucket::new(&config).unwrap() };
-        let mut puts = Vec::new();
-        let keys = [("objects/a", 1), ("objects/b", 2), ("objects/c", 2), ("archive/a", 3)];
-        for (key, begun) in keys {
-            let mut put = bucket.create(key, Vec::new());
-            assert!(futures::poll!(&mut put).is_pending());
-            assert_eq!(bucket.counts().puts, begun);
-            puts.push(put);
-        }
-        drop(puts.remove(0));
-        assert!(futures::poll!(&mut puts[1]).is_pending());
-        assert_eq!(bucket.counts().puts, 4);
     }
 }

@@ -67,12 +67,13 @@ async fn an_orphan_is_one_that_can_never_be_recorded() {
         (next, Verdict::Pending),
         (RangeName { shard: ShardId(7), ..named.range }, Verdict::Pending),
         (RangeName { generation: NOW.next(), ..named.range }, Verdict::Pending),
+        (RangeName { cluster: CLUSTER.next(), ..named.range }, Verdict::Foreign),
         (RangeName { generation: Generation(0), ..next }, Verdict::Orphan),
         (RangeName { incarnation: Incarnation(0), ..next }, Verdict::Orphan),
     ] {
         assert_eq!(world.verdict(&ObjectKey { range, ..rival }).await, Ok(verdict), "{range:?}");
     }
-    let mut restored = Judge::new(&world.bucket, &world.history, NOW.next());
+    let mut restored = Judge::new(&world.bucket, &world.history, CLUSTER, NOW.next());
     assert_eq!(restored.verdict(&named, Incarnation(2)).await, Ok(Verdict::Named));
     world.history = History::default();
     assert_eq!(world.verdict(&named).await, Ok(Verdict::Pending));
@@ -166,7 +167,7 @@ async fn step(world: &mut World, late: &mut Vec<Late>, rng: &mut StdRng) {
 }
 
 async fn delete_orphans(world: &World) {
-    let mut judge = Judge::new(&world.bucket, &world.history, NOW);
+    let mut judge = Judge::new(&world.bucket, &world.history, CLUSTER, NOW);
     for key in world.keys() {
         if judge.verdict(&key, Incarnation(1)).await == Ok(Verdict::Orphan) {
             world.delete([&key]);

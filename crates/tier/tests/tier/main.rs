@@ -5,4 +5,5 @@ mod damage;
 mod deletion;
 mod retention;
 mod sealing;
+mod throttling;
 mod world;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use weir_records::*;
 use weir_tier::*;
 
+pub const CLUSTER: ClusterId = ClusterId(1);
 pub const NOW: Generation = Generation(1);
 pub const SHARD: ShardId = ShardId(0);
 
@@ -69,7 +70,14 @@ impl World {
 
     pub fn next_range(&self, shard: ShardId) -> RangeName {
         let from = self.history.recorded_end(shard);
-        RangeName { generation: NOW, shard, incarnation: Incarnation(1), from, to: from + 10 }
+        RangeName {
+            cluster: CLUSTER,
+            generation: NOW,
+            shard,
+            incarnation: Incarnation(1),
+            from,
+            to: from + 10,
+        }
     }
 
     /// Uploads one chunk for each (topic, time). Odd and even topics differ in retention.
@@ -141,7 +149,7 @@ impl World {
     }
 
     pub async fn verdict(&self, key: &ObjectKey) -> Result<Verdict, ReadFailure> {
-        Judge::new(&self.bucket, &self.history, NOW).verdict(key, Incarnation(1)).await
+        Judge::new(&self.bucket, &self.history, CLUSTER, NOW).verdict(key, Incarnation(1)).await
     }
 
     pub async fn audit(&self) -> Audit {

@@ -23,6 +23,7 @@ pub use self::layout::Layout;
 use self::children::Children;
 use self::cluster_file::{BrokerEntry, BucketEntry};
 use crate::admin_client::Admin;
+use crate::begin;
 
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 /// Ten seconds.
@@ -48,6 +49,9 @@ pub struct Args {
     /// Rebuild the cluster from the bucket alone, read-only until `weir resume`
     #[arg(long)]
     restore: bool,
+    /// Restore even from the bucket of a running cluster, which loses what that has not sealed
+    #[arg(long, requires = "restore")]
+    accept_data_loss: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -133,7 +137,14 @@ async fn begin(args: &Args, layout: &Layout, settings: &[Settings]) -> Result<()
             "{} still holds a log; --restore is for when every broker's disk is gone",
             broker.data_dir.display()
         ),
-        (None, true) => drop(weir_broker::restore(&settings[0], layout.brokers).await?),
+        (None, true) => {
+            // Its own bucket was not running a moment ago, so no other cluster can be using it.
+            let is_own = settings[0].bucket.endpoint == Some(layout.bucket_url());
+            let ends_it = is_own || args.accept_data_loss;
+            let catalog =
+                begin::restore_with_progress(&settings[0], layout.brokers, ends_it).await?;
+            begin::print_shards(&catalog);
+        }
         (None, false) => {
             let shards = args.shards.unwrap_or(layout.brokers);
             let founded = weir_broker::found(&settings[0], layout.brokers, shards).await;

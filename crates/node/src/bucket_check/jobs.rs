@@ -1,0 +1,60 @@
+//! The requests that the check makes of the bucket, and what comes of them.
+
+use std::sync::Arc;
+
+use weir_catalog::{ArchiveError, Catalog, RollCall, check_holds_archive};
+use weir_records::BrokerId;
+use weir_tier::Bucket;
+
+use super::Question;
+use super::marker::Marker;
+
+pub(crate) enum CheckJob {
+    /// Looks for the archive's end, and then writes the marker if there is one to write.
+    Own(Arc<Catalog>, Option<Marker>),
+    /// Looks for another broker's marker.
+    Peer(Question),
+    DeleteEarlierMarkers(Marker),
+    AnswerRollCall(RollCall, BrokerId),
+}
+
+pub(crate) enum Checked {
+    Own(Result<(), ArchiveError>),
+    /// `None` if the bucket gave no answer.
+    Peer(Question, Option<bool>),
+    MarkersDeleted,
+    RollCallAnswered,
+}
+
+impl CheckJob {
+    /// The last two are done again some time, so their errors do not matter.
+    pub async fn run(self, bucket: &dyn Bucket) -> Checked {
+        match self {
+            Self::Own(catalog, marker) => Checked::Own(check_own(bucket, &catalog, marker).await),
+            Self::Peer(question) => {
+                Checked::Peer(question, question.marker.is_in(bucket).await.ok())
+            }
+            Self::DeleteEarlierMarkers(marker) => {
+                let _ = marker.delete_earlier(bucket).await;
+                Checked::MarkersDeleted
+            }
+            Self::AnswerRollCall(roll_call, me) => {
+                let _ = roll_call.answer(bucket, me).await;
+                Checked::RollCallAnswered
+            }
+        }
+    }
+}
+
+/// In this order, so that nothing is written to a bucket that is plainly not the cluster's.
+async fn check_own(
+    bucket: &dyn Bucket,
+    catalog: &Catalog,
+    marker: Option<Marker>,
+) -> Result<(), ArchiveError> {
+    check_holds_archive(bucket, catalog).await?;
+    if let Some(marker) = marker {
+        marker.write(bucket).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,120 @@
+//! Limits how many objects a broker uploads at once, as TCP's congestion window limits packets:
+//! each SlowDown narrows the window, and each object that lands widens it.
+//!
+//! Invariant: the oldest upload goes first, and the window never closes. So under any throttle
+//! whole ranges are finished one after another, and the requests that do get through are not spread
+//! over many ranges of which none can be sealed.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::BucketError;
+
+/// Each PUT takes a descriptor, and every shard that has a backlog would start a thousand.
+const WIDEST: f64 = 512.0;
+/// The two balance when one PUT in five is refused. Halving, as TCP does, would leave a quarter of
+/// the bucket's allowance unused, and a backlog drains only by what the load leaves of that.
+const NARROWS_BY: f64 = 0.5;
+const WIDENS_BY: f64 = 0.125;
+/// How long after a SlowDown the bucket is said to be throttling.
+const THROTTLED_FOR: Duration = Duration::from_secs(10);
+
+/// Clones are handles on the same window.
+#[derive(Clone, Debug, Default)]
+pub struct UploadWindow(Arc<Mutex<State>>);
+
+#[derive(Debug)]
+struct State {
+    width: f64,
+    in_flight: usize,
+    /// By rank, and then in the order of arrival.
+    waiting: BTreeMap<(Rank, u64), oneshot::Sender<Permit>>,
+    /// Numbers both ranks and arrivals.
+    count: u64,
+    throttled_at: Option<Instant>,
+}
+
+/// An upload's place in the queue, which it keeps through its retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank(u64);
+
+/// Leave for one PUT, until it is dropped.
+#[derive(Debug)]
+pub(crate) struct Permit(UploadWindow);
+
+impl Default for State {
+    fn default() -> Self {
+        Self { width: WIDEST, in_flight: 0, waiting: BTreeMap::new(), count: 0, throttled_at: None }
+    }
+}
+
+impl UploadWindow {
+    /// How many objects may be on their way at once.
+    pub fn width(&self) -> usize {
+        self.state().width as usize
+    }
+
+    pub(crate) fn is_throttled(&self) -> bool {
+        self.state().throttled_at.is_some_and(|at| at.elapsed() < THROTTLED_FOR)
+    }
+
+    pub(crate) fn next_rank(&self) -> Rank {
+        let mut state = self.state();
+        state.count += 1;
+        Rank(state.count)
+    }
+
+    pub(crate) async fn enter(&self, rank: Rank) -> Permit {
+        let ((sender, permit), Rank(arrival)) = (oneshot::channel(), self.next_rank());
+        self.state().waiting.insert((rank, arrival), sender);
+        self.admit();
+        permit.await.expect("a waiter is dropped only once it has given up")
+    }
+
+    fn admit(&self) {
+        loop {
+            let mut state = self.state();
+            if state.in_flight >= state.width as usize {
+                return;
+            }
+            let Some((_, waiter)) = state.waiting.pop_first() else { return };
+            if !waiter.is_closed() {
+                state.in_flight += 1;
+                // A permit that is not taken after all is dropped, which needs the lock.
+                drop(state);
+                drop(waiter.send(Permit(self.clone())));
+            }
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Permit {
+    /// Other errors say nothing about how many requests the bucket takes.
+    pub fn report(&self, outcome: &Result<(), BucketError>) {
+        let mut state = self.0.state();
+        match outcome {
+            Ok(()) => state.width = (state.width + WIDENS_BY).min(WIDEST),
+            Err(BucketError::Throttled) => {
+                // A window that is wider than what is in flight would narrow to no effect.
+                state.width = (state.width.min(state.in_flight as f64) - NARROWS_BY).max(1.0);
+                state.throttled_at = Some(Instant::now());
+            }
+            Err(_) => {}
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.0.state().in_flight -= 1;
+        self.0.admit();
+    }
+}

@@ -1,0 +1,55 @@
+# A broker with the wrong bucket
+
+**Problem.** One broker was given a wrong `bucket.prefix`. It uploaded its shard's ranges there, the catalog recorded them, and all
+three replicas dropped them: 11,000 of 15,000 records could be read, and the status said that all was well. Only the keeper had ever
+asked whose bucket it had. If the prefix was another cluster's, that cluster deleted the objects as orphans.
+
+The hard case is a *copy* of the right bucket, as a backup or a staging cluster has. While the cluster is idle a copy is complete, and
+nothing that one broker reads can tell it from the original. A keeper on a copy forks the archive. On a copy that has been restored
+from, it finds the claim and fences its own cluster.
+
+## Options
+
+All were reasoned about. Only the last was built.
+
+| option | costs | lets through |
+|---|---|---|
+| Compare the brokers' settings | nothing | One name that resolves to two stores. It also refuses two endpoints of one store. |
+| Read the cluster's id from the bucket | a GET at each start | any copy |
+| Read the archive's last slot | the same | a copy that was made since that slot |
+| The keeper checks each seal's objects | a GET and its latency for each seal, also under a throttle | a keeper that is itself on the copy |
+| A second broker checks each seal and each slot | two GETs for each seal, and a new stage in both paths | two brokers with the same mistake |
+| **The last slot, and then a marker that the others must find** | a few requests at each start, and a GET every 30 s | a majority of voters on one complete copy |
+
+A process's settings never change, so one proof serves for all of its seals. The direction matters: the newcomer *writes* and the others
+read. The other way round, a bucket that is kept up to date by replication would pass.
+
+Any confirmed broker settles the question, and its "no" beats a majority's "yes". So a rolling change to a copy stops at the first
+broker. After a power cut nobody is confirmed, and a majority of the catalog's voters decides, which sealing needs anyway.
+
+Keys also name their cluster now. That took a lookup in the index from 16 KB to 19, and left the catalog at 40 MB.
+A prefix nested in another cluster's was safe already, since the outer cluster cannot parse its keys.
+
+## What a broker does meanwhile
+
+It cannot wait for the check, because brokers must start while the bucket is down. So it leads, and only sealing waits.
+
+"Leads nothing" could not be taken to the letter. If a broker never stood, a shard would stop whenever that broker had the longest log and
+another was down. So it stands late, and hands over as soon as somebody has caught up. And if every broker is wrong they all
+lead on, as in an outage: stopping would turn a typo into downtime and save nothing.
+
+A wrong endpoint looks like an outage. The broker asks about its marker even though it could not write it. If the others' bucket *answers*
+"not found" between two of its own failures, the outage is its alone. That takes about 20 s.
+
+## Wrong guesses
+
+Each was found by reading the design again, before a test met it.
+
+- That the catalog's voters could always decide. Until the first brokers have all joined, the founder is the only voter, and would have
+  confirmed any bucket. Now nobody is confirmed until then, so `weir found` writes the first slot itself.
+- That a confirmed broker would always answer. One that is heard but does not hear would have kept the others from sealing for good.
+
+## The first slot
+
+The 32 bytes of `archive/slots/0` were the only proof of ownership, so their loss stopped all sealing. Now every slot repeats the founding,
+and the last slot is the proof, which is a stronger one. A restore takes the founding from the second slot if it must, and the keeper writes the first again.

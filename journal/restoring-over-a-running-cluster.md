@@ -1,0 +1,40 @@
+# Restoring over a running cluster
+
+**Problem.** `weir restore` with the wrong configuration file ended a healthy cluster for good, without a question. The victim's status then advised
+`weir resume`. A restore must refuse that, and yet restore a cluster that died a second ago, with no flag, because scripts do just that.
+
+So "lately was running" cannot be a reason to refuse. It can only be a reason to wait and see.
+
+## Options
+
+All were reasoned about. Only the last was built.
+
+| option | misses | costs |
+|---|---|---|
+| The age of the archive's last slot | an idle cluster, which writes nothing | It refuses a cluster that has just died, and it trusts two clocks. |
+| Call the brokers at their archived addresses | brokers behind a firewall | It refuses a *copy* of a running cluster's bucket, which is how a restore is practised. |
+| The keeper writes a heartbeat | a cluster whose catalog has no majority, which is when operators reach for a restore | a PUT and a DELETE every few seconds, for ever |
+| Every broker writes one | brokers that are cut off from the bucket | nine times that; and a read-only cluster would delete |
+| **A roll call: the restore leaves a question, and any broker answers** | the same | a GET every 4 s from each broker; 15 s for each restore of a dead cluster |
+
+The roll call only spares a mistake. What makes a restore safe is still its claim. `weir dev --restore` skips the wait when the bucket is its own,
+since it has only just started that. `--dry-run` writes nothing, so it cannot call the roll, and says so.
+
+## Until when
+
+To send lost records again, a producer needs a time before which nothing is lost. Records' own timestamps are the clients', and can be anything.
+The time of the upload is too late by as long as the backlog was. So a seal carries the time at which its cut was *proposed*: whatever was acknowledged
+by then is ahead of the cut in the log. The time at which it was applied would not do, since a paused leader applies late.
+
+A leader does not know that time for the ranges that it inherits, or for a cut that a move made. They leave the shard's time as it was, which is
+early but true. An idle shard's time is that of its last cut, for the same reason.
+
+## Deleting while read-only
+
+The runbook said that a restored cluster deletes nothing, and only retention had that check. The search for orphans began after 60 s, and took the uploads
+that the lost cluster had never archived, which may be the only copy of those records. Now the chores that delete do not start until the cluster is writable.
+
+## A test that raced
+
+The test of a surviving cluster needed it to take 1,000 writes before it noticed the restore, and once it noticed in 0.35 s. Now the survivor reaches the bucket
+through a relay that the test cuts. So it cannot notice until the test lets it, and it cannot answer the roll call either.

@@ -1,0 +1,45 @@
+# Sealing under a throttle
+
+**Problem.** After an outage of 30 s, a bucket that allowed 1.3 times the requests that the load needed never drained the backlog.
+Every range in the backlog sent all of its objects at once, and they all retried in step. When one of a range's 41 PUTs had failed ten
+times, the range was given up, and all 41 went again under new names. So the allowance was spent on orphans.
+
+## What changed
+
+- **An upload goes on where it was.** It keeps its keys and a set of what has landed. One failure no longer drops the other PUTs, because nobody
+  would know whether those had landed. Only a PUT whose answer was lost is sent again.
+- **A window** limits a broker's PUTs, oldest range first. Without that order a tight throttle leaves every range nearly done and none sealed.
+- **Pauses have jitter**, and a PUT keeps its place in the window while it pauses. A store that refuses in a millisecond would
+  otherwise be asked hundreds of times a second through a window of one.
+
+## How the window moves
+
+Only the last was built. The others were reasoned about.
+
+| rule | why not |
+|---|---|
+| Halve on SlowDown and add one each round trip, as TCP does | Its sawtooth averages three quarters of the limit. Three quarters of 1.3 is less than the load. |
+| A rate, in requests a second, as the AWS SDKs' adaptive mode has | It needs an estimate that bursts of 41 and then silence make poor. A window follows the bucket's latency by itself. |
+| A setting | The limit is shared by all brokers, and S3 moves it. |
+| **Minus a half for each SlowDown, plus an eighth for each success** | It balances at one refusal in five, so the bucket is always kept busy. |
+
+The price is that fifth: a refused PUT has still sent its body. And a store that refuses more than a fifth at random, whatever the load,
+holds the window at one.
+
+The crate may read no randomness, so that the simulator repeats. Jitter is a hash of the key and of the nanoseconds that the tries took.
+
+## Measured
+
+Three brokers and shards, 40 topics, 2 MB/s, `seal.size=4MiB`, `seal.interval=5s`, and a bucket that takes 50 ms at p50 and 200 at p99. The requests of 30 quiet
+seconds gave the need, 21.7 and 20.4 a second. Then 30 s without the bucket, and then 1.3 times the need. One run each, on a busy machine; the second is a debug build.
+
+| unsealed MiB, after | 0 s | 30 s | 60 s | 90 s | 120 s | PUTs that landed | SlowDowns |
+|---|---|---|---|---|---|---|---|
+| before | 63 | 95 | 100 | 98 | 99 | 3,189 | 17,603 |
+| after | 65 | 57 | 47 | 37 | 26 | 2,964 | 2,286 |
+
+About 8 MiB are unsealed at any time. The old code landed *more* objects and sealed less. By arithmetic, 0.3 to spare drains 30 s of load in 100 s
+at best, and this would have taken about 175. The need left out deletions and GETs that find nothing, so there was less to spare than that.
+Two requests in five were refused, not one, presumably because no window narrows below one.
+
+`crates/tier/tests/tier/throttling.rs` holds the same in virtual time. There, 45 ranges became 0, 7 and 15 in two minutes, at 1, 50 and 500 ms a request.

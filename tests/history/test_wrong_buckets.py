@@ -1,0 +1,178 @@
+"""One broker's bucket settings can cost its share of the work, and never a record (P2)."""
+
+import tomllib
+
+import boto3
+import pytest
+
+from cluster import wait_until
+from traffic import Topic
+
+QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "200ms"}
+WRONG = "broker 0: bucket: .*leads nothing"
+
+
+def s3(cluster):
+    """A client of the cluster's bucket, and the bucket's name."""
+    bucket = tomllib.loads((cluster.dir / "broker-0.toml").read_text())["bucket"]
+    keys = {"aws_access_key_id": bucket["access_key"], "aws_secret_access_key": bucket["secret_key"]}
+    client = boto3.client("s3", endpoint_url=bucket["endpoint"], region_name="us-east-1", **keys)
+    return client, bucket["name"]
+
+
+def keys(cluster, prefix=""):
+    client, name = s3(cluster)
+    pages = client.get_paginator("list_objects_v2").paginate(Bucket=name, Prefix=prefix)
+    return {listed["Key"] for page in pages for listed in page.get("Contents", [])}
+
+
+def copy(cluster, keys, prefix, to=None):
+    (source, name), (target, _) = s3(cluster), s3(to or cluster)
+    for key in keys:
+        try:
+            body = source.get_object(Bucket=name, Key=key)["Body"].read()
+        except source.exceptions.NoSuchKey:
+            continue
+        target.put_object(Bucket=name, Key=prefix + key, Body=body)
+
+
+def restart(broker, *settings):
+    broker.kill()
+    broker.command = [*broker.command[:4], *(f"--set={setting}" for setting in settings)]
+    broker.restart()
+
+
+def leaders(status):
+    return [log["leader"] for log in [status["catalog"], *status["shards"]]]
+
+
+def wait_until_it_stands_aside(cluster):
+    cluster.wait_for_trouble(WRONG)
+    cluster.wait_for_all(lambda status: set(leaders(status)) <= {1, 2}, "the others to lead")
+
+
+def an_empty_prefix(cluster, start_cluster):
+    return "bucket.prefix=typo"
+
+
+def an_absent_bucket(cluster, start_cluster):
+    return "bucket.name=absent"
+
+
+def a_dead_endpoint(cluster, start_cluster):
+    return "bucket.endpoint=http://127.0.0.1:1"
+
+
+def a_copy(cluster, start_cluster):
+    """Nothing has happened since it was made, so nothing in it tells it from the original."""
+
+    def is_copied():
+        before = keys(cluster, "archive/")
+        copy(cluster, {key for key in keys(cluster) if not key.startswith("copy/")}, "copy/")
+        return keys(cluster, "archive/") == before
+
+    wait_until(is_copied, "the cluster to be idle")
+    return "bucket.prefix=copy"
+
+
+def a_restored_copy(cluster, start_cluster):
+    """It has the cluster's id, and a claim that would fence the cluster."""
+    a_copy(cluster, start_cluster)
+    settings = {"bucket.endpoint": cluster.bucket.url, "bucket.prefix": "copy"}
+    start_cluster("--restore", brokers=1, settings=QUICK | settings)
+    return "bucket.prefix=copy"
+
+
+@pytest.mark.parametrize(
+    "mistake", [an_empty_prefix, an_absent_bucket, a_dead_endpoint, a_copy, a_restored_copy]
+)
+def test_a_broker_with_the_wrong_bucket_says_so_leads_nothing_and_loses_nothing(
+    start_cluster, mistake
+):
+    cluster = start_cluster(shards=3, settings=QUICK)
+    topic = Topic(cluster, partitions=6)
+    topic.write(1000)
+    cluster.wait_sealed()
+
+    restart(cluster.brokers[0], mistake(cluster, start_cluster))
+    with topic.writing(per_second=500):
+        wait_until_it_stands_aside(cluster)
+        # With its vote, the one right broker that is left leads everything, and seals.
+        cluster.brokers[1].kill()
+        topic.wait_for_progress()
+    cluster.wait_sealed()
+    cluster.wait_for_all(lambda status: set(leaders(status)) == {2}, "broker 2 to lead")
+    cluster.brokers[1].restart()
+    topic.check()
+    assert cluster.verify()["records"] == topic.count()
+
+    restart(cluster.brokers[0])
+    cluster.wait_for_all(lambda status: 0 in leaders(status), "broker 0 to lead again")
+    cluster.wait_for_all(lambda status: not status["troubles"], "the alarm to end")
+    topic.check()
+
+
+@pytest.mark.parametrize("prefix", ["", "objects/0"], ids=["the same prefix", "a nested prefix"])
+def test_a_broker_writes_nothing_into_another_clusters_bucket(start_cluster, prefix):
+    cluster, other = start_cluster(settings=QUICK), start_cluster(brokers=1, settings=QUICK)
+    topic, before = Topic(cluster, partitions=6), keys(other, "objects/")
+    restart(cluster.brokers[0], f"bucket.endpoint={other.bucket.url}", f"bucket.prefix={prefix}")
+    with topic.writing(per_second=500):
+        wait_until_it_stands_aside(cluster)
+    cluster.wait_sealed()
+    topic.check()
+    assert cluster.verify()["records"] == topic.count()
+    assert {key for key in keys(other, "objects/") - before if ".data" in key} == set()
+
+
+def test_another_clusters_objects_are_never_taken_for_orphans(start_cluster):
+    cluster, other = (start_cluster(brokers=1, settings=QUICK) for _ in range(2))
+    Topic(other).write(400)
+    other.wait_sealed()
+    topic = Topic(cluster)
+    for _ in range(5):
+        topic.write(400)
+        cluster.wait_sealed()
+
+    # An orphan of the cluster's own goes in last, and shows that a search has been past them all.
+    strangers = {key for key in keys(other, "objects/") if ".data" in key}
+    planted = {key.replace(".data-", ".data-7") for key in strangers}
+    own = min(key for key in keys(cluster, "objects/") if ".data" in key).replace(".data-", ".data-9")
+    client, name = s3(cluster)
+    for key in [*planted, own]:
+        client.put_object(Bucket=name, Key=key, Body=b"planted")
+    wait_until(lambda: own not in keys(cluster, "objects/"), "the orphan to go")
+    assert planted and planted <= keys(cluster, "objects/")
+
+
+def test_a_broker_that_starts_while_the_bucket_is_down_leads_its_share(start_cluster):
+    cluster = start_cluster(shards=3, settings=QUICK)
+    topic = Topic(cluster, partitions=6)
+    topic.write(600)
+    cluster.wait_sealed()
+    cluster.bucket.set_faults(down=True)
+    restart(cluster.brokers[0])
+    cluster.wait_for_trouble("broker 0: .*cannot seal.*unavailable")
+    cluster.wait_for_all(lambda status: 0 in leaders(status)[1:], "broker 0 to lead a shard")
+    topic.write(600)
+
+    cluster.bucket.set_faults()
+    cluster.wait_sealed()
+    assert cluster.verify()["records"] == 1200
+
+
+def test_the_loss_of_the_archives_first_slot_mends_itself(start_cluster):
+    cluster = start_cluster(settings=QUICK)
+    topic = Topic(cluster)
+    topic.write(400)
+    cluster.wait_sealed()
+    (client, name), first = s3(cluster), min(keys(cluster, "archive/slots/"))
+    founding = client.get_object(Bucket=name, Key=first)["Body"].read()
+    client.delete_object(Bucket=name, Key=first)
+
+    for broker in cluster.brokers:
+        restart(broker)
+    topic.write(400)
+    cluster.wait_sealed()
+    assert client.get_object(Bucket=name, Key=first)["Body"].read() == founding
+    assert cluster.verify()["records"] == 800
