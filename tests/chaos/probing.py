@@ -7,6 +7,7 @@ while its successor takes writes. That is where stale answers come from.
 import collections
 import itertools
 import random
+import threading
 import time
 from functools import partial
 
@@ -17,7 +18,7 @@ from chaos.probe import EARLIEST, Probe, Router, Target, new_records
 
 def clients(target, recorder, stop):
     ends = collections.defaultdict(int)  # The newest end that any probe has been acknowledged.
-    offsets, began = itertools.count(1), time.time()
+    offsets, began = Offsets(ends), time.time()
     for broker in range(len(target.addresses)):
         probe = partial(Probe, target, broker, recorder)
         yield partial(stay, probe("writer"), led_partitions, partial(write, ends), stop)
@@ -94,10 +95,24 @@ def search(began, probe, partition):
     return probe.list_offset(partition, int(random.uniform(since, now + 0.2) * 1000))
 
 
+class Offsets:
+    """Each of 1, 2, 3... once, as the partition's records allow: a commit beyond them is refused."""
+
+    def __init__(self, ends):
+        self.ends, self.last, self.lock = ends, 0, threading.Lock()
+
+    def take(self):
+        with self.lock:
+            if self.last < self.ends[SCANS[0]]:
+                self.last += 1
+                return self.last
+
+
 def commit(offsets, probe, group):
     if group not in LEDGERS:
         return read_commits(probe, group)
-    offset = next(offsets)
+    if (offset := offsets.take()) is None:
+        return read_commits(probe, group)
     backward = random.random() < 0.05
     return probe.commit(group, SCANS[0], offset // 2 if backward else offset)
 

@@ -25,7 +25,8 @@ class Client:
     name: str
     command: list
     # Of: admin, transactions, cooperative, static, timestamps (it takes them from its caller),
-    # patience (on default settings it retries for as long as a leader change may take), and
+    # patience (on default settings it retries for as long as a leader change may take),
+    # replay (a member of a group can seek), and
     # namesakes (it goes on in a topic that has taken the name of the one that it was reading).
     lacks: str = ""
     codecs: tuple = ("gzip", "snappy", "lz4", "zstd")
@@ -47,13 +48,13 @@ JAVA = ["sh", "-c", f'exec java {SMALL_JVM} -cp "$1:$("$0" classpath)" JavaClien
 CLIENTS = [
     Client("java", [*JAVA, ROOT / "scripts/kafka", BUILT], idempotent=True),
     LIBRDKAFKA := Client("confluent-kafka", python("with_confluent_kafka.py")),
-    Client("kcat", python("with_kcat.py"), lacks="admin transactions timestamps"),
+    Client("kcat", python("with_kcat.py"), lacks="admin transactions timestamps replay"),
     Client("kafka-python", python("with_kafka_python.py"), idempotent=True),
     Client("aiokafka", python("with_aiokafka.py"), lacks="cooperative"),
     Client("franz-go", go("franz-go"), lacks="namesakes", idempotent=True),
-    SARAMA := Client("sarama", go("sarama"), lacks="patience"),
-    Client("kafka-go", go("kafka-go"), lacks="transactions cooperative static patience"),
-    Client(
+    SARAMA := Client("sarama", go("sarama"), lacks="replay patience"),
+    Client("kafka-go", go("kafka-go"), lacks="transactions cooperative static patience replay"),
+    KAFKAJS := Client(
         "kafkajs",
         ["node", PROGRAMS / "node/with_kafkajs.js"],
         lacks="cooperative static patience",

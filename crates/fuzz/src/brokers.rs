@@ -123,6 +123,7 @@ fn start(me: BrokerId, life: Life, founding: Option<Founding>) -> (Node, Log) {
         seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
         timing: Timing::default(),
         plan: PlanRules::default(),
+        group_expiry: weir_node::ExpiryRules::default(),
         entry_pace: Duration::ZERO,
         fetch_pace: Duration::ZERO,
     };

@@ -1,6 +1,7 @@
 //! What a coordinator puts in its shard's log, and what comes of it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_records::PartitionId;
@@ -9,11 +10,48 @@ use crate::{Committed, GroupRefusal, Roster};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupChange {
-    Commit { group: String, from_member: bool, offsets: Vec<(PartitionId, Committed)> },
-    Roster { group: String, roster: Arc<Roster> },
-    Delete { group: String },
-    DeleteOffsets { group: String, partitions: Vec<PartitionId> },
+    Commit {
+        group: String,
+        charge: Charge,
+        from_member: bool,
+        offsets: Vec<(PartitionId, Committed)>,
+    },
+    Roster {
+        group: String,
+        charge: Charge,
+        roster: Arc<Roster>,
+    },
+    Delete {
+        group: String,
+    },
+    DeleteOffsets {
+        group: String,
+        partitions: Vec<PartitionId>,
+    },
+    /// Drops these offsets, or without a list all, unless the group has been used after `as_of`.
+    Expire {
+        group: String,
+        as_of: ChangeCount,
+        partitions: Option<Vec<PartitionId>>,
+    },
+    /// At least this long has passed since the last tick. It is the groups' only clock (I1).
+    Tick(Duration),
 }
+
+/// Who pays for a change that may take room, and how much there is. The leader puts the limit in
+/// the log, so that replicas with unlike disks refuse the same changes (I1).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charge {
+    /// Becomes the group's owner, if the group is new.
+    pub user: String,
+    /// What the groups of this shard may weigh together.
+    pub limit: usize,
+}
+
+/// How many commits and rosters a shard's groups had taken at some point of its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ChangeCount(pub(crate) u64);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupOutcome {
@@ -26,3 +64,9 @@ pub enum GroupOutcome {
 /// Names one proposal of one coordinator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ChangeId(pub u64);
+
+impl Default for Charge {
+    fn default() -> Self {
+        Self { user: String::new(), limit: crate::limits::stored_bytes(u64::MAX) }
+    }
+}

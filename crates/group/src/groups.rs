@@ -2,41 +2,64 @@
 //!
 //! Invariants: this is a pure function of the changes applied (I1), and an offset only ever
 //! grows or is deleted (P7). P7 is decided here, not when a commit arrives, because two commits
-//! can be on their way through the log at once.
+//! can be on their way through the log at once. Every group has members or offsets.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_records::{PartitionId, TopicId};
 
 use crate::roster::StoredRoster;
-use crate::{Committed, GroupChange, GroupOutcome, GroupRefusal, Roster, limits};
+use crate::shares::Shares;
+use crate::{
+    ChangeCount, Charge, Committed, GroupChange, GroupOutcome, GroupRefusal, Roster, limits,
+};
 
 /// A clone shares every group with the original until one of them changes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Groups {
     groups: BTreeMap<Arc<str>, Arc<Group>>,
-    weight: usize,
+    /// What each owner's groups weigh, and how many they are.
+    weights: Shares,
+    counts: Shares,
+    changes: ChangeCount,
+    /// The sum of the ticks.
+    clock: Duration,
     backward_commits: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Group {
-    offsets: BTreeMap<PartitionId, Committed>,
+pub(crate) struct Group {
+    /// The user who first used it. Empty where nobody logs in.
+    pub owner: Arc<str>,
+    pub offsets: BTreeMap<PartitionId, Committed>,
+    /// Its last commit or roster, and the groups' clock then.
+    pub last_change: ChangeCount,
+    pub last_change_at: Duration,
     stored: StoredRoster,
+    weight: usize,
 }
 
 impl Groups {
     pub fn apply(&mut self, change: &GroupChange) -> GroupOutcome {
         let outcome = match change {
-            GroupChange::Commit { group, from_member, offsets } => {
-                self.commit(group, *from_member, offsets)
+            GroupChange::Commit { group, charge, from_member, offsets } => {
+                self.commit(group, charge, *from_member, offsets)
             }
-            GroupChange::Roster { group, roster } => self.set_roster(group, roster),
+            GroupChange::Roster { group, charge, roster } => self.set_roster(group, charge, roster),
             GroupChange::Delete { group } => self.delete(group),
             GroupChange::DeleteOffsets { group, partitions } => {
                 self.delete_offsets(group, partitions)
+            }
+            GroupChange::Expire { group, as_of, partitions } => {
+                self.expire(group, *as_of, partitions.as_deref())
+            }
+            GroupChange::Tick(elapsed) => {
+                self.clock = self.clock.saturating_add(*elapsed);
+                Ok(GroupOutcome::Done)
             }
         };
         outcome.unwrap_or_else(GroupOutcome::Refused)
@@ -44,13 +67,12 @@ impl Groups {
 
     /// Forgets the offsets of deleted topics.
     pub fn retain_topics(&mut self, keep: impl Fn(TopicId) -> bool) {
-        for group in self.groups.values_mut() {
-            let gone = group.offsets.iter().filter(|(partition, _)| !keep(partition.topic));
-            let freed: usize = gone.map(|(_, committed)| offset_weight(committed)).sum();
-            if freed > 0 {
-                self.weight -= freed;
-                Arc::make_mut(group).offsets.retain(|partition, _| keep(partition.topic));
-            }
+        let gone = self.groups.iter().filter_map(|(name, group)| {
+            let gone = Vec::from_iter(group.offsets.keys().copied().filter(|it| !keep(it.topic)));
+            (!gone.is_empty()).then(|| (name.clone(), gone))
+        });
+        for (name, partitions) in Vec::from_iter(gone) {
+            self.delete_offsets(&name, &partitions).expect("the group was just found");
         }
     }
 
@@ -67,14 +89,24 @@ impl Groups {
         self.groups.keys().map(|name| &**name)
     }
 
-    /// Roughly the bytes that all groups take in memory.
+    /// At least the bytes that all groups take in a checkpoint.
     pub fn weight(&self) -> usize {
-        self.weight
+        self.weights.total()
     }
 
     /// For groups that were decoded: whether their sums can be trusted.
     pub fn adds_up(&self) -> bool {
-        self.weight == self.groups.iter().map(|(name, group)| group.weight(name)).sum::<usize>()
+        let (mut weights, mut counts) = (Shares::default(), Shares::default());
+        for (name, group) in &self.groups {
+            let offsets: usize = group.offsets.values().map(offset_weight).sum();
+            let weight = bare_weight(name, &group.owner) + group.roster().weight() + offsets;
+            if weight != group.weight {
+                return false;
+            }
+            weights.replace(&group.owner, 0, weight);
+            counts.replace(&group.owner, 0, 1);
+        }
+        weights == self.weights && counts == self.counts
     }
 
     /// How many times a member has committed below a partition's stored offset.
@@ -82,59 +114,94 @@ impl Groups {
         self.backward_commits
     }
 
-    pub(crate) fn roster(&self, group: &str) -> Option<&Roster> {
-        self.groups.get(group).map(|group| &*group.stored.roster)
+    pub(crate) fn get(&self, name: &str) -> Option<&Group> {
+        self.groups.get(name).map(|group| &**group)
     }
 
-    pub(crate) fn admits(&self, group: &str) -> bool {
-        self.weight < limits::STORED_BYTES_FOR_NEW_GROUPS || self.groups.contains_key(group)
+    /// In order of name.
+    pub(crate) fn after(&self, name: Option<&str>) -> impl Iterator<Item = (&str, &Group)> {
+        let from = name.map_or(Bound::Unbounded, Bound::Excluded);
+        let groups = self.groups.range::<str, _>((from, Bound::Unbounded));
+        groups.map(|(name, group)| (&**name, &**group))
+    }
+
+    pub(crate) fn roster(&self, group: &str) -> Option<&Roster> {
+        self.get(group).map(Group::roster)
+    }
+
+    pub(crate) fn changes(&self) -> ChangeCount {
+        self.changes
+    }
+
+    pub(crate) fn clock(&self) -> Duration {
+        self.clock
+    }
+
+    pub(crate) fn admits(&self, group: &str, user: &str, limit: usize) -> bool {
+        self.groups.contains_key(group) || self.percent_used(user, limit) < 100
+    }
+
+    /// The owner who is nearest to being refused new groups, and how near, in percent.
+    pub(crate) fn fullest_owner(&self, limit: usize) -> Option<(&str, usize)> {
+        let owners = self.counts.users().map(|user| (user, self.percent_used(user, limit)));
+        owners.max_by_key(|&(_, percent)| percent)
+    }
+
+    /// The last third of a user's share is kept for its groups to grow in, so that a flood of new
+    /// ones does not starve the old.
+    fn percent_used(&self, user: &str, limit: usize) -> usize {
+        let percent = |held: usize, most: usize| (held * 100).checked_div(most).unwrap_or(100);
+        let for_new_groups = self.weights.share(user, limit) / 3 * 2;
+        let by_count = percent(self.counts.held(user), self.counts.share(user, limits::GROUPS));
+        percent(self.weights.held(user), for_new_groups).max(by_count)
     }
 
     fn commit(
         &mut self,
         name: &str,
+        charge: &Charge,
         from_member: bool,
         offsets: &[(PartitionId, Committed)],
     ) -> Result<GroupOutcome, GroupRefusal> {
-        self.create(name)?;
-        let group = edit(&mut self.groups, name)?;
-        let results = offsets.iter().map(|(partition, new)| {
-            let old = group.offsets.get(partition);
-            if old.is_some_and(|old| new.offset < old.offset) {
-                // A member has consumed all before its offset, so success is the truth. A tool
-                // would take success for a rewind that did not happen.
-                if !from_member {
+        let results = self.grow(name, charge, |group, most| {
+            Vec::from_iter(offsets.iter().map(|(partition, new)| {
+                let old = group.offsets.get(partition);
+                if old.is_some_and(|old| new.offset < old.offset) {
                     return Err(GroupRefusal::Backward);
                 }
-                self.backward_commits = self.backward_commits.saturating_add(1);
-                return Ok(());
-            }
-            reweigh(&mut self.weight, old.map_or(0, offset_weight), offset_weight(new))?;
-            group.offsets.insert(*partition, new.clone());
-            Ok(())
-        });
-        Ok(GroupOutcome::Each(results.collect()))
+                group.reweigh(old.map_or(0, offset_weight), offset_weight(new), most)?;
+                group.offsets.insert(*partition, new.clone());
+                Ok(())
+            }))
+        })?;
+        if from_member {
+            let backward = results.iter().filter(|it| **it == Err(GroupRefusal::Backward)).count();
+            self.backward_commits = self.backward_commits.saturating_add(backward as u64);
+        }
+        Ok(GroupOutcome::Each(results))
     }
 
     fn set_roster(
         &mut self,
         name: &str,
+        charge: &Charge,
         roster: &Arc<Roster>,
     ) -> Result<GroupOutcome, GroupRefusal> {
-        // The last member's leaving must not bring back a group that has since been deleted.
+        // The last member's leaving needs no room, even if the group has since been deleted.
         if roster.members.is_empty() && !self.groups.contains_key(name) {
             return Ok(GroupOutcome::Done);
         }
-        self.create(name)?;
-        let group = edit(&mut self.groups, name)?;
-        reweigh(&mut self.weight, group.stored.roster.weight(), roster.weight())?;
-        group.stored = roster.clone().into();
-        Ok(GroupOutcome::Done)
+        self.grow(name, charge, |group, most| {
+            group.reweigh(group.roster().weight(), roster.weight(), most)?;
+            group.stored = roster.clone().into();
+            Ok(GroupOutcome::Done)
+        })?
     }
 
     fn delete(&mut self, name: &str) -> Result<GroupOutcome, GroupRefusal> {
         let group = self.groups.remove(name).ok_or(GroupRefusal::UnknownGroup)?;
-        self.weight -= group.weight(name);
+        self.weights.replace(&group.owner, group.weight, 0);
+        self.counts.replace(&group.owner, 1, 0);
         Ok(GroupOutcome::Done)
     }
 
@@ -143,54 +210,96 @@ impl Groups {
         name: &str,
         partitions: &[PartitionId],
     ) -> Result<GroupOutcome, GroupRefusal> {
-        let group = edit(&mut self.groups, name)?;
-        for partition in partitions {
-            self.weight -= group.offsets.remove(partition).as_ref().map_or(0, offset_weight);
-        }
-        Ok(GroupOutcome::Done)
+        self.edit(name, |group| {
+            for partition in partitions {
+                group.weight -= group.offsets.remove(partition).as_ref().map_or(0, offset_weight);
+            }
+            GroupOutcome::Done
+        })
     }
 
-    /// Does nothing if the group exists.
-    fn create(&mut self, name: &str) -> Result<(), GroupRefusal> {
-        if !self.admits(name) {
+    fn expire(
+        &mut self,
+        name: &str,
+        as_of: ChangeCount,
+        partitions: Option<&[PartitionId]>,
+    ) -> Result<GroupOutcome, GroupRefusal> {
+        match (self.get(name), partitions) {
+            (Some(group), _) if group.last_change > as_of => Ok(GroupOutcome::Done),
+            (_, Some(partitions)) => self.delete_offsets(name, partitions),
+            (_, None) => self.delete(name),
+        }
+    }
+
+    /// Edits a group, which it first creates if need be. `edit` is told the most that it may weigh.
+    fn grow<T>(
+        &mut self,
+        name: &str,
+        Charge { user, limit }: &Charge,
+        edit: impl FnOnce(&mut Group, usize) -> T,
+    ) -> Result<T, GroupRefusal> {
+        if !self.admits(name, user, *limit) {
             return Err(GroupRefusal::Full);
         }
         if !self.groups.contains_key(name) {
-            self.weight += bare_weight(name);
-            self.groups.insert(name.into(), Arc::default());
+            let (owner, weight) = (Arc::from(&**user), bare_weight(name, user));
+            self.weights.replace(&owner, 0, weight);
+            self.counts.replace(&owner, 0, 1);
+            self.groups.insert(name.into(), Arc::new(Group { owner, weight, ..Group::default() }));
         }
-        Ok(())
+        let group = &self.groups[name];
+        let most = limits::GROUP_BYTES.min(group.weight + self.weights.room(&group.owner, *limit));
+        self.changes.0 = self.changes.0.saturating_add(1);
+        let now = (self.changes, self.clock);
+        self.edit(name, |group| {
+            (group.last_change, group.last_change_at) = now;
+            edit(group, most)
+        })
+    }
+
+    /// A group that is left with neither members nor offsets goes.
+    fn edit<T>(
+        &mut self,
+        name: &str,
+        edit: impl FnOnce(&mut Group) -> T,
+    ) -> Result<T, GroupRefusal> {
+        let group = self.groups.get_mut(name).ok_or(GroupRefusal::UnknownGroup)?;
+        let group = Arc::make_mut(group);
+        let before = group.weight;
+        let result = edit(group);
+        self.weights.replace(&group.owner, before, group.weight);
+        if group.offsets.is_empty() && group.roster().members.is_empty() {
+            self.delete(name)?;
+        }
+        Ok(result)
     }
 }
 
 impl Group {
-    fn weight(&self, name: &str) -> usize {
-        let offsets: usize = self.offsets.values().map(offset_weight).sum();
-        bare_weight(name) + self.stored.roster.weight() + offsets
+    pub fn roster(&self) -> &Roster {
+        &self.stored.roster
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// A change that takes no more room than what it replaces always fits.
+    fn reweigh(&mut self, old: usize, new: usize, most: usize) -> Result<(), GroupRefusal> {
+        let after = self.weight - old + new;
+        if new > old && after > most {
+            return Err(GroupRefusal::Full);
+        }
+        self.weight = after;
+        Ok(())
     }
 }
 
-fn edit<'a>(
-    groups: &'a mut BTreeMap<Arc<str>, Arc<Group>>,
-    name: &str,
-) -> Result<&'a mut Group, GroupRefusal> {
-    groups.get_mut(name).map(Arc::make_mut).ok_or(GroupRefusal::UnknownGroup)
-}
-
-/// A change that takes no more room than what it replaces always fits.
-fn reweigh(total: &mut usize, old: usize, new: usize) -> Result<(), GroupRefusal> {
-    let after = *total - old + new;
-    if new > old && after > limits::STORED_BYTES {
-        return Err(GroupRefusal::Full);
-    }
-    *total = after;
-    Ok(())
-}
-
-fn bare_weight(name: &str) -> usize {
-    limits::GROUP_OVERHEAD + name.len()
+/// An owner's name is stored with its group, and in both lists of shares.
+fn bare_weight(name: &str, owner: &str) -> usize {
+    limits::GROUP_OVERHEAD + name.len() + 3 * owner.len()
 }
 
 fn offset_weight(committed: &Committed) -> usize {
-    64 + committed.metadata.len()
+    32 + committed.metadata.len()
 }

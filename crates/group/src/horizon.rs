@@ -7,7 +7,7 @@
 //! horizon.
 
 use serde::{Deserialize, Serialize};
-use weir_records::TopicId;
+use weir_records::{Offset, PartitionId, TopicId};
 
 use crate::subscription;
 
@@ -17,6 +17,9 @@ pub trait Topics {
 
     /// No topic has had this id, or a higher one.
     fn next_id(&self) -> TopicId;
+
+    /// The partition's log start. It never falls.
+    fn start(&self, partition: PartitionId) -> Option<Offset>;
 }
 
 /// The first topic that did not yet exist when a member was given its partitions.
@@ -36,11 +39,12 @@ impl Horizon {
     /// A cooperative one keeps its positions through a rebalance, and commits those that it gives
     /// up afterwards. So its horizon never passes a topic that has taken a name which it held.
     pub fn after(self, held: &[u8], assigned: &[u8], topics: &dyn Topics) -> Self {
-        let names = subscription::assigned_topics(held).unwrap_or_default();
-        if names.into_iter().filter_map(|name| topics.named(name)).any(|it| self.excludes(it)) {
+        let held = subscription::assigned_topics(held);
+        let is_replaced = |name: &&str| topics.named(name).is_some_and(|it| self.excludes(it));
+        if held.iter().flatten().any(is_replaced) {
             return self;
         }
-        let is_readable = |assignment| subscription::assigned_topics(assignment).is_some();
-        Self((is_readable(held) || is_readable(assigned)).then(|| topics.next_id()))
+        let is_readable = held.is_some() || subscription::assigned_topics(assigned).is_some();
+        Self(is_readable.then(|| topics.next_id()))
     }
 }

@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use weir_records::PartitionId;
 
+use crate::live::LiveGroups;
 use crate::membership::Membership;
 use crate::{
-    Committed, DescribedMember, Description, GroupRefusal, GroupState, Groups, Listing,
+    Committed, DescribedMember, Description, GroupRefusal, GroupState, Groups, Listing, limits,
     subscription,
 };
 
@@ -24,7 +25,15 @@ pub(crate) fn offsets(
     }
 }
 
-pub(crate) fn listing(groups: &Groups, group: &str, live: Option<&Membership>) -> Listing {
+pub(crate) fn list(groups: &Groups, live: &LiveGroups, after: Option<&str>) -> Vec<Listing> {
+    let stored = groups.after(after).map(|(name, _)| name).take(limits::LISTED_AT_ONCE);
+    let names =
+        BTreeSet::from_iter(stored.chain(live.names_after(after).take(limits::LISTED_AT_ONCE)));
+    let first = names.into_iter().take(limits::LISTED_AT_ONCE);
+    first.map(|name| listing(groups, name, live.get(name))).collect()
+}
+
+fn listing(groups: &Groups, group: &str, live: Option<&Membership>) -> Listing {
     let (state, protocol_type) = match (live, groups.roster(group)) {
         (Some(live), _) => (live.state(), live.agreement.protocol_type.clone()),
         (None, Some(roster)) => (GroupState::Empty, roster.agreement.protocol_type.clone()),
@@ -53,14 +62,17 @@ pub(crate) fn description(groups: &Groups, group: &str, live: Option<&Membership
     Description { state, protocol_type, protocol: protocol.cloned().unwrap_or_default(), members }
 }
 
-/// Every topic that a member subscribes to. A member that cannot be understood might read any.
-pub(crate) fn subscribed(live: Option<&Membership>) -> Result<BTreeSet<&[u8]>, GroupRefusal> {
+/// Those of the topics that a member subscribes to. One that cannot be understood might read any.
+pub(crate) fn subscribed<'a>(
+    live: Option<&Membership>,
+    among: &BTreeSet<&'a [u8]>,
+) -> Result<BTreeSet<&'a [u8]>, GroupRefusal> {
     let mut topics = BTreeSet::new();
     let Some(live) = live else { return Ok(topics) };
     let is_consumer = live.agreement.protocol_type == subscription::CONSUMER;
     for protocol in live.members.values().flat_map(|member| &member.profile.protocols) {
         match subscription::topics(&protocol.metadata) {
-            Some(more) if is_consumer => topics.extend(more),
+            Some(more) if is_consumer => topics.extend(more.iter().filter_map(|it| among.get(*it))),
             _ => return Err(GroupRefusal::NotEmpty),
         }
     }

@@ -7,26 +7,36 @@
 //! A `request` reaches the `coordinator`, which lets the group's `membership` act on it. What must
 //! last leaves through the `outbox` as a `change`. Once `groups` has applied that, the coordinator
 //! hears the outcome, and only then sends the `reply`.
+//!
+//! What groups may take is in `limits`, and `shares` divides that among users. A costly request waits
+//! in the `queue`, and `expiry` gives back what idle groups no longer need.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod change;
+mod commit;
 mod coordinator;
+mod expiry;
 mod groups;
 mod horizon;
 mod inspection;
-mod limits;
+pub mod limits;
+mod live;
 mod member;
 mod member_id;
 mod membership;
 mod outbox;
+mod queue;
 mod reply;
 mod request;
 mod roster;
+mod shares;
 mod subscription;
 
-pub use change::{ChangeId, GroupChange, GroupOutcome};
+pub use change::{ChangeCount, ChangeId, Charge, GroupChange, GroupOutcome};
+pub use commit::{Commit, End, Reset};
 pub use coordinator::Coordinator;
+pub use expiry::ExpiryRules;
 pub use groups::Groups;
 pub use horizon::Topics;
 pub use outbox::GroupEffect;

@@ -1,26 +1,45 @@
-//! How large groups may grow (I5), and how long they wait.
+//! How large groups and their requests may be (I5), and how long they wait.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-// Every replica must refuse the same changes (I1), so these three are part of the log's format.
+// Every replica must refuse the same changes (I1), so the first three are part of the log's format.
+// Each weight is at least what its thing takes in a checkpoint.
 
-/// A shard whose groups weigh this much takes no new ones.
-pub const STORED_BYTES_FOR_NEW_GROUPS: usize = 32 << 20;
-/// Above this nothing grows. The gap keeps a flood of new groups from starving the old ones.
-pub const STORED_BYTES: usize = 48 << 20;
-/// What a group weighs with no name, members or offsets.
-pub const GROUP_OVERHEAD: usize = 1024;
+/// The groups of one shard.
+pub const GROUPS: usize = 40_000;
+/// One group's roster and offsets. The first commit after a cut copies them.
+pub const GROUP_BYTES: usize = 12 << 20;
+/// What a group weighs with no name, owner, members or offsets.
+pub const GROUP_OVERHEAD: usize = 128;
+
+/// What the groups of a shard may weigh, given its log's quota. The log sets that share of the
+/// quota aside for them in a checkpoint.
+pub fn stored_bytes(quota: u64) -> usize {
+    (quota / 24).min(64 << 20) as usize
+}
 
 /// The members of all groups that one coordinator holds.
 pub const LIVE_BYTES: usize = 64 << 20;
+/// What a coordinator's own records of a group take.
+pub const LIVE_GROUP_OVERHEAD: usize = 1024;
 /// The members of one group. Their roster has to fit in one log entry.
 pub const ROSTER_BYTES: usize = 4 << 20;
-pub const GROUP_ID_BYTES: usize = 1024;
-pub const OFFSET_METADATA_BYTES: usize = 4096;
+/// In one group. A join looks at every one of them.
+pub const MEMBERS: usize = 4096;
 pub const PROTOCOLS: usize = 16;
 /// Member ids that were handed out and have not come back in a join.
 pub const UNCLAIMED_IDS: usize = 1 << 16;
+
+/// Group ids and member ids.
+pub const ID_BYTES: usize = 1024;
+/// Instance ids, protocol types and the names of protocols.
+pub const NAME_BYTES: usize = 255;
+pub const OFFSET_METADATA_BYTES: usize = 4096;
+/// The partitions in one request. The wire splits a client's longer list.
+pub const PARTITIONS_AT_ONCE: usize = 4096;
+/// The groups in one answer to [`crate::GroupRequest::List`].
+pub const LISTED_AT_ONCE: usize = 1024;
 
 pub const SESSION_TIMEOUT: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(30 * 60);

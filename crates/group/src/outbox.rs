@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use weir_records::Ticket;
 
-use crate::{ChangeId, GroupChange, GroupOutcome, GroupRefusal, GroupReply};
+use crate::{ChangeId, Charge, GroupChange, GroupOutcome, GroupRefusal, GroupReply};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupEffect {
@@ -19,6 +19,10 @@ pub enum GroupEffect {
 pub(crate) struct Outbox {
     pub effects: Vec<GroupEffect>,
     pub awaited: BTreeMap<ChangeId, Awaited>,
+    /// What the shard's groups may weigh.
+    pub limit: usize,
+    /// The weight of the rosters among `effects`.
+    pub roster_bytes: usize,
     proposals: u64,
 }
 
@@ -27,6 +31,7 @@ pub(crate) enum Awaited {
     Roster {
         group: String,
     },
+    Expiry,
     Whole(Ticket),
     /// The change begins with the items that are still `Ok` in `screened`.
     Items {
@@ -44,7 +49,14 @@ impl Outbox {
         self.reply(ticket, GroupReply::Refused(refusal));
     }
 
+    pub fn charge(&self, user: String) -> Charge {
+        Charge { user, limit: self.limit }
+    }
+
     pub fn propose(&mut self, change: GroupChange, awaited: Awaited) -> ChangeId {
+        if let GroupChange::Roster { roster, .. } = &change {
+            self.roster_bytes += roster.weight();
+        }
         self.proposals += 1;
         let id = ChangeId(self.proposals);
         self.awaited.insert(id, awaited);
@@ -55,7 +67,7 @@ impl Outbox {
     /// Answers a client that waited for a change.
     pub fn conclude(&mut self, awaited: Awaited, outcome: GroupOutcome) {
         match (awaited, outcome) {
-            (Awaited::Roster { .. }, _) => {}
+            (Awaited::Roster { .. } | Awaited::Expiry, _) => {}
             (
                 Awaited::Whole(ticket) | Awaited::Items { ticket, .. },
                 GroupOutcome::Refused(refusal),
@@ -75,7 +87,7 @@ impl Outbox {
 impl Awaited {
     pub fn ticket(&self) -> Option<Ticket> {
         match self {
-            Self::Roster { .. } => None,
+            Self::Roster { .. } | Self::Expiry => None,
             Self::Whole(ticket) | Self::Items { ticket, .. } => Some(*ticket),
         }
     }

@@ -19,6 +19,7 @@ pub enum GroupReply {
     /// In the request's order; sorted by partition if it asked for all.
     Offsets(Vec<(PartitionId, Option<Committed>)>),
     Described(Description),
+    /// Sorted. If there are [`crate::limits::LISTED_AT_ONCE`], more may follow.
     Listed(Vec<Listing>),
 }
 
@@ -52,7 +53,15 @@ pub enum GroupRefusal {
         "offsets never move backward; to replay, delete the group's offsets or use a new group"
     )]
     Backward,
-    #[error("this group, or this shard's groups together, are at their size limit; delete some")]
+    #[error("the offset is beyond the end of its partition")]
+    BeyondEnd,
+    #[error("the partition's leader could not be asked where it ends; try again")]
+    EndUnknown,
+    #[error("a name or a list in the request is too long")]
+    TooLong,
+    #[error(
+        "this group, or its owner's groups on this shard, are at their size limit; delete some"
+    )]
     Full,
     #[error("the shard's log cannot take the change now; try again")]
     Unavailable,
@@ -117,6 +126,20 @@ pub struct Description {
     pub protocol_type: String,
     pub protocol: String,
     pub members: Vec<DescribedMember>,
+}
+
+impl Description {
+    /// Roughly what its members take in a response.
+    pub fn bytes(&self) -> usize {
+        let bytes = |it: &DescribedMember| {
+            let names = it.member.len() + it.client_id.len() + it.client_host.len();
+            names
+                + it.instance.as_ref().map_or(0, String::len)
+                + it.metadata.len()
+                + it.assignment.len()
+        };
+        self.members.iter().map(bytes).sum()
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -8,6 +8,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_records::{Offset, PartitionId};
 
+use crate::{Commit, GroupRefusal, limits};
+
+/// Roughly what an item of a list takes in memory, besides its strings.
+const ITEM_BYTES: usize = 64;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupRequest {
     Join(Join),
@@ -23,7 +28,10 @@ pub enum GroupRequest {
     Describe {
         group: String,
     },
-    List,
+    /// The groups whose names follow this one.
+    List {
+        after: Option<String>,
+    },
     Delete {
         group: String,
     },
@@ -46,7 +54,7 @@ impl GroupRequest {
             | Self::Describe { group }
             | Self::Delete { group }
             | Self::DeleteOffsets { group, .. } => Some(group),
-            Self::List => None,
+            Self::List { .. } => None,
         }
     }
 
@@ -56,7 +64,7 @@ impl GroupRequest {
         match self {
             Self::FetchOffsets { .. }
             | Self::Describe { .. }
-            | Self::List
+            | Self::List { .. }
             | Self::Delete { .. }
             | Self::DeleteOffsets { .. } => true,
             Self::Join(_)
@@ -65,6 +73,91 @@ impl GroupRequest {
             | Self::Leave(_)
             | Self::Commit(_) => false,
         }
+    }
+
+    /// Bounds every string that a coordinator may keep or repeat, and every list that it walks.
+    pub fn check(&self) -> Result<(), GroupRefusal> {
+        let require = |holds: bool, refusal| if holds { Ok(()) } else { Err(refusal) };
+        let is_name = |name: &String| name.len() <= limits::NAME_BYTES;
+        let is_id = |id: &String| id.len() <= limits::ID_BYTES;
+        let group_bytes = self.group().map_or(0, str::len);
+        require(group_bytes <= limits::ID_BYTES, GroupRefusal::InvalidGroupId)?;
+        match self {
+            Self::Join(join) => {
+                require(join.member.iter().all(is_id), GroupRefusal::UnknownMember)?;
+                require(join.instance.iter().all(is_name), GroupRefusal::TooLong)?;
+                let fits = is_name(&join.protocol_type)
+                    && join.protocols.len() <= limits::PROTOCOLS
+                    && join.protocols.iter().all(|protocol| is_name(&protocol.name));
+                require(fits, GroupRefusal::InconsistentProtocol)
+            }
+            Self::Sync(SyncGroup { caller, .. })
+            | Self::Heartbeat(Heartbeat { caller, .. })
+            | Self::Commit(Commit { caller: Some(caller), .. })
+                if !is_id(&caller.member) || !caller.instance.iter().all(is_name) =>
+            {
+                Err(GroupRefusal::UnknownMember)
+            }
+            Self::Sync(_) => require(self.items() <= limits::MEMBERS, GroupRefusal::TooLong),
+            Self::Leave(Leave { members, .. }) => {
+                let fits =
+                    |it: &Leaver| it.member.iter().all(is_id) && it.instance.iter().all(is_name);
+                let fits = members.len() <= limits::MEMBERS && members.iter().all(fits);
+                require(fits, GroupRefusal::TooLong)
+            }
+            Self::Commit(_) | Self::FetchOffsets { .. } | Self::DeleteOffsets { .. } => {
+                require(self.items() <= limits::PARTITIONS_AT_ONCE, GroupRefusal::TooLong)
+            }
+            Self::Heartbeat(_)
+            | Self::Describe { .. }
+            | Self::List { .. }
+            | Self::Delete { .. } => Ok(()),
+        }
+    }
+
+    /// Who would own the group, if this request began it.
+    pub(crate) fn user(&self) -> &str {
+        match self {
+            Self::Join(Join { user, .. }) | Self::Commit(Commit { user, .. }) => user,
+            _ => "",
+        }
+    }
+
+    /// The length of its list.
+    pub(crate) fn items(&self) -> usize {
+        match self {
+            Self::Join(join) => join.protocols.len(),
+            Self::Sync(sync) => sync.assignments.len(),
+            Self::Leave(leave) => leave.members.len(),
+            Self::Commit(commit) => commit.offsets.len() + commit.resets.len(),
+            Self::FetchOffsets { partitions, .. } => partitions.as_ref().map_or(0, Vec::len),
+            Self::DeleteOffsets { partitions, .. } => partitions.len(),
+            Self::Heartbeat(_)
+            | Self::Describe { .. }
+            | Self::List { .. }
+            | Self::Delete { .. } => 0,
+        }
+    }
+
+    /// Roughly what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        let length = |text: &Option<String>| text.as_ref().map_or(0, String::len);
+        let strings: usize = match self {
+            Self::Join(join) => {
+                join.protocols.iter().map(|p| p.name.len() + p.metadata.len()).sum()
+            }
+            Self::Sync(sync) => {
+                let assignments = sync.assignments.iter().map(|(id, it)| id.len() + it.len());
+                length(&sync.protocol_type) + length(&sync.protocol) + assignments.sum::<usize>()
+            }
+            Self::Leave(leave) => {
+                leave.members.iter().map(|it| length(&it.member) + length(&it.instance)).sum()
+            }
+            Self::Commit(commit) => commit.offsets.iter().map(|(_, it)| it.metadata.len()).sum(),
+            Self::DeleteOffsets { partitions, .. } => partitions.iter().map(|it| it.0.len()).sum(),
+            _ => 0,
+        };
+        2 * limits::ID_BYTES + self.items() * ITEM_BYTES + strings
     }
 }
 
@@ -76,6 +169,8 @@ pub struct GroupGeneration(pub i32);
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Join {
     pub group: String,
+    /// Who has logged in, if anybody.
+    pub user: String,
     /// `None` from a newcomer, and from a static member that has restarted.
     pub member: Option<String>,
     /// Makes the member static.
@@ -134,14 +229,6 @@ pub struct Leave {
 pub struct Leaver {
     pub member: Option<String>,
     pub instance: Option<String>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Commit {
-    pub group: String,
-    /// `None` from outside the group (generation -1): a tool, or a consumer that assigns itself.
-    pub caller: Option<Caller>,
-    pub offsets: Vec<(PartitionId, Committed)>,
 }
 
 /// Where a group will resume in one partition.

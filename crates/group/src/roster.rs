@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use weir_records::encoding;
 
 use crate::horizon::Horizon;
-use crate::{GroupGeneration, Protocol};
+use crate::{GroupGeneration, Protocol, subscription};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
@@ -52,7 +52,7 @@ pub(crate) struct Profile {
 }
 
 impl Roster {
-    /// Roughly the bytes that it takes in memory, and the same on every replica.
+    /// At least the bytes that it takes in a checkpoint, and the same on every replica.
     pub(crate) fn weight(&self) -> usize {
         let members = self.members.iter().map(|(id, profile)| id.len() + profile.weight());
         self.agreement.weight() + members.sum::<usize>()
@@ -93,11 +93,12 @@ impl Agreement {
 
 impl Profile {
     pub fn weight(&self) -> usize {
-        let protocols = self.protocols.iter().map(|p| 64 + p.name.len() + p.metadata.len());
+        let protocols =
+            self.protocols.iter().map(|p| 64 + p.name.len() + subscription::weight(&p.metadata));
         256 + self.instance.as_ref().map_or(0, String::len)
             + self.client_id.len()
             + self.client_host.len()
-            + self.assignment.len()
+            + subscription::weight(&self.assignment)
             + protocols.sum::<usize>()
     }
 
@@ -145,7 +146,7 @@ mod tests {
     #[test]
     fn a_new_coordinator_copies_no_profile() {
         let roster = roster();
-        let membership = Membership::new("billing".into(), &roster, Moment::START);
+        let membership = Membership::new("billing".into(), "".into(), &roster, Moment::START);
         assert!(Arc::ptr_eq(&membership.members["m"].profile, &roster.members["m"]));
     }
 }

@@ -2,27 +2,40 @@
 //!
 //! Every version of either starts with a version number and a list of topics.
 
-use std::collections::BTreeSet;
-
 /// The protocol type whose metadata is a subscription.
 pub(crate) const CONSUMER: &str = "consumer";
 
+/// What a topic weighs at least. Otherwise a roster of empty names would hold millions.
+const TOPIC_WEIGHT: usize = 24;
+
 /// `None` if these bytes are no subscription.
-pub(crate) fn topics(metadata: &[u8]) -> Option<BTreeSet<&[u8]>> {
-    let mut rest = metadata.get(2..)?;
-    (0..count(&mut rest)?).map(|_| name(&mut rest)).collect()
+pub(crate) fn topics(metadata: &[u8]) -> Option<Vec<&[u8]>> {
+    let (count, mut rest) = list(metadata)?;
+    (0..count).map(|_| name(&mut rest)).collect()
 }
 
 /// `None` if these bytes are no assignment.
 pub(crate) fn assigned_topics(assignment: &[u8]) -> Option<Vec<&str>> {
-    let mut rest = assignment.get(2..)?;
-    let topics = (0..count(&mut rest)?).map(|_| {
+    let (topics, mut rest) = list(assignment)?;
+    let topics = (0..topics).map(|_| {
         let topic = name(&mut rest)?;
         let partitions = count(&mut rest)?;
         rest.split_off(..partitions.checked_mul(size_of::<i32>())?)?;
         str::from_utf8(topic).ok()
     });
     topics.collect()
+}
+
+/// Of a subscription or an assignment: its size, or more if it is slow to read for that size.
+pub(crate) fn weight(bytes: &[u8]) -> usize {
+    bytes.len().max(list(bytes).map_or(0, |(topics, _)| topics * TOPIC_WEIGHT))
+}
+
+/// How many topics there are, and the bytes from the first on.
+fn list(bytes: &[u8]) -> Option<(usize, &[u8])> {
+    let mut rest = bytes.get(2..)?;
+    let topics = count(&mut rest)?;
+    (topics <= rest.len() / size_of::<u16>()).then_some((topics, rest))
 }
 
 fn count(bytes: &mut &[u8]) -> Option<usize> {

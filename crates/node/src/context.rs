@@ -7,6 +7,7 @@ use weir_tier::UploadWindow;
 use crate::NodeConfig;
 use crate::bucket_check::BucketCheck;
 use crate::catalog_copy::proposals::Proposals;
+use crate::commits::Commits;
 use crate::directory::Directory;
 use crate::output::Output;
 use crate::produces::Produces;
@@ -22,5 +23,6 @@ pub(crate) struct Context<'a> {
     pub proposals: &'a mut Proposals,
     pub produces: &'a mut Produces,
     pub reads: &'a mut Reads,
+    pub commits: &'a mut Commits,
     pub out: &'a mut Output,
 }

@@ -12,7 +12,7 @@
 //! | `interface` | what goes in and out |
 //! | `node` | the whole, and `context` the part of it that a shard's code may touch |
 //! | `output` | the outbox as the parts fill it |
-//! | `produces`, `reads` | the clients' requests that are waiting |
+//! | `produces`, `reads`, `commits` | the clients' requests that are waiting |
 //! | `host` | one shard's replica, and the batches on their way through it |
 //! | `lead` | what only a shard's leader does |
 //! | `hosting` | which replicas run here, and how they start and end |
@@ -28,6 +28,7 @@
 mod advice;
 mod bucket_check;
 mod catalog_copy;
+mod commits;
 mod context;
 mod directory;
 mod figures;
@@ -57,5 +58,6 @@ pub use interface::view::{BrokerReport, Leader, LogReport, View};
 pub use lead::traffic::Traffic;
 pub use node::Node;
 pub use planner::PlanRules;
+pub use weir_group::ExpiryRules;
 pub use weir_replica::{Lane, Timing};
 pub use weir_shard::{Appended, Records, Refusal, SealRules, Slices};

@@ -321,6 +321,7 @@ impl Strike<'_> {
         let skew = self.world.dice.pick(&[-86_400_000, -3000, 0, 3000, 86_400_000]);
         self.machine.wall_skew_ms.store(skew, Ordering::Relaxed);
         self.world.oracle.borrow_mut().records.allow_for_skew(skew);
+        self.world.oracle.borrow_mut().offsets.allow_for_a_jump();
         if let Some(process) = self.machine.process() {
             process.clock_ahead.update(|ahead| ahead + self.lasts);
         }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use weir_node::{PlanRules, SealRules};
+use weir_node::{ExpiryRules, PlanRules, SealRules};
 use weir_records::BrokerId;
 
 use crate::dice::Dice;
@@ -33,6 +33,7 @@ pub struct Plan {
     pub larger_logs: u64,
     pub seal: SealRules,
     pub planner: PlanRules,
+    pub group_expiry: ExpiryRules,
     pub fanout: usize,
     pub largest_record: usize,
     /// The longest that a client rests between two requests.
@@ -109,6 +110,10 @@ impl Plan {
             acts: acts(&dice),
             ends_in_a_restore: dice.chance(0.1),
             waits_for_fsync: true,
+            group_expiry: ExpiryRules {
+                interval: dice.millis(300..=2000),
+                retention: dice.chance(0.25).then(|| dice.millis(1000..=4000)),
+            },
         }
     }
 

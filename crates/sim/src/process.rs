@@ -30,6 +30,9 @@ const MOST_TURNS_AT_ONCE: u32 = 10_000;
 const PEERS_ARE_HEARD_AFTER: Duration = Duration::from_millis(2);
 const STALL_STEP: Duration = Duration::from_millis(200);
 
+/// How fast a process's monotonic clock may run.
+pub const FASTEST_CLOCK: f64 = 1.3;
+
 pub struct Process {
     pub id: BrokerId,
     pub desk: Arc<Desk>,
@@ -78,6 +81,7 @@ impl Process {
             seal: world.plan.seal,
             timing: Timing::default(),
             plan: world.plan.planner,
+            group_expiry: world.plan.group_expiry,
             entry_pace: world.dice.millis(0..=2),
             fetch_pace: world.dice.millis(0..=8),
         };
@@ -161,7 +165,8 @@ impl Process {
 impl Threads {
     async fn turn_the_node(self: Rc<Self>, mut node: Node) {
         let Self { world, machine, process, .. } = &*self;
-        let (started, clock_rate) = (Instant::now(), world.dice.pick(&[1.0, 1.0, 1.0, 0.8, 1.3]));
+        let (started, clock_rate) =
+            (Instant::now(), world.dice.pick(&[1.0, 1.0, 1.0, 0.8, FASTEST_CLOCK]));
         let (mut wake, mut turns) = (Moment::START, (started, 0));
         let mut alarm = pin!(sleep_until(started));
         loop {
@@ -216,6 +221,9 @@ impl Threads {
         }
         if let Some(view) = outbox.view.take() {
             check_history_only_grows(&process.desk.view().catalog, &view.catalog);
+            if !Arc::ptr_eq(&process.desk.view().catalog, &view.catalog) {
+                world.oracle.borrow_mut().offsets.saw(&view.catalog);
+            }
             process.desk.publish(view);
         }
         for (ticket, reply) in outbox.replies.drain(..) {

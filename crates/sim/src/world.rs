@@ -64,6 +64,8 @@ pub struct Counts {
     pub cold_reads: u64,
     pub searches: u64,
     pub commits: u64,
+    pub commits_beyond_the_end: u64,
+    pub offsets_expired: u64,
 }
 
 impl World {
@@ -177,5 +179,7 @@ impl AddAssign for Counts {
         self.cold_reads += more.cold_reads;
         self.searches += more.searches;
         self.commits += more.commits;
+        self.commits_beyond_the_end += more.commits_beyond_the_end;
+        self.offsets_expired += more.offsets_expired;
     }
 }

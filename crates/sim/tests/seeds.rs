@@ -19,6 +19,8 @@ fn every_promise_holds_through_hundreds_of_storms() {
     let Counts { acknowledged, tail_reads, cold_reads, searches, commits, .. } = counts;
     let work = [acknowledged, tail_reads, cold_reads, searches, commits];
     assert!(work.iter().all(|&done| done > SEEDS * 10), "the clients did little: {counts:?}");
+    let of_groups = [counts.commits_beyond_the_end, counts.offsets_expired];
+    assert!(of_groups.iter().all(|&done| done > SEEDS / 2), "groups had it easy: {counts:?}");
     let trouble = [counts.uploads_interrupted, counts.disks_harmed, counts.disasters];
     assert!(trouble.iter().all(|&done| done > SEEDS / 10), "little went wrong: {counts:?}");
 }

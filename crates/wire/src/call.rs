@@ -20,6 +20,7 @@ use crate::codes::Code;
 use crate::connection::Room;
 use crate::fetch::Session;
 use crate::frame::Frame;
+use crate::groups::kafkajs::Rewinds;
 use crate::names::NamedTopic;
 use crate::security::Pass;
 use crate::{Backend, Closed, ConnectionId, Wire};
@@ -37,6 +38,7 @@ pub struct Client {
     pub ends_told: Cell<Option<u64>>,
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,
+    pub rewinds: Rewinds,
     /// `None` where nobody logs in.
     pub pass: Option<Box<Pass>>,
     /// Until when its trivial requests have used up their share of the thread.
@@ -55,11 +57,17 @@ impl Client {
             session: RefCell::default(),
             ends_told: Cell::new(None),
             is_assigned: Cell::new(false),
+            rewinds: Rewinds::default(),
             pass: None,
             paced_until: Cell::new(None),
             elsewhere: Cell::new(None),
             forwarded_from: None,
         }
+    }
+
+    /// The user who has logged in. Empty where nobody does.
+    pub fn login(&self) -> &str {
+        self.pass.as_ref().map_or("", |pass| pass.user())
     }
 
     /// Whose turn its slow work takes.
@@ -152,6 +160,10 @@ impl<B: Backend> Call<'_, B> {
 
     /// Asks the coordinator of the group that the request names.
     pub async fn ask_group(&self, request: GroupRequest) -> Result<GroupReply, Refusal> {
+        // Here, so that the node does not even have to free what is too large.
+        if let Err(refusal) = request.check() {
+            return Ok(GroupReply::Refused(refusal));
+        }
         let shard = request.group().and_then(|group| self.view().catalog.shard_of_group(group));
         self.ask_shard(shard.ok_or(Refusal::CatchingUp)?, request).await
     }

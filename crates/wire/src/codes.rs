@@ -29,6 +29,9 @@ pub const COLD_SEARCH_FAILED: Code = Code::KafkaStorageError;
 /// One of this broker's shards could not list its groups.
 pub const LIST_INCOMPLETE: Code = Code::CoordinatorLoadInProgress;
 
+/// For a group that did not fit in a response about many. Admin clients ask for it again.
+pub const RESPONSE_FULL: Code = Code::CoordinatorLoadInProgress;
+
 /// The catalog did not answer in time. Admin clients retry this, and none of the likelier codes.
 pub const CATALOG_DOWN: Code = Code::NotController;
 
@@ -194,6 +197,10 @@ pub fn group(refusal: &GroupRefusal) -> Code {
         GroupRefusal::Subscribed => Code::GroupSubscribedToTopic,
         GroupRefusal::MetadataTooLarge => Code::OffsetMetadataTooLarge,
         GroupRefusal::Backward => Code::PolicyViolation,
+        GroupRefusal::BeyondEnd => Code::OffsetOutOfRange,
+        // Every client tries again, and none goes looking for another coordinator.
+        GroupRefusal::EndUnknown => Code::CoordinatorLoadInProgress,
+        GroupRefusal::TooLong => Code::InvalidRequest,
         GroupRefusal::Full => Code::GroupMaxSizeReached,
         GroupRefusal::Unavailable => Code::CoordinatorNotAvailable,
     }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use weir_catalog::{Address, BrokerInfo};
-use weir_node::{NodeConfig, PlanRules, SealRules, Timing};
+use weir_node::{ExpiryRules, NodeConfig, PlanRules, SealRules, Timing};
 use weir_records::{BrokerId, Life};
 use weir_tier::BucketConfig;
 
@@ -52,6 +52,7 @@ pub struct Settings {
     pub repair: Repair,
     pub balance: Balance,
     pub topics: Topics,
+    pub groups: Groups,
     pub logging: Logging,
     pub tuning: Tuning,
 }
@@ -124,6 +125,16 @@ pub struct Topics {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
+pub struct Groups {
+    /// Delete a consumer group that has had no members and no commit for this long. Its consumers
+    /// then start where `auto.offset.reset` says, which can skip records. Unless it is set, an idle
+    /// group loses only the offsets that lie below their partitions' starts.
+    #[serde(with = "humantime_serde")]
+    pub retention: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Logging {
     /// Write each message as one line of JSON.
     pub json: bool,
@@ -144,7 +155,7 @@ pub struct Tuning {
     /// them stretch it, up to four times.
     #[serde(with = "humantime_serde")]
     pub fetch_pace: Duration,
-    /// How often retention, deletion and index folds look for work.
+    /// How often retention, deletion, index folds and the expiry of groups look for work.
     #[serde(with = "humantime_serde")]
     pub chore_interval: Duration,
 }
@@ -228,6 +239,10 @@ impl Settings {
             "set tuning.client_threads to 1-64"
         );
         ensure!(!self.tuning.chore_interval.is_zero(), "set tuning.chore_interval above zero");
+        ensure!(
+            self.groups.retention.is_none_or(|retention| retention >= Duration::from_secs(1)),
+            "set groups.retention to 1s or more, or leave it out"
+        );
         self.check_security()?;
         self.info().map(drop)
     }
@@ -245,6 +260,10 @@ impl Settings {
                 moves_partitions: self.balance.partitions,
                 balance_after: self.balance.after,
                 balance_above: self.balance.above.0,
+            },
+            group_expiry: ExpiryRules {
+                interval: self.tuning.chore_interval,
+                retention: self.groups.retention,
             },
             entry_pace: self.tuning.entry_pace,
             fetch_pace: self.tuning.fetch_pace,

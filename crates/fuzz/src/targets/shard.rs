@@ -32,8 +32,17 @@ pub fn start(_: u64) -> Box<dyn Target> {
     let entries = vec![
         adopt(&sealed.past[4].0),
         produce(0),
-        change(GroupChange::Commit { group: group(), from_member: true, offsets }),
-        change(GroupChange::Roster { group: group(), roster: Default::default() }),
+        change(GroupChange::Commit {
+            group: group(),
+            charge: Default::default(),
+            from_member: true,
+            offsets,
+        }),
+        change(GroupChange::Roster {
+            group: group(),
+            charge: Default::default(),
+            roster: Default::default(),
+        }),
         Command::Cut { age: Duration::from_secs(1) }.encode().to_vec(),
         produce(2),
         change(GroupChange::DeleteOffsets { group: group(), partitions: vec![SCANS] }),
@@ -48,6 +57,8 @@ pub fn start(_: u64) -> Box<dyn Target> {
         Command::Freeze.encode().to_vec(),
         Command::Thaw.encode().to_vec(),
         Command::KeepOnlyProducers(1).encode().to_vec(),
+        change(GroupChange::Tick(Duration::from_secs(1))),
+        change(GroupChange::Expire { group: group(), as_of: Default::default(), partitions: None }),
         change(GroupChange::Delete { group: group() }),
         Vec::new(),
     ];

@@ -2,6 +2,8 @@
 //!
 //! Invariants: all members share at least one protocol, and an instance id has one holder.
 
+use std::collections::BTreeSet;
+
 use weir_records::{Moment, Ticket};
 
 use super::{Membership, Phase};
@@ -13,7 +15,7 @@ use crate::roster::Profile;
 use crate::{GroupRefusal, GroupReply, Join, Joined, limits, subscription};
 
 impl Membership {
-    /// The group may grow by `room` bytes. Unless it is refused, the ticket is answered or held.
+    /// The group may weigh `room` bytes. Unless it is refused, the ticket is answered or held.
     pub fn join(
         &mut self,
         now: Moment,
@@ -25,6 +27,9 @@ impl Membership {
     ) -> Result<(), GroupRefusal> {
         let former = self.former_id(join, ids)?;
         self.check_protocols(join, former.as_deref())?;
+        if former.is_none() && self.members.len() >= limits::MEMBERS {
+            return Err(GroupRefusal::Full);
+        }
         let id = id_for(join, ids)?;
 
         let mut profile = Profile::from(join);
@@ -34,8 +39,8 @@ impl Membership {
             profile.assignment = old.assignment.clone();
             profile.instance.clone_from(&old.instance);
         }
-        let growth = profile.weight().saturating_sub(old.as_deref().map_or(0, Profile::weight));
-        self.check_growth(growth, room)?;
+        let before = old.as_ref().map_or(0, |old| id.len() + old.weight());
+        self.check_growth((id.len() + profile.weight()).saturating_sub(before), room)?;
 
         let has_restarted = former.as_ref().is_some_and(|former| *former != id);
         let changes_nothing = join.protocol_type == self.agreement.protocol_type
@@ -47,7 +52,7 @@ impl Membership {
         let mut member = Member::new(profile.into(), horizon, now);
 
         if changes_nothing {
-            self.members.insert(id.clone(), member);
+            self.insert(id.clone(), member);
             if has_restarted {
                 self.save(out);
             }
@@ -56,7 +61,7 @@ impl Membership {
         } else {
             self.rebalance(now, out);
             member.hold(ticket, out);
-            self.members.insert(id, member);
+            self.insert(id, member);
             self.await_others(now, former.is_none());
         }
         Ok(())
@@ -71,7 +76,7 @@ impl Membership {
         let instance = join.instance.as_deref();
         // A static member that has restarted knows only its instance id.
         let Some(id) = &join.member else { return Ok(self.holder(instance).cloned()) };
-        if instance.is_none() && ids.claim(id) {
+        if instance.is_none() && ids.claim(&join.group, id) {
             return Ok(None);
         }
         self.identify(id, instance)?;
@@ -96,7 +101,6 @@ impl Membership {
         let is_shared = |name| others().all(|(_, other)| other.profile.metadata(name).is_some());
         let fits = !join.protocol_type.is_empty()
             && (join.protocol_type == self.agreement.protocol_type || others().next().is_none())
-            && join.protocols.len() <= limits::PROTOCOLS
             && join.protocols.iter().any(|protocol| is_shared(&protocol.name));
         if fits { Ok(()) } else { Err(GroupRefusal::InconsistentProtocol) }
     }
@@ -119,8 +123,11 @@ impl Membership {
         let protocol = &self.agreement.protocol;
         let [old_topics, new_topics] =
             [old, new].map(|profile| subscription::topics(profile.metadata(protocol)?));
+        let as_set = |topics: Option<Vec<_>>| topics.map(BTreeSet::from_iter);
         old.protocol_names().eq(new.protocol_names())
-            && (self.agreement.protocol_type != subscription::CONSUMER || old_topics == new_topics)
+            && (self.agreement.protocol_type != subscription::CONSUMER
+                || old_topics == new_topics
+                || as_set(old_topics) == as_set(new_topics))
     }
 
     fn await_others(&mut self, now: Moment, is_newcomer: bool) {

@@ -27,9 +27,13 @@ use crate::roster::Agreement;
 use crate::{Caller, ChangeId, GroupRefusal, GroupReply, GroupState, Leaver, Roster, limits};
 
 pub(crate) struct Membership {
-    name: Arc<str>,
+    pub name: Arc<str>,
+    /// The user whose share its members take.
+    pub owner: Arc<str>,
     pub agreement: Agreement,
     pub members: BTreeMap<String, Member>,
+    /// The static members' ids, by instance id.
+    holders: BTreeMap<String, String>,
     phase: Phase,
     save: Save,
     /// The horizon of the last member that was expelled, and when its session would have ended.
@@ -64,7 +68,7 @@ enum Save {
 
 impl Membership {
     /// Everyone on the roster gets a whole session in which to find this coordinator.
-    pub fn new(name: Arc<str>, roster: &Roster, now: Moment) -> Self {
+    pub fn new(name: Arc<str>, owner: Arc<str>, roster: &Roster, now: Moment) -> Self {
         let horizons = roster.horizons.iter().copied().chain(std::iter::repeat(Horizon::NONE));
         let members: BTreeMap<_, _> = (roster.members.iter().zip(horizons))
             .map(|((id, profile), horizon)| {
@@ -73,7 +77,10 @@ impl Membership {
             .collect();
         let phase = if members.is_empty() { Phase::Empty } else { Phase::Stable };
         let agreement = roster.agreement.clone();
-        Self { name, agreement, members, phase, save: Save::Done, expelled: None }
+        let holder =
+            |(id, member): (&String, &Member)| Some((member.profile.instance.clone()?, id.clone()));
+        let holders = members.iter().filter_map(holder).collect();
+        Self { name, owner, agreement, members, holders, phase, save: Save::Done, expelled: None }
     }
 
     pub fn heartbeat(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
@@ -145,7 +152,10 @@ impl Membership {
 
     pub fn weight(&self) -> usize {
         let members = self.members.iter().map(|(id, member)| id.len() + member.profile.weight());
-        limits::GROUP_OVERHEAD + self.name.len() + self.agreement.weight() + members.sum::<usize>()
+        limits::LIVE_GROUP_OVERHEAD
+            + self.name.len()
+            + self.agreement.weight()
+            + members.sum::<usize>()
     }
 
     /// The requests that wait for an answer.
@@ -153,10 +163,9 @@ impl Membership {
         self.members.values().filter_map(Member::held)
     }
 
-    /// `room` is what the coordinator has left. The roster must also go on fitting in one entry.
+    /// `room` is the most that the group may weigh. What does not make it heavier always fits.
     fn check_growth(&self, growth: usize, room: usize) -> Result<(), GroupRefusal> {
-        let room_in_roster = limits::ROSTER_BYTES.saturating_sub(self.weight());
-        if growth > room.min(room_in_roster) { Err(GroupRefusal::Full) } else { Ok(()) }
+        if growth > room.saturating_sub(self.weight()) { Err(GroupRefusal::Full) } else { Ok(()) }
     }
 
     fn awaits_joins(&self) -> bool {
@@ -190,13 +199,22 @@ impl Membership {
 
     /// The id of the static member that has this instance id.
     fn holder(&self, instance: Option<&str>) -> Option<&String> {
-        let instance = instance?;
-        let holds = |member: &Member| member.profile.instance.as_deref() == Some(instance);
-        self.members.iter().find(|(_, member)| holds(member)).map(|(id, _)| id)
+        self.holders.get(instance?)
+    }
+
+    fn insert(&mut self, id: String, member: Member) {
+        if let Some(instance) = &member.profile.instance {
+            let earlier = self.holders.insert(instance.clone(), id.clone());
+            assert_eq!(earlier, None, "instance {instance} of group {} has two holders", self.name);
+        }
+        self.members.insert(id, member);
     }
 
     fn remove(&mut self, now: Moment, id: &str, why: GroupRefusal, out: &mut Outbox) {
         if let Some(mut member) = self.members.remove(id) {
+            if let Some(instance) = &member.profile.instance {
+                self.holders.remove(instance);
+            }
             member.answer(now, GroupReply::Refused(why), out);
         }
     }

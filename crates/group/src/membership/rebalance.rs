@@ -22,7 +22,7 @@ use crate::{
 };
 
 impl Membership {
-    /// The group may grow by `room` bytes. Unless it is refused, the ticket is held.
+    /// The group may weigh `room` bytes. Unless it is refused, the ticket is held.
     pub fn sync(
         &mut self,
         now: Moment,
@@ -124,7 +124,8 @@ impl Membership {
             horizons: self.members.values().map(|member| member.horizon).collect(),
         });
         let group = self.name.to_string();
-        let change = GroupChange::Roster { group: group.clone(), roster };
+        let charge = out.charge(self.owner.to_string());
+        let change = GroupChange::Roster { group: group.clone(), charge, roster };
         self.save = Save::Proposed(out.propose(change, Awaited::Roster { group }));
     }
 
@@ -151,9 +152,9 @@ impl Membership {
 
     /// `is_gone` must spare members whose request is held.
     fn evict(&mut self, now: Moment, is_gone: impl Fn(&Member) -> bool, out: &mut Outbox) {
-        let before = self.members.len();
-        self.members.retain(|_, member| !is_gone(member));
-        if self.members.len() < before {
+        let gone = self.members.iter().filter(|(_, member)| is_gone(member));
+        for id in Vec::from_iter(gone.map(|(id, _)| id.clone())) {
+            self.remove(now, &id, GroupRefusal::UnknownMember, out);
             self.rebalance(now, out);
         }
     }
@@ -209,9 +210,11 @@ impl Membership {
     ) -> Result<(), GroupRefusal> {
         let assignments: BTreeMap<_, _> =
             assignments.iter().map(|(id, it)| (id, &it[..])).collect();
-        let old: usize = self.members.values().map(|member| member.profile.assignment.len()).sum();
-        let new: usize = assignments.values().map(|assignment| assignment.len()).sum();
-        self.check_growth(new.saturating_sub(old), room)?;
+        let old =
+            self.members.values().map(|member| subscription::weight(&member.profile.assignment));
+        let new: usize =
+            assignments.values().map(|assignment| subscription::weight(assignment)).sum();
+        self.check_growth(new.saturating_sub(old.sum()), room)?;
         for (id, member) in &mut self.members {
             let assigned = assignments.get(id).copied().unwrap_or_default();
             member.horizon = match &*self.agreement.protocol_type {

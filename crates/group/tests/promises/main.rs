@@ -1,8 +1,12 @@
 //! What groups promise, told as stories against a coordinator and a log that is a queue.
 
+mod attacks;
 mod chaos;
+mod ends;
+mod expiry;
 mod namesakes;
 mod offsets;
 mod rebalances;
+mod room;
 mod stage;
 mod static_members;

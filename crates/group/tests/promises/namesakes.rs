@@ -36,8 +36,11 @@ fn check_it_starts_over(stage: &mut Stage, member: &Caller, namesake: PartitionI
     assert_eq!(stage.heartbeat(member), refused(UnknownMember));
 
     let back = take(stage, Join { instance: member.instance.clone(), ..newcomer() }, &["scans"]);
-    for offset in [5, 3] {
-        assert_eq!(stage.ask(commit(Some(&back), &[(namesake, offset)])), accepted());
+    for (offset, result) in [(5, Ok(())), (3, Err(Backward))] {
+        assert_eq!(
+            stage.ask(commit(Some(&back), &[(namesake, offset)])),
+            GroupReply::Each(vec![result])
+        );
     }
     assert_eq!(stage.committed(namesake), Some(5));
 }
@@ -89,7 +92,12 @@ fn a_commit_in_doubt_does_not_move_the_new_topics_offset_backward() {
     let member = take(&mut stage, newcomer(), &["scans"]);
     let namesake = stage.topics.create("scans");
     let offsets = vec![(namesake, at(12))];
-    stage.groups.apply(&GroupChange::Commit { group: GROUP.into(), from_member: true, offsets });
+    stage.groups.apply(&GroupChange::Commit {
+        group: GROUP.into(),
+        charge: Charge::default(),
+        from_member: true,
+        offsets,
+    });
     stage.ask(commit(Some(&member), &[(namesake, 900)]));
     assert_eq!(stage.committed(namesake), Some(12));
 }

@@ -2,16 +2,15 @@
 
 use weir_group::GroupRefusal::*;
 use weir_group::*;
-use weir_records::{PartitionId, TopicId};
 
 use crate::stage::*;
 
 #[test]
-fn a_members_backward_commit_succeeds_changes_nothing_and_is_counted() {
+fn a_members_backward_commit_changes_nothing_and_is_counted() {
     let mut stage = Stage::new();
     let [a] = stage.settle([newcomer()]);
     stage.ask(commit(Some(&a), &[(SCANS, 70)]));
-    assert_eq!(stage.ask(commit(Some(&a), &[(SCANS, 40)])), accepted());
+    assert_eq!(stage.ask(commit(Some(&a), &[(SCANS, 40)])), GroupReply::Each(vec![Err(Backward)]));
     assert_eq!((stage.committed(SCANS), stage.groups.backward_commits()), (Some(70), 1));
 }
 
@@ -65,8 +64,11 @@ fn metadata_and_leader_epoch_come_back_unless_the_metadata_is_too_long() {
     let noted = Committed { leader_epoch: Some(7), metadata: "x".repeat(4096), ..at(3) };
     let long = Committed { metadata: "x".repeat(4097), ..at(3) };
     let offsets = vec![(ROUTES, long), (SCANS, noted.clone())];
-    let reply =
-        stage.ask(GroupRequest::Commit(Commit { group: GROUP.into(), caller: None, offsets }));
+    let reply = stage.ask(GroupRequest::Commit(Commit {
+        group: GROUP.into(),
+        offsets,
+        ..Commit::default()
+    }));
     assert_eq!(reply, GroupReply::Each(vec![Err(MetadataTooLarge), Ok(())]));
     let fetch = |partitions| GroupRequest::FetchOffsets { group: GROUP.into(), partitions };
     assert_eq!(stage.ask(fetch(None)), GroupReply::Offsets(vec![(SCANS, Some(noted))]));
@@ -94,7 +96,7 @@ fn only_an_empty_group_is_deleted_and_then_nothing_of_it_is_left() {
     stage.ask(leave(&a));
     let listing =
         Listing { group: GROUP.into(), protocol_type: "consumer".into(), state: GroupState::Empty };
-    assert_eq!(stage.ask(GroupRequest::List), GroupReply::Listed(vec![listing]));
+    assert_eq!(stage.ask(GroupRequest::List { after: None }), GroupReply::Listed(vec![listing]));
     assert_eq!(stage.ask(delete()), GroupReply::Done);
     assert_eq!(stage.ask(delete()), refused(UnknownGroup));
     assert_eq!((stage.describe().state, stage.groups.weight()), (GroupState::Dead, 0));
@@ -108,19 +110,4 @@ fn a_deleted_topic_takes_its_offsets_along_but_not_out_of_a_checkpoint() {
     stage.groups.retain_topics(|topic| topic == ROUTES.topic);
     assert_eq!((stage.committed(SCANS), stage.committed(ROUTES)), (None, Some(2)));
     assert_eq!(checkpoint.committed(GROUP, SCANS), Some(&at(1)));
-}
-
-#[test]
-fn at_the_cap_new_groups_are_refused_and_old_ones_carry_on() {
-    let mut stage = Stage::new();
-    stage.ask(commit(None, &[(SCANS, 1)]));
-    let heavy = Committed { metadata: "x".repeat(4096), ..at(1) };
-    let offsets = (0..20_000).map(|i| (PartitionId::new(TopicId(9), i), heavy.clone())).collect();
-    stage.ask(GroupRequest::Commit(Commit { group: "hog".into(), caller: None, offsets }));
-    assert!(stage.groups.weight() <= 48 << 20);
-    let join = Join { group: "new".into(), ..newcomer() };
-    assert_eq!(stage.ask(GroupRequest::Join(join)), refused(Full));
-    let first = Commit { group: "new".into(), caller: None, offsets: vec![(SCANS, at(1))] };
-    assert_eq!(stage.ask(GroupRequest::Commit(first)), refused(Full));
-    assert_eq!(stage.ask(commit(None, &[(SCANS, 2)])), accepted());
 }

@@ -15,8 +15,8 @@ pub const SESSION: Duration = Duration::from_secs(10);
 pub const REBALANCE: Duration = Duration::from_secs(6);
 pub const LULL: Duration = Duration::from_millis(300);
 
-/// Every topic that there has been, by id. A name means the last that took it.
-pub struct Created(Vec<&'static str>);
+/// Every topic that there has been, by id. A name means the last that took it. Then the log starts.
+pub struct Created(Vec<&'static str>, pub BTreeMap<PartitionId, Offset>);
 
 impl Created {
     /// Returns the new topic's first partition.
@@ -35,6 +35,10 @@ impl Topics for Created {
     fn next_id(&self) -> TopicId {
         TopicId(self.0.len() as u32)
     }
+
+    fn start(&self, partition: PartitionId) -> Option<Offset> {
+        self.1.get(&partition).copied()
+    }
 }
 
 pub struct Stage {
@@ -45,24 +49,31 @@ pub struct Stage {
     /// Proposals wait in `log` until the story applies them.
     pub is_slow: bool,
     pub tickets: u64,
-    coordinator: Coordinator,
+    pub coordinator: Coordinator,
+    expiry: ExpiryRules,
     now: Moment,
     term: Term,
 }
 
 impl Stage {
     pub fn new() -> Self {
+        Self::with(ExpiryRules::default())
+    }
+
+    pub fn with(expiry: ExpiryRules) -> Self {
         let (groups, term, now) = (Groups::default(), Term(1), Moment::START);
-        let coordinator = Coordinator::new(&groups, term, now);
+        let mut coordinator = Coordinator::new(&groups, term, expiry, now);
+        coordinator.set_quota(u64::MAX);
         let (replies, log) = Default::default();
         Self {
             groups,
-            topics: Created(vec!["", "scans", "routes"]),
+            topics: Created(vec!["", "scans", "routes"], BTreeMap::new()),
             replies,
             log,
             is_slow: false,
             tickets: 0,
             coordinator,
+            expiry,
             now,
             term,
         }
@@ -82,12 +93,25 @@ impl Stage {
         self.replies.get(&ticket).expect("an answer at once").clone()
     }
 
+    /// Waits for the request's turn, if it has to.
+    #[track_caller]
+    pub fn ask_in_turn(&mut self, request: GroupRequest) -> GroupReply {
+        let ticket = self.send(request);
+        for _ in 0..1000 {
+            if let Some(reply) = self.replies.get(&ticket) {
+                return reply.clone();
+            }
+            self.wait(Duration::from_millis(1));
+        }
+        panic!("no answer within a second");
+    }
+
     pub fn wait(&mut self, time: Duration) {
         let end = self.now + time;
         while self.coordinator.next_wake() <= end {
             self.now = self.now.max(self.coordinator.next_wake());
             let mut out = Vec::new();
-            self.coordinator.poll(self.now, &self.groups, &mut out);
+            self.coordinator.poll(self.now, &self.groups, &self.topics, &mut out);
             self.perform(out);
         }
         self.now = end;
@@ -97,7 +121,8 @@ impl Stage {
     pub fn decide(&mut self, is_accepted: bool) {
         let Some((id, change)) = self.log.pop_front() else { return };
         let outcome = is_accepted.then(|| self.groups.apply(&decode(&encode(&change)).unwrap()));
-        assert!(self.groups.adds_up());
+        // With thousands of groups, only now and then.
+        assert!(id.0 % (1 + self.groups.names().len() as u64 / 8) != 0 || self.groups.adds_up());
         let mut out = Vec::new();
         self.coordinator.applied(self.now, &self.groups, id, outcome, &mut out);
         self.perform(out);
@@ -108,7 +133,8 @@ impl Stage {
         self.log.clear();
         self.groups = decode(&encode(&self.groups)).unwrap();
         self.term = self.term.next();
-        let next = Coordinator::new(&self.groups, self.term, self.now);
+        let mut next = Coordinator::new(&self.groups, self.term, self.expiry, self.now);
+        next.set_quota(u64::MAX);
         let tickets = std::mem::replace(&mut self.coordinator, next).abdicate();
         let refuse = |ticket| GroupEffect::Reply(ticket, refused(GroupRefusal::Unavailable));
         self.perform(tickets.into_iter().map(refuse).collect());
@@ -226,7 +252,12 @@ pub fn at(offset: u64) -> Committed {
 
 pub fn commit(caller: Option<&Caller>, offsets: &[(PartitionId, u64)]) -> GroupRequest {
     let offsets = offsets.iter().map(|&(partition, offset)| (partition, at(offset))).collect();
-    GroupRequest::Commit(Commit { group: GROUP.into(), caller: caller.cloned(), offsets })
+    GroupRequest::Commit(Commit {
+        group: GROUP.into(),
+        caller: caller.cloned(),
+        offsets,
+        ..Commit::default()
+    })
 }
 
 pub fn accepted() -> GroupReply {

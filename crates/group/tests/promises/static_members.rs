@@ -57,5 +57,5 @@ fn an_operator_removes_members_by_instance_id() {
     let reply =
         stage.ask(GroupRequest::Leave(Leave { group: GROUP.into(), members: members.into() }));
     assert_eq!(reply, GroupReply::Each(vec![Ok(()), Err(UnknownMember), Ok(())]));
-    assert_eq!(stage.describe().state, GroupState::Empty);
+    assert_eq!(stage.describe().state, GroupState::Dead);
 }

@@ -95,7 +95,8 @@ impl Host {
     fn begin_lead(&mut self, cx: &mut Context, term: Term) {
         tracing::info!(log = %self.log(), %term, "has applied its log, and serves clients");
         cx.out.meters.elections += 1;
-        self.lead = Some(Lead::new(cx, self.id, self.incarnation, term, &self.shard));
+        let lead = self.lead.insert(Lead::new(cx, self.id, self.incarnation, term, &self.shard));
+        lead.coordination.follow_quota(&self.replica);
         self.has_news = true;
     }
 }

@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use weir_group::GroupRequest;
 use weir_log::{Damage, ReadError};
-use weir_records::{Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
+use weir_records::{BrokerId, Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
 use weir_replica::Replica;
 use weir_shard::{Intake, Shard};
 
 use self::in_flight::InFlight;
+use crate::commits::EndsRequest;
 use crate::context::Context;
 use crate::interface::job::{ForLead, ReadBackError};
 use crate::lead::{Lead, Reader};
@@ -65,6 +66,11 @@ impl Host {
         LogId::Shard(self.id, self.incarnation)
     }
 
+    /// As far as this replica has applied its log.
+    pub fn shard(&self) -> &Shard {
+        &self.shard
+    }
+
     /// The shard's state and its lead, if this broker leads it.
     pub fn led(&mut self) -> Option<(&Shard, &mut Lead)> {
         Some((&self.shard, self.lead.as_mut()?))
@@ -89,6 +95,20 @@ impl Host {
             Some(lead) => lead.group(cx, is_busy, &self.shard, ticket, request),
             None => cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
         }
+    }
+
+    /// Answers once a quorum has confirmed this leader. A broker that does not lead says nothing.
+    pub fn tell_ends(&mut self, now: Moment, asker: BrokerId, request: EndsRequest) {
+        let is_busy = self.is_busy(now);
+        if let Some(lead) = &mut self.lead {
+            lead.confirmations.wait(now, is_busy, Reader::Ends(asker, Box::new(request)));
+        }
+    }
+
+    /// Apart from [`Self::trouble`], since the shard itself is well.
+    pub fn trouble_with_groups(&self) -> Option<String> {
+        let trouble = self.lead.as_ref()?.coordination.trouble(&self.shard)?;
+        Some(format!("on shard {}, {trouble}", self.id))
     }
 
     pub fn finished(&mut self, now: Moment, term: Term, finished: ForLead) {

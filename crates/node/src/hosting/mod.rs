@@ -143,7 +143,13 @@ impl Hosting {
         let trouble = |host: &Host| Some(format!("shard {}: {}", host.id, host.trouble()?));
         let room = "a new replica waits for sealing to make room in the log";
         let room = self.awaits_room.then(|| room.to_owned());
-        self.hosts.values().filter_map(trouble).chain(self.seeds.troubles()).chain(room)
+        let groups = self.hosts.values().filter_map(Host::trouble_with_groups);
+        self.hosts
+            .values()
+            .filter_map(trouble)
+            .chain(self.seeds.troubles())
+            .chain(room)
+            .chain(groups)
     }
 
     fn drop_if_dismissed(&mut self, cx: &mut Context, id: ShardId, info: &ShardInfo) {

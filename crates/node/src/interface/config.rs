@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use weir_catalog::BrokerInfo;
+use weir_group::ExpiryRules;
 use weir_log::quota_pool;
 use weir_records::{BrokerId, Life};
 use weir_replica::{ReplicaConfig, Timing};
@@ -20,6 +21,7 @@ pub struct NodeConfig {
     pub seal: SealRules,
     pub timing: Timing,
     pub plan: PlanRules,
+    pub group_expiry: ExpiryRules,
     /// A busy shard proposes an entry at most this often. An idle one does not wait.
     pub entry_pace: Duration,
     /// A consumer that keeps up with a busy partition is answered at most this often.

@@ -9,6 +9,7 @@ use weir_records::{Incarnation, LogId};
 use weir_replica::{Lane, Message};
 
 use crate::catalog_copy::proposals::Forwarded;
+use crate::commits::{EndsRequest, EndsResponse};
 use crate::directory::Announcement;
 
 #[derive(Clone, Debug)]
@@ -18,6 +19,8 @@ pub struct PeerMessage(pub(crate) Body);
 pub(crate) enum Body {
     /// With the incarnation of the log, since the catalog's is not in its id.
     Replica(LogId, Incarnation, Message),
+    AskEnds(LogId, EndsRequest),
+    Ends(EndsResponse),
     Announce(Announcement),
     Propose(Forwarded),
 }
@@ -26,6 +29,8 @@ pub(crate) enum Body {
 #[derive(Serialize, Deserialize)]
 enum Head {
     Replica(LogId, Incarnation),
+    AskEnds(LogId, EndsRequest),
+    Ends(EndsResponse),
     Announce(Announcement),
     Propose(Forwarded),
 }
@@ -35,6 +40,7 @@ impl PeerMessage {
         match &self.0 {
             Body::Replica(_, _, message) => message.lane(),
             Body::Announce(_) => Lane::Control,
+            Body::AskEnds(..) | Body::Ends(_) => Lane::Data,
             Body::Propose(_) => Lane::Data,
         }
     }
@@ -42,6 +48,8 @@ impl PeerMessage {
     pub fn encode(self, out: &mut Vec<Bytes>) {
         let (head, rest) = match self.0 {
             Body::Replica(log, of, message) => (Head::Replica(log, of), Some(message)),
+            Body::AskEnds(log, request) => (Head::AskEnds(log, request), None),
+            Body::Ends(response) => (Head::Ends(response), None),
             Body::Announce(announcement) => (Head::Announce(announcement), None),
             Body::Propose(forwarded) => (Head::Propose(forwarded), None),
         };
@@ -58,6 +66,8 @@ impl PeerMessage {
         bytes.advance(size);
         Ok(Self(match head {
             Head::Replica(log, of) => Body::Replica(log, of, Message::decode(bytes)?),
+            Head::AskEnds(log, request) => Body::AskEnds(log, request),
+            Head::Ends(response) => Body::Ends(response),
             Head::Announce(announcement) => Body::Announce(announcement),
             Head::Propose(forwarded) => Body::Propose(forwarded),
         }))

@@ -7,9 +7,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use weir_group::GroupRequest;
-use weir_records::{Moment, Ticket};
+use weir_records::{BrokerId, Moment, Ticket};
 use weir_replica::{Replica, Round};
 
+use crate::commits::EndsRequest;
 use crate::reads::ReadKey;
 
 const WAIT_FOR_AN_ENTRY: Duration = Duration::from_millis(2);
@@ -18,6 +19,8 @@ pub(crate) enum Reader {
     /// A fetch or a lookup.
     Records(ReadKey),
     Group(Ticket, Box<GroupRequest>),
+    /// A broker that has commits to check.
+    Ends(BrokerId, Box<EndsRequest>),
 }
 
 pub(crate) struct Confirmations {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use weir_catalog::Catalog;
 use weir_group::{ChangeId, Coordinator, GroupEffect, GroupOutcome, GroupRequest, Topics};
 use weir_log::footprint;
-use weir_records::{Moment, Term, Ticket, TopicId};
+use weir_records::{Moment, Offset, PartitionId, Term, Ticket, TopicId};
 use weir_replica::Replica;
 use weir_shard::{Command, Room, Shard};
 
@@ -22,9 +22,13 @@ pub(crate) struct Coordination {
 }
 
 impl Coordination {
-    pub fn new(now: Moment, term: Term, shard: &Shard) -> Self {
-        let coordinator = Coordinator::new(shard.groups(), term, now);
+    pub fn new(cx: &Context, term: Term, shard: &Shard) -> Self {
+        let coordinator = Coordinator::new(shard.groups(), term, cx.config.group_expiry, cx.now);
         Self { coordinator, effects: Vec::new(), proposed: VecDeque::new() }
+    }
+
+    pub fn follow_quota(&mut self, replica: &Replica) {
+        self.coordinator.set_quota(replica.smallest_wanted_quota());
     }
 
     pub fn request(
@@ -58,7 +62,8 @@ impl Coordination {
         shard: &Shard,
         replica: &mut Replica,
     ) {
-        self.coordinator.poll(cx.now, shard.groups(), &mut self.effects);
+        self.follow_quota(replica);
+        self.coordinator.poll(cx.now, shard.groups(), &TopicsOf(cx.catalog), &mut self.effects);
         for effect in std::mem::take(&mut self.effects) {
             match effect {
                 GroupEffect::Reply(ticket, reply) => cx.out.reply(ticket, Reply::Group(Ok(reply))),
@@ -80,6 +85,10 @@ impl Coordination {
 
     pub fn next_wake(&self) -> Moment {
         if self.effects.is_empty() { self.coordinator.next_wake() } else { Moment::START }
+    }
+
+    pub fn trouble(&self, shard: &Shard) -> Option<String> {
+        self.coordinator.trouble(shard.groups())
     }
 
     /// Answers everyone who was waiting.
@@ -104,5 +113,9 @@ impl Topics for TopicsOf<'_> {
 
     fn next_id(&self) -> TopicId {
         self.0.next_topic_id()
+    }
+
+    fn start(&self, partition: PartitionId) -> Option<Offset> {
+        self.0.start(partition)
     }
 }

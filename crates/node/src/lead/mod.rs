@@ -41,6 +41,7 @@ use self::takeover::Takeover;
 use self::traffic::TrafficGauge;
 use crate::context::Context;
 use crate::interface::job::{ForLead, Work};
+use crate::interface::message::Body;
 use crate::{Refusal, Reply};
 
 pub(crate) struct Lead {
@@ -51,11 +52,11 @@ pub(crate) struct Lead {
     pub mover: Mover,
     pub gauge: TrafficGauge,
     pub takeover: Takeover,
+    pub coordination: Coordination,
     id: ShardId,
     incarnation: Incarnation,
     briefing: Briefing,
     sealing: Sealing,
-    coordination: Coordination,
     forgetting: Forgetting,
 }
 
@@ -83,7 +84,7 @@ impl Lead {
             briefing: Briefing::new(shard),
             sealing: Sealing::new(cx, term, shard),
             forgetting: Forgetting::default(),
-            coordination: Coordination::new(now, term, shard),
+            coordination: Coordination::new(cx, term, shard),
         }
     }
 
@@ -179,6 +180,7 @@ impl Lead {
         for reader in self.confirmations.abdicate() {
             match reader {
                 Reader::Records(key) => cx.reads.confirmed(cx.now, key, None),
+                Reader::Ends(..) => {}
                 Reader::Group(ticket, _) => {
                     cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)))
                 }
@@ -192,6 +194,10 @@ impl Lead {
         for reader in self.confirmations.take_confirmed(replica) {
             match reader {
                 Reader::Records(key) => cx.reads.confirmed(cx.now, key, Some(self.id)),
+                Reader::Ends(asker, request) => match request.answer(shard, cx.catalog) {
+                    response if asker == cx.config.me => cx.commits.answered(cx.now, response),
+                    response => cx.out.send(asker, Body::Ends(response)),
+                },
                 // Without the names of its newest topics, their offsets would read as "none".
                 Reader::Group(ticket, _) if cx.catalog.version() < shard.adopted() => {
                     cx.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));

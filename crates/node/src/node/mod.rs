@@ -1,6 +1,7 @@
 //! The node itself: it routes each event to the part that it concerns, and polls the parts in order.
 
 mod chores;
+mod groups;
 mod news;
 mod readiness;
 
@@ -16,6 +17,7 @@ use crate::bucket_check::BucketCheck;
 use crate::catalog_copy::producer_ids::ProducerIds;
 use crate::catalog_copy::proposals::Purpose;
 use crate::catalog_copy::{CatalogCopy, Settled};
+use crate::commits::Commits;
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::hosting::Hosting;
@@ -39,6 +41,7 @@ pub struct Node {
     upload_window: UploadWindow,
     produces: Produces,
     reads: Reads,
+    commits: Commits,
     producer_ids: ProducerIds,
     planner: Planner,
     revivals: Revivals,
@@ -71,6 +74,7 @@ impl Node {
             upload_window: UploadWindow::default(),
             produces: Produces::default(),
             reads: Reads::new(config.fetch_pace),
+            commits: Commits::new(config.life),
             producer_ids: ProducerIds::default(),
             planner: Planner::new(config.me, config.plan),
             revivals: Revivals::default(),
@@ -148,6 +152,7 @@ impl Node {
         if self.copy.has_news || now >= self.chores_at {
             self.chores(now);
         }
+        self.poll_commits(now);
         let (hosting, mut cx) = self.hosting_and_context(now);
         hosting.hosts.values_mut().for_each(|host| host.poll(&mut cx));
         cx.reads.poll(now, cx.catalog, &mut hosting.hosts, cx.out);
@@ -164,7 +169,7 @@ impl Node {
     pub fn next_wake(&self, now: Moment) -> Moment {
         let hosts = self.hosting.hosts.values().map(|host| host.next_wake(now));
         let own = [self.chores_at, self.reads.next_wake(), self.copy.replica.next_wake()];
-        hosts.chain(own).min().unwrap_or(Moment::NEVER)
+        hosts.chain(own).chain([self.commits.next_wake()]).min().unwrap_or(Moment::NEVER)
     }
 
     pub fn sample(&mut self) -> Sample {
@@ -176,13 +181,7 @@ impl Node {
             Request::Produce(batches) => self.produce(now, ticket, batches),
             Request::Fetch(fetch) => self.read(now, ticket, Query::Fetch(fetch)),
             Request::Lookup(lookups) => self.read(now, ticket, Query::lookup(lookups)),
-            Request::Group(shard, request) => {
-                let (hosting, mut cx) = self.hosting_and_context(now);
-                match hosting.hosts.get_mut(&shard) {
-                    Some(host) => host.group(&mut cx, ticket, request),
-                    None => cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
-                }
-            }
+            Request::Group(shard, request) => self.group(now, ticket, shard, request),
             Request::Catalog(_) if self.copy.proposals.is_full() => {
                 self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
             }
@@ -233,6 +232,12 @@ impl Node {
                 self.follow_catalog(now, announcement.incarnation);
                 self.directory.hear(now, from, announcement);
             }
+            Body::AskEnds(log, request) => {
+                if let Some(host) = self.hosting.host_of(log) {
+                    host.tell_ends(now, from, request);
+                }
+            }
+            Body::Ends(response) => self.commits.answered(now, response),
             Body::Propose(forwarded) => self.copy.take(forwarded),
         }
     }
@@ -361,6 +366,7 @@ impl Node {
             proposals: &mut self.copy.proposals,
             produces: &mut self.produces,
             reads: &mut self.reads,
+            commits: &mut self.commits,
             out: &mut self.out,
         };
         (&mut self.hosting, context)

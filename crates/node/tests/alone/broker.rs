@@ -75,6 +75,7 @@ impl Broker {
             seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
             timing: Timing::default(),
             plan: weir_node::PlanRules::default(),
+            group_expiry: ExpiryRules::default(),
             entry_pace: Duration::ZERO,
             fetch_pace: Duration::ZERO,
         };
@@ -195,7 +196,7 @@ impl Broker {
         let committed = Committed { metadata: "m".repeat(metadata), ..Committed::default() };
         let offsets = partitions.iter().map(|&id| (id, committed.clone())).collect();
         let commit =
-            GroupRequest::Commit(Commit { group: "readers".into(), caller: None, offsets });
+            GroupRequest::Commit(Commit { group: "readers".into(), offsets, ..Commit::default() });
         let reply = self.ask(Request::Group(SHARD, commit)).await;
         matches!(reply, Reply::Group(Ok(GroupReply::Each(each))) if each.iter().all(Result::is_ok))
     }

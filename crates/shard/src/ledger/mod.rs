@@ -273,7 +273,12 @@ mod tests {
         ledger.adopt(brief(1, &[0]));
         // The topic is deleted and created again. A commit reaches the log before either brief.
         let offsets = [old, new].map(|partition| (partition, Committed::default())).into();
-        ledger.groups.apply(&GroupChange::Commit { group: "g".into(), from_member: true, offsets });
+        ledger.groups.apply(&GroupChange::Commit {
+            group: "g".into(),
+            charge: Default::default(),
+            from_member: true,
+            offsets,
+        });
 
         ledger.adopt(brief(2, &[]));
         assert!(ledger.groups.offsets("g").map(|(partition, _)| partition).eq([new]));

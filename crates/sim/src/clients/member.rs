@@ -5,19 +5,23 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::time::Instant;
 use weir_group::{
     Caller, Commit, Committed, GroupRefusal, GroupReply, GroupRequest, Heartbeat, Join, Leave,
     Leaver, Protocol, SyncGroup,
 };
-use weir_node::{Reply, Request};
+use weir_node::{Lookup, Reply, Request};
 use weir_records::Offset;
 
 use super::admin::is_kept;
+use super::consumer::look_up;
 use super::{leader, next_turn, patiently};
 use crate::process::Process;
 use crate::world::World;
 
-pub const GROUPS: [&str; 2] = ["billing", "search"];
+pub const WITH_MEMBERS: [&str; 2] = ["billing", "search"];
+const OUTSIDERS: &str = "backfill";
+pub const GROUPS: [&str; 3] = [WITH_MEMBERS[0], WITH_MEMBERS[1], OUTSIDERS];
 
 pub async fn run(world: Rc<World>, group: &'static str) {
     let mut member = None;
@@ -44,11 +48,32 @@ pub async fn run(world: Rc<World>, group: &'static str) {
     }
 }
 
+/// A consumer that picks its own partitions, and then is not heard of for a while.
+pub async fn run_outsider(world: Rc<World>) {
+    while next_turn(&world).await {
+        commit(&world, OUTSIDERS, None).await;
+        if world.dice.chance(0.2) {
+            world.rest(0..=3000).await;
+            fetch_offsets(&world, OUTSIDERS).await;
+        }
+    }
+}
+
+/// No group would skip the records that come next.
 pub async fn check_every_group(world: &Rc<World>) {
     for group in GROUPS {
-        world
-            .eventually("a group's offsets are fetched", async || fetch_offsets(world, group).await)
-            .await;
+        let fetch = async || fetch_offsets(world, group).await;
+        let reply = world.eventually("a group's offsets are fetched", fetch).await;
+        let GroupReply::Offsets(offsets) = reply else { unreachable!("it was checked") };
+        for (id, committed) in offsets {
+            // A restore may have lost the partition.
+            if world.cluster().catalog().is_some_and(|it| it.shard_of(id).is_some()) {
+                let look = async || look_up(world, id, Lookup::Bounds).await;
+                let end = world.eventually("a partition's end is found", look).await.end;
+                let offset = committed.expect("it was listed").offset;
+                assert!(offset <= end, "P7: {group} has {offset} for {id}, which ends at {end}");
+            }
+        }
     }
 }
 
@@ -100,13 +125,22 @@ async fn commit(
     let catalog = broker.desk.view().catalog.clone();
     let partitions = catalog.topics().filter(|topic| is_kept(topic)).flat_map(|t| t.partitions());
     let partition = world.dice.shuffled(partitions).pop()?;
-    // They mostly rise, but some arrive late.
-    let offset = Offset(world.began.elapsed().as_millis() as u64 + world.dice.within(0..500));
-    world.oracle.borrow_mut().offsets.commit(group, partition, offset).then_some(())?;
+    let reached = world.oracle.borrow().records.reached(partition);
+    let offset = Offset(match world.dice.within(0..10) {
+        // A record that has only just been read, so that the coordinator has yet to hear of it.
+        0..6 => reached.0,
+        6 | 7 => reached.0.saturating_sub(world.dice.within(1..30)),
+        // It may or may not exist by now.
+        8 => reached.0 + world.dice.within(1..4),
+        _ => reached.0 + 1_000_000,
+    });
+    let serial = world.oracle.borrow_mut().offsets.commit(group, partition, offset);
 
-    let offsets = vec![(partition, Committed { offset, ..Committed::default() })];
-    let commit = GroupRequest::Commit(Commit { group: group.into(), caller, offsets });
-    let (era, reply) = (world.oracle.borrow().era(), send(world, &broker, group, commit)?);
+    let committed = Committed { offset, leader_epoch: Some(serial), ..Committed::default() };
+    let offsets = vec![(partition, committed)];
+    let commit = Commit { group: group.into(), caller, offsets, ..Commit::default() };
+    let (era, sent) = (world.oracle.borrow().era(), Instant::now());
+    let reply = send(world, &broker, group, GroupRequest::Commit(commit))?;
     let world = world.clone();
     patiently(async move {
         let (reply, mut oracle) = (reply.await?, world.oracle.borrow_mut());
@@ -116,12 +150,19 @@ async fn commit(
             other => panic!("a commit got {other:?}"),
         };
         world.counts.borrow_mut().commits += u64::from(result.is_ok());
-        match result {
-            Ok(()) if era == oracle.era() => oracle.offsets.acknowledged(group, partition, offset),
-            Ok(()) => {}
-            Err(_) => oracle.offsets.refused(group, partition, offset),
+        if result == Err(GroupRefusal::BeyondEnd) {
+            assert!(offset > reached, "P7: {offset} was refused, though {partition} had {reached}");
+            world.counts.borrow_mut().commits_beyond_the_end += 1;
         }
-        Some(result.map_or_else(GroupReply::Refused, |()| reply))
+        match result {
+            Ok(()) if era == oracle.era() => {
+                oracle.offsets.acknowledged(group, partition, offset, sent);
+                oracle.records.committed(partition, offset);
+            }
+            Ok(()) => {}
+            Err(_) => oracle.offsets.refused(group, partition, serial),
+        }
+        Some(reply)
     })
     .await
 }
@@ -133,9 +174,13 @@ async fn fetch_offsets(world: &Rc<World>, group: &'static str) -> Option<GroupRe
     patiently(async move {
         let (reply, mut oracle) = (reply.await?, world.oracle.borrow_mut());
         let GroupReply::Offsets(found) = &reply else { panic!("a fetch got {reply:?}") };
-        let found = found.iter().filter_map(|(id, at)| Some((*id, at.as_ref()?.offset)));
+        let found = found.iter().filter_map(|(id, at)| {
+            let at = at.as_ref()?;
+            Some((*id, (at.offset, at.leader_epoch.expect("every commit has a serial"))))
+        });
         if era == oracle.era() {
             oracle.offsets.fetched(group, &floors, &BTreeMap::from_iter(found));
+            world.counts.borrow_mut().offsets_expired = oracle.offsets.expired;
         }
         Some(reply)
     })

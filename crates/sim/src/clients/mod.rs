@@ -22,8 +22,9 @@ use crate::world::World;
 
 const GIVE_UP_AFTER: Duration = Duration::from_millis(1500);
 
-/// Returns the groups' members.
+/// Returns those that commit offsets.
 pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
+    world.oracle.borrow_mut().offsets.expiry = world.plan.group_expiry;
     spawn_local(admin::run(world.clone()));
     spawn_local(producer::plain(world.clone()));
     spawn_local(consumer::search(world.clone()));
@@ -31,8 +32,10 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
         spawn_local(producer::idempotent(world.clone()));
         spawn_local(consumer::run(world.clone()));
     }
-    let member = |_| spawn_local(member::run(world.clone(), world.dice.pick(&member::GROUPS)));
-    (0..world.dice.within(1..=3)).map(member).collect()
+    let member =
+        |_| spawn_local(member::run(world.clone(), world.dice.pick(&member::WITH_MEMBERS)));
+    let outsider = spawn_local(member::run_outsider(world.clone()));
+    (0..world.dice.within(1..=3)).map(member).chain([outsider]).collect()
 }
 
 /// A producer that nobody has told about the restore.

@@ -61,6 +61,8 @@ struct Partition {
     /// By where each was first seen: a survivor held them, and they have yet to be read again.
     owed: BTreeMap<Offset, BatchId>,
     start_shown: Offset,
+    /// The highest offset that a group was allowed to commit, until there is a disaster.
+    committed: Offset,
     /// The highest start that anybody has asked for.
     start_asked: Offset,
     /// The highest that a batch or a lookup has shown.
@@ -80,6 +82,7 @@ pub struct Expected {
     pub era: Era,
     start: Offset,
     end: Offset,
+    committed: Offset,
     epoch: LeaderEpoch,
 }
 
@@ -133,7 +136,22 @@ impl Records {
     pub fn expect(&mut self, partition: PartitionId) -> Expected {
         let (era, known) = (self.era, self.of(partition));
         let end = known.promised.values().last().copied().unwrap_or_default();
-        Expected { partition, era, start: known.start_shown, end, epoch: known.epoch }
+        let Partition { start_shown: start, committed, epoch, .. } = *known;
+        Expected { partition, era, start, end, committed, epoch }
+    }
+
+    /// The furthest that a consumer may have read, counting records that have since been lost.
+    pub fn reached(&self, partition: PartitionId) -> Offset {
+        let Some(known) = self.partitions.get(&partition) else { return Offset(0) };
+        let seen = known.seen.values().last().map(|seen| seen.end);
+        seen.max(known.promised.values().last().copied()).unwrap_or_default()
+    }
+
+    pub fn committed(&mut self, partition: PartitionId, offset: Offset) {
+        if self.era == Era::default() {
+            let known = self.of(partition);
+            known.committed = known.committed.max(offset);
+        }
     }
 
     /// A read was told that the partition holds `bounds`.
@@ -143,6 +161,8 @@ impl Records {
             return;
         }
         assert!(end >= expected.end, "P6: {id} had reached {}, and ends at {end}", expected.end);
+        let committed = expected.committed;
+        assert!(end >= committed, "P7: a group has {committed} for {id}, which ends at {end}");
         assert!(
             start >= expected.start,
             "I4: {id} began at {}, and now at {start}",
@@ -304,6 +324,7 @@ impl Records {
         self.era.0 += 1;
         for (_, known) in self.partitions.iter_mut().filter(|(id, _)| is_lost(**id)) {
             (known.promised, known.start_shown) = (known.sealed.clone(), Offset(0));
+            known.committed = Offset(0);
         }
     }
 

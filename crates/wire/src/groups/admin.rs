@@ -10,12 +10,13 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::StrBytes;
 use weir_access::{Operation, Resource};
-use weir_group::{Description, GroupReply, GroupRequest};
+use weir_group::{Description, GroupReply, GroupRequest, Listing, limits};
+use weir_records::ShardId;
 
-use super::{GROUPS_AT_ONCE, ask};
+use super::{ResponseSize, ask, each_group};
 use crate::Backend;
-use crate::call::{Call, distinct, mismatched, side_by_side, text};
-use crate::codes;
+use crate::call::{Call, distinct, mismatched, text};
+use crate::codes::{self, Code};
 
 /// Lists the groups of the shards that this broker leads. Clients ask every broker, and merge.
 pub async fn list<B: Backend>(
@@ -29,17 +30,11 @@ pub async fn list<B: Backend>(
         None => view.replicas(shard).contains(&me),
     });
     let mut listings = Vec::new();
-    for reply in join_all(mine.map(|&shard| call.ask_shard(shard, GroupRequest::List))).await {
-        match reply {
-            Ok(GroupReply::Listed(listed)) => listings.extend(listed),
-            _ => {
-                return ListGroupsResponse::default()
-                    .with_error_code(codes::LIST_INCOMPLETE.code());
-            }
+    for listed in join_all(mine.map(|&shard| list_shard(call, shard))).await {
+        match listed {
+            Ok(listed) => listings.extend(listed),
+            Err(code) => return ListGroupsResponse::default().with_error_code(code.code()),
         }
-    }
-    if call.may(Operation::Describe, Resource::Cluster).is_err() {
-        listings.retain(|l| call.may(Operation::Describe, Resource::Group(&l.group)).is_ok());
     }
     let passes = |filter: &[StrBytes], value: &str| {
         filter.is_empty() || filter.iter().any(|wanted| wanted.eq_ignore_ascii_case(value))
@@ -60,19 +55,47 @@ pub async fn list<B: Backend>(
     ListGroupsResponse::default().with_groups(groups.collect())
 }
 
+/// The shard's groups that this client may know of, a page at a time.
+async fn list_shard<B: Backend>(call: &Call<'_, B>, shard: ShardId) -> Result<Vec<Listing>, Code> {
+    let may_see_all = call.may(Operation::Describe, Resource::Cluster).is_ok();
+    let may_see = |it: &Listing| call.may(Operation::Describe, Resource::Group(&it.group)).is_ok();
+    let (mut listings, mut after) = (Vec::new(), None);
+    loop {
+        let Ok(GroupReply::Listed(page)) =
+            call.ask_shard(shard, GroupRequest::List { after }).await
+        else {
+            return Err(codes::LIST_INCOMPLETE);
+        };
+        after = page.get(limits::LISTED_AT_ONCE - 1).map(|last| last.group.clone());
+        listings.extend(page.into_iter().filter(|listing| may_see_all || may_see(listing)));
+        if after.is_none() {
+            return Ok(listings);
+        }
+    }
+}
+
 pub async fn describe<B: Backend>(
     call: &Call<'_, B>,
     request: DescribeGroupsRequest,
 ) -> DescribeGroupsResponse {
+    let size = ResponseSize::default();
+    let describe = async |group: &str| {
+        size.check()?;
+        match ask(call, GroupRequest::Describe { group: group.to_owned() }).await? {
+            GroupReply::Described(description) => {
+                size.add(description.bytes()).map(|()| description)
+            }
+            other => mismatched(other),
+        }
+    };
     let groups = distinct(request.groups, GroupId::clone).into_iter().map(async |group| {
-        let described = match ask(call, GroupRequest::Describe { group: group.to_string() }).await {
-            Ok(GroupReply::Described(description)) => described(description),
-            Ok(other) => mismatched(other),
+        let described = match describe(&group).await {
+            Ok(description) => described(description),
             Err(code) => DescribedGroup::default().with_error_code(code.code()),
         };
         described.with_group_id(group)
     });
-    DescribeGroupsResponse::default().with_groups(side_by_side(GROUPS_AT_ONCE, groups).await)
+    DescribeGroupsResponse::default().with_groups(each_group(groups).await)
 }
 
 fn described(group: Description) -> DescribedGroup {
@@ -100,5 +123,5 @@ pub async fn delete<B: Backend>(
         let reply = ask(call, GroupRequest::Delete { group: group.to_string() }).await;
         DeletableGroupResult::default().with_group_id(group).with_error_code(codes::of(reply))
     });
-    DeleteGroupsResponse::default().with_results(side_by_side(GROUPS_AT_ONCE, results).await)
+    DeleteGroupsResponse::default().with_results(each_group(results).await)
 }

@@ -1,4 +1,6 @@
 //! A group's offsets: committing and deleting them.
+//!
+//! A long list goes to the coordinator in parts, one after another, so that none holds up the node.
 
 use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
 use kafka_protocol::messages::offset_commit_response::{
@@ -11,58 +13,64 @@ use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse,
 };
 use weir_access::Operation;
-use weir_group::{Commit, Committed, GroupRefusal, GroupReply, GroupRequest};
+use weir_group::{Commit, Committed, GroupRefusal, GroupRequest, Reset, limits};
 use weir_records::{Offset, PartitionId};
 
 use super::membership::caller;
-use super::{ask, ask_each};
+use super::{ask_each, kafkajs};
 use crate::Backend;
-use crate::call::{Call, distinct, mismatched};
+use crate::call::Call;
 use crate::codes::{self, Code};
 
-/// For each partition of a request: its code, or `None` if that is for the coordinator to say.
-type Settled = Vec<Option<i16>>;
+const METADATA_AT_ONCE: usize = 256 << 10;
+
+/// One part of a commit, and the place in the request of each of its offsets and resets.
+#[derive(Default)]
+struct Part {
+    offsets: Vec<(usize, (PartitionId, Committed))>,
+    resets: Vec<(usize, (PartitionId, Reset))>,
+    metadata_bytes: usize,
+}
 
 pub async fn commit<B: Backend>(
     call: &Call<'_, B>,
     request: OffsetCommitRequest,
 ) -> OffsetCommitResponse {
-    let view = call.view();
     let generation = request.generation_id_or_member_epoch;
     // With no generation it comes from a tool, or a consumer that is in no group.
     let caller = (generation >= 0)
         .then(|| caller(&request.member_id, &request.group_instance_id, generation));
-    // A negative offset is below any other, so it fares like every commit that goes backward.
-    let backward = if caller.is_some() { 0 } else { codes::group(&GroupRefusal::Backward).code() };
+    let (is_member, user) = (caller.is_some(), call.client.login().to_owned());
+    let head = Commit { group: request.group_id.to_string(), user, caller, ..Commit::default() };
+    let is_kafkajs = is_member && call.version() == kafkajs::COMMIT_VERSION;
 
-    let (mut offsets, mut resets) = (Vec::new(), Vec::new());
-    let mut settled = Settled::new();
-    for topic in &request.topics {
-        let named = call.topic(&view, Operation::Read, &topic.name);
-        for asked in &topic.partitions {
-            match named.partition(asked.partition_index) {
-                Err(code) => settled.push(Some(code.code())),
-                Ok(partition) if asked.committed_offset < 0 => {
-                    resets.extend(caller.is_some().then_some(partition));
-                    settled.push(Some(backward));
-                }
-                Ok(partition) => {
-                    offsets.push((partition, committed(asked)));
-                    settled.push(None);
-                }
+    let (mut codes, parts) = split(call, &request, is_kafkajs);
+    for part in parts {
+        let offsets = part.offsets.iter().map(|(place, (partition, _))| (*place, *partition));
+        let resets = part.resets.iter().map(|(place, (partition, _))| (*place, *partition));
+        let places = Vec::from_iter(offsets.chain(resets));
+        let offsets = part.offsets.into_iter().map(|(_, offset)| offset).collect();
+        let resets = part.resets.into_iter().map(|(_, reset)| reset).collect();
+        let commit = GroupRequest::Commit(Commit { offsets, resets, ..head.clone() });
+        let answered = match ask_each(call, commit).await {
+            Ok(answered) => answered,
+            // A client may send all of it again: an offset that is repeated changes nothing.
+            Err(code) => {
+                codes.fill(code.code());
+                break;
+            }
+        };
+        assert_eq!(answered.len(), places.len(), "one result for each partition");
+        for ((place, partition), code) in places.into_iter().zip(answered) {
+            codes[place] = code;
+            if is_kafkajs {
+                call.client.rewinds.note(&head.group, partition, code == backward());
             }
         }
     }
-    let group = request.group_id.to_string();
-    let answered = async {
-        // These come last, so that their codes are the ones that `merge` leaves over.
-        offsets.extend(starts_ahead_of_the_group(call, &group, resets).await?);
-        ask_each(call, GroupRequest::Commit(Commit { group, caller, offsets })).await
-    };
-    let mut codes = match answered.await {
-        Ok(answered) => merge(settled, answered).into_iter(),
-        Err(code) => vec![code.code(); settled.len()].into_iter(),
-    };
+    // A member has consumed all before its offset, so success is the truth. A tool would take
+    // success for a rewind that did not happen.
+    let mut codes = codes.into_iter().map(|it| if is_member && it == backward() { 0 } else { it });
     let topics = request.topics.into_iter().map(|topic| {
         let partitions = topic.partitions.iter().zip(&mut codes).map(|(asked, code)| {
             OffsetCommitResponsePartition::default()
@@ -76,57 +84,73 @@ pub async fn commit<B: Backend>(
     OffsetCommitResponse::default().with_topics(topics.collect())
 }
 
-/// For those of `partitions` whose committed offset has been deleted from under the group: the log start.
-///
-/// KafkaJS recovers from "out of range" by committing a negative offset, and then asking where it is.
-/// An offset cannot go back (P7), so it would be out of range for ever. It goes forward instead, past
-/// records that nobody can read any more.
-async fn starts_ahead_of_the_group<B: Backend>(
+/// A code for each partition, which is 0 so far if the coordinator is to say, and what to ask it.
+fn split<B: Backend>(
     call: &Call<'_, B>,
-    group: &str,
-    partitions: Vec<PartitionId>,
-) -> Result<Vec<(PartitionId, Committed)>, Code> {
-    if partitions.is_empty() {
-        return Ok(Vec::new());
-    }
-    // Each repeat would call up its metadata again, and have it written to the log again.
-    let partitions = Some(distinct(partitions, |&partition| partition));
-    let question = GroupRequest::FetchOffsets { group: group.to_owned(), partitions };
-    let stored = match ask(call, question).await? {
-        GroupReply::Offsets(stored) => stored,
-        other => mismatched(other),
-    };
+    request: &OffsetCommitRequest,
+    is_kafkajs: bool,
+) -> (Vec<i16>, Vec<Part>) {
     let view = call.view();
-    let raised = stored.into_iter().filter_map(|(partition, stored)| {
-        let (stored, start) = (stored?, view.catalog.start(partition)?);
-        let raised = Committed { offset: start, leader_epoch: None, metadata: stored.metadata };
-        (stored.offset < start).then_some((partition, raised))
-    });
-    Ok(raised.collect())
+    let (mut codes, mut parts, mut part) = (Vec::new(), Vec::new(), Part::default());
+    for topic in &request.topics {
+        let named = call.topic(&view, Operation::Read, &topic.name);
+        for asked in &topic.partitions {
+            if part.is_full() {
+                parts.push(std::mem::take(&mut part));
+            }
+            let place = codes.len();
+            codes.push(match named.partition(asked.partition_index) {
+                Err(code) => code.code(),
+                Ok(partition) => part.add(place, partition, asked, is_kafkajs),
+            });
+        }
+    }
+    parts.push(part);
+    (codes, parts)
+}
+
+impl Part {
+    fn is_full(&self) -> bool {
+        self.offsets.len() + self.resets.len() == limits::PARTITIONS_AT_ONCE
+            || self.metadata_bytes >= METADATA_AT_ONCE
+    }
+
+    /// Returns the partition's code so far.
+    fn add(
+        &mut self,
+        place: usize,
+        partition: PartitionId,
+        asked: &OffsetCommitRequestPartition,
+        is_kafkajs: bool,
+    ) -> i16 {
+        if let Ok(offset) = asked.committed_offset.try_into() {
+            let committed = Committed {
+                offset: Offset(offset),
+                leader_epoch: Some(asked.committed_leader_epoch).filter(|&epoch| epoch >= 0),
+                metadata: asked.committed_metadata.as_deref().unwrap_or_default().to_owned(),
+            };
+            self.metadata_bytes += committed.metadata.len();
+            self.offsets.push((place, (partition, committed)));
+        } else if is_kafkajs {
+            self.resets.push((place, (partition, kafkajs::reset(asked.committed_offset))));
+        } else {
+            // A negative offset is below any other, so it fares like every commit that goes backward.
+            return backward();
+        }
+        0
+    }
+}
+
+fn backward() -> i16 {
+    codes::group(&GroupRefusal::Backward).code()
 }
 
 pub async fn delete<B: Backend>(
     call: &Call<'_, B>,
     request: OffsetDeleteRequest,
 ) -> OffsetDeleteResponse {
-    let view = call.view();
-    let mut partitions = Vec::new();
-    let mut settled = Settled::new();
-    for topic in &request.topics {
-        let named = call.topic(&view, Operation::Read, &topic.name);
-        for asked in &topic.partitions {
-            match named.partition(asked.partition_index) {
-                Err(code) => settled.push(Some(code.code())),
-                Ok(partition) => {
-                    partitions.push((topic.name.to_string(), partition));
-                    settled.push(None);
-                }
-            }
-        }
-    }
-    let deletion = GroupRequest::DeleteOffsets { group: request.group_id.to_string(), partitions };
-    let mut codes = match ask_each(call, deletion).await {
-        Ok(answered) => merge(settled, answered).into_iter(),
+    let mut codes = match delete_each(call, &request).await {
+        Ok(codes) => codes.into_iter(),
         Err(code) => return OffsetDeleteResponse::default().with_error_code(code.code()),
     };
     let topics = request.topics.into_iter().map(|topic| {
@@ -142,18 +166,31 @@ pub async fn delete<B: Backend>(
     OffsetDeleteResponse::default().with_topics(topics.collect())
 }
 
-fn committed(asked: &OffsetCommitRequestPartition) -> Committed {
-    let epoch = asked.committed_leader_epoch;
-    Committed {
-        offset: Offset(asked.committed_offset as u64),
-        leader_epoch: (epoch >= 0).then_some(epoch),
-        metadata: asked.committed_metadata.as_deref().unwrap_or_default().to_owned(),
+async fn delete_each<B: Backend>(
+    call: &Call<'_, B>,
+    request: &OffsetDeleteRequest,
+) -> Result<Vec<i16>, Code> {
+    let view = call.view();
+    let (mut codes, mut known) = (Vec::new(), Vec::new());
+    for topic in &request.topics {
+        let named = call.topic(&view, Operation::Read, &topic.name);
+        for asked in &topic.partitions {
+            let partition = named.partition(asked.partition_index);
+            known.extend(partition.map(|partition| (codes.len(), &topic.name, partition)));
+            codes.push(codes::of(partition));
+        }
     }
-}
-
-/// Fills the gaps among the codes that were settled here with those that the coordinator gave.
-fn merge(settled: Settled, answered: Vec<i16>) -> Vec<i16> {
-    let mut answered = answered.into_iter();
-    let unanswered = Code::CoordinatorNotAvailable.code();
-    settled.into_iter().map(|code| code.or_else(|| answered.next()).unwrap_or(unanswered)).collect()
+    for number in 0..known.len().div_ceil(limits::PARTITIONS_AT_ONCE).max(1) {
+        let part = known[number * limits::PARTITIONS_AT_ONCE..].iter();
+        let part = part.take(limits::PARTITIONS_AT_ONCE);
+        let partitions = part.clone().map(|(_, topic, id)| (topic.to_string(), *id)).collect();
+        let group = request.group_id.to_string();
+        match ask_each(call, GroupRequest::DeleteOffsets { group, partitions }).await {
+            Ok(answered) => part.zip(answered).for_each(|((place, ..), code)| codes[*place] = code),
+            // An earlier part has deleted its last offset, and so the group.
+            Err(Code::GroupIdNotFound) if number > 0 => break,
+            Err(code) => return Err(code),
+        }
+    }
+    Ok(codes)
 }

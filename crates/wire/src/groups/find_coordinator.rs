@@ -6,6 +6,7 @@ use kafka_protocol::protocol::StrBytes;
 use weir_access::{Operation, Resource};
 use weir_node::View;
 
+use super::each_group;
 use crate::call::{Call, text};
 use crate::codes::{self, Code};
 use crate::{Backend, leaders};
@@ -22,8 +23,8 @@ pub async fn find<B: Backend>(
     let find = |key| coordinator(call, &view, request.key_type, key);
     let response = FindCoordinatorResponse::default();
     if call.version() >= 4 {
-        return response
-            .with_coordinators(request.coordinator_keys.into_iter().map(find).collect());
+        let found = request.coordinator_keys.into_iter().map(async |key| find(key));
+        return response.with_coordinators(each_group(found).await);
     }
     let only = find(request.key);
     response

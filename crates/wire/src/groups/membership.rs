@@ -18,10 +18,12 @@ use crate::call::{Call, millis, mismatched, text};
 use crate::{Backend, codes};
 
 pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> JoinGroupResponse {
+    call.client.rewinds.forget();
     let session_timeout = millis(request.session_timeout_ms);
     let protocols = request.protocols.into_iter();
     let join = Join {
         group: request.group_id.to_string(),
+        user: call.client.login().to_owned(),
         member: given(&request.member_id),
         instance: request.group_instance_id.as_ref().and_then(given),
         member_id_required: call.version() >= 4,
@@ -72,6 +74,7 @@ fn welcome(joined: Joined, version: i16) -> JoinGroupResponse {
 }
 
 pub async fn sync<B: Backend>(call: &Call<'_, B>, request: SyncGroupRequest) -> SyncGroupResponse {
+    call.client.rewinds.forget();
     let assignments = request.assignments.into_iter();
     let sync = SyncGroup {
         group: request.group_id.to_string(),

@@ -5,9 +5,13 @@ pub mod admin;
 pub mod commits;
 pub mod find_coordinator;
 pub mod hang_ups;
+pub mod kafkajs;
 pub mod membership;
 pub mod offset_fetch;
 
+use std::cell::Cell;
+
+use futures::future::join_all;
 use weir_access::{Operation, Resource};
 use weir_group::{GroupReply, GroupRequest};
 
@@ -17,6 +21,34 @@ use crate::codes::{self, Code};
 
 /// How many of the groups that one request names are put to their coordinators at a time.
 const GROUPS_AT_ONCE: usize = 64;
+/// A few bytes of request can name a group that takes megabytes to describe.
+const RESPONSE_BYTES: usize = 4 << 20;
+
+/// What a response about several groups has come to. The first group always fits.
+#[derive(Default)]
+struct ResponseSize(Cell<usize>);
+
+impl ResponseSize {
+    fn check(&self) -> Result<(), Code> {
+        if self.0.get() < RESPONSE_BYTES { Ok(()) } else { Err(codes::RESPONSE_FULL) }
+    }
+
+    fn add(&self, bytes: usize) -> Result<(), Code> {
+        self.check().map(|()| self.0.set(self.0.get() + bytes))
+    }
+}
+
+/// Answers each of the groups that a request names, and lets the thread's other clients in between.
+async fn each_group<T>(groups: impl Iterator<Item = impl Future<Output = T>>) -> Vec<T> {
+    let (mut groups, mut answers) = (groups.peekable(), Vec::new());
+    loop {
+        answers.extend(join_all(groups.by_ref().take(GROUPS_AT_ONCE)).await);
+        if groups.peek().is_none() {
+            return answers;
+        }
+        tokio::task::yield_now().await;
+    }
+}
 
 /// The coordinator's reply, or the code of whoever refused.
 async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<GroupReply, Code> {
@@ -31,7 +63,7 @@ fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), C
     use GroupRequest::*;
     let operation = match request {
         Join(_) | Sync(_) | Heartbeat(_) | Leave(_) | Commit(_) => Operation::Read,
-        FetchOffsets { .. } | Describe { .. } | List => Operation::Describe,
+        FetchOffsets { .. } | Describe { .. } | List { .. } => Operation::Describe,
         Delete { .. } | DeleteOffsets { .. } => Operation::Delete,
     };
     call.may(operation, request.group().map_or(Resource::Cluster, Resource::Group))

@@ -12,12 +12,12 @@ use kafka_protocol::messages::offset_fetch_response::{
 };
 use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse, TopicName};
 use weir_access::{Operation, Resource};
-use weir_group::{Committed, GroupReply, GroupRequest};
+use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest, limits};
 use weir_node::View;
 use weir_records::PartitionId;
 
-use super::{GROUPS_AT_ONCE, authorize};
-use crate::call::{Call, Response, distinct, mismatched, side_by_side, text};
+use super::{ResponseSize, authorize, each_group};
+use crate::call::{Call, Response, distinct, mismatched, text};
 use crate::codes::{self, Code};
 use crate::names::locate;
 use crate::{Backend, Closed};
@@ -42,29 +42,31 @@ async fn fetch_groups<B: Backend>(
     call: &Call<'_, B>,
     request: OffsetFetchRequest,
 ) -> OffsetFetchResponse {
+    let size = ResponseSize::default();
     if call.version() < 8 {
         let asked = request
             .topics
             .map(|all| all.into_iter().map(|t| (t.name, t.partition_indexes)).collect());
-        return unbatched(fetch_group(call, &request.group_id, asked).await);
+        return unbatched(fetch_group(call, &request.group_id, asked, &size).await);
     }
     let groups =
         distinct(request.groups, |group| group.group_id.clone()).into_iter().map(async |group| {
             let asked = group
                 .topics
                 .map(|all| all.into_iter().map(|t| (t.name, t.partition_indexes)).collect());
-            fetch_group(call, &group.group_id, asked).await.with_group_id(group.group_id)
+            fetch_group(call, &group.group_id, asked, &size).await.with_group_id(group.group_id)
         });
-    OffsetFetchResponse::default().with_groups(side_by_side(GROUPS_AT_ONCE, groups).await)
+    OffsetFetchResponse::default().with_groups(each_group(groups).await)
 }
 
 async fn fetch_group<B: Backend>(
     call: &Call<'_, B>,
     group: &str,
     asked: Asked,
+    size: &ResponseSize,
 ) -> OffsetFetchResponseGroup {
     let asked = asked.map(each_once);
-    let (code, offsets, view) = match read(call, group, &asked).await {
+    let (code, offsets, view) = match read(call, group, &asked, size).await {
         Ok((offsets, view)) => (0, offsets, view),
         Err(code) => (code.code(), BTreeMap::new(), call.view()),
     };
@@ -102,9 +104,15 @@ async fn read<B: Backend>(
     call: &Call<'_, B>,
     group: &str,
     asked: &Asked,
+    size: &ResponseSize,
 ) -> Result<(BTreeMap<PartitionId, Committed>, Arc<View>), Code> {
     let mut partitions = ids(&call.view(), asked);
+    if partitions.as_ref().is_some_and(|asked| call.client.rewinds.include(group, asked)) {
+        return Err(codes::group(&GroupRefusal::Backward));
+    }
+    partitions.take_if(|asked| asked.len() > limits::PARTITIONS_AT_ONCE);
     loop {
+        size.check()?;
         let request =
             GroupRequest::FetchOffsets { group: group.to_owned(), partitions: partitions.clone() };
         authorize(call, &request)?;
@@ -116,7 +124,9 @@ async fn read<B: Backend>(
         let view = call.view();
         if partitions.is_none() || partitions == ids(&view, asked) {
             let committed = offsets.into_iter().filter_map(|(id, offset)| Some((id, offset?)));
-            return Ok((committed.collect(), view));
+            let committed = BTreeMap::from_iter(committed);
+            size.add(committed.values().map(|it| 20 + it.metadata.len()).sum())?;
+            return Ok((committed, view));
         }
         // A name has come to mean another topic. Asking for everything depends on no name.
         partitions = None;

@@ -192,7 +192,9 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
         }
         GroupRequest::Heartbeat(_) | GroupRequest::Delete { .. } => GroupReply::Done,
         GroupRequest::Leave(leave) => GroupReply::Each(vec![Ok(()); leave.members.len()]),
-        GroupRequest::Commit(commit) => GroupReply::Each(vec![Ok(()); commit.offsets.len()]),
+        GroupRequest::Commit(commit) => {
+            GroupReply::Each(vec![Ok(()); commit.offsets.len() + commit.resets.len()])
+        }
         GroupRequest::DeleteOffsets { partitions, .. } => {
             GroupReply::Each(vec![Ok(()); partitions.len()])
         }
@@ -203,7 +205,7 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
             let members = vec![DescribedMember { instance, ..Default::default() }];
             GroupReply::Described(Description { members, ..Default::default() })
         }
-        GroupRequest::List => {
+        GroupRequest::List { .. } => {
             GroupReply::Listed(vec![Listing { state: GroupState::Stable, ..Default::default() }])
         }
     }

@@ -4,7 +4,7 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::*;
 use weir_catalog::Command;
-use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest, Joined};
+use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest, Joined, Reset};
 use weir_node::{Refusal, Reply, Request};
 use weir_records::Offset;
 use weir_wire::{Closed, Wire, WireConfig};
@@ -168,32 +168,52 @@ async fn a_member_that_asks_its_former_coordinator_for_offsets_is_hung_up_on() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn a_members_negative_commit_skips_what_is_deleted_and_nothing_else() {
+async fn only_from_kafkajs_is_a_negative_commit_a_reset() {
     let fake = Fake::by_hand();
-    fake.apply(Command::RaiseStart(vec![(fake.partition("scans", 0), Offset(50))])).unwrap();
     let mut client = Client::of(&fake);
-    for (stored, committed) in [(42, vec![Offset(50)]), (50, vec![]), (60, vec![])] {
-        client.send(&commit(&[(0, -1)]).with_generation_id_or_member_epoch(1), 5).await;
-        fake.answer(offset_of(&fake, "scans", stored)).await;
-        let done = Reply::Group(Ok(GroupReply::Each(vec![Ok(()); committed.len()])));
+    let [first, second] = [0, 1].map(|index| fake.partition("scans", index));
+    let both = vec![(first, Reset::Latest), (second, Reset::Earliest)];
+    for (version, resets) in [(5, both), (4, vec![]), (8, vec![])] {
+        let request = commit(&[(0, -1), (1, -2)]).with_generation_id_or_member_epoch(1);
+        client.send(&request, version).await;
+        let done = Reply::Group(Ok(GroupReply::Each(vec![Ok(()); resets.len()])));
         let Request::Group(_, GroupRequest::Commit(asked)) = fake.answer(done).await else {
             panic!()
         };
-        assert_eq!(Vec::from_iter(asked.offsets.iter().map(|(_, it)| it.offset)), committed);
+        assert_eq!((asked.offsets, asked.resets), (vec![], resets));
         let response: OffsetCommitResponse = client.receive().await;
-        assert_eq!(response.topics[0].partitions[0].error_code, 0);
+        assert!(response.topics[0].partitions.iter().all(|it| it.error_code == 0));
     }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn a_negative_commit_that_is_repeated_calls_up_its_offset_once() {
+async fn a_members_backward_commit_succeeds_but_kafkajs_may_not_read_the_higher_offset_back() {
+    for (version, joins_again, code) in [(5, false, 44), (5, true, 0), (3, false, 0), (8, false, 0)]
+    {
+        let fake = Fake::by_hand();
+        let mut client = Client::of(&fake);
+        client.send(&commit(&[(0, 4)]).with_generation_id_or_member_epoch(1), version).await;
+        fake.answer(Reply::Group(Ok(GroupReply::Each(vec![Err(GroupRefusal::Backward)])))).await;
+        let response: OffsetCommitResponse = client.receive().await;
+        assert_eq!(response.topics[0].partitions[0].error_code, 0);
+
+        fake.by_hand.set(false);
+        if joins_again {
+            client.call(&JoinGroupRequest::default().with_group_id(name("billing")), 5).await;
+        }
+        assert_eq!(client.call(&offset_fetch("scans"), 4).await.error_code, code);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_long_commit_reaches_the_node_in_parts() {
     let fake = Fake::by_hand();
     let mut client = Client::of(&fake);
-    client.send(&commit(&[(0, -1); 1000]).with_generation_id_or_member_epoch(1), 5).await;
-    let (Request::Group(_, GroupRequest::FetchOffsets { partitions, .. }), _reply) =
-        fake.next().await
-    else {
-        panic!()
-    };
-    assert_eq!(partitions.unwrap().len(), 1);
+    client.send(&commit(&[(0, 1); 5000]), 8).await;
+    for part in [vec![Ok(()); 4096], vec![Err(GroupRefusal::BeyondEnd); 904]] {
+        fake.answer(Reply::Group(Ok(GroupReply::Each(part)))).await;
+    }
+    let response: OffsetCommitResponse = client.receive().await;
+    let codes = Vec::from_iter(response.topics[0].partitions.iter().map(|it| it.error_code));
+    assert_eq!(codes, [vec![0; 4096], vec![1; 904]].concat());
 }

@@ -30,6 +30,7 @@ var franzModes = modes{
 	"transact": func() { check(franzClient(kgo.TransactionalID(job.Topic)).BeginTransaction()) },
 	"produce":  franzProduce,
 	"consume":  franzConsume,
+	"replay":   franzReplay,
 	"seek": func() {
 		from := map[int32]kgo.Offset{job.Partition: kgo.NewOffset().AfterMilli(job.Timestamp)}
 		franzRead(franzClient(kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{job.Topic: from})))
@@ -90,6 +91,23 @@ func franzConsume() {
 		options = append(options, kgo.InstanceID(job.Instance))
 	}
 	franzRead(franzClient(options...))
+}
+
+func franzReplay() {
+	client := franzClient(kgo.ConsumerGroup(job.Group), kgo.ConsumeTopics(job.Topic))
+	var firsts []*kgo.Record
+	starts := map[int32]kgo.EpochOffset{}
+	for left := job.Count; left > 0; {
+		for r := range client.PollFetches(background).RecordsAll() {
+			if left--; r.Offset == 0 {
+				firsts, starts[r.Partition] = append(firsts, r), kgo.EpochOffset{Epoch: -1}
+			}
+		}
+	}
+	check(client.CommitUncommittedOffsets(background))
+	check(client.CommitRecords(background, firsts...))
+	client.SetOffsets(map[string]map[int32]kgo.EpochOffset{job.Topic: starts})
+	franzRead(client)
 }
 
 func franzRead(client *kgo.Client) {

@@ -16,6 +16,7 @@ var job struct {
 	Mode, Bootstrap, Topic, Codec, Acks, Group, Assignor, Instance string
 	Partitions, Partition                                          int32
 	Timestamp                                                      int64
+	Count                                                          int
 	Login                                                          *struct{ User, Password, Mechanism, CA string }
 }
 

@@ -39,6 +39,7 @@ public class JavaClient {
             }
             case "produce" -> produce();
             case "consume" -> consume();
+            case "replay" -> replay();
             case "seek" -> seek();
             default -> throw new IllegalArgumentException("unknown mode in " + job);
         }
@@ -88,6 +89,20 @@ public class JavaClient {
                     revoked.forEach(each -> emit(Map.of("event", "revoked", "partition", each.partition())));
                 }
             });
+            readUntilInputEnds(consumer);
+        }
+    }
+
+    static void replay() {
+        settings.put("group.id", job.get("group").asText());
+        settings.put("auto.offset.reset", "earliest");
+        try (var consumer = consumer()) {
+            consumer.subscribe(List.of(topic));
+            for (int left = job.get("count").asInt(); left > 0; ) left -= consumer.poll(Duration.ofMillis(100)).count();
+            consumer.commitSync();
+            consumer.assignment().forEach(partition -> consumer.seek(partition, 0));
+            consumer.commitSync();
+            consumer.committed(consumer.assignment());
             readUntilInputEnds(consumer);
         }
     }

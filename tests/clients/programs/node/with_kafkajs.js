@@ -14,6 +14,18 @@ const kafka = new Kafka({
 
 const emit = (event, fields) => console.log(JSON.stringify({ event, ...fields }));
 
+const emitRecord = (partition, message) =>
+  emit("record", {
+    partition,
+    offset: Number(message.offset),
+    timestamp: Number(message.timestamp),
+    key: String(message.key),
+    value: String(message.value),
+    header: String(message.headers.origin),
+  });
+
+const inputEnds = () => new Promise((resolve) => process.stdin.on("end", resolve).resume());
+
 async function using(client, work) {
   await client.connect();
   const result = await work(client);
@@ -60,19 +72,46 @@ async function read(consumer, seek) {
   consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || fail(payload.error));
   await consumer.subscribe({ topic, fromBeginning: !seek });
   const running = consumer.run({
-    eachMessage: async ({ partition, message }) =>
-      emit("record", {
-        partition,
-        offset: Number(message.offset),
-        timestamp: Number(message.timestamp),
-        key: String(message.key),
-        value: String(message.value),
-        header: String(message.headers.origin),
-      }),
+    eachMessage: async ({ partition, message }) => emitRecord(partition, message),
   });
   if (seek) consumer.seek({ topic, ...seek });
   await running;
-  await new Promise((resolve) => process.stdin.on("end", resolve).resume());
+  await inputEnds();
+}
+
+async function run(consumer, options) {
+  consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || fail(payload.error));
+  await consumer.subscribe({ topic, fromBeginning: true });
+  await consumer.run(options);
+  await inputEnds();
+}
+
+// Without `autoCommit` it keeps its own position.
+function replay(consumer) {
+  let left = job.count;
+  const partitions = new Set();
+  async function eachMessage({ partition, message }) {
+    await consumer.commitOffsets([{ topic, partition, offset: String(Number(message.offset) + 1) }]);
+    partitions.add(partition);
+    if (--left < 0) emitRecord(partition, message);
+    if (left === 0) partitions.forEach((partition) => consumer.seek({ topic, partition, offset: "0" }));
+  }
+  return run(consumer, { autoCommit: false, eachMessage });
+}
+
+// The second record of each partition fails once, and is to be tried again.
+function retry(consumer) {
+  const failed = new Set();
+  async function eachBatch({ batch: { partition, messages } }) {
+    for (const message of messages) {
+      if (message.offset === "1" && !failed.has(partition)) {
+        failed.add(partition);
+        return consumer.seek({ topic, partition, offset: message.offset });
+      }
+      emitRecord(partition, message);
+    }
+  }
+  return run(consumer, { eachBatch });
 }
 
 function fail(error) {
@@ -87,6 +126,10 @@ const modes = {
   transact: () => using(kafka.producer({ transactionalId: topic }), (producer) => producer.transaction()),
   produce: () => using(kafka.producer({ createPartitioner }), produce),
   consume: () => using(consumer(), read),
+  replay: () => using(consumer(), replay),
+  retry: () => using(consumer(), retry),
+  jump: () => using(consumer(), (reader) => read(reader, { partition: job.partition, offset: String(job.offset) })),
+  reset: () => using(kafka.admin(), (admin) => admin.resetOffsets({ groupId: job.group, topic, earliest: job.earliest })),
   async seek() {
     const found = await using(kafka.admin(), (admin) => admin.fetchTopicOffsetsByTimestamp(topic, job.timestamp));
     await using(consumer(), (reader) => read(reader, found.find(({ partition }) => partition === job.partition)));

@@ -70,6 +70,19 @@ async def consume():
         await read(consumer)
 
 
+async def replay():
+    settings.update(group_id=job.group, auto_offset_reset="earliest")
+    async with AIOKafkaConsumer(job.topic, **settings) as consumer:
+        for _ in range(job.count):
+            await consumer.getone()
+        await consumer.commit()
+        for partition in consumer.assignment():
+            consumer.seek(partition, 0)
+            await consumer.commit()
+            await consumer.committed(partition)
+        await read(consumer)
+
+
 async def seek():
     partition = TopicPartition(job.topic, job.partition)
     async with AIOKafkaConsumer(**settings) as consumer:

@@ -53,6 +53,20 @@ def consume():
     read(consumer)
 
 
+def replay():
+    consumer = Consumer(settings | {"group.id": job.group, "auto.offset.reset": "earliest"})
+    consumer.subscribe([job.topic])
+    for _ in range(job.count):
+        consumer.poll()
+    consumer.commit(offsets=consumer.position(consumer.assignment()), asynchronous=False)
+    starts = [TopicPartition(job.topic, each.partition, 0) for each in consumer.assignment()]
+    for start in starts:
+        consumer.seek(start)
+    consumer.commit(offsets=starts, asynchronous=False)
+    consumer.committed(starts)
+    read(consumer)
+
+
 def seek():
     consumer = Consumer(settings | {"group.id": job.group})
     wanted = TopicPartition(job.topic, job.partition, job.timestamp)

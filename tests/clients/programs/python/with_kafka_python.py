@@ -56,6 +56,18 @@ def consume():
     read(consumer)
 
 
+def replay():
+    consumer = KafkaConsumer(job.topic, **settings, group_id=job.group, auto_offset_reset="earliest")
+    for _ in range(job.count):
+        next(consumer)
+    consumer.commit()
+    for partition in consumer.assignment():
+        consumer.seek(partition, 0)
+        consumer.commit()
+        consumer.committed(partition)
+    read(consumer)
+
+
 def seek():
     consumer = KafkaConsumer(**settings)
     partition = TopicPartition(job.topic, job.partition)

@@ -1,0 +1,52 @@
+//! Divides something scarce among users, without knowing how many of them there will be.
+//!
+//! Invariant: a user may hold three quarters of what the others have left. So nobody can take the
+//! last of it, and a user who is alone still gets most of it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shares {
+    /// No entry is zero.
+    held: BTreeMap<Arc<str>, usize>,
+    total: usize,
+}
+
+impl Shares {
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
+    pub fn users(&self) -> impl Iterator<Item = &str> {
+        self.held.keys().map(|user| &**user)
+    }
+
+    pub fn held(&self, user: &str) -> usize {
+        self.held.get(user).copied().unwrap_or(0)
+    }
+
+    /// The most that the user may hold, when there is `limit` for all.
+    pub fn share(&self, user: &str, limit: usize) -> usize {
+        let left_by_others = limit.saturating_sub(self.total - self.held(user));
+        left_by_others - left_by_others / 4
+    }
+
+    /// How much more the user may take.
+    pub fn room(&self, user: &str, limit: usize) -> usize {
+        self.share(user, limit).saturating_sub(self.held(user))
+    }
+
+    /// Something of the user's that took `old` now takes `new`.
+    pub fn replace(&mut self, user: &Arc<str>, old: usize, new: usize) {
+        if old != new {
+            self.total = self.total - old + new;
+            match self.held(user) - old + new {
+                0 => self.held.remove(user),
+                held => self.held.insert(user.clone(), held),
+            };
+        }
+    }
+}

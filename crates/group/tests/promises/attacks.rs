@@ -1,0 +1,92 @@
+//! What a hostile client can make a coordinator keep, repeat or work through.
+
+use std::time::Duration;
+
+use weir_group::GroupRefusal::*;
+use weir_group::*;
+
+use crate::stage::*;
+
+#[test]
+fn a_member_joins_only_under_the_very_id_that_its_group_offered() {
+    let mut stage = Stage::new();
+    let join = |member| Join { member, member_id_required: true, ..newcomer() };
+    let GroupReply::Refused(MemberIdRequired(id)) = stage.ask(GroupRequest::Join(join(None)))
+    else {
+        panic!("no id was offered")
+    };
+    let elsewhere = Join { group: "other".into(), ..join(Some(id.clone())) };
+    for forged in [join(Some(format!("x{id}"))), join(Some("x".repeat(1 << 20) + &id)), elsewhere] {
+        assert_eq!(stage.ask(GroupRequest::Join(forged)), refused(UnknownMember));
+    }
+    let members = vec![Leaver { member: Some(id.clone()), instance: None }];
+    stage.ask(GroupRequest::Leave(Leave { group: "other".into(), members }));
+
+    let ticket = stage.send(GroupRequest::Join(join(Some(id.clone()))));
+    stage.wait(LULL);
+    assert_eq!(stage.joined(ticket).member, id);
+}
+
+#[test]
+fn every_string_that_is_kept_and_every_list_that_is_walked_has_a_bound() {
+    use GroupRequest as Request;
+    let (mut stage, long) = (Stage::new(), "x".repeat(256));
+    let members = vec![Leaver::default(); limits::MEMBERS + 1];
+    let assignments = vec![Default::default(); limits::MEMBERS + 1];
+    let too_many = vec![(SCANS, 1); limits::PARTITIONS_AT_ONCE + 1];
+    for (request, refusal) in [
+        (Request::Join(Join { protocol_type: long.clone(), ..newcomer() }), InconsistentProtocol),
+        (
+            Request::Join(Join { protocols: offering(&[&long], "a"), ..newcomer() }),
+            InconsistentProtocol,
+        ),
+        (
+            Request::Join(Join { protocols: offering(&["a"; 17], "a"), ..newcomer() }),
+            InconsistentProtocol,
+        ),
+        (Request::Join(instance(&long)), TooLong),
+        (Request::Delete { group: long.repeat(5) }, InvalidGroupId),
+        (Request::Leave(Leave { members, ..Leave::default() }), TooLong),
+        (Request::Sync(SyncGroup { assignments, ..SyncGroup::default() }), TooLong),
+        (commit(None, &too_many), TooLong),
+    ] {
+        assert_eq!(stage.ask(request), refused(refusal));
+    }
+}
+
+#[test]
+fn a_subscription_of_nothing_but_empty_names_weighs_what_it_takes_to_read() {
+    let topics = 500_000_u32;
+    let metadata = [&[0, 0], &topics.to_be_bytes()[..], &vec![0; 2 * topics as usize]].concat();
+    let protocols = vec![Protocol { name: "range".into(), metadata: metadata.into() }];
+    let join = GroupRequest::Join(Join { protocols, ..newcomer() });
+    assert_eq!(Stage::new().ask(join), refused(Full));
+}
+
+#[test]
+fn small_requests_cannot_put_a_large_roster_in_the_log_at_will_nor_keep_others_waiting() {
+    let mut stage = Stage::new();
+    let protocols = vec![Protocol { name: "range".into(), metadata: vec![0; 3 << 20].into() }];
+    let theirs = |join| Join { group: "hog".into(), user: "mallory".into(), ..join };
+    let first = [Join { protocols, ..newcomer() }, instance("restless")].map(theirs);
+    let tickets = first.map(|join| stage.send(GroupRequest::Join(join)));
+    stage.wait(LULL * 2);
+    for ticket in tickets {
+        let GroupRequest::Sync(sync) = sync(&stage.joined(ticket)) else { unreachable!() };
+        stage.send(GroupRequest::Sync(SyncGroup { group: "hog".into(), ..sync }));
+    }
+    stage.wait(LULL);
+
+    // Each return of a static member saves the roster.
+    stage.is_slow = true;
+    for _ in 0..1000 {
+        stage.send(GroupRequest::Join(theirs(instance("restless"))));
+    }
+    let alice = stage.send(GroupRequest::Join(Join { user: "alice".into(), ..newcomer() }));
+    stage.wait(Duration::from_secs(1));
+    assert!((5..=11).contains(&stage.log.len()), "{} rosters", stage.log.len());
+    stage.joined(alice);
+
+    stage.fail_over();
+    assert_eq!(stage.replies.len() as u64, stage.tickets);
+}

@@ -1,0 +1,109 @@
+"""What a user who may read one group can try on its coordinator.
+
+Each attack is `attack(connect, stop, group, topic)`, and runs until the event `stop` is set.
+`connect()` gives a socket to the coordinator of `group`, logged in if need be. An attack returns how
+many answers it got. Only `many_groups` uses other groups, whose names begin with `group`.
+"""
+
+import contextlib
+import itertools
+import struct
+
+import raw_groups as groups
+import raw_kafka as kafka
+from raw_groups import array
+from raw_kafka import string
+
+
+def repeat(connect, stop, requests):
+    """Sends one request after another, on a new connection if the broker closes the old."""
+    answers = 0
+    while not stop.is_set():
+        with contextlib.suppress(OSError), connect() as link, link.makefile("rb") as stream:
+            while not stop.is_set():
+                link.sendall(next(requests))
+                if kafka.receive(stream) is None:
+                    break
+                answers += 1
+    return answers
+
+
+def long_member_ids(connect, stop, group, _):
+    """Leads under an id of 3 MB, which the answer to each of 150 small joins would repeat."""
+    answers = 0
+    while not stop.is_set():
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            leader = stack.enter_context(connect())
+            offered = groups.joined(groups.ask(leader, groups.join(group, version=4))).member
+            leader.sendall(groups.flexible_join(group, "!" * 3_000_000 + offered))
+            others = [stack.enter_context(connect()) for _ in range(150)]
+            for other in others:
+                other.sendall(groups.flexible_join(group, "", instance=f"{answers}-{other.fileno()}"))
+            answers += sum(bool(other.recv(4)) for other in others)
+            stop.wait(1)
+    return answers
+
+
+def long_leaves(connect, stop, group, _):
+    """Fills the group with static members, and has 65,000 others leave."""
+    with contextlib.suppress(OSError):
+        for number in itertools.takewhile(lambda _: not stop.is_set(), range(2000)):
+            with connect() as link:
+                link.sendall(groups.join(group, version=5, instance=f"van-{number:04}"))
+    leavers = [string("") + string("van-none")] * 65_000
+    leaves = [kafka.frame(groups.LEAVE, 3, string(group) + array(leavers[:n])) for n in (65_000, 4096)]
+    return repeat(connect, stop, itertools.cycle(leaves))
+
+
+def long_names(connect, stop, group, _):
+    """A protocol type that no older version of ListGroups can hold."""
+    return repeat(connect, stop, itertools.repeat(groups.flexible_join(group, "", "i", "x" * 40_000)))
+
+
+def heavy_roster(connect, stop, group, _):
+    """A static member whose every return, of a hundred bytes, saves a roster of 3 MB."""
+    with contextlib.suppress(OSError), connect() as link:
+        me = groups.joined(groups.ask(link, groups.join(group, version=5, instance="restless")))
+        groups.ask(link, groups.sync(group, me, b"\xff" * 3_000_000))
+    returns = groups.join(group, version=5, instance="restless")
+    describe = kafka.frame(groups.DESCRIBE, 0, array([string(group)]))
+    return repeat(connect, stop, itertools.cycle([returns, returns, describe]))
+
+
+def long_lists_of_offsets(connect, stop, group, topic):
+    """Commits, reads and deletes one partition's offset 60,000 times in a request."""
+    zeros = array([string(topic) + array([struct.pack(">i", 0)] * 60_000)])
+    requests = [
+        groups.commit(group, topic, [(0, 0, "")] * 60_000),
+        groups.commit(group, topic, [(0, 1 << 60, "")] * 60_000),
+        groups.commit(group, topic, [(0, 0, "m" * 4096)] * 900),
+        kafka.frame(groups.FETCH_OFFSETS, 1, string(group) + zeros),
+        kafka.frame(groups.DELETE_OFFSETS, 0, string(group) + zeros),
+    ]
+    return repeat(connect, stop, itertools.cycle(requests))
+
+
+def long_lists_of_groups(connect, stop, group, _):
+    names = array([string(f"{group}{number:x}") for number in range(20_000)])
+    requests = [kafka.frame(api, 0, names) for api in (groups.DESCRIBE, groups.DELETE)]
+    return repeat(connect, stop, itertools.cycle([*requests, kafka.frame(groups.LIST, 0, b"")]))
+
+
+def many_groups(connect, stop, group, topic):
+    """Makes groups for as long as any are taken, each with all the metadata that it may have."""
+    names = (f"{group}-{number}" for number in itertools.count())
+    return repeat(connect, stop, (groups.commit(it, topic, [(0, 0, "m" * 4096)]) for it in names))
+
+
+ATTACKS = {
+    attack.__name__: attack
+    for attack in [
+        long_member_ids,
+        long_leaves,
+        long_names,
+        heavy_roster,
+        long_lists_of_offsets,
+        long_lists_of_groups,
+        many_groups,
+    ]
+}
