@@ -26,8 +26,9 @@ class Client:
     command: list
     # Of: admin, transactions, cooperative, static, timestamps (it takes them from its caller),
     # patience (on default settings it retries for as long as a leader change may take),
+    # idempotence (its program turns that on if asked),
     # replay (a member of a group can seek), and
-    # namesakes (it goes on in a topic that has taken the name of the one that it was reading).
+    # namesakes (it goes on in a topic that has taken the name of the one that it was using).
     lacks: str = ""
     codecs: tuple = ("gzip", "snappy", "lz4", "zstd")
     idempotent: bool = False
@@ -46,18 +47,18 @@ def go(client):
 
 JAVA = ["sh", "-c", f'exec java {SMALL_JVM} -cp "$1:$("$0" classpath)" JavaClient "$2"']
 CLIENTS = [
-    Client("java", [*JAVA, ROOT / "scripts/kafka", BUILT], idempotent=True),
+    JAVA_CLIENT := Client("java", [*JAVA, ROOT / "scripts/kafka", BUILT], idempotent=True),
     LIBRDKAFKA := Client("confluent-kafka", python("with_confluent_kafka.py")),
-    Client("kcat", python("with_kcat.py"), lacks="admin transactions timestamps replay"),
+    Client("kcat", python("with_kcat.py"), lacks="admin transactions timestamps replay idempotence"),
     Client("kafka-python", python("with_kafka_python.py"), idempotent=True),
     Client("aiokafka", python("with_aiokafka.py"), lacks="cooperative"),
     Client("franz-go", go("franz-go"), lacks="namesakes", idempotent=True),
     SARAMA := Client("sarama", go("sarama"), lacks="replay patience"),
-    Client("kafka-go", go("kafka-go"), lacks="transactions cooperative static patience replay"),
+    Client("kafka-go", go("kafka-go"), lacks="transactions cooperative static patience replay idempotence"),
     KAFKAJS := Client(
         "kafkajs",
         ["node", PROGRAMS / "node/with_kafkajs.js"],
-        lacks="cooperative static patience",
+        lacks="cooperative static patience idempotence",
         codecs=("gzip",),
     ),
 ]

@@ -73,8 +73,10 @@ def test_a_new_leader_asks_a_batch_that_overtook_its_producers_first_to_retry(st
     old = cluster.leader()
     old.kill()
     wait_until(lambda: cluster.leader() is not old and send(1, 1) == 0, "a new leader")
-    assert [send(2, sequence) for sequence in (1, 0, 1)] == [raw_kafka.NOT_LEADER, 0, 0]
-    assert [send(3, 1), send(3, 1)] == [raw_kafka.NOT_LEADER, raw_kafka.OUT_OF_ORDER]
+    again, elsewhere = raw_kafka.SEND_AGAIN, raw_kafka.NOT_LEADER
+    assert [send(2, sequence) for sequence in (1, 1, 0, 1)] == [again, again, 0, 0]
+    assert [send(1, sequence) for sequence in (3, 3, 2, 3)] == [elsewhere, elsewhere, 0, 0]
+    assert [send(1, 5) for _ in range(3)] == [elsewhere, elsewhere, raw_kafka.OUT_OF_ORDER]
 
 
 def test_librdkafka_keeps_its_epoch_when_its_first_batches_went_to_a_paused_leader(

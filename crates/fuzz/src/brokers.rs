@@ -126,6 +126,7 @@ fn start(me: BrokerId, life: Life, founding: Option<Founding>) -> (Node, Log) {
         group_expiry: weir_node::ExpiryRules::default(),
         entry_pace: Duration::ZERO,
         fetch_pace: Duration::ZERO,
+        max_producers: 100,
     };
     (Node::new(Moment::START, config, recovered), log)
 }

@@ -19,9 +19,6 @@ pub enum Verdict {
     Appended(Appended, EpochShift),
     /// An earlier copy was appended, there.
     Duplicate(Appended),
-    /// It is out of order. The offset is that of its producer's fifth last batch, which tells the
-    /// leader whether the missing one may have gone to an earlier leader.
-    Gap(Offset),
     Refused(Refusal),
 }
 
@@ -66,14 +63,13 @@ pub enum Refusal {
     /// The batch skips ahead of the producer's next.
     OutOfOrder,
     /// It skips ahead and the leader has changed, so the batch before it may have gone to the
-    /// old one. A producer is told so once, and after that `OutOfOrder`.
+    /// old one. If nothing fills the gap, its third attempt is `OutOfOrder`.
     Overtaking,
-    /// The batch starts before the producer's next, but is not one of its last five.
+    /// The batch starts before the producer's next, but is not one that the shard remembers.
     StaleSequence,
-    /// The batch is not a producer's first, and that producer may have been forgotten.
-    UnknownProducer {
-        start: Offset,
-    },
+    /// The batch is not the first of its producer, which is new here or has been forgotten. It is
+    /// taken if it is sent again with none before it.
+    UnknownProducer,
     StaleProducerEpoch,
 }
 
@@ -91,7 +87,7 @@ impl Refusal {
         Self::UnknownPartition,
         Self::OutOfRange,
         Self::OutOfOrder,
-        Self::UnknownProducer { start: Offset(0) },
+        Self::UnknownProducer,
         Self::StaleProducerEpoch,
     ];
 
@@ -109,7 +105,7 @@ impl Refusal {
             Self::UnknownPartition => "unknown_partition",
             Self::OutOfRange => "out_of_range",
             Self::OutOfOrder | Self::Overtaking | Self::StaleSequence => "out_of_order",
-            Self::UnknownProducer { .. } => "unknown_producer",
+            Self::UnknownProducer => "unknown_producer",
             Self::StaleProducerEpoch => "stale_producer_epoch",
         }
     }

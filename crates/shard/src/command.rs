@@ -8,7 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Brief;
 use weir_group::GroupChange;
+use weir_records::PartitionId;
 use weir_records::encoding::{self, Undecodable};
+
+use crate::Rows;
 
 const COMMAND: u8 = 1;
 /// Tag 0 held batches with whole headers, before any release.
@@ -28,8 +31,8 @@ pub enum Command {
     Freeze,
     /// Lets those go on that are not yet sealed.
     Thaw,
-    /// Forgets the producers that were seen longest ago, until this many are left.
-    KeepOnlyProducers(usize),
+    /// Each of these partitions evicts its least recent rows, until so many are left.
+    EvictProducers(Vec<(PartitionId, Rows)>),
 }
 
 impl Command {

@@ -13,6 +13,7 @@ use weir_records::{Batch, Moment, PartitionId};
 use crate::Room;
 use crate::command::BATCHES;
 use crate::packing::Packer;
+use crate::refused::Refused;
 
 const QUEUE_BYTES: usize = 128 << 20;
 const ENTRY_BYTES: usize = 1 << 20;
@@ -33,6 +34,7 @@ pub struct Intake<T> {
     queue: VecDeque<Waiting<T>>,
     bytes: usize,
     slowed_until: Moment,
+    refused: Refused,
 }
 
 struct Waiting<T> {
@@ -51,14 +53,18 @@ impl<T> Waiting<T> {
 /// One entry, and who asked for each of its batches.
 pub struct Packed<T> {
     pub data: Bytes,
+    /// If there are none, the entry is not worth proposing.
     pub askers: Vec<T>,
+    /// Their batches were left out, because each follows one that was refused.
+    pub behind_refusals: Vec<T>,
     /// When the oldest of the batches arrived.
     pub since: Moment,
 }
 
 impl<T> Default for Intake<T> {
     fn default() -> Self {
-        Self { queue: VecDeque::new(), bytes: 0, slowed_until: Moment::START }
+        let refused = Refused::default();
+        Self { queue: VecDeque::new(), bytes: 0, slowed_until: Moment::START, refused }
     }
 }
 
@@ -67,6 +73,7 @@ impl<T> Intake<T> {
     #[inline]
     pub fn push(&mut self, now: Moment, to: PartitionId, batch: Batch, asker: T) -> Result<(), T> {
         if self.bytes + batch.bytes().len() > QUEUE_BYTES {
+            self.refused.add(now, to, &batch);
             return Err(asker);
         }
         self.bytes += batch.bytes().len();
@@ -98,18 +105,22 @@ impl<T> Intake<T> {
         let most = ENTRY_BYTES.min((room * SHARE_OF_ROOM) as usize).max(first_size);
         let mut packer = Packer::new(BATCHES, most.min(self.bytes));
         let mut askers = Vec::with_capacity(self.queue.len().min(most / first_size));
-        let mut size = 0;
+        let (mut size, mut behind_refusals) = (0, Vec::new());
         while let Some(next) = self.queue.pop_front_if(|next| size + next.size() <= most) {
-            packer.push(next.partition, &next.batch);
             size += next.size();
-            askers.push(next.asker);
+            if self.refused.holds_back(next.since, next.partition, &next.batch) {
+                behind_refusals.push(next.asker);
+            } else {
+                packer.push(next.partition, &next.batch);
+                askers.push(next.asker);
+            }
         }
         self.bytes -= size;
         let data = packer.finish();
         if fullness > Room::SLOW_FROM {
             self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
         }
-        Some(Packed { data: data.into(), askers, since })
+        Some(Packed { data: data.into(), askers, behind_refusals, since })
     }
 
     /// Gives up on the oldest batch if no amount of sealing would make room for it.
@@ -125,14 +136,20 @@ impl<T> Intake<T> {
         std::iter::from_fn(move || {
             let expired = self.queue.pop_front_if(|waiting| now - waiting.since >= patience)?;
             self.bytes -= expired.size();
+            self.refused.add(now, expired.partition, &expired.batch);
             Some(expired.asker)
         })
+    }
+
+    /// This broker has begun to lead. What it refused before may since have gone to another leader.
+    pub fn forget_refusals(&mut self) {
+        self.refused.clear();
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use weir_records::{BatchBuilder, Timestamp};
+    use weir_records::{BatchBuilder, ProducerId, Sequence, Timestamp};
 
     use super::*;
 
@@ -154,6 +171,28 @@ mod tests {
             used = used.saturating_sub(sealed_per_ms);
         }
         (used as f64 / QUOTA as f64, last_second)
+    }
+
+    #[test]
+    fn a_batch_is_not_proposed_just_behind_one_of_its_producers_that_was_refused() {
+        let at = |seconds| Moment::START + Duration::from_secs(seconds);
+        let push = |intake: &mut Intake<_>, seconds, id, first| {
+            let sequence = Sequence { producer: ProducerId(id), epoch: 0, first };
+            let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(0), b"");
+            intake.push(at(seconds), PartitionId::default(), batch.build(), (id, first)).unwrap();
+        };
+        let mut intake = Intake::default();
+        for (seconds, id, first) in [(0, 7, 0), (0, 8, 0), (1, 7, 1), (1, 7, 2), (1, 9, 1)] {
+            push(&mut intake, seconds, id, first);
+        }
+        assert!(intake.expire(at(3), Duration::from_secs(3)).eq([(7, 0), (8, 0)]));
+        // One producer goes back to its refused batch, and the other gives its own up.
+        for (seconds, id, first) in [(4, 7, 0), (4, 7, 1), (9, 8, 1)] {
+            push(&mut intake, seconds, id, first);
+        }
+        let packed = intake.pack(at(9), 0.0, QUOTA).unwrap();
+        assert_eq!(packed.behind_refusals, [(7, 1), (7, 2)]);
+        assert_eq!(packed.askers, [(9, 1), (7, 0), (7, 1), (8, 1)]);
     }
 
     #[test]

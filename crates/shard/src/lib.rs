@@ -8,7 +8,7 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | making an entry | `intake`, `packing`, `command`, `room` |
+//! | making an entry | `intake`, `refused`, `packing`, `command`, `room` |
 //! | applying it, on every replica | `shard`, `ledger`, `checkpoint` |
 //! | what a client is told | `answer` |
 //! | the leader's records in memory | `tail` |
@@ -22,6 +22,7 @@ mod command;
 mod intake;
 mod ledger;
 mod packing;
+mod refused;
 mod room;
 mod salvage;
 mod sealer;
@@ -33,6 +34,7 @@ pub use checkpoint::Checkpoint;
 pub use command::Command;
 pub use intake::{Intake, Packed};
 pub use ledger::departures::{Departure, Departures};
+pub use ledger::eviction::Rows;
 pub use room::Room;
 pub use salvage::{Certainty, RangeEnd, Salvage, Salvaged};
 pub use sealer::{SealRules, SealStep, Sealer};

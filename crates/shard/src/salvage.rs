@@ -4,6 +4,8 @@
 //! offsets (I1). Later ones were probably acknowledged too, but a leader that this replica never
 //! heard of may have replaced them. Invariant (P3): their records are kept only beyond the hole.
 
+use std::collections::BTreeMap;
+
 use weir_catalog::UnarchivedTopics;
 use weir_log::Entry;
 use weir_records::encoding::Undecodable;
@@ -57,7 +59,7 @@ impl Salvage {
         mut read: impl FnMut(LogIndex) -> Result<Vec<Entry>, E>,
     ) -> Result<Salvaged, E> {
         let mut shard = Shard::restore(self.from, self.before.bytes())?;
-        let mut contents = Contents::default();
+        let (mut contents, mut firsts) = (Contents::default(), BTreeMap::new());
         let mut last = Position { index: self.from, ..Position::default() };
         let end = 'range: loop {
             if last.index >= self.through {
@@ -70,6 +72,9 @@ impl Salvage {
             for entry in entries.iter().filter(|entry| entry.position.index <= self.through) {
                 last = entry.position;
                 let applied = shard.apply(entry, |partition, batch, verdict| {
+                    if let Verdict::Appended(at, _) = verdict {
+                        firsts.entry(partition).or_insert(at.base);
+                    }
                     let (verdict, term) = self.certainty.place(verdict, last.term);
                     contents.keep(partition, batch, verdict, term);
                 })?;
@@ -82,7 +87,7 @@ impl Salvage {
             shard.cut_at(last);
         }
         if self.certainty != Certainty::Committed {
-            shard.skip_a_hole(contents.partitions());
+            shard.skip_a_hole(firsts.into_iter());
         }
         let (after, unarchived) = (shard.checkpoint(), shard.unarchived_topics().clone());
         Ok(Salvaged { to: last.index, end, contents: contents.finish(), after, unarchived })

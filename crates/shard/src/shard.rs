@@ -18,7 +18,7 @@ use crate::command::{self, Decoded};
 use crate::ledger::partition::Span;
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::packing::Unpacker;
-use crate::{Bounds, Checkpoint, Command, Departure, Departures, Verdict};
+use crate::{Bounds, Checkpoint, Command, Departure, Departures, Rows, Verdict};
 
 pub struct Shard {
     ledger: Ledger,
@@ -67,7 +67,7 @@ pub enum Applied {
     /// The log may now be dropped through this range.
     Sealed(Range),
     Group(GroupOutcome),
-    ForgotProducers,
+    Evicted,
 }
 
 impl Shard {
@@ -105,10 +105,7 @@ impl Shard {
                 self.append_all(Unpacker::new(body)?, &mut judged)?;
                 Applied::Nothing
             }
-            // A new leader has no records in memory. Cutting here means that a range is either
-            // wholly in its memory or wholly on its disk.
-            Decoded::NewLeader if self.open.dirty => self.cut(entry.position, Duration::ZERO),
-            Decoded::NewLeader => Applied::Nothing,
+            Decoded::NewLeader => self.leader_changed(entry.position),
             Decoded::Command(Command::Cut { age }) => self.cut(entry.position, age),
             Decoded::Command(Command::Adopt(brief)) => self.adopt(brief),
             Decoded::Command(Command::Group(change)) => {
@@ -123,11 +120,18 @@ impl Shard {
                 self.ledger.departures.thaw();
                 Applied::Nothing
             }
-            Decoded::Command(Command::KeepOnlyProducers(most)) => {
-                self.ledger.keep_only_producers(most);
-                Applied::ForgotProducers
+            Decoded::Command(Command::EvictProducers(plan)) => {
+                self.ledger.evict_producers(&plan);
+                Applied::Evicted
             }
         })
+    }
+
+    /// A new leader has no records in memory. Cutting here means that a range is either wholly in
+    /// its memory or wholly on its disk.
+    fn leader_changed(&mut self, at: Position) -> Applied {
+        self.ledger.leader_changed();
+        if self.open.dirty { self.cut(at, Duration::ZERO) } else { Applied::Nothing }
     }
 
     fn append_all(
@@ -188,9 +192,9 @@ impl Shard {
         self.cut(to, Duration::ZERO);
     }
 
-    /// Just after a cut, moves the ends of these partitions on by the length of a hole.
-    pub(crate) fn skip_a_hole(&mut self, partitions: impl Iterator<Item = PartitionId>) {
-        self.ledger.skip_a_hole(partitions);
+    /// Just after a cut, moves these partitions' records from those offsets on, by the length of a hole.
+    pub(crate) fn skip_a_hole(&mut self, moved: impl Iterator<Item = (PartitionId, Offset)>) {
+        self.ledger.skip_a_hole(moved);
     }
 
     /// Only true to its name just after a cut.
@@ -232,11 +236,6 @@ impl Shard {
         self.ledger.to_hand_over(partition)
     }
 
-    /// Each partition's next offset, in no particular order.
-    pub fn ends(&self) -> impl Iterator<Item = (PartitionId, Offset)> {
-        self.ledger.ends()
-    }
-
     /// A count for each partition that only rises, from no particular start.
     pub fn bytes_taken(&self) -> impl Iterator<Item = (PartitionId, u64)> {
         self.ledger.bytes_taken()
@@ -247,9 +246,13 @@ impl Shard {
         self.spans(partition).next().map_or(Offset(0), |(_, span)| span.base)
     }
 
-    /// Each is counted once for every partition that it writes to.
-    pub fn producer_count(&self) -> usize {
-        self.ledger.producer_count
+    pub fn producer_rows(&self) -> Rows {
+        self.ledger.producer_rows
+    }
+
+    /// The next step toward holding at most so many of each kind of row.
+    pub fn plan_eviction(&self, most: usize) -> Vec<(PartitionId, Rows)> {
+        self.ledger.plan_eviction(most)
     }
 
     pub fn groups(&self) -> &Groups {

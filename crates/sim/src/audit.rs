@@ -31,6 +31,9 @@ async fn audit(world: &Rc<World>) {
     storm::recover(world).await;
     let resume = async || admin::command(world, &cluster, Command::Resume).await?.ok();
     world.eventually("the catalog takes a command", resume).await;
+    let have_finished =
+        async || (world.oracle.borrow().records.producers.at_work == 0).then_some(());
+    world.eventually("I2: every producer's last batch is acknowledged", have_finished).await;
     let is_idle = async || cluster.processes().all(|process| process.desk.is_idle()).then_some(());
     world.eventually("every request is answered", is_idle).await;
 

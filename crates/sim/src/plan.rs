@@ -36,6 +36,8 @@ pub struct Plan {
     pub group_expiry: ExpiryRules,
     pub fanout: usize,
     pub largest_record: usize,
+    /// A bound so low that producers are evicted.
+    pub max_producers: Option<usize>,
     /// The longest that a client rests between two requests.
     pub client_rest_ms: u64,
     pub network_latency: Duration,
@@ -114,6 +116,7 @@ impl Plan {
                 interval: dice.millis(300..=2000),
                 retention: dice.chance(0.25).then(|| dice.millis(1000..=4000)),
             },
+            max_producers: dice.chance(0.4).then_some(128),
         }
     }
 

@@ -84,6 +84,7 @@ impl Process {
             group_expiry: world.plan.group_expiry,
             entry_pace: world.dice.millis(0..=2),
             fetch_pace: world.dice.millis(0..=8),
+            max_producers: world.plan.max_producers.unwrap_or(usize::MAX),
         };
         let mut node = Node::new(Moment::START, config, recovered);
         let view = node.poll(Moment::START).view.clone().expect("a new node has news");

@@ -60,6 +60,9 @@ pub struct Counts {
     pub illnesses_endured: u64,
     pub acknowledged: u64,
     pub refused_as_full: u64,
+    /// Batches that were acknowledged only after five later ones of the same producer.
+    pub late_retries: u64,
+    pub evictions: u64,
     pub tail_reads: u64,
     pub cold_reads: u64,
     pub searches: u64,
@@ -175,6 +178,8 @@ impl AddAssign for Counts {
         self.illnesses_endured += more.illnesses_endured;
         self.acknowledged += more.acknowledged;
         self.refused_as_full += more.refused_as_full;
+        self.late_retries += more.late_retries;
+        self.evictions += more.evictions;
         self.tail_reads += more.tail_reads;
         self.cold_reads += more.cold_reads;
         self.searches += more.searches;

@@ -85,6 +85,23 @@ fn a_leader_that_does_not_hear_the_catalog_takes_no_record_for_a_deleted_topics_
 }
 
 #[test]
+fn producers_that_go_on_at_a_new_leader_are_told_the_offsets_that_the_old_one_gave() {
+    let changes = [Fault::Leave, Fault::Pause, Fault::MovePartitions];
+    let acts =
+        changes.map(|fault| [Recover, wait(700), Strike(fault), wait(700)]).concat().repeat(6);
+    let counts = tell(2 * TELLINGS, |seed| Plan { brokers: 3, shards: 2, ..story(seed, &acts) });
+    assert!(counts.late_retries > 2 * TELLINGS, "{counts:?}");
+}
+
+#[test]
+fn evicted_producers_go_on_in_order_through_changes_of_leader_and_a_restore() {
+    let pauses = [Recover, wait(700), Strike(Fault::Pause), wait(1500)].repeat(8);
+    let acts = [&pauses[..], &[Restore { with_survivors: false }], &pauses].concat();
+    let counts = tell(TELLINGS, |seed| Plan { max_producers: Some(128), ..story(seed, &acts) });
+    assert!(counts.evictions > TELLINGS, "{counts:?}");
+}
+
+#[test]
 fn a_log_that_fills_while_the_bucket_is_down_survives_new_leaders_and_then_drains() {
     let acts = [
         Recover,

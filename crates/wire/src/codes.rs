@@ -74,7 +74,14 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
         Refusal::UnknownPartition => (Code::UnknownTopicOrPartition, None),
         Refusal::OutOfRange => (Code::OffsetOutOfRange, None),
         Refusal::OutOfOrder | Refusal::StaleSequence => (Code::OutOfOrderSequenceNumber, None),
-        Refusal::UnknownProducer { .. } => (Code::UnknownProducerId, None),
+        // UNKNOWN_PRODUCER_ID ends aiokafka and can end librdkafka. Every client retries this one,
+        // and franz-go does not first wait for new metadata, as it does after NOT_ENOUGH_REPLICAS.
+        Refusal::UnknownProducer => (
+            Code::NotEnoughReplicasAfterAppend,
+            Some(
+                "the partition does not know this producer yet; it will go on from the oldest batch that is sent again",
+            ),
+        ),
         Refusal::StaleProducerEpoch => (Code::InvalidProducerEpoch, None),
     }
 }
@@ -112,7 +119,7 @@ macro_rules! about_producers {
             | Refusal::Overtaking
             | Refusal::StaleSequence
             | Refusal::TooLarge
-            | Refusal::UnknownProducer { .. }
+            | Refusal::UnknownProducer
             | Refusal::StaleProducerEpoch
     };
 }

@@ -155,6 +155,9 @@ pub struct Tuning {
     /// them stretch it, up to four times.
     #[serde(with = "humantime_serde")]
     pub fetch_pace: Duration,
+    /// The most idempotent producers that a shard remembers, each counted once for every partition
+    /// that it writes to. Each takes about 100 bytes of memory. A small log lowers it.
+    pub max_producers: u32,
     /// How often retention, deletion, index folds and the expiry of groups look for work.
     #[serde(with = "humantime_serde")]
     pub chore_interval: Duration,
@@ -205,6 +208,7 @@ impl Default for Tuning {
             client_nap: Duration::from_micros(500),
             entry_pace: Duration::from_micros(900),
             fetch_pace: Duration::from_millis(8),
+            max_producers: 500_000,
             chore_interval: Duration::from_secs(10),
         }
     }
@@ -267,6 +271,7 @@ impl Settings {
             },
             entry_pace: self.tuning.entry_pace,
             fetch_pace: self.tuning.fetch_pace,
+            max_producers: self.tuning.max_producers as usize,
         })
     }
 

@@ -56,7 +56,9 @@ pub fn start(_: u64) -> Box<dyn Target> {
         ),
         Command::Freeze.encode().to_vec(),
         Command::Thaw.encode().to_vec(),
-        Command::KeepOnlyProducers(1).encode().to_vec(),
+        Command::EvictProducers(vec![(SCANS, weir_shard::Rows { known: 1, temporary: 0 })])
+            .encode()
+            .to_vec(),
         change(GroupChange::Tick(Duration::from_secs(1))),
         change(GroupChange::Expire { group: group(), as_of: Default::default(), partitions: None }),
         change(GroupChange::Delete { group: group() }),

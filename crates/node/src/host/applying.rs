@@ -4,7 +4,7 @@
 //! its committed entry.
 
 use weir_log::{Entry, EntryKind};
-use weir_records::{PartitionId, Stripped, Term};
+use weir_records::{PartitionId, Term};
 use weir_shard::{Applied, Shard, Verdict};
 
 use super::Host;
@@ -57,7 +57,7 @@ impl Host {
             }
             if is_own {
                 let asker = askers.next().expect("an entry has one asker for each batch");
-                answer(cx, self.lead.as_mut(), asker, partition, batch, verdict);
+                answer(cx, self.lead.as_mut(), asker, partition, verdict);
             }
         });
         let applied =
@@ -87,7 +87,7 @@ impl Host {
                 self.replica.truncate(range.to, range.after.bytes());
                 self.has_news |= self.lead.is_some() && self.unsealed_bytes() == 0;
             }
-            Applied::Group(_) | Applied::ForgotProducers | Applied::Nothing => {}
+            Applied::Group(_) | Applied::Evicted | Applied::Nothing => {}
         }
     }
 
@@ -95,6 +95,7 @@ impl Host {
     fn begin_lead(&mut self, cx: &mut Context, term: Term) {
         tracing::info!(log = %self.log(), %term, "has applied its log, and serves clients");
         cx.out.meters.elections += 1;
+        self.intake.forget_refusals();
         let lead = self.lead.insert(Lead::new(cx, self.id, self.incarnation, term, &self.shard));
         lead.coordination.follow_quota(&self.replica);
         self.has_news = true;
@@ -109,29 +110,16 @@ fn answer(
     lead: Option<&mut Lead>,
     asker: Asker,
     partition: PartitionId,
-    batch: &Stripped,
     verdict: Verdict,
 ) {
-    let mut refusal = match verdict {
-        Verdict::Appended(at, _) | Verdict::Duplicate(at) => {
-            return cx.produces.settle(asker, Ok(at), cx.out);
+    match (verdict, lead) {
+        (Verdict::Appended(at, _) | Verdict::Duplicate(at), _) => {
+            cx.produces.settle(asker, Ok(at), cx.out)
         }
-        Verdict::Gap(_) => Refusal::OutOfOrder,
-        Verdict::Refused(refusal) => refusal,
-    };
-    if let Some(lead) = lead {
         // The ledger says this only of a partition that is moving.
-        if refusal == Refusal::NotLeader {
-            return lead.mover.hold(cx.now, partition, asker);
+        (Verdict::Refused(Refusal::NotLeader), Some(lead)) => {
+            lead.mover.hold(cx.now, partition, asker)
         }
-        // A producer that has sent this leader five batches has none left with the old one.
-        let may_be_excused = match verdict {
-            Verdict::Gap(fifth_last) => lead.takeover.is_inherited(partition, fifth_last),
-            _ => true,
-        };
-        if may_be_excused && let Some(sequence) = batch.sequence() {
-            refusal = lead.takeover.excuse(cx.now, partition, sequence.producer, refusal);
-        }
+        (Verdict::Refused(refusal), _) => cx.produces.settle(asker, Err(refusal), cx.out),
     }
-    cx.produces.settle(asker, Err(refusal), cx.out);
 }

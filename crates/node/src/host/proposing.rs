@@ -49,15 +49,19 @@ impl Host {
                 continue;
             }
             let Some(packed) = self.intake.pack(cx.now, fullness, quota) else { break };
+            let Packed { data, askers, behind_refusals, since } = packed;
+            cx.produces.refuse(behind_refusals, Refusal::LogFull, cx.out);
+            if askers.is_empty() {
+                continue;
+            }
             // The commit of this entry will confirm the leader to the readers who are waiting.
             lead.confirmations.ask(&mut self.replica);
             // If everything was sealed until now, the other brokers must hear that it is not.
             self.has_news |= self.unsealed_bytes() == 0;
             // A producer that waits for each acknowledgement has nobody to share an entry with.
-            let is_shared = packed.askers.len() > 1;
+            let is_shared = askers.len() > 1;
             self.next_entry_at = if is_shared { cx.now + cx.config.entry_pace } else { cx.now };
 
-            let Packed { data, askers, since } = packed;
             let bytes = data.len() as u64;
             let proposed = Proposed { since, at: cx.now };
             match self.replica.propose(data) {

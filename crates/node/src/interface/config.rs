@@ -26,6 +26,8 @@ pub struct NodeConfig {
     pub entry_pace: Duration,
     /// A consumer that keeps up with a busy partition is answered at most this often.
     pub fetch_pace: Duration,
+    /// The most pairs of producer and partition that a shard remembers, if its log has room for them.
+    pub max_producers: usize,
 }
 
 impl NodeConfig {

@@ -6,9 +6,8 @@
 //! | `briefing` | copies the catalog's briefs into the log |
 //! | `sealing` | sees the ranges into the bucket |
 //! | `coordination` | coordinates the groups |
-//! | `forgetting` | keeps the number of producers within a bound |
+//! | `eviction` | keeps the number of producers within a bound |
 //! | `mover` | sees partitions off to other shards |
-//! | `takeover` | excuses the gaps that a change of leader makes in a producer's sequence |
 //! | `traffic` | measures the load, for the planner |
 //!
 //! A lead begins when the first entry of its term is applied, and ends with that term. None of it
@@ -17,10 +16,9 @@
 mod briefing;
 mod confirmations;
 mod coordination;
-mod forgetting;
+mod eviction;
 mod mover;
 pub(crate) mod sealing;
-mod takeover;
 pub(crate) mod traffic;
 
 use std::time::Duration;
@@ -34,10 +32,9 @@ use self::briefing::Briefing;
 use self::confirmations::Confirmations;
 pub(crate) use self::confirmations::Reader;
 use self::coordination::Coordination;
-use self::forgetting::Forgetting;
+use self::eviction::Eviction;
 use self::mover::Mover;
 use self::sealing::Sealing;
-use self::takeover::Takeover;
 use self::traffic::TrafficGauge;
 use crate::context::Context;
 use crate::interface::job::{ForLead, Work};
@@ -51,13 +48,12 @@ pub(crate) struct Lead {
     pub confirmations: Confirmations,
     pub mover: Mover,
     pub gauge: TrafficGauge,
-    pub takeover: Takeover,
     pub coordination: Coordination,
     id: ShardId,
     incarnation: Incarnation,
     briefing: Briefing,
     sealing: Sealing,
-    forgetting: Forgetting,
+    eviction: Eviction,
 }
 
 impl Lead {
@@ -69,8 +65,6 @@ impl Lead {
         shard: &Shard,
     ) -> Self {
         let now = cx.now;
-        // The old leader was also sent batches for partitions that it never got to open.
-        let placed = cx.catalog.brief(id).partitions.into_iter().map(|it| (it.id, it.tenure.from));
         Self {
             term,
             since: now,
@@ -78,12 +72,11 @@ impl Lead {
             confirmations: Confirmations::new(),
             mover: Mover::new(now, id, term, shard),
             gauge: TrafficGauge::new(now, shard),
-            takeover: Takeover::new(now, placed.chain(shard.ends())),
             id,
             incarnation,
             briefing: Briefing::new(shard),
             sealing: Sealing::new(cx, term, shard),
-            forgetting: Forgetting::default(),
+            eviction: Eviction::default(),
             coordination: Coordination::new(cx, term, shard),
         }
     }
@@ -115,7 +108,7 @@ impl Lead {
                 self.sealing.sealer.sealed(range.to.index);
                 self.mover.sealed(now, range.to.index);
             }
-            Applied::ForgotProducers => self.forgetting.applied(shard),
+            Applied::Evicted => self.eviction.applied(),
             Applied::Nothing => {}
         }
     }
@@ -143,7 +136,7 @@ impl Lead {
         let is_briefed =
             self.briefing.withheld_bytes().is_none() && !self.briefing.is_giving_back();
         self.coordination.poll(cx, is_briefed, shard, replica);
-        self.forgetting.poll(shard, replica);
+        self.eviction.poll(cx.config, shard, replica);
         self.sealing.cut_if_due(cx.now, shard, replica);
         self.supply_the_tail(cx, shard);
     }
@@ -214,7 +207,6 @@ impl Lead {
             && replica.takes_proposals()
             && let Some(brief) = self.briefing.due(cx.now, cx.catalog, self.id)
         {
-            self.takeover.follow(cx.now, &brief);
             self.briefing.offer(cx.now, brief, shard, replica);
         }
     }

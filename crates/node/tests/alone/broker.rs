@@ -78,6 +78,7 @@ impl Broker {
             group_expiry: ExpiryRules::default(),
             entry_pace: Duration::ZERO,
             fetch_pace: Duration::ZERO,
+            max_producers: 500_000,
         };
         Self {
             disk,

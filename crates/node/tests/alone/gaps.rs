@@ -18,15 +18,17 @@ async fn a_batch_that_overtakes_one_sent_to_the_old_leader_is_asked_to_retry() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_is_one_that_overtakes_the_first_of_its_producer_or_epoch_but_only_once() {
+async fn so_is_one_that_overtakes_the_first_of_its_producer_or_epoch() {
     let mut broker = Broker::found().await;
     assert_eq!(broker.produce_as(7, 0, 0).await, Ok(Offset(0)));
-    assert_eq!(broker.produce_as(8, 0, 1).await, Err(Refusal::OutOfOrder));
+    assert_eq!(broker.produce_as(8, 0, 1).await, Err(Refusal::UnknownProducer));
 
     let mut broker = Broker::start(broker.disk, Life(3)).await;
-    for (producer, epoch) in [(8, 0), (7, 1)] {
-        assert_eq!(broker.produce_as(producer, epoch, 1).await, Err(Refusal::Overtaking));
-        assert_eq!(broker.produce_as(producer, epoch, 1).await, Err(Refusal::OutOfOrder));
+    for (producer, epoch, refusal) in
+        [(8, 0, Refusal::UnknownProducer), (7, 1, Refusal::Overtaking)]
+    {
+        assert_eq!(broker.produce_as(producer, epoch, 1).await, Err(refusal));
+        assert_eq!(broker.produce_as(producer, epoch, 1).await, Err(refusal));
         assert!(broker.produce_as(producer, epoch, 0).await.is_ok());
         assert!(broker.produce_as(producer, epoch, 1).await.is_ok());
     }
@@ -46,7 +48,8 @@ async fn a_gap_is_excused_only_among_the_batches_that_may_have_been_in_flight() 
             broker.produce_as(producer, 0, first).await.unwrap();
         }
         let at_first = if written < 5 { Refusal::Overtaking } else { Refusal::OutOfOrder };
-        assert_eq!(broker.produce_as(producer, 0, 6 + written).await, Err(at_first));
-        assert_eq!(broker.produce_as(producer, 0, 6 + written).await, Err(Refusal::OutOfOrder));
+        for refusal in [at_first, at_first, Refusal::OutOfOrder] {
+            assert_eq!(broker.produce_as(producer, 0, 6 + written).await, Err(refusal));
+        }
     }
 }

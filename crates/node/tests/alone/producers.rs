@@ -1,7 +1,7 @@
 //! How many producers a shard remembers.
 
 use weir_node::{Refusal, Reply, Request};
-use weir_records::{BatchBuilder, PartitionId, ProducerId, Sequence, Timestamp, TopicId};
+use weir_records::{BatchBuilder, Offset, PartitionId, ProducerId, Sequence, Timestamp, TopicId};
 
 use crate::broker::{Broker, SCANS};
 
@@ -23,7 +23,7 @@ async fn arrive_at(broker: &mut Broker, pairs: impl Iterator<Item = (u64, Partit
 async fn a_flood_of_producers_pushes_out_only_the_oldest_and_only_beyond_the_bound() {
     let mut broker = Broker::found().await;
     broker.jobs_hang = true;
-    let is_forgotten = |result| matches!(result, Err(Refusal::UnknownProducer { .. }));
+    let is_forgotten = |result| matches!(result, Err(Refusal::UnknownProducer));
 
     // So small a log has the least bound, of 10,000.
     arrive(&mut broker, 0..10_000).await;
@@ -44,7 +44,7 @@ async fn a_few_producers_in_thousands_of_partitions_do_not_fill_the_log_with_for
     broker.create("parcels", 2_600).await;
     broker.jobs_hang = true;
 
-    // That is 400 over the bound, and even the oldest producer is too wide to be forgotten.
+    // That is 400 over the bound.
     let everywhere = |id| (0..2_600).map(move |index| (id, PartitionId::new(TopicId(1), index)));
     arrive_at(&mut broker, (0..4).flat_map(everywhere)).await;
     let written = broker.written.len();
@@ -56,5 +56,17 @@ async fn a_few_producers_in_thousands_of_partitions_do_not_fill_the_log_with_for
     let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
     let reply = broker.ask(Request::Produce(vec![(PartitionId::new(TopicId(1), 0), batch)])).await;
     let Reply::Produced(results) = reply else { panic!("{reply:?}") };
-    assert!(matches!(results[0], Err(Refusal::UnknownProducer { .. })), "the bound still holds");
+    assert!(matches!(results[0], Err(Refusal::UnknownProducer)), "the bound still holds");
+}
+
+#[tokio::test]
+async fn a_flood_of_producers_on_one_topic_evicts_none_of_anothers() {
+    let mut broker = Broker::found().await;
+    broker.create("parcels", 100).await;
+    broker.jobs_hang = true;
+
+    arrive(&mut broker, 0..100).await;
+    let anywhere = |id| (id, PartitionId::new(TopicId(1), id as u32 % 100));
+    arrive_at(&mut broker, (100..12_000).map(anywhere)).await;
+    assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)), "a retry is still a duplicate");
 }

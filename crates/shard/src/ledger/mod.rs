@@ -5,6 +5,7 @@
 
 mod allowance;
 pub(crate) mod departures;
+pub(crate) mod eviction;
 pub(crate) mod partition;
 mod producers;
 
@@ -17,21 +18,20 @@ use weir_catalog::{Brief, Tenure, UnarchivedTopics};
 use weir_group::Groups;
 use weir_records::encoding::{self, Undecodable};
 use weir_records::{
-    CatalogVersion, LogIndex, Offset, PartitionId, ProducerId, Stripped, TopicId,
-    UNSEALED_OFFSET_LIMIT,
+    CatalogVersion, LogIndex, Offset, PartitionId, Stripped, TopicId, UNSEALED_OFFSET_LIMIT,
 };
 
 use self::allowance::Allowance;
+use self::eviction::Rows;
 use self::partition::{Partition, Span};
-use self::producers::{Admission, Age, Uptime};
+pub(crate) use self::producers::precedes;
+use self::producers::{Admission, Uptime};
 use crate::{Appended, Bounds, Departures, Refusal, Verdict};
 
-/// A day, as in Kafka.
-const PRODUCER_LIFETIME: Uptime = Uptime(24 * 60 * 60);
 /// A range counts for no more uptime than this, so that no one pause makes a shard forget.
 const LONGEST_AGE: Duration = Duration::from_secs(3600);
 /// A partition's producers move with it, through the catalog. This many are under 1 MB.
-const PRODUCERS_MOVED: usize = 8192;
+const PRODUCERS_MOVED: Rows = Rows { known: 8192, temporary: 8192 };
 /// How many batches [`Ledger::warm_up`] takes at a time.
 pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
 
@@ -42,7 +42,8 @@ pub(crate) struct Ledger {
     pub writable: bool,
     pub groups: Groups,
     /// Summed over the partitions.
-    pub producer_count: usize,
+    #[serde(skip)]
+    pub producer_rows: Rows,
     pub departures: Departures,
     /// The whole cluster's, sorted.
     pub topics: Vec<TopicId>,
@@ -98,33 +99,27 @@ impl Ledger {
             let refusal = if is_alive { Refusal::NotLeader } else { Refusal::UnknownPartition };
             return Verdict::Refused(refusal);
         };
-        if self.departures.is_frozen(id) {
-            return Verdict::Refused(Refusal::NotLeader);
-        }
-        if !self.writable {
-            return Verdict::Refused(Refusal::ReadOnly);
-        }
         let (start, base) = (partition.start, partition.open.end);
         let count = batch.record_count();
-        if !self.allowance.covers(count) {
-            return Verdict::Refused(Refusal::LogFull);
+        let unjudged = if self.departures.is_frozen(id) {
+            Some(Refusal::NotLeader)
+        } else if !self.writable {
+            Some(Refusal::ReadOnly)
+        } else {
+            (!self.allowance.covers(count)).then_some(Refusal::LogFull)
+        };
+        let rows = &mut self.producer_rows;
+        if let Some(refusal) = unjudged {
+            if let Some(sequence) = batch.sequence() {
+                partition.producers.passed_over(sequence.producer, rows);
+            }
+            return Verdict::Refused(refusal);
         }
         if let Some(sequence) = batch.sequence() {
-            let known = partition.producers.len();
-            match partition.producers.admit(sequence, count, base, self.uptime) {
-                Admission::New => self.producer_count += partition.producers.len() - known,
+            match partition.producers.admit(sequence, count, base, self.uptime, rows) {
+                Admission::New => {}
                 Admission::Duplicate(base) => return Verdict::Duplicate(Appended { base, start }),
-                Admission::OutOfOrder => {
-                    return match partition.producers.fifth_last(sequence.producer) {
-                        Some(offset) => Verdict::Gap(offset),
-                        None => Verdict::Refused(Refusal::OutOfOrder),
-                    };
-                }
-                Admission::StaleSequence => return Verdict::Refused(Refusal::StaleSequence),
-                Admission::Forgotten => {
-                    return Verdict::Refused(Refusal::UnknownProducer { start });
-                }
-                Admission::StaleEpoch => return Verdict::Refused(Refusal::StaleProducerEpoch),
+                Admission::Refused(refusal) => return Verdict::Refused(refusal),
             }
         }
         partition.open.end = base + count.into();
@@ -134,8 +129,11 @@ impl Ledger {
         Verdict::Appended(Appended { base, start }, partition.tenure.shift)
     }
 
-    pub fn ends(&self) -> impl Iterator<Item = (PartitionId, Offset)> {
-        self.partitions.iter().map(|(&id, partition)| (id, partition.open.end))
+    pub fn leader_changed(&mut self) {
+        for partition in self.partitions.values_mut() {
+            partition.producers.leader_changed(partition.open.end, self.uptime);
+        }
+        self.count_producers();
     }
 
     pub fn bytes_taken(&self) -> impl Iterator<Item = (PartitionId, u64)> {
@@ -147,12 +145,16 @@ impl Ledger {
     }
 
     pub fn can_move(&self, id: PartitionId) -> bool {
-        self.partitions.get(&id).is_some_and(|it| it.producers.len() <= PRODUCERS_MOVED)
+        self.partitions
+            .get(&id)
+            .is_some_and(|it| it.producers.rows().known <= PRODUCERS_MOVED.known)
     }
 
     pub fn to_hand_over(&self, id: PartitionId) -> Option<(Offset, Bytes)> {
         let partition = self.partitions.get(&id)?;
-        Some((partition.open.end, encoding::encode(&partition.producers)))
+        let mut producers = partition.producers.clone();
+        producers.keep_only(PRODUCERS_MOVED);
+        Some((partition.open.end, encoding::encode(&producers)))
     }
 
     pub fn freeze(&mut self, cut: LogIndex) {
@@ -164,37 +166,35 @@ impl Ledger {
     /// Ends the open range at `index`, and says what it holds.
     pub fn cut(&mut self, index: LogIndex, age: Duration) -> FxHashMap<PartitionId, Span> {
         self.allowance.cut(index);
-        // If brief ranges counted for nothing, a flood of producers would push out live ones.
         let millis = age.min(LONGEST_AGE).as_millis() as u32 + u32::from(self.odd_millis);
         self.uptime.0 = self.uptime.0.saturating_add(millis / 1000);
         self.odd_millis = (millis % 1000) as u16;
-        let expired_before = Uptime(self.uptime.0.saturating_sub(PRODUCER_LIFETIME.0));
-        self.forget_producers_before((expired_before, ProducerId(0)));
+        self.partitions.values_mut().for_each(|partition| partition.producers.expire(self.uptime));
+        self.count_producers();
 
         let written = self.partitions.iter_mut().filter(|(_, p)| p.open.end > p.open.base);
         let close = |span: &mut Span| std::mem::replace(span, Span::empty(span.end));
         written.map(|(&id, partition)| (id, close(&mut partition.open))).collect()
     }
 
-    /// Forgets the producers that were seen longest ago, until `most` are left. One producer has
-    /// the same age in several partitions, so up to one more may be left in each.
-    pub fn keep_only_producers(&mut self, most: usize) {
-        let mut ages: Vec<_> = self.partitions.values().flat_map(|p| p.producers.ages()).collect();
-        if let Some(excess) = ages.len().checked_sub(most.max(1)) {
-            let (_, &mut oldest_that_fits, _) = ages.select_nth_unstable(excess);
-            self.forget_producers_before(oldest_that_fits);
-        }
+    pub fn plan_eviction(&self, most: usize) -> Vec<(PartitionId, Rows)> {
+        let mut held: Vec<_> =
+            self.partitions.iter().map(|(&id, p)| (id, p.producers.rows())).collect();
+        held.sort_unstable_by_key(|&(id, _)| id);
+        eviction::plan(&held, most)
     }
 
-    fn forget_producers_before(&mut self, age: Age) {
-        for partition in self.partitions.values_mut() {
-            partition.producers.forget_before(age);
+    pub fn evict_producers(&mut self, plan: &[(PartitionId, Rows)]) {
+        for &(id, most) in plan {
+            if let Some(partition) = self.partitions.get_mut(&id) {
+                partition.producers.keep_only(most);
+            }
         }
         self.count_producers();
     }
 
     fn count_producers(&mut self) {
-        self.producer_count = self.partitions.values().map(|p| p.producers.len()).sum();
+        self.producer_rows = self.partitions.values().map(|p| p.producers.rows()).sum();
     }
 
     /// Ignores an older brief than the last, which a leader whose catalog lags may propose.
@@ -211,12 +211,13 @@ impl Ledger {
         self.unarchived = brief.unarchived;
     }
 
-    /// One that is not here has been deleted.
-    pub fn skip_a_hole(&mut self, ids: impl Iterator<Item = PartitionId>) {
-        for id in ids {
+    /// Each partition's records from that offset on are put after a hole. One that is not here has
+    /// been deleted.
+    pub fn skip_a_hole(&mut self, moved: impl Iterator<Item = (PartitionId, Offset)>) {
+        for (id, from) in moved {
             if let Some(partition) = self.partitions.get_mut(&id) {
                 partition.open = Span::empty(partition.open.end + UNSEALED_OFFSET_LIMIT);
-                partition.producers.forget_all();
+                partition.producers.records_moved(from, partition.open.end, self.uptime);
             }
         }
         self.count_producers();
@@ -245,7 +246,7 @@ impl Ledger {
             // A hole: a log that was lost may have used the offsets up to the floor.
             if told.floor > partition.open.end {
                 partition.open = Span::empty(told.floor);
-                partition.producers.forget_all();
+                partition.producers.records_lost(told.floor, self.uptime);
             }
             partition.start = partition.start.max(told.start.min(partition.open.end));
         }
@@ -254,102 +255,4 @@ impl Ledger {
 }
 
 #[cfg(test)]
-mod tests {
-    use weir_catalog::PartitionBrief;
-    use weir_group::{Committed, GroupChange};
-    use weir_records::{BatchBuilder, Sequence, Timestamp, UNSEALED_OFFSET_LIMIT};
-
-    use super::*;
-
-    fn brief(version: u64, topics: &[u32]) -> Brief {
-        let topics = topics.iter().copied().map(TopicId).collect();
-        Brief { version: CatalogVersion(version), topics, ..Brief::default() }
-    }
-
-    #[test]
-    fn a_late_brief_forgets_the_offsets_of_a_deleted_topic_but_not_those_of_a_newer_one() {
-        let [old, new] = [0, 1].map(|topic| PartitionId::new(TopicId(topic), 0));
-        let mut ledger = Ledger::default();
-        ledger.adopt(brief(1, &[0]));
-        // The topic is deleted and created again. A commit reaches the log before either brief.
-        let offsets = [old, new].map(|partition| (partition, Committed::default())).into();
-        ledger.groups.apply(&GroupChange::Commit {
-            group: "g".into(),
-            charge: Default::default(),
-            from_member: true,
-            offsets,
-        });
-
-        ledger.adopt(brief(2, &[]));
-        assert!(ledger.groups.offsets("g").map(|(partition, _)| partition).eq([new]));
-        ledger.adopt(brief(3, &[1]));
-        ledger.adopt(brief(4, &[]));
-        assert_eq!(ledger.groups.offsets("g").count(), 0);
-    }
-
-    const SCANS: PartitionId = PartitionId { topic: TopicId(0), index: 0 };
-
-    fn with_scans() -> Ledger {
-        let (start, floor, tenure) = Default::default();
-        let partitions = vec![PartitionBrief { id: SCANS, start, floor, tenure }];
-        let mut ledger = Ledger::default();
-        ledger.adopt(Brief { writable: true, partitions, ..brief(1, &[0]) });
-        ledger
-    }
-
-    fn takes(ledger: &mut Ledger, producer: u64, first: i32) -> bool {
-        let sequence = Sequence { producer: ProducerId(producer), epoch: 0, first };
-        let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
-        matches!(ledger.append(SCANS, &batch.strip()), Verdict::Appended(..))
-    }
-
-    #[test]
-    fn a_checkpoint_that_is_encoded_late_holds_the_producers_as_they_were_at_its_cut() {
-        let mut ledger = with_scans();
-        assert!(takes(&mut ledger, 7, 0));
-        let checkpoint = crate::Checkpoint::of(ledger.clone());
-        assert!(takes(&mut ledger, 7, 1) && takes(&mut ledger, 8, 0));
-
-        let mut at_the_cut = Ledger::decode(&checkpoint.bytes()).unwrap();
-        assert_eq!(at_the_cut.producer_count, 1);
-        assert!(takes(&mut at_the_cut, 7, 1));
-    }
-
-    #[test]
-    fn the_producers_that_were_seen_longest_ago_are_forgotten_first() {
-        let mut ledger = with_scans();
-        assert!((1..=4).all(|producer| takes(&mut ledger, producer, 0)));
-        for cut in 1..=4 {
-            ledger.cut(LogIndex(cut), Duration::from_millis(300));
-        }
-        assert!(takes(&mut ledger, 1, 1));
-        ledger.keep_only_producers(2);
-        let known = [(1, 2), (2, 1), (3, 1), (4, 1)].map(|(id, next)| takes(&mut ledger, id, next));
-        assert_eq!(known, [true, false, false, true]);
-    }
-
-    #[test]
-    fn a_producer_is_forgotten_after_a_day_of_silence_and_no_sooner() {
-        let mut ledger = with_scans();
-        for hour in 1..=60 {
-            assert!(takes(&mut ledger, hour, 0));
-            ledger.cut(LogIndex(hour), Duration::from_secs(3600));
-            assert_eq!(ledger.producer_count as u64, hour.min(24));
-        }
-    }
-
-    #[test]
-    fn a_disaster_forgets_the_producers_of_a_partition_that_no_checkpoint_knew_of() {
-        let (id, start) = (PartitionId::new(TopicId(0), 0), Offset(0));
-        let floor = Offset(UNSEALED_OFFSET_LIMIT);
-        let partitions = vec![PartitionBrief { id, start, floor, tenure: Tenure::default() }];
-        let mut ledger = Ledger::default();
-        ledger.adopt(Brief { writable: true, partitions, ..brief(1, &[0]) });
-
-        let sequence = Sequence { producer: ProducerId(7), epoch: 0, first: 5 };
-        let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
-        let forgotten = Verdict::Refused(Refusal::UnknownProducer { start });
-        assert_eq!(ledger.append(id, &batch.strip()), forgotten);
-        assert_eq!(ledger.bounds(id), Some(Bounds { start, end: floor }));
-    }
-}
+mod tests;

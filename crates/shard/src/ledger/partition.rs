@@ -25,15 +25,11 @@ impl Partition {
             Some(Passage::Arriving(producers)) => encoding::decode(producers).ok(),
             Some(Passage::Leaving(_)) | None => None,
         };
-        let mut producers: Producers = handed_over.unwrap_or_else(|| {
-            let mut unknown = Producers::default();
-            // The log that it first arrived in was lost, and its producers with it.
-            if told.tenure.moves > 0 {
-                unknown.forget_all();
-            }
-            unknown
-        });
-        producers.seen_at(now);
+        // There are none if the log that it first arrived in was lost.
+        let mut producers: Producers = handed_over.unwrap_or_default();
+        if told.tenure.moves > 0 {
+            producers.arrived(told.tenure.from, now);
+        }
         // A hole since it began here is left to `adopt`, which then forgets the producers.
         let open = Span::empty(told.tenure.from);
         Self { start: told.start, open, producers, tenure: told.tenure, bytes_taken: 0 }

@@ -45,10 +45,6 @@ impl Contents {
         }
     }
 
-    pub(crate) fn partitions(&self) -> impl Iterator<Item = PartitionId> {
-        self.runs.keys().copied()
-    }
-
     pub(crate) fn bytes(&self) -> u64 {
         self.bytes
     }

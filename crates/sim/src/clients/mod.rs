@@ -7,6 +7,7 @@ pub mod admin;
 pub mod consumer;
 pub mod member;
 pub mod producer;
+mod stock_producer;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -30,6 +31,7 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
     spawn_local(consumer::search(world.clone()));
     for _ in 0..world.dice.within(1..=2) {
         spawn_local(producer::idempotent(world.clone()));
+        spawn_local(stock_producer::run(world.clone()));
         spawn_local(consumer::run(world.clone()));
     }
     let member =

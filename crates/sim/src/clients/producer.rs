@@ -14,7 +14,7 @@ use crate::process::Process;
 use crate::world::World;
 
 /// As in Kafka.
-const MOST_IN_FLIGHT: usize = 5;
+pub(super) const MOST_IN_FLIGHT: usize = 5;
 
 type Results = Vec<Result<Appended, Refusal>>;
 
@@ -69,7 +69,9 @@ async fn write_some(world: &Rc<World>, cluster: &Cluster, era: Option<Era>) -> O
 /// One producer id's writes to one partition.
 async fn session(world: &Rc<World>) -> Option<()> {
     let (cluster, era) = (world.cluster(), world.oracle.borrow().era());
-    let partition = some_partitions(world, &cluster, 1)?[0];
+    // It must never be forgotten, so it keeps out of the partitions that are flooded.
+    let is_calm = |id: &PartitionId| world.plan.max_producers.is_none() || id.index > 0;
+    let partition = some_partitions(world, &cluster, 1)?.into_iter().find(is_calm)?;
     let producer = producer_id(world, &cluster).await?;
     let (mut unacknowledged, mut next, mut last_base) = (VecDeque::new(), 0, None::<Offset>);
     while next_turn(world).await && world.dice.chance(0.97) {
@@ -107,7 +109,7 @@ async fn session(world: &Rc<World>) -> Option<()> {
                 )) => {
                     panic!("I2: the oldest batch of producer {producer} to {partition} is {why:?}")
                 }
-                Some(Err(Refusal::UnknownProducer { .. })) => {
+                Some(Err(Refusal::UnknownProducer)) => {
                     panic!("I2: {partition} has forgotten producer {producer}")
                 }
                 Some(Err(_)) | None => break,
@@ -117,15 +119,20 @@ async fn session(world: &Rc<World>) -> Option<()> {
     Some(())
 }
 
-async fn producer_id(world: &Rc<World>, cluster: &Cluster) -> Option<ProducerId> {
+pub(super) async fn producer_id(world: &Rc<World>, cluster: &Cluster) -> Option<ProducerId> {
     let reply = patiently(any_broker(world, cluster)?.desk.ask(Request::ProducerId)).await?;
     let Reply::ProducerId(id) = reply else { panic!("a request for an id got {reply:?}") };
     let id = id.ok()?;
-    assert!(world.oracle.borrow_mut().producers.insert(id), "I2: two producers are both {id}");
+    world.oracle.borrow_mut().records.producers.issued(id);
     Some(id)
 }
 
-fn compose(world: &World, to: PartitionId, sequence: Option<Sequence>, count: usize) -> BatchId {
+pub(super) fn compose(
+    world: &World,
+    to: PartitionId,
+    sequence: Option<Sequence>,
+    count: usize,
+) -> BatchId {
     // Producers' clocks disagree, so times do not rise with offsets.
     let times = (0..count).map(|_| Timestamp(world.wall().0 + world.dice.within(-500..=500)));
     let padding = world.dice.within(0..=world.plan.largest_record);
@@ -138,10 +145,20 @@ fn send(
     ids: Vec<BatchId>,
     era: Option<Era>,
 ) -> impl Future<Output = Option<Results>> + use<> {
+    patiently(request(world, to, ids, era))
+}
+
+/// Sends the request at once. The oracle hears the reply when the result is awaited.
+pub(super) fn request(
+    world: &Rc<World>,
+    to: &Process,
+    ids: Vec<BatchId>,
+    era: Option<Era>,
+) -> impl Future<Output = Option<Results>> + use<> {
     world.note(format_args!("{} is sent {ids:?}", to.id));
     let batches = ids.iter().map(|&id| world.oracle.borrow_mut().records.attempt(id)).collect();
     let (world, reply) = (world.clone(), to.desk.ask(Request::Produce(batches)));
-    patiently(async move {
+    async move {
         let reply = reply.await?;
         let Reply::Produced(results) = reply else { panic!("a produce got {reply:?}") };
         assert_eq!(results.len(), ids.len(), "P8: each batch has one result");
@@ -157,5 +174,5 @@ fn send(
             }
         }
         Some(results)
-    })
+    }
 }

@@ -4,14 +4,13 @@
 //! each reply as it leaves the node, and panics at the first that breaks a promise.
 
 mod offsets;
+mod producers;
 mod records;
 mod survivors;
 mod topics;
 
-use std::collections::BTreeSet;
-
 use weir_catalog::Catalog;
-use weir_records::{ProducerId, ShardId};
+use weir_records::ShardId;
 
 pub use offsets::{Offsets, Stay};
 pub use records::{BatchId, Expected, Records};
@@ -23,7 +22,6 @@ pub struct Oracle {
     pub records: Records,
     pub offsets: Offsets,
     pub topics: Topics,
-    pub producers: BTreeSet<ProducerId>,
 }
 
 /// How many disasters there have been. What was unsealed at one may be lost, so a request that

@@ -15,6 +15,7 @@ use weir_records::{
     Timestamp, UNSEALED_OFFSET_LIMIT, batches,
 };
 
+use super::producers::Producers;
 use super::{Era, Held, Topics};
 
 /// The broker stamps a base offset and a leader epoch among these first bytes of a batch.
@@ -23,6 +24,7 @@ const STAMPED: usize = 16;
 #[derive(Default)]
 pub struct Records {
     pub(super) era: Era,
+    pub producers: Producers,
     sent: Vec<Sent>,
     partitions: BTreeMap<PartitionId, Partition>,
     /// How far any broker's wall clock has been ahead.
@@ -344,6 +346,9 @@ impl Records {
         assert!(sent.attempts > 0, "P5: {id:?} was refused, and is at {base} of {partition}");
         // A disaster forgets producers, so a retry that comes after one is a new batch.
         let before = sent.seen_at.replace(base).filter(|&at| stretch(at) == stretch(base));
+        let sequence = sent.batch.view().sequence();
+        let before =
+            before.filter(|_| !sequence.is_some_and(|it| self.producers.is_at_risk(it.producer)));
         assert!(before.is_none_or(|at| at == base), "I2: {id:?} is at {before:?} and at {base}");
 
         let seen = &mut self.of(partition).seen;

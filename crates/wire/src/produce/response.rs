@@ -133,12 +133,7 @@ impl Outcome {
         Self {
             code: Some(code),
             message: message.map(String::from),
-            start: match refusal {
-                // The Java client starts afresh after this refusal only if it is told the start.
-                Refusal::UnknownProducer { start } => Some(start),
-                _ => None,
-            },
-            skips: matches!(refusal, Refusal::OutOfOrder | Refusal::UnknownProducer { .. }),
+            skips: refusal == Refusal::OutOfOrder,
             ..Self::default()
         }
     }

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use weir_node::Refusal::{self, *};
 use weir_node::Reply;
-use weir_records::{BatchBuilder, Offset, ProducerId, Sequence, Timestamp};
+use weir_records::{BatchBuilder, ProducerId, Sequence, Timestamp};
 
 use crate::client::{Client, produce};
 use crate::fake::Fake;
@@ -10,7 +10,6 @@ use crate::produce::partitions;
 
 const RETRY: i16 = 19;
 const OUT_OF_ORDER: i16 = 45;
-const FORGOTTEN: Refusal = UnknownProducer { start: Offset(0) };
 
 /// Sends batches of two records.
 struct Producer {
@@ -51,13 +50,11 @@ impl Producer {
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn batches_behind_a_refused_one_are_asked_to_retry() {
     let of_leaders = [NotLeader, NoMajority, CatchingUp, FateUnknown, Overtaking];
-    for refusal in of_leaders.into_iter().chain([LogFull, QueueFull, ReadOnly]) {
-        for gap in [OutOfOrder, FORGOTTEN] {
-            let mut producer = Producer::new();
-            producer.hears(0, refusal).await;
-            for first in [2, 4, 6, 8] {
-                assert_eq!(producer.hears(first, gap).await, RETRY, "{gap:?} after {refusal:?}");
-            }
+    for refusal in of_leaders.into_iter().chain([LogFull, QueueFull, ReadOnly, UnknownProducer]) {
+        let mut producer = Producer::new();
+        producer.hears(0, refusal).await;
+        for first in [2, 4, 6, 8] {
+            assert_eq!(producer.hears(first, OutOfOrder).await, RETRY, "after {refusal:?}");
         }
     }
 }
@@ -95,11 +92,10 @@ async fn a_gap_that_no_refusal_made_is_out_of_order() {
     assert_eq!(producer.hears(22, OutOfOrder).await, OUT_OF_ORDER, "another producer");
 }
 
-/// librdkafka recovers from being forgotten only if it is told at its first attempt.
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn an_old_refusal_does_not_hide_that_a_producer_was_forgotten() {
+async fn an_old_refusal_does_not_hide_a_gap() {
     let mut producer = Producer::new();
     producer.hears(0, NotLeader).await;
     tokio::time::sleep(Duration::from_secs(90)).await;
-    assert_eq!(producer.hears(2, FORGOTTEN).await, 59);
+    assert_eq!(producer.hears(2, OutOfOrder).await, OUT_OF_ORDER);
 }

@@ -149,7 +149,7 @@ async fn a_refusal_says_whether_the_batch_may_have_been_written_and_gives_no_off
         (Refusal::TooLarge, 10, -1),
         (Refusal::OutOfOrder, 45, -1),
         (Refusal::StaleProducerEpoch, 47, -1),
-        (Refusal::UnknownProducer { start: Offset(4) }, 59, 4),
+        (Refusal::UnknownProducer, 20, -1),
     ] {
         client.send(&produce(&[("scans", 0, batch(10))]), 12).await;
         fake.answer(Reply::Produced(vec![Err(refusal)])).await;

@@ -15,6 +15,7 @@ import (
 var job struct {
 	Mode, Bootstrap, Topic, Codec, Acks, Group, Assignor, Instance string
 	Partitions, Partition                                          int32
+	Idempotent                                                     bool
 	Timestamp                                                      int64
 	Count                                                          int
 	Login                                                          *struct{ User, Password, Mechanism, CA string }

@@ -40,6 +40,9 @@ var saramaModes = modes{
 func saramaProduce() {
 	config := sarama.NewConfig()
 	config.Producer.Return.Successes = true // SyncProducer insists on it.
+	if job.Idempotent {
+		config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = true, sarama.WaitForAll, 1
+	}
 	if job.Codec != "" {
 		check(config.Producer.Compression.UnmarshalText([]byte(job.Codec)))
 	}

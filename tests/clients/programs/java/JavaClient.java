@@ -58,9 +58,10 @@ public class JavaClient {
 
     static void produce() throws IOException {
         settings.put("compression.type", job.path("codec").asText("none"));
+        job.path("settings").properties().forEach(each -> settings.put(each.getKey(), each.getValue().asText()));
         var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         try (var producer = producer()) {
-            for (String line; (line = input.readLine()) != null; producer.flush()) {
+            for (String line; (line = input.readLine()) != null; ) {
                 for (var given : JSON.readTree(line)) {
                     var key = given.get("key").asText();
                     var record = new ProducerRecord<>(
@@ -70,6 +71,7 @@ public class JavaClient {
                         ? Map.of("event", "acked", "key", key, "partition", at.partition(), "offset", at.offset())
                         : Map.of("event", "failed", "key", key, "error", error.toString())));
                 }
+                if (job.path("flush").asBoolean(true)) producer.flush();
             }
         }
     }

@@ -40,7 +40,8 @@ async def transact():
 
 
 async def produce():
-    async with AIOKafkaProducer(**settings, compression_type=job.codec) as producer:
+    options = {"compression_type": job.codec, "enable_idempotence": job.idempotent}
+    async with AIOKafkaProducer(**settings, **options) as producer:
         while line := await asyncio.to_thread(sys.stdin.readline):
             sent = {
                 key: await producer.send(job.topic, timestamp_ms=timestamp, **fields)

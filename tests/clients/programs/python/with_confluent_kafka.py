@@ -35,7 +35,8 @@ def produce():
         else:
             emit("acked", key=key, partition=record.partition(), offset=record.offset())
 
-    producer = Producer(settings | {"compression.type": job.codec or "none"})
+    options = {"compression.type": job.codec or "none", "enable.idempotence": job.idempotent}
+    producer = Producer(settings | options)
     for line in sys.stdin:
         for _, timestamp, fields in parse_records(line):
             producer.produce(job.topic, timestamp=timestamp, on_delivery=report, **fields)
