@@ -143,6 +143,7 @@ impl Broker {
 
     /// Like `run`, with a keeper that archives at once.
     pub async fn run_and_archive(&mut self) {
+        self.has_archived = true;
         let mut slot = SlotNumber(0);
         for _ in 0..100 {
             let through = self.view.as_ref().unwrap().catalog.version();
