@@ -7,6 +7,7 @@
 //! |---|---|
 //! | raised the version, or given out ids | They skip ahead, as at a restore. |
 //! | created, grown or deleted a topic | Briefs carry such changes until they are archived, and each shard gives them back. |
+//! | raised a log start | The shard that logged it gives that back too. |
 //! | handed a partition over | No shard is told of that before it is archived. |
 //! | cancelled a move | Every move that is not handed over is cancelled. |
 //! | granted a seed | No seed that was outstanding is granted. |

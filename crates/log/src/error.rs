@@ -19,7 +19,9 @@ pub enum LogError {
     TooSmall { capacity: u64, least: u64 },
     #[error("the log in {dir} has outgrown log.capacity; raise it and start the broker again")]
     OverCapacity { dir: String },
-    #[error("the disk under {dir} is full; free some space and start the broker again")]
+    #[error(
+        "the disk under {dir} is full; free some space, but delete no file of the log, and start the broker again"
+    )]
     DiskFull { dir: String },
     #[error(
         "a write to {dir} could not be made durable ({source}); check the disk, then start the \

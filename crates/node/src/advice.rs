@@ -90,10 +90,14 @@ impl View {
             || (newest.is_none() && self.has_been_seeded(log, &copies));
         let bring_back = self.missing_holders(log, &voters);
         let waits = if newest.is_some() { !missing.is_empty() } else { !bring_back.is_empty() };
+        // The catalog's only voter cannot tell whether its disk is from before others were added.
+        let is_alone = log == LogId::Catalog && voters.len() == 1 && !unproven.is_empty();
         if is_lost || (waits && !has_majority) {
             Some(Advice { log, bring_back, last_resort: Remedy::Revive { from } })
         } else if waits && current.len() <= voters.len() / 2 {
             Some(Advice { log, bring_back: missing, last_resort: Remedy::Vouch(unproven) })
+        } else if is_alone && !bring_back.is_empty() {
+            Some(Advice { log, bring_back, last_resort: Remedy::Vouch(unproven) })
         } else {
             None
         }

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_log::Change;
 use weir_records::{BrokerId, LogId};
 
+use crate::clients::admin;
 use crate::cluster::Cluster;
 use crate::faults::Strike;
 use crate::harm::Victim;
@@ -23,6 +25,10 @@ pub enum Fate {
     BackLater,
     /// They are given up for lost, but are only cut off, and go on as a catalog of their own.
     NeverStopped,
+}
+
+impl Fate {
+    pub const ALL: [Self; 3] = [Self::Wiped, Self::BackLater, Self::NeverStopped];
 }
 
 /// Most or all of one shard's replicas lose that log alone.
@@ -91,6 +97,10 @@ pub async fn lose_the_catalog(world: &Rc<World>, fate: Fate) {
             apart.cut(|from, to| victims.contains(&from) != victims.contains(&to));
         }
     }
+    if dice.chance(0.4) {
+        sleep(dice.millis(0..=3000)).await;
+        dice.pick(&[Fault::BucketErrors, Fault::BucketDown, Fault::BadWeather]).strike(world);
+    }
     // A survivor restarts or reboots, perhaps in the middle of a revival.
     if dice.chance(0.4) {
         sleep(dice.millis_of_any_scale(4000)).await;
@@ -133,7 +143,7 @@ async fn settle(world: &Rc<World>) -> Rc<Cluster> {
     cluster
 }
 
-/// Lets the victims get ahead of the archive, of the other brokers' catalogs, or of both.
+/// Lets the victims get ahead of the archive, of the other brokers' logs, or of both.
 async fn run_ahead(
     world: &Rc<World>,
     cluster: &Rc<Cluster>,
@@ -152,6 +162,16 @@ async fn run_ahead(
         let machine = cluster.machine(leader).clone();
         let strike = Strike { world, cluster: cluster.clone(), machine, lasts: 2 * lasts };
         strike.cut(|from, to| from == leader && !victims.contains(&to));
+    }
+    for _ in 0..dice.within(0..=3) {
+        spawn_local(admin::create_and_fill(world.clone()));
+    }
+    // If this one leads a shard, it is left with entries that its successor replaces.
+    let machine = dice.pick(&cluster.machines);
+    if !victims.contains(&machine.id) && dice.chance(0.5) {
+        let id = machine.id;
+        let strike = Strike { world, cluster: cluster.clone(), machine, lasts: 2 * lasts };
+        strike.cut(|from, to| from == id || to == id);
     }
     sleep(lasts).await;
     lasts

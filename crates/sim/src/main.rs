@@ -41,11 +41,15 @@ struct Plans {
     /// Ends every run with a broker that falls ill for good
     #[arg(long)]
     lasting: bool,
+    /// Loses the catalog's majority in every run, and perhaps twice
+    #[arg(long)]
+    survivors: bool,
 }
 
 impl Plans {
     fn of(self, seed: u64) -> Plan {
         let plan = if self.reshaping { Plan::reshaping(seed) } else { Plan::of(seed) };
+        let plan = if self.survivors { plan.with_survivors() } else { plan };
         let plan = if self.lasting { plan.lasting() } else { plan };
         if self.lopsided { plan.lopsided() } else { plan }
     }

@@ -160,6 +160,17 @@ impl Plan {
         self
     }
 
+    /// The same plan, in which the catalog then loses its majority.
+    pub fn with_survivors(mut self) -> Self {
+        let dice = Dice::new(self.seed.rotate_left(32) ^ 4);
+        self.brokers += dice.pick(&[0, 0, 2]);
+        for _ in 0..dice.within(1..=2) {
+            let storm = Act::Storm(dice.millis(0..=2000));
+            self.acts.extend([Act::LoseTheCatalog(dice.pick(&Fate::ALL)), storm]);
+        }
+        self
+    }
+
     pub(crate) fn log_capacity_of(&self, broker: BrokerId) -> u64 {
         self.log_capacity * if broker == BrokerId(2) { 1 } else { self.larger_logs }
     }
@@ -175,7 +186,7 @@ fn acts(dice: &Dice) -> Vec<Act> {
         if dice.chance(0.3) {
             acts.extend([Act::Strike(Fault::ArchiveDown), Act::Wait(dice.millis(0..=1500))]);
         }
-        let fate = dice.pick(&[Fate::Wiped, Fate::Wiped, Fate::BackLater, Fate::NeverStopped]);
+        let fate = dice.pick(&Fate::ALL);
         acts.push(dice.pick(&[restore, Act::Revive, Act::LoseTheCatalog(fate)]));
     }
     if dice.chance(0.1) {

@@ -51,6 +51,20 @@ fn every_promise_holds_when_one_broker_has_a_smaller_log() {
 }
 
 #[test]
+fn an_operator_who_follows_the_advice_loses_nothing_that_a_survivor_had() {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    let threads = available_parallelism().map_or(1, usize::from);
+    let plan = |seed| Plan::reshaping(seed).with_survivors();
+    run_many(0..SEEDS / 4, threads, plan, |run| {
+        counts += run.counts;
+        failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+    });
+    let (failures, replay) = (failures.join("\n"), "weir-sim replay --reshaping --survivors SEED");
+    assert!(failures.is_empty(), "`{replay}` shows each:\n{failures}");
+    assert!(counts.revivals > SEEDS / 2, "{counts:?}");
+}
+
+#[test]
 fn one_seed_gives_one_run() {
     for seed in 0..20 {
         assert_eq!(run(Plan::of(seed), false), run(Plan::of(seed), false));

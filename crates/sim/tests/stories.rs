@@ -160,7 +160,12 @@ fn every_log_is_whole_again_after_a_stutter_and_a_reboot_of_every_broker() {
 
 fn lose_the_catalog(brokers: u16, fate: Fate) -> Counts {
     let acts = [Recover, wait(1000), LoseTheCatalog(fate), wait(1000)].repeat(2);
-    tell(2 * TELLINGS, |seed| Plan { brokers, ends_in_a_restore: true, ..story(seed, &acts) })
+    tell(2 * TELLINGS, |seed| Plan {
+        brokers,
+        shards: brokers,
+        ends_in_a_restore: true,
+        ..story(seed, &acts)
+    })
 }
 
 #[test]

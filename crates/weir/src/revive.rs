@@ -152,6 +152,12 @@ fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
         (_, None) => println!("  how much  unknown: broker {} never heard its leader", status.me),
         (None, Some(_)) => {}
     }
+    let in_service = status.brokers.iter().filter(|broker| broker.up).count();
+    if in_service < target.of(status)?.0.replicas.len() {
+        println!(
+            "  but       it will have only {in_service} of its replicas, until more brokers are up"
+        );
+    }
     if let Some(best) = survivors.best.filter(|&best| best != from) {
         println!("  but       broker {best} has more of it");
     }

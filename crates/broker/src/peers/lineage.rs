@@ -26,9 +26,13 @@ impl Lineage {
         if self.cluster != theirs.cluster {
             Some("belongs to another cluster; correct its `join` or its data_dir")
         } else if self.generation < theirs.generation {
-            Some("is of a restored cluster; stop this broker, and move its old data_dir away")
+            Some(
+                "is of a restored cluster; stop this broker, and move its old data_dir away, but keep that: it has what was never sealed",
+            )
         } else if self.generation > theirs.generation {
-            Some("is from before this cluster was restored; stop it, and move its data_dir away")
+            Some(
+                "is from before this cluster was restored; stop it, and move its data_dir away, but keep that: it has what was never sealed",
+            )
         } else {
             None
         }

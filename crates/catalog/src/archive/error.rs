@@ -12,7 +12,10 @@ pub enum ArchiveError {
     Bucket(#[from] BucketError),
     #[error("the bucket holds no archive; check the bucket's name and prefix")]
     Empty,
-    #[error("the bucket is in use ({key}); restore from it, or give a new cluster another prefix")]
+    #[error(
+        "the bucket is in use ({key}); give a new cluster another prefix, or start the old one's \
+         brokers, and restore from it only if all their disks are lost"
+    )]
     InUse { key: String },
     #[error("the bucket belongs to cluster {found}; give this cluster its own bucket or prefix")]
     Foreign { found: ClusterId },

@@ -48,6 +48,7 @@ pub(crate) enum Purpose {
     Client(Ticket),
     ProducerIds,
     Seed(LogId),
+    Revival(LogId),
     /// The planner makes no new plan while a step of the last may still take effect.
     Plan,
     /// The proposer watches the catalog, and proposes again if it must.

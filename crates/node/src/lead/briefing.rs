@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use weir_catalog::{Brief, Catalog};
+use weir_catalog::{Brief, Catalog, Command as CatalogCommand};
 use weir_log::footprint;
 use weir_records::{CatalogVersion, Moment, ShardId};
 use weir_replica::Replica;
@@ -46,7 +46,8 @@ impl Briefing {
         if shard.adopted() < self.proposed {
             return false;
         }
-        let Some(lost) = cx.catalog.lost_change(shard.unarchived_topics()) else {
+        let lost_topic = cx.catalog.lost_change(shard.unarchived_topics());
+        let Some(lost) = lost_topic.or_else(|| lost_starts(cx.catalog, shard)) else {
             self.giving_back = None;
             return true;
         };
@@ -85,4 +86,12 @@ impl Briefing {
     pub fn withheld_bytes(&self) -> Option<u64> {
         self.withheld.as_ref().map(|withheld| withheld.bytes)
     }
+}
+
+/// Without these, records that were deleted would be back once their partition moved.
+fn lost_starts(catalog: &Catalog, shard: &Shard) -> Option<CatalogCommand> {
+    let partitions = catalog.topics().flat_map(|topic| topic.partitions());
+    let starts = partitions.filter_map(|id| Some((id, shard.bounds(id)?.start)));
+    let lost = Vec::from_iter(starts.filter(|&(id, start)| catalog.start(id) < Some(start)));
+    (!lost.is_empty()).then_some(CatalogCommand::RaiseStart(lost))
 }

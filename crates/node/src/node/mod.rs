@@ -326,6 +326,7 @@ impl Node {
                 let (hosting, mut cx) = self.hosting_and_context(now);
                 hosting.claimed(&mut cx, log, claim);
             }
+            Purpose::Revival(log) => self.revivals.settled(log, outcome),
             Purpose::Plan | Purpose::Unwatched => {}
         }
     }

@@ -8,10 +8,11 @@ mod shard;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_catalog::Catalog;
+use weir_catalog::{Catalog, Outcome, Rejection};
 use weir_records::{Life, LogId, Moment};
 
 use self::shard::ShardRevival;
+use crate::Refusal;
 use crate::context::Context;
 use crate::hosting::{Hosts, is_replaced};
 use crate::interface::job::{ForRevival, Transfer};
@@ -85,6 +86,15 @@ impl Revivals {
             ForRevival::Uploaded(seal) => self.shards.get_mut(&log)?.uploaded(now, seal),
         }
         None
+    }
+
+    /// A command that fails is proposed again. This only lets the operator see why it takes so long.
+    pub fn settled(&mut self, log: LogId, outcome: Result<Result<Outcome, Rejection>, Refusal>) {
+        let Some(revival) = self.shards.get_mut(&log) else { return };
+        revival.failure = match outcome {
+            Ok(outcome) => outcome.err().map(|rejection| rejection.to_string()),
+            Err(_) => Some("the catalog does not answer".into()),
+        };
     }
 
     /// Each, with what holds it up if anything does.

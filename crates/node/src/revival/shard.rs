@@ -5,7 +5,7 @@
 //! record it. What comes after the last such cut is recorded only by the `Revive` itself.
 
 use weir_catalog::{Command, Salvage as FinalSeals, UnarchivedTopics};
-use weir_records::{Incarnation, LogId, LogIndex, Moment, Position, ShardId};
+use weir_records::{Incarnation, LogId, LogIndex, Moment, ShardId};
 use weir_shard::{Certainty, Checkpoint, RangeEnd, Salvage, Salvaged};
 use weir_tier::{Attempt, BucketError, FinishedRun, Seal, Upload};
 
@@ -71,7 +71,7 @@ impl ShardRevival {
             return;
         }
         if let Some(lost) = cx.catalog.lost_change(&self.unarchived) {
-            return self.propose(cx, lost);
+            return self.propose(cx, log, lost);
         }
         self.step = match std::mem::take(&mut self.step) {
             Step::Begin => host.and_then(|host| rest_of(cx, host)).map_or(Step::Revive, Step::Read),
@@ -104,7 +104,7 @@ impl ShardRevival {
             }
             Step::Record(rest, seal) if recorded >= seal.range.to => Step::Read(rest),
             Step::Record(rest, seal) => {
-                self.propose(cx, Command::Seal(seal.clone()));
+                self.propose(cx, log, Command::Seal(seal.clone()));
                 Step::Record(rest, seal)
             }
             Step::Revive => {
@@ -165,12 +165,13 @@ impl ShardRevival {
         let brokers = cx.catalog.brokers().keys().copied();
         let is_fit = |&it: &_| cx.directory.is_ready(it) && !cx.catalog.is_draining(it);
         let (among, salvage) = (brokers.filter(is_fit).collect(), Box::new(self.seals.clone()));
-        self.propose(cx, Command::Revive { shard, incarnation, among, salvage });
+        let log = LogId::Shard(shard, incarnation);
+        self.propose(cx, log, Command::Revive { shard, incarnation, among, salvage });
     }
 
-    fn propose(&mut self, cx: &mut Context, command: Command) {
+    fn propose(&mut self, cx: &mut Context, log: LogId, command: Command) {
         self.try_at = cx.now + TRY_AGAIN_AFTER;
-        cx.proposals.propose(cx.now, command, Purpose::Unwatched);
+        cx.proposals.propose(cx.now, command, Purpose::Revival(log));
     }
 
     fn fail(&mut self, now: Moment, error: &dyn std::error::Error) {
@@ -198,14 +199,19 @@ impl Rest {
 fn rest_of(cx: &Context, host: &Host) -> Option<Rest> {
     let (log, replica) = (host.log(), &host.replica);
     let (checkpoint, own) = (replica.checkpoint()?, replica.remains());
+    let last = own.last?;
     let holdings = cx.directory.brokers.values().filter_map(|report| report.holdings.get(&log));
-    let report = cx.directory.logs.get(&log);
+    let by_replicas = holdings.map(|it| it.remains.committed).filter(|&it| replica.holds(it));
+
+    // A log that ends in a leader's term, or a later one, agrees with all that the leader had
+    // committed (Raft §5.4): what it reported as applied, and what it sealed.
+    let reported = cx.directory.logs.get(&log).map(|report| (report.term, report.applied));
     let sealed = cx.catalog.history().checkpoint(host.id).map(|object| object.key);
-    let committed = (holdings.map(|holding| holding.remains.committed))
-        .chain(report.map(|report| Position { term: report.term, index: report.applied }))
-        .chain(sealed.map(|key| Position { term: term_of(key.attempt), index: key.range.to }))
-        .filter(|&position| replica.holds(position))
-        .fold(own.committed.index, |known, position| known.max(position.index));
+    let sealed = sealed.map(|key| (term_of(key.attempt), key.range.to));
+    let by_leaders = reported.into_iter().chain(sealed).filter(|&(term, _)| term <= last.term);
+
+    let proven = by_replicas.map(|it| it.index).chain(by_leaders.map(|(_, index)| index));
+    let committed = proven.fold(own.committed.index, Ord::max).min(last.index);
     let before = Checkpoint::encoded(checkpoint.state.clone());
-    Some(Rest { from: checkpoint.position.index, before, committed, last: own.last?.index })
+    Some(Rest { from: checkpoint.position.index, before, committed, last: last.index })
 }

@@ -5,10 +5,10 @@ use std::rc::Rc;
 use tokio::task::spawn_local;
 use weir_catalog::{Command, Outcome, Rejection, Topic};
 use weir_node::{Lookup, Reply, Request};
-use weir_records::{Offset, TopicId};
+use weir_records::{Offset, PartitionId, TopicId};
 
 use super::consumer::look_up;
-use super::producer::write_to_replaced;
+use super::producer::{write_one, write_to_replaced};
 use super::{any_broker, next_turn, patiently, some_partitions};
 use crate::cluster::Cluster;
 use crate::oracle::Era;
@@ -47,6 +47,17 @@ pub async fn run(world: Rc<World>) {
             _ => {}
         }
         world.rest(0..=600).await;
+    }
+}
+
+/// Creates a topic and writes to it, for as long as some brokers have yet to hear of it.
+pub async fn create_and_fill(world: Rc<World>) {
+    let name = format!("{FIRST_TOPIC}-late-{}", world.dice.within(0..2));
+    let Some(topic) = create(&world, name, world.plan.shards.into(), Vec::new()).await else {
+        return;
+    };
+    for index in (0..world.plan.shards.into()).cycle().take(20) {
+        write_one(&world, PartitionId::new(topic, index)).await;
     }
 }
 
