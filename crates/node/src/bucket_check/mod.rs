@@ -130,8 +130,11 @@ impl BucketCheck {
         };
         match self.report.standing {
             BucketStanding::Confirmed => true,
-            BucketStanding::Unconfirmed => self.is_overdue(now) && 1 + count(true) > count(false),
-            BucketStanding::Checking | BucketStanding::Wrong => false,
+            // One that was denied access, and is no longer, stays `Wrong` until it is confirmed.
+            BucketStanding::Unconfirmed | BucketStanding::Wrong => {
+                self.is_overdue(now) && 1 + count(true) > count(false)
+            }
+            BucketStanding::Checking => false,
         }
     }
 

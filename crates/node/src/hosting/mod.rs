@@ -265,8 +265,9 @@ fn is_awaited(cx: &Context, log: LogId) -> bool {
 fn is_dismissed(cx: &Context, host: &Host, info: &ShardInfo) -> bool {
     let me = cx.config.me;
     let report = cx.directory.logs.get(&host.log()).filter(|report| report.leader.is_some());
-    let leader_agrees = report
-        .is_some_and(|report| report.term >= host.replica.term() && !report.members.contains(&me));
+    let ruled_in = host.replica.dismissed_at().term;
+    let leader_agrees =
+        report.is_some_and(|report| report.term >= ruled_in && !report.members.contains(&me));
     let is_removed = host.replica.is_dismissed() && leader_agrees && !info.replicas.contains(&me);
     host.incarnation < info.incarnation || (host.incarnation == info.incarnation && is_removed)
 }

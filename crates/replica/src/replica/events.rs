@@ -100,12 +100,14 @@ impl Replica {
 
     fn on_ruling(&mut self, from: BrokerId, ruling: Ruling) {
         let local = &mut self.local;
-        if ruling.term >= local.term() {
+        // One that stood for election as it was removed has a higher term than the leader for good.
+        // That it has not been taken back since shows in its log.
+        let committed = Position { term: ruling.term, index: ruling.commit };
+        if ruling.term >= local.term() || (!ruling.is_learner && local.store().last <= committed) {
             self.is_ruled_out = !ruling.is_learner;
         }
         if !ruling.is_learner {
             // A leader rules on nobody before it has committed an entry of its own term.
-            let committed = Position { term: ruling.term, index: ruling.commit };
             local.dismissed_at = local.dismissed_at.max(committed);
         }
         if let Role::Mute(rejoin) = &mut self.role {

@@ -1,6 +1,6 @@
 //! Changing who holds a log.
 
-use weir_replica::Lane;
+use weir_replica::{Lane, TransferReason};
 
 use crate::cluster::{A, B, C, Cluster, D, id, membership};
 use crate::disk::Disk;
@@ -181,4 +181,20 @@ fn a_new_leader_changes_no_members_before_it_has_committed_in_its_own_term() {
 
     cluster.lost_lane = None;
     cluster.run_until(2000, |cluster| *cluster.replica(D).membership() == wanted);
+}
+
+#[test]
+fn a_voter_that_was_removed_while_it_stood_in_a_higher_term_learns_that_it_is_dismissed() {
+    let mut cluster = Cluster::new(1, 4, &[A, B, C]);
+    cluster.commit(10);
+    cluster.run(100);
+    cluster.cuts.extend([(C, A), (C, B), (C, D)]);
+    cluster.replica(A).hand_over(Some(id(C)), TransferReason::Unfit);
+    let wanted = membership(&[A, B, D], &[]);
+    cluster.want(wanted.clone());
+    cluster.run_until(5000, |cluster| *cluster.replica(D).membership() == wanted);
+    assert!(cluster.replica(C).term() > cluster.replica(A).term());
+
+    cluster.cuts.clear();
+    cluster.run_until(5000, |cluster| cluster.replica(C).is_dismissed());
 }

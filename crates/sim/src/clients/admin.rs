@@ -109,7 +109,13 @@ impl Passing {
     async fn go(&mut self, world: &Rc<World>, id: TopicId) {
         let era = world.oracle.borrow().era();
         world.oracle.borrow_mut().topics.may_be_deleted(id);
-        match command(world, &world.cluster(), Command::DeleteTopic { name: self.name() }).await {
+        // A revived catalog gives a topic back under another name, if its own has been taken.
+        let named = world.cluster().catalog().and_then(|it| Some(it.topic(&self.name())?.id));
+        let delete = match named.is_some_and(|named| named != id) {
+            true => Command::DeleteTopicById(id),
+            false => Command::DeleteTopic { name: self.name() },
+        };
+        match command(world, &world.cluster(), delete).await {
             Some(Ok(_)) if era == world.oracle.borrow().era() => {
                 world.oracle.borrow_mut().topics.deleted(id);
                 self.deleted = Some((id, era));
