@@ -62,3 +62,19 @@ Three more were found on paper, by going through every command:
 Each replica used to word its own advice, from what it alone knew. Now every broker announces what it holds of each log, and one function
 makes an `Advice` of that. It has two parts: whom to bring back, and a last resort. The status prints it, `weir revive` obeys it, and so does the simulator's
 operator, in every run. The oracle reads the surviving disks itself, and forgives only what none of them holds.
+
+## What the simulator then found
+
+Ordinary plans found nothing in 600 seeds. With the catalog lost in every run (`--survivors`), 7 of 500 failed, and later 4 of 300.
+
+| what happened | why | cure |
+|---|---|---|
+| Deleted records came back. | A raised log start was lost with the catalog. I had judged that harmless, since the ledger keeps it, and forgot that a move does not. | Shards give starts back too. |
+| A survivor's last entries were dropped. | It did not know that a range was committed which the lost leader had sealed, so it took itself for behind. | A log that ends in that leader's term agrees with all that it sealed. |
+| A revived catalog waited for ever. | Its only voter rebooted, and no advice covered that. | It is advised to vouch. |
+| A revival never began. | The survivor had once been denied the bucket, and only the lost voters could clear that. | A later success counts. |
+| Two brokers sent messages without end. | The only voter left the lead to others, for the same reason. | An only voter stands. |
+| A removed replica reported no leader for ever. | It had stood just as it was removed, and ignored rulings of a lower term. This was older than revivals. | Its log shows that the ruling is current. |
+
+**Still lost:** a survivor that is behind the last seal by its own commit index, and whose log ends in an earlier term than the leader that sealed it, gives up
+the entries after that seal. Nothing proves that they belong to the same log. That is at most what was in flight at one change of leader.

@@ -55,8 +55,9 @@ impl Election {
         };
         self.timer.restart(local.now);
         // If it never stood, a log would stay without a leader when no other is as long as its own.
-        let lets_others_lead =
-            local.orders.avoids_leading && !self.timer.has_long_heard_no_leader(local.now);
+        let lets_others_lead = local.orders.avoids_leading
+            && local.store().voters().len() > 1
+            && !self.timer.has_long_heard_no_leader(local.now);
         let stands = may_stand(local) && !lets_others_lead;
         if stands {
             local.tell(RaftEvent::PreVoting(why));
