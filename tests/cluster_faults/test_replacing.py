@@ -161,8 +161,8 @@ def test_a_replaced_broker_that_never_stopped_leads_no_second_log(start_cluster,
                 apart = network.cut(between(["2"], ["0", "new"]))
                 apart.__enter__()
             # Each side now has two of the three ids.
-            wait_until(lambda: "broker 2 is down" not in troubles_of(old), "the old side to meet")
             network.reset("2")
+            wait_until(lambda: "broker 2 is down" not in troubles_of(old), "the old side to meet")
             takes_a_write = lambda: 0 in [raw_kafka.probe(it, probed) for it in (old, two)]
             assert_never(5, takes_a_write, "the replaced broker's side has a leader too")
             wait_for_trouble(old, "superseded")

@@ -8,9 +8,8 @@ use anyhow::{Context, Result};
 use axum::Router;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
-use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{oneshot, watch};
+use tokio::time::sleep;
 use weir_catalog::KeeperConfig;
 use weir_cold::{ColdConfig, ColdReader};
 use weir_log::{Log, LogReader};
@@ -29,15 +28,12 @@ use crate::node_thread::{NodeHandle, NodeThread, Outlets};
 use crate::peers::{Peers, Trust};
 use crate::security::ClientTls;
 use crate::status::troubles;
-use crate::{Settings, admin, founding, keeper, log_thread, observe, threads};
+use crate::{Settings, admin, founding, keeper, log_thread, observe, stopping, threads};
 
 const POOL_WORKERS: usize = 2;
 const A_LITTLE_NICER: i32 = 3;
 const MUCH_NICER: i32 = 10;
 
-const HAND_OVER_WITHIN: Duration = Duration::from_secs(1);
-/// After handing over, so that clients are told where to go instead of finding a closed socket.
-const REDIRECT_FOR: Duration = Duration::from_millis(300);
 /// Downloads give way once an unsealed record is this much older than a cut and a paced upload
 /// would have made it.
 const SEALING_IS_BEHIND_AFTER: Duration = Duration::from_secs(5);
@@ -65,13 +61,15 @@ pub fn run(settings: &Settings) -> Result<()> {
     let mut desks = Vec::new();
     let entrance = broker.start_client_threads(&mut desks)?;
     let routes = broker.admin_routes(log.reader())?;
-    let outlets = broker.outlets(views, desks, log)?;
+    let (hand_back, idle_log) = oneshot::channel();
+    let outlets = broker.outlets(views, desks, log, hand_back)?;
     broker.start_node_thread(node, clock, outlets, ports.peer)?;
     broker.start_background();
     broker.start_admin_port(ports.admin, routes)?;
     tracing::info!(broker = %broker.config.me, "started");
 
-    let outcome = pools.background.block_on(broker.serve_clients(ports.kafka, entrance));
+    let serving = broker.serve_clients(ports.kafka, entrance, idle_log);
+    let outcome = pools.background.block_on(serving);
     drop(entered);
     // The other threads still use the pools, and end with the process.
     std::mem::forget(pools);
@@ -195,12 +193,13 @@ impl<'a> Broker<'a> {
         views: watch::Sender<Arc<View>>,
         desks: Vec<Arc<Replies>>,
         log: Log,
+        hand_back: oneshot::Sender<Log>,
     ) -> Result<Outlets> {
         Ok(Outlets {
             views,
             desks,
             reader: log.reader(),
-            log: log_thread::spawn(log, self.node.clone())?,
+            log: log_thread::spawn(log, self.node.clone(), hand_back)?,
             bucket: self.bucket.clone(),
             background: self.pools.background.handle().clone(),
         })
@@ -234,28 +233,19 @@ impl<'a> Broker<'a> {
     }
 
     /// Returns once the broker has been told to stop, and has handed over.
-    async fn serve_clients(&self, kafka: TcpSocket, entrance: Entrance) -> Result<()> {
+    async fn serve_clients(
+        &self,
+        kafka: TcpSocket,
+        entrance: Entrance,
+        log: oneshot::Receiver<Log>,
+    ) -> Result<()> {
         let accepting = self.pools.logins.spawn(entrance.accept(kafka));
+        let stopping = stopping::stop_when_told(&self.node, &*self.bucket, self.config.life, log);
         tokio::select! {
             failed = accepting => failed?.context("cannot serve Kafka clients; check kafka.listen"),
-            stopped = leave_when_told(&self.node) => stopped,
+            stopped = stopping => stopped,
         }
     }
-}
-
-async fn leave_when_told(node: &NodeHandle) -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = tokio::signal::ctrl_c() => {}
-    }
-    tracing::info!("handing over, then stopping");
-    node.tell(Event::Leave);
-    let leads_nothing = |view: &View| view.logs.values().all(|log| log.leader != Some(node.me));
-    // If no other broker can take over, the shards must elect as after a crash.
-    let _ = timeout(HAND_OVER_WITHIN, node.wait_for(leads_nothing)).await;
-    sleep(REDIRECT_FOR).await;
-    Ok(())
 }
 
 /// Tells the cold reader when to give way to sealing, and the node what is wrong with cold reads.

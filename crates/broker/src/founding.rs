@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use weir_catalog::{Catalog, Founding, check_not_running, claim_unused};
 use weir_log::{FileDisk, Log, LogConfig, Recovered};
 use weir_records::{BrokerId, ClusterId, Life, LogId};
-use weir_tier::S3Bucket;
+use weir_tier::{BucketConfig, S3Bucket};
 
 use crate::Settings;
 
@@ -62,6 +62,9 @@ pub(crate) fn open_log(
 ) -> Result<(Log, BTreeMap<LogId, Recovered>)> {
     settings.check()?;
     let disk = FileDisk::open(&settings.data_dir, settings.log.mark_dir.as_deref())?;
+    // The cluster's id is not known before the log is read, but no two clusters share a place.
+    let BucketConfig { endpoint, name, prefix, .. } = &settings.bucket;
+    let disk = disk.of_cluster(format!("{}/{name}/{prefix}", endpoint.as_deref().unwrap_or("")));
     let config =
         LogConfig { broker: BrokerId(settings.id), capacity: settings.log.capacity.0, life };
     Ok(Log::open(Arc::new(disk), config)?)

@@ -11,7 +11,7 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | before it runs | `settings`, `founding` |
+//! | before it runs, and at its end | `settings`, `founding`, `stopping` |
 //! | a client's way to the node | `accepting`, `client_threads`, `desk` |
 //! | the node, and where its outbox goes | `node_thread`, `peers`, `log_thread`, `keeper` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
@@ -42,6 +42,7 @@ mod security;
 mod settings;
 mod socket;
 mod status;
+mod stopping;
 mod threads;
 
 pub use admin::{AddShards, Drain, MovePartition, Revive, Vouch};

@@ -6,25 +6,32 @@
 use std::io;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 
+use tokio::sync::oneshot;
 use weir_log::{Log, LogError};
 use weir_node::{Event, Flush};
 
 use crate::node_thread::NodeHandle;
 
-pub(crate) fn spawn(log: Log, node: NodeHandle) -> io::Result<Sender<Flush>> {
+/// Once the sender is dropped and all that it sent is written, the log goes to `hand_back`.
+pub(crate) fn spawn(
+    mut log: Log,
+    node: NodeHandle,
+    hand_back: oneshot::Sender<Log>,
+) -> io::Result<Sender<Flush>> {
     let (sender, flushes) = mpsc::channel();
     std::thread::Builder::new().name("log".into()).spawn(move || {
         weir_process::ask_for_short_turns();
-        if let Err(error) = run(log, &flushes, &node) {
+        if let Err(error) = run(&mut log, &flushes, &node) {
             // After a failed fsync nobody knows what the disk holds, so nothing more may be said.
             tracing::error!("{error}");
             std::process::exit(1);
         }
+        drop(hand_back.send(log));
     })?;
     Ok(sender)
 }
 
-fn run(mut log: Log, flushes: &Receiver<Flush>, node: &NodeHandle) -> Result<(), LogError> {
+fn run(log: &mut Log, flushes: &Receiver<Flush>, node: &NodeHandle) -> Result<(), LogError> {
     loop {
         // Tidying goes a step at a time, so that a flush never waits long behind it.
         let has_more_to_tidy = log.tidy()?;

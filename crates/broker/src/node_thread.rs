@@ -29,6 +29,8 @@ pub(crate) enum Input {
     /// A rare request, from a thread that has no desk.
     Ask(Request, oneshot::Sender<Reply>),
     Sample(oneshot::Sender<Sample>),
+    /// The node is never polled again, and the log's thread ends once it has written all it was sent.
+    Halt,
 }
 
 impl NodeHandle {
@@ -93,6 +95,11 @@ impl NodeThread {
             self.handle.inbox.take(&mut inputs);
             let now = clock.now();
             for input in inputs.drain(..) {
+                if matches!(input, Input::Halt) {
+                    drop(self.outlets.log);
+                    // The rest is kept, since the other threads count on the node to outlive them.
+                    return std::future::pending().await;
+                }
                 self.hand_in(&mut node, now, input);
             }
             self.carry_out(node.poll(now));
@@ -121,6 +128,7 @@ impl NodeThread {
                 Event::Request(desk::ticket(no_desk, self.askers.insert(asker)), request)
             }
             Input::Sample(asker) => return drop(asker.send(node.sample())),
+            Input::Halt => unreachable!("the loop ends at it"),
         };
         node.handle(now, event);
     }

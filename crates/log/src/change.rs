@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, LogIndex, Position, Term};
 
-use crate::{Damage, OwnDisk, Registration, Registry};
+use crate::{CleanStop, Damage, OwnDisk, Registration, Registry};
 
 /// One change to one replica's log. Changes become durable in the order in which they were made.
 #[derive(Clone, Debug)]
@@ -107,6 +107,8 @@ pub struct Recovered {
     pub footprints: Vec<(LogIndex, u64)>,
     /// The highest of any `Dismiss`.
     pub dismissed_at: Position,
+    /// If this proof can be claimed, an `Unproven` log is current.
+    pub clean_stop: Option<CleanStop>,
     pub own_disk: OwnDisk,
     pub registry: Registry,
 }

@@ -49,6 +49,7 @@ pub use damage::Damage;
 pub use disk::{Disk, DiskFile, DiskImage, FileDisk, MemoryDisk};
 pub use error::{LogError, ReadError};
 pub use log::{Log, LogConfig};
+pub use mark::CleanStop;
 pub use reader::LogReader;
 pub use registry::{DiskId, OwnDisk, Registration, Registry};
 pub use scrub::Scrubbed;

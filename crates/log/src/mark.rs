@@ -3,18 +3,33 @@
 //! Invariant: nothing is acknowledged until the mark names the write that holds it. So a disk whose
 //! newest write is that one, or the one after it, holds all that was acknowledged. No old copy of
 //! the disk does, nor one that went another way from an old copy.
+//!
+//! A mark stays behind when its disk moves to another machine. So one that is older than the disk,
+//! or another disk's, says nothing about it.
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use weir_records::{BrokerId, LogId, Position};
+use weir_records::{BrokerId, Life, LogId, Position};
 
 use crate::format::envelope;
+use crate::format::identity::Identity;
 use crate::format::manifest::{Head, Manifest, WriteName};
 use crate::{Disk, LogError, Vote};
 
+/// Names a proof, kept in the bucket, that takes the mark's place after a clean stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CleanStop {
+    /// Counts the broker's clean stops.
+    pub number: u64,
+    /// The process that stopped.
+    pub life: Life,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Mark {
+    /// The secret of the disk's identity.
+    disk: u64,
     pub write: WriteName,
     /// The replicas whose logs were complete at that write.
     complete: Vec<Marked>,
@@ -29,16 +44,26 @@ struct Marked {
 }
 
 impl Mark {
-    pub fn of(write: WriteName, manifest: &Manifest) -> Self {
+    pub fn of(identity: &Identity, write: WriteName, manifest: &Manifest) -> Self {
         let marked = |(&log, head): (&LogId, &Head)| {
             let Head { proven, vote, newest, .. } = *head;
             head.complete.then_some(Marked { log, proven, vote, newest })
         };
-        Self { write, complete: manifest.heads.iter().filter_map(marked).collect() }
+        Self {
+            disk: identity.secret,
+            write,
+            complete: manifest.heads.iter().filter_map(marked).collect(),
+        }
     }
 
     pub fn load(disk: &dyn Disk, broker: BrokerId) -> io::Result<Option<Self>> {
         Ok(envelope::unwrap(&disk.load_mark(broker)?).ok())
+    }
+
+    /// Whether it says anything about a disk whose newest write is this one.
+    pub fn bears_on(&self, identity: &Identity, newest: WriteName, previous: WriteName) -> bool {
+        self.disk == identity.secret
+            && (self.write == previous || self.write.number >= newest.number)
     }
 
     pub fn store(&self, disk: &dyn Disk, broker: BrokerId) -> Result<(), LogError> {

@@ -28,6 +28,7 @@
 mod advice;
 mod bucket_check;
 mod catalog_copy;
+mod clean_stop;
 mod commits;
 mod context;
 mod directory;
@@ -46,6 +47,7 @@ mod revival;
 pub use advice::{Advice, Holding, Remedy};
 pub use bucket_check::{BucketReport, BucketStanding};
 pub use catalog_copy::first_changes;
+pub use clean_stop::Proofs;
 pub use figures::meters::{Histogram, Meters};
 pub use figures::sample::{LedShard, Sample};
 pub use interface::config::NodeConfig;

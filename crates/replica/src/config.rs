@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_log::Membership;
-use weir_records::{BrokerId, Life};
+use weir_records::{BrokerId, Life, Moment};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicaConfig {
@@ -23,6 +23,8 @@ pub(crate) struct Orders {
     pub wanted: Membership,
     pub contacts: BTreeSet<BrokerId>,
     pub expected_peers: usize,
+    /// Until then the node may yet claim the proof of a clean stop.
+    pub claim_due: Moment,
     /// Its broker is shutting down.
     pub is_leaving: bool,
     /// Any other voter should lead in its place.

@@ -30,6 +30,7 @@ pub enum RaftEvent {
     InstalledSnapshot { from: BrokerId, through: LogIndex },
     Mute(MuteReason),
     Rejoined { last: LogIndex },
+    ClaimedCleanStop,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,6 +139,7 @@ impl Display for RaftEvent {
                 write!(f, "installs a snapshot through entry {through} from broker {from}")
             }
             Self::Mute(why) => write!(f, "is mute until it has rejoined: {why}"),
+            Self::ClaimedCleanStop => f.write_str("has its voice back: it was stopped cleanly"),
             Self::Rejoined { last } => write!(f, "has rejoined, with a log through entry {last}"),
         }
     }

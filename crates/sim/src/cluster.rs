@@ -1,6 +1,6 @@
 //! The machines of one cluster, and what an operator can see of them.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::rc::Rc;
@@ -12,6 +12,7 @@ use weir_records::{BrokerId, LogId};
 
 use crate::faults::Trap;
 use crate::harm::Victim;
+use crate::identity::Duplicate;
 use crate::machine::Machine;
 use crate::network::Network;
 use crate::operator::Losses;
@@ -23,6 +24,7 @@ pub struct Cluster {
     pub machines: Vec<Rc<Machine>>,
     pub network: Network,
     pub victim: Cell<Option<Victim>>,
+    pub duplicate: RefCell<Option<Duplicate>>,
     pub trap: Cell<Option<Trap>>,
     pub losses: Losses,
     pub is_destroyed: Cell<bool>,
@@ -47,6 +49,7 @@ impl Cluster {
 
     pub fn destroy(&self, world: &World) {
         self.is_destroyed.set(true);
+        self.end_duplicate(world);
         self.machines.iter().for_each(|machine| machine.kill(world, self));
     }
 
@@ -55,7 +58,8 @@ impl Cluster {
     }
 
     pub fn processes(&self) -> impl Iterator<Item = Rc<Process>> {
-        self.machines.iter().filter_map(|machine| machine.process())
+        let second = self.duplicate.borrow().as_ref().and_then(|it| it.machine.process());
+        self.machines.iter().filter_map(|machine| machine.process()).chain(second)
     }
 
     /// The processes whose Kafka port is open.
@@ -86,7 +90,9 @@ impl Cluster {
                 && catalog.brokers().contains_key(&machine.id)
                 && !catalog.is_draining(machine.id)
         };
-        self.machines.iter().all(is_well) && self.has_what_it_wants(&catalog)
+        self.duplicate.borrow().is_none()
+            && self.machines.iter().all(is_well)
+            && self.has_what_it_wants(&catalog)
     }
 
     pub fn has_what_it_wants(&self, catalog: &Catalog) -> bool {

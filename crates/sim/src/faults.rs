@@ -37,6 +37,14 @@ pub enum Fault {
     /// The trap of P1: a broker dies before its disk has what it wrote, with the only other that
     /// has it. Stories use it; a storm would rarely find the calm that it needs.
     Outrun,
+    CleanReboot,
+    ChangeMachine,
+    ChangeDisk,
+    /// An ambush by the disk that was replaced, which still has its mark.
+    OldDiskAmbush,
+    /// An ambush by a copy that names the proof of a clean stop.
+    StoppedCopyAmbush,
+    Duplicate,
     FlipBits,
     LoseFile,
     FailFsync,
@@ -77,7 +85,7 @@ pub struct Strike<'a> {
 }
 
 impl Fault {
-    pub const ALL: [Self; 31] = [
+    pub const ALL: [Self; 37] = [
         Self::Kill,
         Self::Leave,
         Self::PowerLoss,
@@ -89,6 +97,12 @@ impl Fault {
         Self::Wipe,
         Self::RollBack,
         Self::Ambush,
+        Self::CleanReboot,
+        Self::ChangeMachine,
+        Self::ChangeDisk,
+        Self::OldDiskAmbush,
+        Self::StoppedCopyAmbush,
+        Self::Duplicate,
         Self::FlipBits,
         Self::LoseFile,
         Self::FailFsync,
@@ -133,6 +147,12 @@ impl Fault {
             Self::Wipe => strike.harm_disk(false, Strike::wipe),
             Self::RollBack => strike.harm_disk(false, Strike::roll_back),
             Self::Ambush => strike.harm_disk(false, Strike::ambush),
+            Self::CleanReboot => strike.reboot_cleanly(),
+            Self::ChangeMachine => strike.change_machine(),
+            Self::ChangeDisk => strike.harm_disk(false, Strike::change_disk),
+            Self::OldDiskAmbush => strike.harm_disk(false, Strike::ambush_with_the_old_disk),
+            Self::StoppedCopyAmbush => strike.harm_disk(false, Strike::ambush_with_a_stopped_copy),
+            Self::Duplicate => strike.harm_disk(false, Strike::duplicate),
             Self::Outrun => strike.outrun(),
             Self::FlipBits => strike.harm_disk(true, Strike::flip_bits),
             Self::LoseFile => strike.harm_disk(true, Strike::lose_file),
@@ -179,6 +199,7 @@ pub fn calm(world: &Rc<World>) {
     for cluster in world.clusters.borrow().iter() {
         cluster.trap.take();
         wrong_bucket::put_right(world, cluster);
+        cluster.end_duplicate(world);
         cluster.network.weather.take();
         cluster.network.cuts.take();
         cluster.processes().for_each(|process| process.resume());

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use weir_records::BrokerId;
 
+use crate::cluster::Cluster;
 use crate::faults::Strike;
 use crate::machine::Machine;
 
@@ -29,6 +30,12 @@ impl Victim {
 
     pub fn rotten(self) -> Option<BrokerId> {
         self.has_rot.then_some(self.broker)
+    }
+}
+
+impl Cluster {
+    pub fn is_victim(&self, broker: BrokerId) -> bool {
+        self.victim.get().is_some_and(|victim| victim.broker == broker)
     }
 }
 
@@ -71,20 +78,28 @@ impl Strike<'_> {
     }
 
     pub fn ambush(&self) {
+        let backup = self.machine.disk.image();
+        self.ambush_with(move |strike| {
+            strike.kill_and_perhaps_reboot();
+            strike.machine.disk.roll_back(&backup);
+        });
+    }
+
+    /// One broker lags. Then another goes down, just as the victim is made to `forget`.
+    pub fn ambush_with(&self, forget: impl FnOnce(&Strike) + 'static) {
         let (cluster, victim, dice) =
             (self.cluster.clone(), self.machine.clone(), &self.world.dice);
         let others = dice.shuffled(self.brokers().filter(|&broker| broker != victim.id));
         let (laggard, witness) = (others[0], cluster.machine(others[1]).clone());
-        let (backup, lasts) = (victim.disk.image(), dice.millis(200..=1200));
+        let lasts = dice.millis(200..=1200);
         let cut = Strike { cluster: cluster.clone(), machine: victim.clone(), lasts, ..*self };
         cut.cut(|from, to| from == laggard || to == laggard);
         self.world.after(lasts, move |world| {
-            if cluster.victim.get().is_some_and(|still| still.broker == victim.id) {
+            if cluster.is_victim(victim.id) {
                 let strike =
                     |machine, lasts| Strike { world, cluster: cluster.clone(), machine, lasts };
                 strike(witness, Duration::from_millis(1500)).kill();
-                strike(victim.clone(), Duration::from_millis(10)).kill_and_perhaps_reboot();
-                victim.disk.roll_back(&backup);
+                forget(&strike(victim, Duration::from_millis(10)));
             }
         });
     }

@@ -19,7 +19,7 @@ use crate::faults::Strike;
 use crate::harm::Victim;
 use crate::machine::Machine;
 use crate::world::World;
-use crate::{audit, faults, storm, wrong_bucket};
+use crate::{Fault, audit, faults, storm, wrong_bucket};
 
 const FOR_GOOD: Duration = Duration::from_secs(24 * 3600);
 /// By then every broker has been heard in its present life, so "in sync" is no old news.
@@ -106,6 +106,9 @@ pub async fn endure(world: &Rc<World>, illness: Illness) {
     if illness == Illness::WrongBucket {
         wrong_bucket::wait_until_it_leads_nothing(world, ill).await;
     }
+    if world.plan.faults.contains(&Fault::CleanReboot) {
+        reboot_another(world, ill).await;
+    }
     wait_for_leaders_to_rest(world, ill).await;
     demand_progress(world).await;
     // One that stutters is never silent for a timeout, so it may go on leading the catalog. Seals
@@ -115,6 +118,15 @@ pub async fn endure(world: &Rc<World>, illness: Illness) {
     }
     world.counts.borrow_mut().illnesses_endured += 1;
     faults::calm(world);
+}
+
+/// A broker that was stopped cleanly must come back without the one that is ill.
+async fn reboot_another(world: &Rc<World>, ill: BrokerId) {
+    let cluster = world.cluster();
+    let others = Vec::from_iter(cluster.machines.iter().filter(|it| it.id != ill).cloned());
+    let (machine, lasts) = (world.dice.pick(&others), world.dice.millis_of_any_scale(1000));
+    Strike { world, cluster, machine, lasts }.reboot_cleanly();
+    world.rest(1500..=1500).await;
 }
 
 async fn demand_progress(world: &Rc<World>) {

@@ -19,6 +19,7 @@ mod dice;
 mod disaster;
 mod faults;
 mod harm;
+mod identity;
 mod keeper;
 mod lasting;
 mod lost_majority;

@@ -23,6 +23,10 @@ const RESTART_AFTER_AN_ERROR_MS: u64 = 1000;
 pub struct Machine {
     pub id: BrokerId,
     pub disk: MemoryDisk,
+    /// The disk and the marks of another machine, which the broker may be moved to.
+    pub spare: MemoryDisk,
+    /// No process starts here again.
+    pub is_scrapped: Cell<bool>,
     /// What a rollback goes back to.
     pub backups: RefCell<Vec<DiskImage>>,
     pub stalled_until: Cell<Instant>,
@@ -40,6 +44,8 @@ impl Machine {
         Rc::new(Self {
             id,
             disk: MemoryDisk::new(world.dice.number()),
+            spare: MemoryDisk::new(0),
+            is_scrapped: Cell::new(false),
             backups: RefCell::default(),
             stalled_until: Cell::new(Instant::now()),
             is_losing_power: Cell::new(false),
@@ -66,7 +72,7 @@ impl Machine {
 
     /// Starts a process, unless one runs.
     pub fn start(self: &Rc<Self>, world: &Rc<World>, cluster: &Rc<Cluster>) {
-        if self.process().is_some() || cluster.is_destroyed.get() {
+        if self.process().is_some() || cluster.is_destroyed.get() || self.is_scrapped.get() {
             return;
         }
         let (log, recovered) = match self.open_log(world) {
@@ -84,7 +90,7 @@ impl Machine {
         world.note(format_args!("{} starts", self.id));
         self.inbound.borrow_mut().drop_arrived(Instant::now());
         let process = Process::start(world, cluster, self, log, recovered);
-        for peer in cluster.processes() {
+        for peer in cluster.processes().filter(|peer| peer.id != self.id) {
             peer.desk.tell(Event::PeerUp(self.id));
             process.desk.tell(Event::PeerUp(peer.id));
         }
@@ -111,7 +117,7 @@ impl Machine {
         }
         let Some(process) = self.process.take() else { return };
         process.end();
-        for peer in cluster.processes().filter(|_| !loses_power) {
+        for peer in cluster.processes().filter(|peer| !loses_power && peer.id != self.id) {
             peer.desk.tell(Event::PeerClosed(self.id));
         }
     }

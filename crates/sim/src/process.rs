@@ -218,7 +218,9 @@ impl Threads {
             drop(self.flushes.send(flush));
         }
         for (to, message) in outbox.messages.drain(..) {
-            cluster.network.send(world, machine.id, cluster.machine(to), message);
+            if let Some(to) = cluster.route(machine, to) {
+                cluster.network.send(world, machine.id, &to, message);
+            }
         }
         if let Some(view) = outbox.view.take() {
             check_history_only_grows(&process.desk.view().catalog, &view.catalog);

@@ -49,6 +49,9 @@ pub struct Counts {
     pub uploads_interrupted: u64,
     pub disks_harmed: u64,
     pub wrong_buckets: u64,
+    pub clean_stops: u64,
+    /// Second processes under a broker's id.
+    pub duplicates: u64,
     /// Topics that were created under the name of a deleted one.
     pub namesakes: u64,
     pub disasters: u64,
@@ -169,6 +172,8 @@ impl AddAssign for Counts {
         self.uploads_interrupted += more.uploads_interrupted;
         self.disks_harmed += more.disks_harmed;
         self.wrong_buckets += more.wrong_buckets;
+        self.clean_stops += more.clean_stops;
+        self.duplicates += more.duplicates;
         self.namesakes += more.namesakes;
         self.disasters += more.disasters;
         self.revivals += more.revivals;

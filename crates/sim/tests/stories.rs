@@ -187,3 +187,35 @@ fn voters_that_were_given_up_come_back_with_their_disks_and_change_nothing() {
 fn voters_that_were_given_up_never_stopped_and_no_record_is_lost() {
     assert_eq!(lose_the_catalog(5, Fate::NeverStopped).revivals, 4 * TELLINGS);
 }
+
+#[test]
+fn a_replaced_disk_that_comes_back_with_its_mark_elects_nobody() {
+    assert!(trap_three_brokers(Fault::OldDiskAmbush).disks_harmed > 5 * TELLINGS);
+}
+
+#[test]
+fn a_copy_of_a_cleanly_stopped_disk_is_old_once_the_original_has_run() {
+    assert!(trap_three_brokers(Fault::StoppedCopyAmbush).clean_stops > 4 * TELLINGS);
+}
+
+#[test]
+fn two_processes_with_one_id_lead_no_second_log() {
+    assert!(trap_three_brokers(Fault::Duplicate).duplicates > 5 * TELLINGS);
+}
+
+#[test]
+fn disks_that_move_back_and_forth_between_machines_are_not_taken_for_damaged() {
+    let acts =
+        [&[Recover][..], &[Strike(Fault::ChangeMachine); 4], &[wait(500)]].concat().repeat(4);
+    tell(TELLINGS, |seed| Plan { brokers: 3, ..story(seed, &acts) });
+}
+
+#[test]
+fn a_clean_reboot_needs_only_a_majority() {
+    for illness in [Illness::Dead, Illness::Paused, Illness::DiskStalled] {
+        let (faults, acts) = (vec![Fault::CleanReboot], [Act::Endure(illness)]);
+        let counts =
+            tell(2, |seed| Plan { brokers: 3, faults: faults.clone(), ..story(seed, &acts) });
+        assert_eq!(counts.clean_stops, 2, "{illness:?}");
+    }
+}

@@ -25,6 +25,8 @@ pub struct FileDisk {
     location: String,
     foreseen: Mutex<Option<Foreseen>>,
     mark_dir: PathBuf,
+    /// Tells its mark from that of a broker with the same id and path in another container.
+    cluster: String,
     mark: OnceLock<Option<File>>,
 }
 
@@ -64,14 +66,22 @@ impl FileDisk {
         }
         let mark_dir = mark_dir.unwrap_or(Path::new("/dev/shm")).to_owned();
         let folder = Folder { path, directory: directory.into() };
-        Ok(Self { folder, location, foreseen: Mutex::default(), mark_dir, mark: OnceLock::new() })
+        let (foreseen, cluster, mark) = Default::default();
+        Ok(Self { folder, location, foreseen, mark_dir, cluster, mark })
+    }
+
+    /// `cluster` is any text that no other cluster on this machine has.
+    pub fn of_cluster(mut self, cluster: String) -> Self {
+        self.cluster = cluster;
+        self
     }
 
     /// Where this directory's mark is kept, for whoever deletes the directory for good.
     pub fn mark_path(&self, broker: BrokerId) -> PathBuf {
-        let path = self.folder.path.as_os_str().as_encoded_bytes();
+        let path =
+            [self.folder.path.as_os_str().as_encoded_bytes(), self.cluster.as_bytes()].join(&0);
         let reversed: Vec<u8> = path.iter().rev().copied().collect();
-        let name = format!("weir-{broker}-{:08x}{:08x}.mark", crc32c(path), crc32c(&reversed));
+        let name = format!("weir-{broker}-{:08x}{:08x}.mark", crc32c(&path), crc32c(&reversed));
         self.mark_dir.join(name)
     }
 
@@ -138,6 +148,7 @@ fn open_own_file(path: &Path) -> io::Result<File> {
     if file.metadata()?.uid() != rustix::process::geteuid().as_raw() {
         return Err(io::Error::other("it belongs to another user"));
     }
+    file.try_lock().map_err(|_| io::Error::other("another broker is using it"))?;
     // Claims its page now, so that storing a mark cannot fail later for want of one.
     reserve(&file, BLOCK as u64)?;
     Ok(file)

@@ -99,6 +99,15 @@ impl MemoryDisk {
         self.state().files.clear();
     }
 
+    /// Each disk goes to the other's machine, and leaves its mark behind.
+    pub fn swap_files(&self, other: &Self) {
+        std::mem::swap(&mut self.state().files, &mut other.state().files);
+    }
+
+    pub fn swap_marks(&self, other: &Self) {
+        std::mem::swap(&mut self.state().marks, &mut other.state().marks);
+    }
+
     /// Each file's name and size.
     pub fn files(&self) -> Vec<(String, u64)> {
         let state = self.state();

@@ -13,7 +13,7 @@ use weir_records::{Life, LogId, LogIndex, Position};
 use crate::format::entry::Landmark;
 use crate::format::frame::{SegmentId, StrandId, WriteNumber};
 use crate::format::outline::Outline;
-use crate::{OwnDisk, Registry, Standing, Vote};
+use crate::{CleanStop, OwnDisk, Registry, Standing, Vote};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -61,6 +61,8 @@ pub struct Head {
     pub newest: Position,
     /// It outlasts a `Reset`, since the log that is copied next may begin before it.
     pub dismissed_at: Position,
+    /// It was proven until this stop, and has had no voice since.
+    pub clean_stop: Option<CleanStop>,
     pub own_disk: OwnDisk,
     pub registry: Registry,
 }

@@ -19,7 +19,7 @@ use crate::format::frame::StrandId;
 use crate::format::manifest::{Head, Stretch};
 use crate::recovery::{self, Recovery};
 use crate::writer::Writer;
-use crate::{Change, Disk, Entry, EntryKind, LogError, LogReader, Recovered, space};
+use crate::{Change, CleanStop, Disk, Entry, EntryKind, LogError, LogReader, Recovered, space};
 
 /// How much of the waiting checkpoints rides along with a write, and how much a step of `tidy`
 /// writes.
@@ -97,6 +97,21 @@ impl Log {
         })
     }
 
+    /// The last write of a clean stop. Each replica that the mark proved now needs `stop` instead:
+    /// if the mark still did, this disk could go on while a copy of it claimed the proof.
+    pub fn close(mut self, stop: CleanStop) -> Result<(), LogError> {
+        self.unless_failed(|log| {
+            let proven = log.writer.heads().iter().filter(|(_, head)| head.proven);
+            for id in proven.map(|(&id, _)| id).collect::<Vec<_>>() {
+                log.relocation.make_room(&mut log.writer)?;
+                log.writer.prepare()?;
+                let head = log.writer.head(id);
+                (head.proven, head.clean_stop) = (false, Some(stop));
+            }
+            log.writer.flush()
+        })
+    }
+
     pub fn reader(&self) -> LogReader {
         LogReader::new(self.writer.volume.clone())
     }
@@ -132,6 +147,7 @@ impl Log {
                 let head = self.writer.head(log);
                 head.complete = true;
                 head.proven = true;
+                head.clean_stop = None;
             }
             Change::Doubt => {
                 let head = self.writer.head(log);
@@ -145,7 +161,10 @@ impl Log {
             Change::Register(broker, registration) => {
                 self.writer.head(log).registry.raise(*broker, *registration);
             }
-            Change::Identify(own) => self.writer.head(log).own_disk = *own,
+            Change::Identify(own) => {
+                let head = self.writer.head(log);
+                (head.own_disk, head.clean_stop) = (*own, None);
+            }
             Change::Remove => {
                 self.abandon_checkpoint(log);
                 self.growing.remove(&log);

@@ -48,8 +48,11 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
         return Ok(Recovery { volume, resume: Resume { manifest, number, end: None }, replicas });
     };
 
-    if let Some(mark) = Mark::load(disk, config.broker).map_err(unreadable)? {
-        hold_against(&mark, &mut newest, disk, config.broker)?;
+    let mark = Mark::load(disk, config.broker).map_err(unreadable)?;
+    let bears =
+        |mark: &Mark| mark.bears_on(&volume.identity, newest.name, newest.manifest.previous);
+    if let Some(mark) = mark.filter(bears) {
+        hold_against(&mark, &mut newest, disk, &volume.identity)?;
     } else if may_have_lost_writes(&volume, &newest, &broken, &full_size) {
         tracing::warn!(dir = disk.location(), "the end of the log is damaged");
         newest.manifest.heads.values_mut().for_each(|head| head.complete = false);
@@ -73,16 +76,17 @@ fn hold_against(
     mark: &Mark,
     newest: &mut NewestWrite,
     disk: &dyn Disk,
-    broker: BrokerId,
+    identity: &Identity,
 ) -> Result<(), LogError> {
     // The disk is level with the mark, or one write ahead of it: the process merely ended.
     let is_current = [newest.name, newest.manifest.previous].contains(&mark.write);
     if is_current {
         for (&log, head) in &mut newest.manifest.heads {
-            head.proven = mark.proves(log);
+            // The mark may be from just before the write that gave it up.
+            head.proven = mark.proves(log) && head.clean_stop.is_none();
         }
         // Or one more crash could leave the disk two writes ahead of the mark.
-        Mark::of(newest.name, &newest.manifest).store(disk, broker)
+        Mark::of(identity, newest.name, &newest.manifest).store(disk, identity.broker)
     } else {
         tracing::warn!(dir = disk.location(), "the log is not as this machine last left it");
         for (&log, head) in &mut newest.manifest.heads {
@@ -219,6 +223,7 @@ fn describe(log: LogId, head: &mut Head, surveys: &mut Surveys) -> Option<Recove
         damage,
         footprints,
         dismissed_at,
+        clean_stop: head.clean_stop,
         own_disk: head.own_disk,
         registry: head.registry.clone(),
     })

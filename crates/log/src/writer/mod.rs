@@ -192,7 +192,7 @@ impl Writer {
         self.at += blocks.len();
 
         let name = WriteName { life: self.manifest.life, number: self.number, checksum };
-        Mark::of(name, &self.manifest).store(&*self.disk, broker)?;
+        Mark::of(&self.volume.identity, name, &self.manifest).store(&*self.disk, broker)?;
         self.manifest.previous = name;
         self.number = self.number.next();
         self.changed = false;

@@ -102,3 +102,12 @@ fn a_foreseen_segment_that_the_disk_refused_is_not_left_behind() {
     drop(refusing);
     assert_eq!(disk(&root).unwrap().list().unwrap(), [""; 0]);
 }
+
+#[test]
+fn two_clusters_with_the_same_ids_and_paths_keep_their_own_marks() {
+    let root = TempDir::new().unwrap();
+    let of = |cluster: &str| disk(&root).unwrap().of_cluster(cluster.into());
+    of("east").store_mark(BrokerId(1), b"east").unwrap();
+    of("west").store_mark(BrokerId(1), b"west").unwrap();
+    assert!(of("east").load_mark(BrokerId(1)).unwrap().starts_with(b"east"));
+}

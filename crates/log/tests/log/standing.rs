@@ -1,7 +1,7 @@
 //! When a replica may trust its disk (I12, P9).
 
-use weir_log::LogError;
 use weir_log::Standing::{self, Current, Incomplete, Unproven};
+use weir_log::{CleanStop, LogError};
 
 use super::*;
 
@@ -65,7 +65,9 @@ fn an_image_that_went_further_on_another_timeline_is_not_current() {
         disk.roll_back(&fork);
         write_on(2, 3);
         disk.roll_back(&other);
-        assert_eq!(standings(&disk), [Incomplete, Unproven]);
+        // One that has more writes than the mark cannot be told from a disk that has been away.
+        let expected = if writes > 3 { Unproven } else { Incomplete };
+        assert_eq!(standings(&disk), [expected, Unproven]);
         disk.roll_back(&fork);
     }
 }
@@ -77,7 +79,48 @@ fn a_wiped_disk_holds_nothing_and_does_not_revive_its_image() {
     disk.wipe();
     assert!(open(&disk).1.is_empty());
     disk.roll_back(&image);
-    assert_eq!(standings(&disk), [Incomplete, Incomplete]);
+    assert_eq!(standings(&disk), [Unproven, Unproven]);
+}
+
+#[test]
+fn a_disk_that_comes_back_to_an_earlier_machine_is_not_taken_for_damaged() {
+    let (first, _) = seeded();
+    let second = MemoryDisk::new(2);
+    second.roll_back(&first.image());
+    let (mut log, _) = open(&second);
+    log.write(&[(A, Change::Prove), (B, Change::Prove)]).unwrap();
+    append(&mut log, A, 1, 1..=3, 10);
+    log.write(&[(B, vote(2))]).unwrap();
+    first.roll_back(&second.image());
+    assert_eq!(standings(&first), [Unproven, Unproven]);
+}
+
+#[test]
+fn another_disks_mark_says_nothing_though_it_is_further_on() {
+    let ((ours, _), (theirs, mut log)) = (seeded(), seeded());
+    (2..9).for_each(|term| log.write(&[(A, vote(term)), (B, vote(term))]).unwrap());
+    theirs.roll_back(&ours.image());
+    assert_eq!(standings(&theirs), [Unproven, Unproven]);
+}
+
+#[test]
+fn a_clean_stop_gives_up_the_mark_wherever_it_is_cut_short() {
+    let stop = CleanStop { number: 1, life: weir_records::Life(7) };
+    for changes in 0..4 {
+        let (disk, mut log) = seeded();
+        log.write(&[(B, Change::Doubt)]).unwrap();
+        disk.crash_after(changes);
+        let is_whole = log.close(stop).is_ok();
+        disk.restart();
+        let (mut log, found) = open(&disk);
+        let a = (found[&A].standing, found[&A].clean_stop);
+        assert!(a == (Unproven, Some(stop)) || (!is_whole && a == (Current, None)), "{a:?}");
+        assert_eq!((found[&B].standing, found[&B].clean_stop), (Incomplete, None));
+
+        log.write(&[(A, Change::Prove)]).unwrap();
+        let found = open(&disk).1;
+        assert_eq!((found[&A].standing, found[&A].clean_stop), (Current, None));
+    }
 }
 
 #[test]

@@ -66,6 +66,7 @@ impl Seeds {
         if found.standing == Standing::Current {
             found.standing = Standing::Unproven;
         }
+        found.clean_stop = None;
         self.on_disk.insert(log, found);
         self.perhaps_granted.insert(log);
         None
@@ -167,6 +168,7 @@ impl Seeds {
             damage: Damage::default(),
             footprints: Vec::new(),
             dismissed_at: Position::default(),
+            clean_stop: None,
             own_disk: OwnDisk::default(),
             registry: Registry::default(),
         };

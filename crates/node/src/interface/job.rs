@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::{ArchiveError, Catalog};
-use weir_log::{Entry, LogReader, ReadError};
+use weir_log::{CleanStop, Entry, LogReader, ReadError};
 use weir_records::encoding::Undecodable;
 use weir_records::{BrokerId, Life, LogId, LogIndex, Position, Term, Timestamp};
 use weir_replica::ReadId;
@@ -17,6 +17,7 @@ use weir_tier::{
     Bucket, BucketError, FinishedRun, Layout, ObjectRef, Pace, RangeName, ReadFailure, Seal, Upload,
 };
 
+use crate::Proofs;
 use crate::bucket_check::jobs::{CheckJob, Checked};
 
 const READ_BACK_STEP: usize = 4 << 20;
@@ -60,6 +61,11 @@ pub(crate) enum Transfer {
         by: Life,
     },
     Check(CheckJob),
+    ClaimCleanStop {
+        proofs: Proofs,
+        stop: CleanStop,
+        life: Life,
+    },
     DownloadSeed {
         log: LogId,
         checkpoint: ObjectRef,
@@ -70,6 +76,7 @@ pub(crate) enum Finished {
     Entries(ReadId, Result<Vec<Entry>, ReadError>),
     CheckpointEncoded,
     CatalogEncoded(Position, Bytes),
+    CleanStopClaimed(Result<bool, BucketError>),
     SeedDownloaded(Result<Bytes, ReadFailure>),
     Checked(Checked),
     /// Of use only to the lead of this term, which may have ended meanwhile.
@@ -172,6 +179,10 @@ impl BucketJob {
                 Done(LogId::Catalog, Finished::ForRevival(ForRevival::Catalog(revived)))
             }
             Transfer::Check(job) => Done(LogId::Catalog, Finished::Checked(job.run(bucket).await)),
+            Transfer::ClaimCleanStop { proofs, stop, life } => {
+                let claimed = proofs.claim(bucket, stop, life).await;
+                Done(LogId::Catalog, Finished::CleanStopClaimed(claimed))
+            }
             Transfer::DownloadSeed { log, checkpoint } => {
                 let sealed = weir_tier::download_checkpoint(bucket, &checkpoint).await;
                 let unreadable = |why| ReadFailure::Unreadable(checkpoint.key, why);

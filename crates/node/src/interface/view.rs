@@ -23,6 +23,8 @@ pub struct View {
     pub caught_up: bool,
     /// Another disk or process has this broker's id, so even open connections get no answers (P9).
     pub superseded: bool,
+    /// Some replica is mute, and would not be if the proof of the last clean stop were claimed.
+    pub awaits_clean_stop: bool,
     /// What each log's latest leader said of it.
     pub logs: BTreeMap<LogId, LogReport>,
     /// The brokers that are up.

@@ -20,6 +20,7 @@ impl Node {
         self.chores_at = now + CHORES_EVERY;
         self.directory.lose_the_silent(now);
         self.copy.contact.observe(now, self.copy.catalog.version(), &self.directory);
+        self.claim_clean_stop(now);
         self.register(now);
         self.reserve_producer_ids(now);
         self.free_names(now);

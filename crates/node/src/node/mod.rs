@@ -2,6 +2,7 @@
 
 mod chores;
 mod groups;
+mod identity;
 mod news;
 mod readiness;
 
@@ -17,6 +18,7 @@ use crate::bucket_check::BucketCheck;
 use crate::catalog_copy::producer_ids::ProducerIds;
 use crate::catalog_copy::proposals::Purpose;
 use crate::catalog_copy::{CatalogCopy, Settled};
+use crate::clean_stop;
 use crate::commits::Commits;
 use crate::context::Context;
 use crate::directory::Directory;
@@ -55,6 +57,7 @@ pub struct Node {
     /// See [`Event::Duplicate`].
     duplicate: bool,
     readiness: BTreeMap<LogId, readiness::Seen>,
+    clean_stop: Option<clean_stop::Claim>,
     leaving: bool,
     chores_at: Moment,
     announce_at: Moment,
@@ -66,7 +69,8 @@ impl Node {
     /// `recovered` is what the log holds.
     pub fn new(now: Moment, config: NodeConfig, mut recovered: BTreeMap<LogId, Recovered>) -> Self {
         let mut out = Output::default();
-        Self {
+        let stop = recovered.values().filter_map(|log| log.clean_stop).max_by_key(|it| it.number);
+        let mut node = Self {
             copy: CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog)),
             hosting: Hosting::open(now, &config, recovered, &mut out),
             directory: Directory::default(),
@@ -85,13 +89,16 @@ impl Node {
             superseded: false,
             duplicate: false,
             readiness: BTreeMap::new(),
+            clean_stop: stop.map(|stop| clean_stop::Claim::new(stop, now)),
             leaving: false,
             chores_at: now,
             announce_at: now,
             register_at: now,
             free_names_at: now,
             config,
-        }
+        };
+        node.expect_claim_until(now + clean_stop::CLAIM_EXPECTED_WITHIN);
+        node
     }
 
     /// Takes note of an event. Most of the work waits for `poll`, where many events share it.
@@ -253,6 +260,7 @@ impl Node {
         match finished {
             Finished::CheckpointEncoded => {}
             Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state),
+            Finished::CleanStopClaimed(claimed) => self.clean_stop_claimed(now, claimed),
             Finished::SeedDownloaded(state) => self.hosting.seeds.downloaded(now, log, state),
             Finished::Checked(checked) => {
                 self.bucket_check.finished(now, checked, &self.copy.catalog, &self.directory);
@@ -276,17 +284,6 @@ impl Node {
                     host.finished(now, term, finished);
                 }
             }
-        }
-    }
-
-    /// If any replica was superseded then so was the whole disk, with its copy of the catalog (P9).
-    fn note_supersession(&mut self, now: Moment) {
-        let heard = self.replicas().filter_map(|(log, it)| it.take_superseded().then_some(log));
-        if heard.last().is_some() {
-            (self.caught_up, self.superseded) = (false, true);
-            self.copy.replica.catch_up_again();
-            self.copy.has_news = true;
-            self.announce_at = now;
         }
     }
 

@@ -34,6 +34,7 @@ impl Node {
             catalog: self.copy.catalog.clone(),
             caught_up: self.serves_clients(),
             superseded: self.superseded || self.duplicate,
+            awaits_clean_stop: self.awaits_clean_stop(),
             logs: self.directory.logs.clone(),
             brokers: self.directory.brokers.clone(),
             lingering: self.directory.lingering.clone(),
@@ -87,12 +88,7 @@ impl Node {
     }
 
     fn troubles(&self) -> Vec<String> {
-        let mut troubles = Vec::new();
-        if self.superseded {
-            let what = "another disk or process has rejoined under its id since this one last ran";
-            troubles
-                .push(format!("superseded: {what}, so it serves no client until it has rejoined"));
-        }
+        let mut troubles = Vec::from_iter(self.identity_troubles());
         if let Some(trouble) = self.copy.replica.trouble() {
             troubles.push(format!("catalog: {trouble}"));
         }

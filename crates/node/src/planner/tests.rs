@@ -66,6 +66,7 @@ impl Stage {
         let ready = || BrokerReport { ready: true, ..BrokerReport::default() };
         View {
             superseded: false,
+            awaits_clean_stop: false,
             catalog: self.catalog.clone().into(),
             caught_up: true,
             logs: shards.chain([(LogId::Catalog, own)]).collect(),

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_log::{
-    Change, Checkpoint, Entry, EntryKind, Membership, OwnDisk, Registry, Standing, Vote,
+    Change, Checkpoint, CleanStop, Entry, EntryKind, Membership, OwnDisk, Registry, Standing, Vote,
 };
 use weir_records::{BrokerId, LogIndex, Moment, Position, Term};
 
@@ -60,6 +60,8 @@ pub(crate) struct Local {
     /// The quota kept out some of the last entries that a peer sent.
     pub is_full: bool,
     pub disks: Disks,
+    /// The proof that would show this disk current, until a rejoin has given the disk another id.
+    pub clean_stop: Option<CleanStop>,
     /// A voter has spoken to this life, and so has told it if its disk is superseded.
     pub has_met_a_voter: bool,
 
@@ -91,6 +93,7 @@ impl Local {
             dismissed_at: Position::default(),
             is_full: false,
             disks: Disks::new(config.me, OwnDisk::default(), Registry::default()),
+            clean_stop: None,
             has_met_a_voter: false,
             lives: Lives::new(config.life, config.timing.round_trip()),
             reads: Reads::default(),

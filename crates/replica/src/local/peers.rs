@@ -88,6 +88,8 @@ impl Local {
     }
 
     fn identify(&mut self, own: OwnDisk) {
+        // A copy of the disk may have finished a rejoin under an id that the new one outranks.
+        self.clean_stop = None;
         self.disks.set_own(own);
         self.write(Change::Identify(own));
     }

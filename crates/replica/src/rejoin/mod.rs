@@ -164,6 +164,9 @@ impl Rejoin {
         // Not sooner: a broker that was started on the wrong disk, and cannot rejoin with it, must
         // not supersede the right one.
         let must_register = may_finish && is_voter && self.registered.is_none();
+        if must_register && local.clean_stop.is_some() && local.now < local.orders.claim_due {
+            return;
+        }
         if must_register {
             self.registered = Some(local.register_new_disk());
         }

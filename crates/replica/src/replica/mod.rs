@@ -63,11 +63,12 @@ impl Replica {
             local.standing = Standing::Incomplete;
             return Self::new(local);
         };
-        let Recovered { standing, vote, dismissed_at, own_disk, .. } = recovered;
+        let Recovered { standing, vote, dismissed_at, own_disk, clean_stop, .. } = recovered;
         let registry = recovered.registry.clone();
         let mut local = Local::new(config, Store::recover(config.quota, recovered), vote, now);
         local.standing = standing;
         local.dismissed_at = dismissed_at;
+        local.clean_stop = clean_stop;
         local.recover_disks(own_disk, registry);
         if !local.store().damage.checkpoint {
             local.restore();

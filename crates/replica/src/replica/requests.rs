@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use weir_log::{Checkpoint, EntryKind, Membership};
-use weir_records::{BrokerId, Position};
+use weir_log::{Checkpoint, CleanStop, EntryKind, Membership, Standing};
+use weir_records::{BrokerId, Moment, Position};
 
 use super::{Replica, Role};
-use crate::{NotLeader, Round, TransferReason};
+use crate::{NotLeader, RaftEvent, Round, TransferReason};
 
 impl Replica {
     /// Adds one entry. Its fate is known from the position that is later applied at its index.
@@ -73,6 +73,32 @@ impl Replica {
             && let Role::Mute(rejoin) = &mut self.role
         {
             rejoin.vouch();
+            self.is_stirred = true;
+        }
+    }
+
+    /// Whether claiming this proof would give it its voice back.
+    pub fn awaits_claim_of(&self, stop: CleanStop) -> bool {
+        self.local.standing == Standing::Unproven && self.local.clean_stop == Some(stop)
+    }
+
+    /// The node is about to claim the proof. Once the rejoin has registered a new id for the disk
+    /// that is of no use, and a voter that failed just then would leave the replica mute.
+    pub fn expect_claim_until(&mut self, due: Moment) {
+        self.local.orders.claim_due = due;
+        self.is_stirred = true;
+    }
+
+    /// This process, and no other, has claimed the proof of a clean stop. If that is the one that
+    /// the disk names, the replica goes on as after a crash.
+    pub fn claimed(&mut self, stop: CleanStop) {
+        if self.awaits_claim_of(stop) {
+            assert!(self.is_mute(), "a rejoin gives the disk a new id before it gives it a voice");
+            self.role = Role::Follower;
+            self.local.prove();
+            self.local.tell(RaftEvent::ClaimedCleanStop);
+            self.goal = Some(self.local.store().commit);
+            self.election.timer.wait(self.local.now);
             self.is_stirred = true;
         }
     }

@@ -1,8 +1,8 @@
 //! What a disk does with a replica's changes, reduced to their meaning.
 
 use weir_log::{
-    Change, Checkpoint, Damage, Entry, EntryKind, OwnDisk, ReadError, Recovered, Registry,
-    Standing, Vote, footprint,
+    Change, Checkpoint, CleanStop, Damage, Entry, EntryKind, OwnDisk, ReadError, Recovered,
+    Registry, Standing, Vote, footprint,
 };
 use weir_records::{LogIndex, Position};
 
@@ -14,6 +14,7 @@ pub struct Disk {
     commit: LogIndex,
     is_whole: bool,
     dismissed_at: Position,
+    pub clean_stop: Option<CleanStop>,
     own_disk: OwnDisk,
     registry: Registry,
     /// Lost with the power, and never part of an image.
@@ -73,7 +74,7 @@ impl Disk {
             Change::Register(broker, registration) => {
                 self.registry.raise(broker, registration);
             }
-            Change::Identify(own) => self.own_disk = own,
+            Change::Identify(own) => (self.own_disk, self.clean_stop) = (own, None),
             Change::Remove => *self = Self::default(),
         }
     }
@@ -130,6 +131,7 @@ impl Disk {
             damage: self.damage.clone(),
             checkpoint,
             dismissed_at: self.dismissed_at,
+            clean_stop: self.clean_stop,
             own_disk: self.own_disk,
             registry: self.registry.clone(),
         })

@@ -1,6 +1,7 @@
 //! I12 and P9: a disk that was replaced comes back, with its mark.
 
-use weir_log::Standing;
+use weir_log::{CleanStop, Standing};
+use weir_records::Life;
 use weir_replica::Trouble;
 
 use crate::cluster::{A, B, C, Cluster, D, id, membership};
@@ -117,4 +118,41 @@ fn two_of_five_disks_are_replaced_at_once() {
     [A, E].into_iter().for_each(|broker| cluster.kill(broker));
     [A, E].into_iter().for_each(|broker| cluster.restart_with(broker, Disk::default()));
     cluster.run_until(2000, |cluster| [A, E].iter().all(|&b| cluster.has_applied(b, x)));
+}
+
+const STOP: CleanStop = CleanStop { number: 1, life: Life(1) };
+
+fn stop_cleanly(cluster: &mut Cluster, broker: usize) -> Disk {
+    cluster.cut_power(broker);
+    cluster.brokers[broker].disk.clean_stop = Some(STOP);
+    cluster.brokers[broker].disk.image()
+}
+
+#[test]
+fn a_replica_that_claims_its_clean_stop_needs_only_a_majority() {
+    let mut cluster = Cluster::of_three();
+    cluster.kill(C);
+    stop_cleanly(&mut cluster, B);
+    cluster.start(B);
+    cluster.run(1000);
+    cluster.replica(B).claimed(CleanStop { number: 2, ..STOP });
+    assert!(cluster.replica(B).is_mute());
+    cluster.replica(B).claimed(STOP);
+    cluster.commit(10);
+}
+
+#[test]
+fn a_start_that_rejoins_instead_of_claiming_still_spoils_the_proof() {
+    let mut cluster = Cluster::of_three();
+    let copy = stop_cleanly(&mut cluster, B);
+    cluster.start(B);
+    cluster.run(1000);
+    cluster.kill(C);
+    cluster.commit(10);
+    cluster.kill(A);
+    cluster.restart_with(B, copy);
+    cluster.replica(B).claimed(STOP);
+    cluster.start(C);
+    cluster.run(5000);
+    assert_eq!(cluster.leader(), None);
 }

@@ -88,6 +88,7 @@ impl Fake {
                 catalog: Arc::new(catalog),
                 caught_up: true,
                 superseded: false,
+                awaits_clean_stop: false,
                 logs,
                 brokers,
                 lingering: Default::default(),

@@ -1,0 +1,135 @@
+"""A broker that was stopped cleanly needs only a majority, and no copy of its disk can use that (P9)."""
+
+import shutil
+import signal
+
+import pytest
+
+from cluster import wait_until
+from cluster_faults.test_disks import LOGS_ALONE, assert_waits, roll_back
+from traffic import Topic
+
+
+def reboot_cleanly(cluster, broker):
+    broker.kill(signal.SIGTERM)
+    cluster.lose_marks(broker)
+
+
+def proofs(cluster):
+    return [file for file in cluster.bucket.files("*") if "stops" in str(file)]
+
+
+def test_a_clean_reboot_needs_only_a_majority_also_on_another_machine(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = Topic(cluster)
+    _, rebooted, missing = cluster.brokers
+    missing.kill()
+    for boot in range(4):
+        topic.write(200)
+        reboot_cleanly(cluster, rebooted)
+        moved = rebooted.data_dir.rename(tmp_path / f"machine-{boot}")
+        rebooted.data_dir, rebooted.command = moved, [*rebooted.command, f"--set=data_dir={moved}"]
+        rebooted.restart()
+    topic.write(200)
+    topic.check()
+    assert 0 < len(proofs(cluster)) <= 4
+    verified = cluster.verify()
+    assert not verified["problems"] and not verified["orphan_keys"]
+
+
+def test_a_clean_reboot_waits_for_the_bucket_and_then_goes_on(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic, probed = Topic(cluster), Topic(cluster, "probed")
+    topic.write(200)
+    _, rebooted, missing = cluster.brokers
+    missing.kill()
+    reboot_cleanly(cluster, rebooted)
+    cluster.bucket.set_faults(down=True)
+    rebooted.restart()
+    cluster.wait_for_trouble("broker 1: clean stop: .*cannot be claimed")
+    assert_waits(cluster, probed)
+    # Nor does stopping it meanwhile cost it the proof.
+    reboot_cleanly(cluster, rebooted)
+    rebooted.restart()
+    cluster.bucket.set_faults()
+    topic.write(200)
+    topic.check()
+
+
+@pytest.mark.parametrize("bucket", ["down", "silent"])
+def test_a_stop_without_the_bucket_ends_and_keeps_the_mark(start_cluster, bucket):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = Topic(cluster)
+    _, stopped, missing = cluster.brokers
+    missing.kill()
+    topic.write(200)
+    cluster.bucket.set_faults(down=True) if bucket == "down" else cluster.bucket.pause()
+    stopped.kill(signal.SIGTERM)
+    stopped.restart()
+    topic.write(200)
+    topic.check()
+
+
+@pytest.mark.parametrize("start", ["claims", "has its mark", "has no bucket"])
+def test_a_copy_of_a_stopped_disk_is_old_once_the_original_has_run(start_cluster, tmp_path, start):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic, probed = Topic(cluster), Topic(cluster, "probed")
+    topic.write(1000)
+    witness, copied, laggard = cluster.brokers
+    copied.kill(signal.SIGTERM)
+    copy = shutil.copytree(copied.data_dir, tmp_path / "copy")
+    if start == "claims":
+        cluster.lose_marks(copied)
+        laggard.kill()
+    else:
+        cluster.bucket.set_faults(down=True)
+    if start == "has its mark":
+        # If the mark let it in now, nothing would tell the laggard or the bucket.
+        laggard.kill()
+        copied.restart()
+        cluster.wait_for_trouble("broker 1: clean stop: .*cannot be claimed")
+        assert_waits(cluster, probed)
+        laggard.restart()
+    else:
+        copied.restart()
+    if start != "claims":
+        wait_until(cluster.statuses, "the brokers to start")
+        cluster.wait_in_sync()
+        laggard.kill()
+    topic.write(1000)
+
+    witness.kill()
+    copied.kill()
+    cluster.bucket.set_faults()
+    roll_back(copied, copy)
+    cluster.lose_marks(copied)
+    copied.restart()
+    laggard.restart()
+    wait_until(cluster.statuses, "the brokers to start")
+    assert_waits(cluster, probed)
+    witness.restart()
+    topic.write(1000)
+    topic.check()
+
+
+def test_disks_that_return_to_their_earlier_machines_are_not_taken_for_damaged(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = Topic(cluster)
+    topic.write(200)
+    moved = cluster.brokers[1:]
+
+    def move(*flags):
+        for broker in moved:
+            broker.kill()
+        for broker in moved:
+            broker.command = [*broker.command, *flags]
+            broker.restart()
+        topic.write(200)
+        wait_until(cluster.statuses, "the brokers to start")
+        cluster.wait_in_sync()
+
+    (elsewhere := cluster.dir / "other-marks").mkdir()
+    move(f"--set=log.mark_dir={elsewhere}")
+    topic.write(200)
+    move(f"--set=log.mark_dir={cluster.marks}")
+    topic.check()
