@@ -2,12 +2,14 @@
 //!
 //! ```text
 //! explore THREADS rejoining REPLICAS VOTERS TERMS ENTRIES CHANGES LOSSES RESTARTS DISMISSALS [RULE...]
+//! explore THREADS identity LEARNER TERMS ENTRIES REJOINS CRASHES CLEAN_STOPS WIPES [RULE...]
 //! explore THREADS sealing RANGES COMMANDS DEEDS RESTORES [RULE...]
 //! ```
 
 use std::fmt::Debug;
 
 use weir_models::explore;
+use weir_models::identity::{self, Identity};
 use weir_models::rejoining::{self, Rejoining};
 use weir_models::sealing::{self, Sealing};
 
@@ -30,6 +32,20 @@ fn main() {
                     .iter()
                     .map(|name| named(&rejoining::Rule::ALL, name))
                     .collect(),
+            };
+            let expects_a_flaw = !model.without.is_empty();
+            explore(model, count(1), expects_a_flaw)
+        }
+        Some("identity") => {
+            let model = Identity {
+                is_learner: number(3) > 0,
+                terms: number(4),
+                entries: number(5),
+                rejoins: number(6),
+                crashes: number(7),
+                clean_stops: number(8),
+                wipes: number(9),
+                without: words[10..].iter().map(|name| named(&identity::Rule::ALL, name)).collect(),
             };
             let expects_a_flaw = !model.without.is_empty();
             explore(model, count(1), expects_a_flaw)

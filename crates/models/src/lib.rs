@@ -1,10 +1,11 @@
-//! Weir's two subtlest protocols, cut down until every order of events can be tried.
+//! Weir's subtlest protocols, cut down until every order of events can be tried.
 //!
 //! Each model can be run without one of its rules. The tests show that it is safe with all of them,
 //! and that it loses data without one: so that rule is needed, and the model can see a loss.
 //!
 //! The models share no code with the broker. Whoever changes a rule there must change it here.
 
+pub mod identity;
 pub mod rejoining;
 pub mod sealing;
 

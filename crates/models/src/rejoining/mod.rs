@@ -9,7 +9,7 @@
 
 mod census;
 mod cluster;
-mod log;
+pub(crate) mod log;
 mod replica;
 
 use stateright::{Model, Property};
