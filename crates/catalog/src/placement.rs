@@ -9,15 +9,21 @@ use weir_records::BrokerId;
 
 use crate::BrokerInfo;
 
-/// From this size on, two brokers are down at once often enough to pay for five voters.
-const BROKERS_FOR_FIVE_VOTERS: usize = 20;
+/// From this size on, two brokers can fail together and leave every shard its majority. Then they
+/// should not be able to stop the catalog either, and with it all sealing and repair.
+const BROKERS_FOR_FIVE_VOTERS: usize = 7;
 
 pub(crate) fn voters(brokers: &BTreeMap<BrokerId, BrokerInfo>) -> BTreeSet<BrokerId> {
-    ring(brokers).iter().take(voters_for(brokers.len())).map(|broker| broker.id).collect()
+    ring(brokers).iter().take(voters_for(brokers)).map(|broker| broker.id).collect()
 }
 
-pub(crate) fn voters_for(brokers: usize) -> usize {
-    if brokers >= BROKERS_FOR_FIVE_VOTERS { 5 } else { 3 }
+pub(crate) fn voters_for(brokers: &BTreeMap<BrokerId, BrokerInfo>) -> usize {
+    let mut racks = BTreeMap::<_, usize>::new();
+    brokers.values().for_each(|info| *racks.entry(&info.rack).or_default() += 1);
+    // Three voters in three racks survive the loss of any rack. Five do only if no rack has three.
+    let keeps_a_majority = racks.values().map(|&size| size.min(2)).sum::<usize>() >= 5;
+    let suits_five = racks.len() < 3 || keeps_a_majority;
+    if brokers.len() >= BROKERS_FOR_FIVE_VOTERS && suits_five { 5 } else { 3 }
 }
 
 /// The replicas of each of `shards` new shards, preferred leader first. `held` names a broker

@@ -27,9 +27,9 @@ impl Catalog {
         self.roles.voters.clone()
     }
 
-    /// How many voters suit a cluster of this size.
+    /// How many voters suit these brokers and their racks.
     pub fn voters_wanted(&self) -> usize {
-        placement::voters_for(self.brokers.len())
+        placement::voters_for(&self.brokers)
     }
 
     pub fn is_draining(&self, broker: BrokerId) -> bool {

@@ -35,7 +35,7 @@ impl Victim {
 
 impl Cluster {
     pub fn is_victim(&self, broker: BrokerId) -> bool {
-        self.victim.get().is_some_and(|victim| victim.broker == broker)
+        self.victim.get().is_some_and(|victim| victim.is(broker))
     }
 }
 

@@ -63,7 +63,8 @@ pub async fn lose_the_catalog(world: &Rc<World>, fate: Fate) {
     let (cluster, dice) = (settle(world).await, &world.dice);
     let catalog = cluster.catalog().expect("the cluster is whole");
     let mut victims = dice.shuffled(catalog.voters());
-    victims.truncate(dice.within(2..=3).min(cluster.machines.len() - 1));
+    let majority = victims.len() / 2 + 1;
+    victims.truncate(dice.within(majority..=majority + 1).min(cluster.machines.len() - 1));
     // Rot may come to light at any time, so that disk cannot be counted on to survive.
     if let Some(rotten) = cluster.victim.get().and_then(Victim::rotten)
         && !victims.contains(&rotten)

@@ -219,3 +219,11 @@ fn a_clean_reboot_needs_only_a_majority() {
         assert_eq!(counts.clean_stops, 2, "{illness:?}");
     }
 }
+
+#[test]
+fn a_catalog_of_five_voters_survives_second_disks_and_processes() {
+    let faults = [Fault::ChangeDisk, Fault::Duplicate, Fault::CleanReboot, Fault::PowerLoss];
+    let acts = [Recover, wait(1000), Act::Storm(Duration::from_secs(5))].repeat(2);
+    let plan = |seed| Plan { brokers: 7, faults: faults.into(), ..story(seed, &acts) };
+    assert!(tell(TELLINGS, plan).disks_harmed > TELLINGS);
+}

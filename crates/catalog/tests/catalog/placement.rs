@@ -53,7 +53,7 @@ fn racks_of_unequal_size_still_hold_one_replica_each() {
 
 #[test]
 fn voters_grow_with_the_cluster_and_span_its_racks() {
-    for (brokers, voters) in [(1, 1), (2, 2), (3, 3), (19, 3), (20, 5)] {
+    for (brokers, voters) in [(1, 1), (2, 2), (3, 3), (6, 3), (7, 5), (20, 5)] {
         let catalog = placed(brokers, 3, 1);
         assert_eq!(catalog.voters().len(), voters);
         assert_eq!(racks(&catalog, &catalog.voters()), voters.min(3));

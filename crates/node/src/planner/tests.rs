@@ -132,10 +132,15 @@ impl Stage {
 
     fn assert_whole(&self, racks: usize) {
         let voters = Vec::from_iter(self.catalog.voters());
-        for log in self.catalog.shards().values().map(|info| &info.replicas).chain([&voters]) {
+        let shards = self.catalog.shards().values().map(|info| (&info.replicas, 3));
+        let five_from_seven = if self.catalog.brokers().len() >= 7 { 5 } else { 3 };
+        for (log, size) in shards.chain([(&voters, five_from_seven)]) {
             let in_racks: BTreeSet<_> =
                 log.iter().map(|b| &self.catalog.brokers()[b].rack).collect();
-            assert_eq!((log.len(), in_racks.len()), (3, racks), "{log:?}");
+            assert_eq!((log.len(), in_racks.len()), (size, racks), "{log:?}");
+            let beside =
+                |rack| log.iter().filter(|b| self.catalog.brokers()[b].rack == rack).count();
+            assert!(racks < 3 || in_racks.iter().all(|&rack| beside(rack.clone()) <= size / 2));
             assert!(log.iter().all(|broker| !self.down.contains(&broker.0)), "{log:?}");
         }
     }
@@ -212,6 +217,17 @@ fn brokers_that_join_take_their_share_and_then_all_is_still() {
         }
         stage.assert_even(3);
     }
+}
+
+#[test]
+fn the_catalog_keeps_three_voters_while_five_would_put_a_majority_in_one_rack() {
+    let mut stage = Stage::new(3, 3, 3);
+    (3..8).for_each(|broker| stage.join(broker, 0));
+    stage.run(60);
+    assert_eq!(stage.catalog.voters().len(), 3);
+    stage.join(8, 1);
+    stage.run(60);
+    stage.assert_whole(3);
 }
 
 #[test]
