@@ -15,7 +15,7 @@ use weir_records::{BrokerId, Life, LogId, Position};
 use crate::format::envelope;
 use crate::format::identity::Identity;
 use crate::format::manifest::{Head, Manifest, WriteName};
-use crate::{Disk, LogError, Vote};
+use crate::{Disk, LogError, Registration, Vote};
 
 /// Names a proof, kept in the bucket, that takes the mark's place after a clean stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,13 +41,20 @@ struct Marked {
     proven: bool,
     vote: Vote,
     newest: Position,
+    since: Registration,
 }
 
 impl Mark {
     pub fn of(identity: &Identity, write: WriteName, manifest: &Manifest) -> Self {
         let marked = |(&log, head): (&LogId, &Head)| {
             let Head { proven, vote, newest, .. } = *head;
-            head.complete.then_some(Marked { log, proven, vote, newest })
+            head.complete.then_some(Marked {
+                log,
+                proven,
+                vote,
+                newest,
+                since: head.own_disk.since,
+            })
         };
         Self {
             disk: identity.secret,
@@ -61,9 +68,14 @@ impl Mark {
     }
 
     /// Whether it says anything about a disk whose newest write is this one.
-    pub fn bears_on(&self, identity: &Identity, newest: WriteName, previous: WriteName) -> bool {
-        self.disk == identity.secret
-            && (self.write == previous || self.write.number >= newest.number)
+    pub fn bears_on(&self, identity: &Identity, newest: WriteName, manifest: &Manifest) -> bool {
+        // The writes of a disk that was rolled back are numbered anew, but its rejoins are not.
+        let has_rejoined_since = |marked: &Marked| {
+            manifest.heads.get(&marked.log).is_some_and(|head| head.own_disk.since > marked.since)
+        };
+        let is_older =
+            self.write.number < newest.number || self.complete.iter().any(has_rejoined_since);
+        self.disk == identity.secret && (self.write == manifest.previous || !is_older)
     }
 
     pub fn store(&self, disk: &dyn Disk, broker: BrokerId) -> Result<(), LogError> {

@@ -16,9 +16,9 @@ use weir_log::CleanStop;
 use weir_records::{BrokerId, ClusterId, Life, Moment};
 use weir_tier::{Bucket, BucketError};
 
-use crate::View;
 use crate::interface::job::Transfer;
 use crate::output::Output;
+use crate::{BucketStanding, View};
 
 /// A rejoin holds back this long for the first attempt at a claim.
 pub(crate) const CLAIM_EXPECTED_WITHIN: Duration = Duration::from_secs(2);
@@ -28,6 +28,8 @@ const CLAIM_AGAIN_AFTER: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub struct Proofs {
     prefix: String,
+    /// The bucket is known to be the cluster's, so old keys may be deleted from it.
+    may_delete: bool,
 }
 
 impl Proofs {
@@ -35,13 +37,17 @@ impl Proofs {
     pub(crate) fn of(catalog: &Catalog, broker: BrokerId) -> Option<Self> {
         let (cluster, generation) = (catalog.cluster(), catalog.generation());
         let prefix = format!("stops/{:016x}-{generation}/{broker}/", cluster.0);
-        (cluster != ClusterId(0)).then_some(Self { prefix })
+        (cluster != ClusterId(0)).then_some(Self { prefix, may_delete: false })
     }
 
     /// For a broker that is stopping. `None` if a new proof would void one that is still needed: by
     /// this disk, or by the one that has taken its place.
     pub fn for_stop(view: &View, broker: BrokerId) -> Option<Self> {
-        Self::of(&view.catalog, broker).filter(|_| !view.awaits_clean_stop && !view.superseded)
+        let standing = view.brokers.get(&broker)?.bucket.standing;
+        let is_of_use = standing != BucketStanding::Wrong;
+        let proofs = Self::of(&view.catalog, broker)?;
+        (is_of_use && !view.awaits_clean_stop && !view.superseded)
+            .then_some(Self { may_delete: standing == BucketStanding::Confirmed, ..proofs })
     }
 
     /// The proof means nothing until `Log::close` names it, so an attempt may be given up at any
@@ -51,7 +57,7 @@ impl Proofs {
         let highest = keys.iter().map(|(number, _)| *number).max().unwrap_or(0);
         let old = keys.into_iter().filter(|(number, _)| *number < highest);
         let old: Vec<_> = old.map(|(_, key)| key).collect();
-        if !old.is_empty() {
+        if self.may_delete && !old.is_empty() {
             // They only take up room, and the next stop tries again.
             let _ = bucket.delete(&old).await;
         }
@@ -113,7 +119,7 @@ fn note(life: Life) -> Bytes {
 pub(crate) struct Claim {
     pub stop: CleanStop,
     try_at: Moment,
-    failure: Option<BucketError>,
+    pub failure: Option<String>,
 }
 
 impl Claim {
@@ -129,7 +135,7 @@ impl Claim {
     }
 
     pub fn failed(&mut self, now: Moment, why: BucketError) {
-        (self.try_at, self.failure) = (now + CLAIM_AGAIN_AFTER, Some(why));
+        (self.try_at, self.failure) = (now + CLAIM_AGAIN_AFTER, Some(why.to_string()));
     }
 
     pub fn trouble(&self) -> Option<String> {
@@ -145,7 +151,7 @@ mod tests {
     use super::*;
 
     fn proofs() -> Proofs {
-        Proofs { prefix: "stops/1-0/7/".into() }
+        Proofs { prefix: "stops/1-0/7/".into(), may_delete: true }
     }
 
     #[tokio::test(start_paused = true)]

@@ -164,7 +164,7 @@ impl Strike<'_> {
         let (world, cluster) = (self.world.clone(), self.cluster.clone());
         let (machine, lasts) = (self.machine.clone(), self.lasts);
         spawn_local(async move {
-            let stop = publish(&world, &process).await;
+            let stop = publish(&world, &machine, &process).await;
             world.rest(0..=300).await;
             if !machine.process().is_some_and(|now| Rc::ptr_eq(&now, &process)) {
                 return;
@@ -204,8 +204,9 @@ impl Strike<'_> {
     }
 }
 
-async fn publish(world: &World, process: &Process) -> Option<CleanStop> {
+async fn publish(world: &World, machine: &Machine, process: &Process) -> Option<CleanStop> {
     let proofs = Proofs::for_stop(&process.desk.view(), process.id)?;
     let life = Life(world.dice.number());
-    timeout(PUBLISH_WITHIN, proofs.publish(&*world.bucket, life)).await.ok()?.ok()
+    let bucket = machine.bucket(world);
+    timeout(PUBLISH_WITHIN, proofs.publish(&*bucket, life)).await.ok()?.ok()
 }

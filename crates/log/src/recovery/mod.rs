@@ -49,8 +49,7 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     };
 
     let mark = Mark::load(disk, config.broker).map_err(unreadable)?;
-    let bears =
-        |mark: &Mark| mark.bears_on(&volume.identity, newest.name, newest.manifest.previous);
+    let bears = |mark: &Mark| mark.bears_on(&volume.identity, newest.name, &newest.manifest);
     if let Some(mark) = mark.filter(bears) {
         hold_against(&mark, &mut newest, disk, &volume.identity)?;
     } else if may_have_lost_writes(&volume, &newest, &broken, &full_size) {

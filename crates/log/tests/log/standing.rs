@@ -1,7 +1,7 @@
 //! When a replica may trust its disk (I12, P9).
 
 use weir_log::Standing::{self, Current, Incomplete, Unproven};
-use weir_log::{CleanStop, LogError};
+use weir_log::{CleanStop, DiskId, LogError, OwnDisk, Registration};
 
 use super::*;
 
@@ -91,6 +91,18 @@ fn a_disk_that_comes_back_to_an_earlier_machine_is_not_taken_for_damaged() {
     log.write(&[(A, Change::Prove), (B, Change::Prove)]).unwrap();
     append(&mut log, A, 1, 1..=3, 10);
     log.write(&[(B, vote(2))]).unwrap();
+    first.roll_back(&second.image());
+    assert_eq!(standings(&first), [Unproven, Unproven]);
+}
+
+#[test]
+fn nor_is_one_that_was_rolled_back_and_has_rejoined_while_it_was_away() {
+    let (first, _) = seeded();
+    let second = MemoryDisk::new(2);
+    second.roll_back(&first.image());
+    (2..9).for_each(|term| open(&first).0.write(&[(A, vote(term))]).unwrap());
+    let own = OwnDisk { id: DiskId(7), since: Registration::default().next(DiskId(7)) };
+    open(&second).0.write(&[(A, Change::Identify(own)), (A, vote(9)), (A, Change::Prove)]).unwrap();
     first.roll_back(&second.image());
     assert_eq!(standings(&first), [Unproven, Unproven]);
 }

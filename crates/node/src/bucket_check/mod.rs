@@ -138,6 +138,15 @@ impl BucketCheck {
         }
     }
 
+    /// Whether some other broker has the same bucket. Unlike a confirmation, this needs no leader.
+    pub fn is_shared(&self, directory: &Directory) -> bool {
+        let is_found = |question| {
+            directory.brokers.values().any(|it| it.bucket.answer(question) == Some(true))
+        };
+        self.is(BucketStanding::Confirmed)
+            || (!self.is(BucketStanding::Wrong) && self.report.question.is_some_and(is_found))
+    }
+
     pub fn report(&self) -> BucketReport {
         BucketReport { answers: self.answering.answers(), ..self.report.clone() }
     }

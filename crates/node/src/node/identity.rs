@@ -21,10 +21,15 @@ impl Node {
 
     /// Also once every replica has rejoined: a log with one voter has no peer to shut a copy out.
     pub(super) fn claim_clean_stop(&mut self, now: Moment) {
-        if let Some(claim) = &mut self.clean_stop
+        let Some(claim) = &mut self.clean_stop else { return };
+        // A copy of the bucket has the proof too, and would grant a second claim.
+        if self.bucket_check.is_shared(&self.directory)
             && let Some(proofs) = Proofs::of(&self.copy.catalog, self.config.me)
         {
             claim.try_if_due(now, proofs, self.config.life, &mut self.out);
+        } else if self.bucket_check.trouble().is_some() {
+            claim.failure = Some("no other broker is known to have the same bucket".into());
+            self.expect_claim_until(now);
         }
     }
 

@@ -164,7 +164,8 @@ impl Rejoin {
         // Not sooner: a broker that was started on the wrong disk, and cannot rejoin with it, must
         // not supersede the right one.
         let must_register = may_finish && is_voter && self.registered.is_none();
-        if must_register && local.clean_stop.is_some() && local.now < local.orders.claim_due {
+        let may_yet_claim = local.clean_stop.is_some() && local.now < local.orders.claim_due;
+        if must_register && may_yet_claim && census.voters().len() > 1 {
             return;
         }
         if must_register {
