@@ -89,7 +89,10 @@ impl View {
         let is_lost = copies.values().any(|it| it.is_beyond_repair)
             || (newest.is_none() && self.has_been_seeded(log, &copies));
         let bring_back = self.missing_holders(log, &voters);
-        let waits = if newest.is_some() { !missing.is_empty() } else { !bring_back.is_empty() };
+        let waits = match newest {
+            Some(_) => !missing.is_empty(),
+            None => !bring_back.is_empty() && !self.is_being_seeded(log),
+        };
         // The catalog's only voter cannot tell whether its disk is from before others were added.
         let is_alone = log == LogId::Catalog && voters.len() == 1 && !unproven.is_empty();
         if is_lost || (waits && !has_majority) {
@@ -120,6 +123,11 @@ impl View {
         let LogId::Shard(id, _) = log else { return true };
         let info = &self.catalog.shards()[&id];
         info.unseeded.is_empty() && info.replicas.iter().all(|broker| copies.contains_key(broker))
+    }
+
+    fn is_being_seeded(&self, log: LogId) -> bool {
+        let LogId::Shard(id, _) = log else { return false };
+        self.catalog.shards()[&id].unseeded.iter().any(|&broker| self.is_up(broker))
     }
 
     fn remains_of(&self, log: LogId) -> BTreeMap<BrokerId, &Remains> {

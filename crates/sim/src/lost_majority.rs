@@ -127,7 +127,15 @@ pub async fn lose_the_catalog(world: &Rc<World>, fate: Fate) {
     world.drains.borrow_mut().lose_track_of(cluster.machines.iter().map(|machine| machine.id));
     cluster.losses.gone.take();
     cluster.losses.far_side.take();
-    storm::recover(world).await;
+    // A log that was revived on fewer brokers would not survive the faults that come next.
+    let has_grown = async || {
+        storm::recover(world).await;
+        let catalog = cluster.catalog()?;
+        let sizes = catalog.shards().values().map(|info| info.replicas.len());
+        let is_full = sizes.chain([catalog.voters().len()]).all(|size| size >= 3);
+        (is_full && cluster.is_whole()).then_some(())
+    };
+    world.eventually("every log has three replicas again", has_grown).await;
     cluster.losses.logs.take();
     world.oracle.borrow_mut().lose_the_catalog();
 }

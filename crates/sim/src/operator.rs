@@ -13,6 +13,7 @@ use weir_log::{Log, LogConfig, MemoryDisk};
 use weir_node::{Advice, Event, Remedy};
 use weir_records::{BrokerId, Life, LogId, Stripped};
 use weir_shard::{Shard, Verdict};
+use weir_tier::ObjectKey;
 
 use crate::cluster::Cluster;
 use crate::machine::Machine;
@@ -91,18 +92,25 @@ fn forgive(world: &World, cluster: &Cluster, log: LogId) {
         let is_rotten = cluster.victim.get().and_then(|it| it.rotten()) == Some(machine.id);
         !is_rotten && !cluster.losses.gone.borrow().contains(&machine.id)
     });
-    let held = Vec::from_iter(survivors.flat_map(|machine| held_by(world, machine, log)));
+    let sealed = catalog.history().checkpoint(shard).map(|object| object.key);
+    let held = Vec::from_iter(survivors.flat_map(|machine| held_by(world, machine, log, sealed)));
     world.oracle.borrow_mut().lose_shard(&catalog, shard, &held);
 }
 
 /// The batches in one log on one disk, found without the broker's help.
-fn held_by(world: &World, machine: &Machine, log: LogId) -> Vec<Held> {
+fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<ObjectKey>) -> Vec<Held> {
     let (disk, mut held) = (MemoryDisk::new(0), Vec::new());
     disk.roll_back(&machine.disk.image());
     let capacity = world.plan.log_capacity_of(machine.id);
     let config = LogConfig { broker: machine.id, capacity, life: Life(0) };
     let (opened, mut found) = Log::open(Arc::new(disk), config).expect("a sound disk opens");
     let Some(found) = found.remove(&log) else { return held };
+    // If a leader that it never heard of has sealed past it, the rest of its log may be any attempts.
+    let is_passed =
+        |key: ObjectKey| key.range.to > found.commit && key.attempt.0 >> 32 > found.last.term.0;
+    if sealed.is_some_and(is_passed) {
+        return held;
+    }
     let mut at = found.checkpoint.position.index;
     // A tombstone has no state.
     let Ok(mut shard) = Shard::restore(at, found.checkpoint.state) else { return held };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_catalog::Command;
-use weir_records::Moment;
+use weir_records::{Incarnation, Moment};
 use weir_replica::TransferReason;
 
 use super::Node;
@@ -66,7 +66,10 @@ impl Node {
     /// Steers the catalog's log, and the shards' replicas here, to where the catalog wants them.
     fn follow_placement(&mut self, now: Moment) {
         let wanted = self.copy.wanted_members();
-        let is_replicated = self.copy.replica.membership().voters.len() >= wanted.voters.len();
+        // A revived catalog does not wait for a voter that has died since it was chosen.
+        let is_new = self.copy.incarnation() == Incarnation(0);
+        let awaited = wanted.voters.iter().filter(|it| is_new || self.directory.is_ready(**it));
+        let is_replicated = self.copy.replica.membership().voters.len() >= awaited.count();
         if !wanted.voters.is_empty() {
             self.copy.replica.set_wanted(wanted);
         }
