@@ -52,6 +52,11 @@ options were measured and which only reasoned about. Entries tell what was true 
 
 - [The wire](wire.md): what pipelines, what is written by hand, and who pays for memory.
 - [Groups](groups.md): what goes through the log.
+- [Commits beyond the end](commits-beyond-the-end.md): asking another shard's leader, cheaply, and never refusing a true offset.
+- [KafkaJS seeks by committing](kafkajs-seeks.md): how to turn a silent skip into an error, and stop nobody else.
+- [Expiring groups](expiring-groups.md): what may go unasked, a clock in the log, and room for each user.
+- [Groups on added shards](groups-on-added-shards.md): new groups spread, and none moves.
+- [What a group's request may cost](costly-group-requests.md): bounds, and turns for the requests that walk a group.
 - [Namesakes](namesakes.md): how a topic that was created again got the old one's offsets, and kept them; and why a deleted topic's name is held back.
 - [Gaps after a refusal](gaps-after-a-refusal.md): how Kafka's own error code made duplicates.
 - [Stock clients](stock-clients.md): what nine of them turned up.

@@ -115,6 +115,9 @@ impl Catalog {
             Command::Undrain(broker) => self.undrain(broker),
             Command::Retire(broker) => self.retire(broker),
             Command::AddShards { total, among } => self.add_shards(total, &among, version),
+            Command::SplitGroups { incarnation, split } => {
+                self.record_group_split(incarnation, split)
+            }
             Command::Move { partitions, to } => self.begin_moves(partitions, to, version),
             Command::CancelMove { partition, id } => self.cancel_move(partition, id, version),
             Command::HandOver(hand_over) => self.hand_over(hand_over, version),

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_access::Access;
+use weir_group::Split;
 use weir_records::encoding::{self, Undecodable};
 use weir_records::{
     BrokerId, CatalogVersion, ClusterId, Generation, Incarnation, LogIndex, Offset, PartitionId,
-    ProducerId, ShardId, Timestamp, TopicId, crc32c,
+    ProducerId, ShardId, Timestamp, TopicId,
 };
 use weir_tier::{Bucket, History, Judge};
 
@@ -45,6 +46,7 @@ pub struct Catalog {
     /// Each with the version that deleted it, until every shard has logged that.
     pub(crate) deleted_names: Arc<BTreeMap<String, CatalogVersion>>,
     pub(crate) moves: Arc<BTreeMap<PartitionId, Move>>,
+    pub(crate) group_splits: Arc<BTreeMap<ShardId, Split>>,
     pub(crate) history: Arc<History>,
     /// Where the next keeper goes on with the search for orphans.
     pub(crate) orphan_search: Option<String>,
@@ -62,7 +64,7 @@ pub struct Founding {
     pub cluster: ClusterId,
     /// How many must register before the shards are placed.
     pub brokers: u16,
-    /// More may be added, but only these hold consumer groups.
+    /// More may be added.
     pub shards: u16,
     pub replicas: u8,
 }
@@ -106,6 +108,7 @@ impl Catalog {
             topics: Arc::default(),
             deleted_names: Arc::default(),
             moves: Arc::default(),
+            group_splits: Arc::default(),
             history: Arc::default(),
             orphan_search: None,
             next_producer: ProducerId(0),
@@ -170,14 +173,6 @@ impl Catalog {
 
     pub fn shard_of(&self, partition: PartitionId) -> Option<ShardId> {
         self.topics.get(partition.topic)?.shards.get(partition.index as usize).copied()
-    }
-
-    /// The same for as long as the cluster lives, since the group's offsets are in that shard.
-    pub fn shard_of_group(&self, group: &str) -> Option<ShardId> {
-        // A checksum is linear, so like names would bunch on a few shards without the multiply.
-        let hash = u64::from(crc32c(group.as_bytes()).wrapping_mul(0x9E37_79B1));
-        let shard = ShardId(((hash * u64::from(self.founding.shards)) >> 32) as u16);
-        self.shards.contains_key(&shard).then_some(shard)
     }
 
     /// Only topics of one class share an object.

@@ -143,6 +143,11 @@ pub enum Command {
     SearchedForOrphans {
         position: Option<String>,
     },
+    /// A shard's: its log has passed on the names of groups to shards that were added.
+    SplitGroups {
+        incarnation: Incarnation,
+        split: weir_group::Split,
+    },
 }
 
 impl Command {
@@ -157,6 +162,7 @@ impl Command {
             | Self::Revive { .. }
             | Self::RecoverTopic { .. }
             | Self::ChooseVoters(_)
+            | Self::SplitGroups { .. }
             | Self::CancelMove { .. }
             | Self::HandOver(_) => Urgency::DigsOut,
             _ => Urgency::Ordinary,

@@ -29,6 +29,7 @@ mod catalog;
 mod command;
 mod deleted_names;
 mod disaster;
+mod group_splits;
 mod history_commands;
 mod keeper;
 mod moves;

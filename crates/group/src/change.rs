@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_records::PartitionId;
+use weir_records::{PartitionId, ShardId};
 
-use crate::{Committed, GroupRefusal, Roster};
+use crate::{Committed, GroupRefusal, Roster, Split};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupChange {
@@ -36,6 +36,13 @@ pub enum GroupChange {
     },
     /// At least this long has passed since the last tick. It is the groups' only clock (I1).
     Tick(Duration),
+    /// The cluster has grown to so many shards. This one keeps its groups, and passes other names on.
+    Split {
+        shard: ShardId,
+        shards: u16,
+    },
+    /// The catalog has this split from a log that was lost before the split was sealed.
+    AdoptSplit(Split),
 }
 
 /// Who pays for a change that may take room, and how much there is. The leader puts the limit in

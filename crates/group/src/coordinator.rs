@@ -95,7 +95,7 @@ impl Coordinator {
                     membership.saved(now, change, outcome, &mut this.outbox);
                 });
             }
-            Some(Awaited::Expiry) => self.expiry.concluded(now, change),
+            Some(Awaited::Nobody) => self.expiry.concluded(now, change),
             Some(awaited) => self.outbox.conclude(awaited, outcome),
             None => {}
         }
@@ -130,6 +130,12 @@ impl Coordinator {
 
     pub fn next_wake(&self) -> Moment {
         self.live.next_wake().min(self.queue.next_wake()).min(self.expiry.next_wake())
+    }
+
+    /// For a change that no client waits for. Whoever wants it sees in `groups` what came of it.
+    pub fn propose(&mut self, change: GroupChange, out: &mut Vec<GroupEffect>) {
+        self.outbox.propose(change, Awaited::Nobody);
+        out.append(&mut self.outbox.effects);
     }
 
     /// Says so if some user's groups are near a limit.
@@ -219,6 +225,10 @@ impl Coordinator {
         ticket: Ticket,
         request: GroupRequest,
     ) -> Result<Option<GroupReply>, GroupRefusal> {
+        // Above all, it must not say that a group has no offsets which has some elsewhere.
+        if request.group().is_some_and(|group| !groups.split().holds(group)) {
+            return Err(GroupRefusal::OnAnotherShard);
+        }
         Ok(match request {
             GroupRequest::Join(join) => {
                 self.join(now, groups, ticket, &join)?;

@@ -114,7 +114,7 @@ impl Expiry {
         self.tick_at = self.rules.tick_after(now);
         // A shard with no groups stays idle, and so seals nothing.
         if let Some(tick) = self.rules.tick().filter(|_| groups.names().len() > 0) {
-            self.tick = Some(out.propose(GroupChange::Tick(tick), Awaited::Expiry));
+            self.tick = Some(out.propose(GroupChange::Tick(tick), Awaited::Nobody));
             self.tick_at = Moment::NEVER;
         }
     }
@@ -140,7 +140,7 @@ impl Expiry {
         };
         if partitions.as_ref().is_none_or(|partitions| !partitions.is_empty()) {
             let (group, as_of) = (name.to_owned(), group.last_change);
-            out.propose(GroupChange::Expire { group, as_of, partitions }, Awaited::Expiry);
+            out.propose(GroupChange::Expire { group, as_of, partitions }, Awaited::Nobody);
         }
     }
 }

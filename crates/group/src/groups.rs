@@ -15,7 +15,7 @@ use weir_records::{PartitionId, TopicId};
 use crate::roster::StoredRoster;
 use crate::shares::Shares;
 use crate::{
-    ChangeCount, Charge, Committed, GroupChange, GroupOutcome, GroupRefusal, Roster, limits,
+    ChangeCount, Charge, Committed, GroupChange, GroupOutcome, GroupRefusal, Roster, Split, limits,
 };
 
 /// A clone shares every group with the original until one of them changes it.
@@ -28,6 +28,7 @@ pub struct Groups {
     changes: ChangeCount,
     /// The sum of the ticks.
     clock: Duration,
+    split: Split,
     backward_commits: u64,
 }
 
@@ -61,6 +62,13 @@ impl Groups {
                 self.clock = self.clock.saturating_add(*elapsed);
                 Ok(GroupOutcome::Done)
             }
+            GroupChange::Split { shard, shards } => {
+                if *shards > self.split.shards {
+                    self.split = Split::new(*shard, *shards, self.names());
+                }
+                Ok(GroupOutcome::Done)
+            }
+            GroupChange::AdoptSplit(split) => self.adopt_split(split),
         };
         outcome.unwrap_or_else(GroupOutcome::Refused)
     }
@@ -112,6 +120,10 @@ impl Groups {
     /// How many times a member has committed below a partition's stored offset.
     pub fn backward_commits(&self) -> u64 {
         self.backward_commits
+    }
+
+    pub fn split(&self) -> &Split {
+        &self.split
     }
 
     pub(crate) fn get(&self, name: &str) -> Option<&Group> {
@@ -231,6 +243,17 @@ impl Groups {
         }
     }
 
+    /// A group that the split did not keep had been deleted by then, in the part that was lost.
+    fn adopt_split(&mut self, split: &Split) -> Result<GroupOutcome, GroupRefusal> {
+        if split.shards >= self.split.shards {
+            self.split = split.clone();
+            for name in Vec::from_iter(self.groups.keys().filter(|it| !split.holds(it)).cloned()) {
+                self.delete(&name)?;
+            }
+        }
+        Ok(GroupOutcome::Done)
+    }
+
     /// Edits a group, which it first creates if need be. `edit` is told the most that it may weigh.
     fn grow<T>(
         &mut self,
@@ -242,6 +265,9 @@ impl Groups {
             return Err(GroupRefusal::Full);
         }
         if !self.groups.contains_key(name) {
+            if !self.split.holds(name) {
+                return Err(GroupRefusal::OnAnotherShard);
+            }
             let (owner, weight) = (Arc::from(&**user), bare_weight(name, user));
             self.weights.replace(&owner, 0, weight);
             self.counts.replace(&owner, 0, 1);

@@ -9,7 +9,8 @@
 //! hears the outcome, and only then sends the `reply`.
 //!
 //! What groups may take is in `limits`, and `shares` divides that among users. A costly request waits
-//! in the `queue`, and `expiry` gives back what idle groups no longer need.
+//! in the `queue`, and `expiry` gives back what idle groups no longer need. `split` says which
+//! shard holds a group.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -31,6 +32,7 @@ mod reply;
 mod request;
 mod roster;
 mod shares;
+mod split;
 mod subscription;
 
 pub use change::{ChangeCount, ChangeId, Charge, GroupChange, GroupOutcome};
@@ -43,3 +45,4 @@ pub use outbox::GroupEffect;
 pub use reply::*;
 pub use request::*;
 pub use roster::Roster;
+pub use split::{Split, shard_of};

@@ -31,7 +31,7 @@ pub(crate) enum Awaited {
     Roster {
         group: String,
     },
-    Expiry,
+    Nobody,
     Whole(Ticket),
     /// The change begins with the items that are still `Ok` in `screened`.
     Items {
@@ -67,7 +67,7 @@ impl Outbox {
     /// Answers a client that waited for a change.
     pub fn conclude(&mut self, awaited: Awaited, outcome: GroupOutcome) {
         match (awaited, outcome) {
-            (Awaited::Roster { .. } | Awaited::Expiry, _) => {}
+            (Awaited::Roster { .. } | Awaited::Nobody, _) => {}
             (
                 Awaited::Whole(ticket) | Awaited::Items { ticket, .. },
                 GroupOutcome::Refused(refusal),
@@ -87,7 +87,7 @@ impl Outbox {
 impl Awaited {
     pub fn ticket(&self) -> Option<Ticket> {
         match self {
-            Self::Roster { .. } | Self::Expiry => None,
+            Self::Roster { .. } | Self::Nobody => None,
             Self::Whole(ticket) | Self::Items { ticket, .. } => Some(*ticket),
         }
     }

@@ -59,6 +59,8 @@ pub enum GroupRefusal {
     EndUnknown,
     #[error("a name or a list in the request is too long")]
     TooLong,
+    #[error("the group belongs to a shard that was added; look its coordinator up again")]
+    OnAnotherShard,
     #[error(
         "this group, or its owner's groups on this shard, are at their size limit; delete some"
     )]

@@ -72,6 +72,7 @@ pub struct Counts {
     pub commits: u64,
     pub commits_beyond_the_end: u64,
     pub offsets_expired: u64,
+    pub groups_on_added_shards: u64,
 }
 
 impl World {
@@ -191,5 +192,6 @@ impl AddAssign for Counts {
         self.commits += more.commits;
         self.commits_beyond_the_end += more.commits_beyond_the_end;
         self.offsets_expired += more.offsets_expired;
+        self.groups_on_added_shards += more.groups_on_added_shards;
     }
 }

@@ -35,6 +35,7 @@ fn every_promise_holds_while_the_cluster_keeps_changing_shape() {
     });
     let failures = failures.join("\n");
     assert!(failures.is_empty(), "`weir-sim replay --reshaping SEED` shows each:\n{failures}");
+    assert!(counts.groups_on_added_shards > SEEDS / 20, "{counts:?}");
     assert!(counts.partitions_moved > SEEDS && counts.brokers_replaced > SEEDS / 20, "{counts:?}");
 }
 

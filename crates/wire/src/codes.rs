@@ -207,6 +207,7 @@ pub fn group(refusal: &GroupRefusal) -> Code {
         GroupRefusal::BeyondEnd => Code::OffsetOutOfRange,
         // Every client tries again, and none goes looking for another coordinator.
         GroupRefusal::EndUnknown => Code::CoordinatorLoadInProgress,
+        GroupRefusal::OnAnotherShard => Code::NotCoordinator,
         GroupRefusal::TooLong => Code::InvalidRequest,
         GroupRefusal::Full => Code::GroupMaxSizeReached,
         GroupRefusal::Unavailable => Code::CoordinatorNotAvailable,

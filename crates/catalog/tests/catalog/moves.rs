@@ -101,7 +101,7 @@ async fn reviving_either_end_of_a_move_makes_a_hole_only_where_records_may_be_lo
 }
 
 #[tokio::test(start_paused = true)]
-async fn added_shards_take_no_group_and_outlive_a_restore() {
+async fn adding_shards_moves_no_group_and_they_outlive_a_restore() {
     let old = Cluster::found(2);
     let homes = |cluster: &Cluster| -> Vec<_> {
         (0..50).map(|group| cluster.now().shard_of_group(&group.to_string())).collect()

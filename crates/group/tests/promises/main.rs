@@ -8,5 +8,6 @@ mod namesakes;
 mod offsets;
 mod rebalances;
 mod room;
+mod splits;
 mod stage;
 mod static_members;

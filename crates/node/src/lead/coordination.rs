@@ -1,17 +1,25 @@
 //! Joins a shard's group coordinator to its log: proposes its changes, and reports what they did.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use weir_catalog::Catalog;
-use weir_group::{ChangeId, Coordinator, GroupEffect, GroupOutcome, GroupRequest, Topics};
+use weir_catalog::{Catalog, Command as CatalogCommand};
+use weir_group::{
+    ChangeId, Coordinator, GroupChange, GroupEffect, GroupOutcome, GroupRequest, Topics,
+};
 use weir_log::footprint;
-use weir_records::{Moment, Offset, PartitionId, Term, Ticket, TopicId};
+use weir_records::{
+    Incarnation, LogId, Moment, Offset, PartitionId, ShardId, Term, Ticket, TopicId,
+};
 use weir_replica::Replica;
 use weir_shard::{Command, Room, Shard};
 
+use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
 use crate::output::Output;
 use crate::{Refusal, Reply};
+
+const LOOK_AT_THE_SPLIT_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Coordination {
     coordinator: Coordinator,
@@ -19,12 +27,18 @@ pub(crate) struct Coordination {
     effects: Vec<GroupEffect>,
     /// Not yet applied, in the log's order.
     proposed: VecDeque<ChangeId>,
+    look_at_the_split_at: Moment,
 }
 
 impl Coordination {
     pub fn new(cx: &Context, term: Term, shard: &Shard) -> Self {
         let coordinator = Coordinator::new(shard.groups(), term, cx.config.group_expiry, cx.now);
-        Self { coordinator, effects: Vec::new(), proposed: VecDeque::new() }
+        Self {
+            coordinator,
+            effects: Vec::new(),
+            proposed: VecDeque::new(),
+            look_at_the_split_at: cx.now,
+        }
     }
 
     pub fn follow_quota(&mut self, replica: &Replica) {
@@ -52,6 +66,34 @@ impl Coordination {
     pub fn applied(&mut self, now: Moment, shard: &Shard, outcome: GroupOutcome) {
         let change = self.proposed.pop_front().expect("a term has one proposer");
         self.coordinator.applied(now, shard.groups(), change, Some(outcome), &mut self.effects);
+    }
+
+    /// Once shards have been added, splits this one's groups: in its log, and then in the catalog.
+    pub fn split(
+        &mut self,
+        cx: &mut Context,
+        id: ShardId,
+        incarnation: Incarnation,
+        shard: &Shard,
+    ) {
+        if cx.now < self.look_at_the_split_at {
+            return;
+        }
+        self.look_at_the_split_at = cx.now + LOOK_AT_THE_SPLIT_EVERY;
+        let (logged, recorded) = (shard.groups().split(), cx.catalog.group_split(id));
+        if logged.shards > recorded.map_or(0, |it| it.shards) {
+            let record = CatalogCommand::SplitGroups { incarnation, split: logged.clone() };
+            cx.proposals.propose(cx.now, record, Purpose::Unwatched);
+            self.look_at_the_split_at = cx.now + 5 * LOOK_AT_THE_SPLIT_EVERY;
+        } else if let Some(recorded) = recorded.filter(|it| *it != logged) {
+            self.coordinator.propose(GroupChange::AdoptSplit(recorded.clone()), &mut self.effects);
+        } else if let Some(shards) = cx.catalog.shards_to_split_for(id)
+            && shards > logged.shards
+            && cx.directory.leader(LogId::Catalog).is_some()
+        {
+            // Until the catalog has the split too, nobody serves the names that it passes on.
+            self.coordinator.propose(GroupChange::Split { shard: id, shards }, &mut self.effects);
+        }
     }
 
     /// Changes are refused unless the log `is_briefed` as far as the catalog here can tell.

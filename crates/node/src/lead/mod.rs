@@ -130,6 +130,7 @@ impl Lead {
         let (id, incarnation) = (self.id, self.incarnation);
         if cx.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation) {
             self.follow_the_catalog(cx, shard, replica);
+            self.coordination.split(cx, id, incarnation, shard);
             self.sealing.upload_and_record(cx, id, incarnation, shard, &mut self.tail);
         }
         // After the brief, so that whoever leads next knows every topic that has a commit.

@@ -10,7 +10,7 @@ use weir_cold::ConsumerId;
 use weir_node::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply, Request};
 use weir_records::{Offset, PartitionId, Timestamp};
 
-use super::member::GROUPS;
+use super::member::groups;
 use super::{leader_of, next_turn, patiently, some_partitions};
 use crate::oracle::{Era, Expected, Stay};
 use crate::process::Process;
@@ -100,9 +100,10 @@ fn watch_groups(
 ) -> impl FnOnce(&Found) + use<> {
     let (world, broker) = (world.clone(), broker.clone());
     let before = broker.desk.view().catalog.clone();
-    let neighbours = GROUPS
-        .into_iter()
+    let neighbours = groups()
         .filter(|group| before.shard_of_group(group) == before.shard_of(partition))
+        // A stale catalog may not know that the group's name was passed on.
+        .filter(|group| world.oracle.borrow().offsets.is_only_on(group, before.shard_of(partition)))
         .map(|group| (group, world.oracle.borrow().offsets.floors(group)));
     let (neighbours, tenure) = (Vec::from_iter(neighbours), before.tenure(partition));
     move |found| {

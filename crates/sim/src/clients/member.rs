@@ -20,8 +20,12 @@ use crate::process::Process;
 use crate::world::World;
 
 pub const WITH_MEMBERS: [&str; 2] = ["billing", "search"];
-const OUTSIDERS: &str = "backfill";
-pub const GROUPS: [&str; 3] = [WITH_MEMBERS[0], WITH_MEMBERS[1], OUTSIDERS];
+/// They begin one after another, so that some are older than a shard that is added, and some younger.
+const OUTSIDERS: [&str; 6] = ["backfill", "audit", "export", "fraud", "routes", "vans"];
+
+pub fn groups() -> impl Iterator<Item = &'static str> {
+    WITH_MEMBERS.into_iter().chain(OUTSIDERS)
+}
 
 pub async fn run(world: Rc<World>, group: &'static str) {
     let mut member = None;
@@ -48,20 +52,26 @@ pub async fn run(world: Rc<World>, group: &'static str) {
     }
 }
 
-/// A consumer that picks its own partitions, and then is not heard of for a while.
+/// Consumers that pick their own partitions, and then are not heard of for a while.
 pub async fn run_outsider(world: Rc<World>) {
     while next_turn(&world).await {
-        commit(&world, OUTSIDERS, None).await;
-        if world.dice.chance(0.2) {
-            world.rest(0..=3000).await;
-            fetch_offsets(&world, OUTSIDERS).await;
+        let begun = (1 + world.began.elapsed().as_secs() as usize / 2).min(OUTSIDERS.len());
+        let group = world.dice.pick(&OUTSIDERS[..begun]);
+        commit(&world, group, None).await;
+        if world.dice.chance(0.3) {
+            world.rest(0..=1000).await;
+            fetch_offsets(&world, group).await;
         }
     }
 }
 
 /// No group would skip the records that come next.
 pub async fn check_every_group(world: &Rc<World>) {
-    for group in GROUPS {
+    for group in groups() {
+        let catalog = world.cluster().catalog();
+        let shard = catalog.as_ref().and_then(|catalog| catalog.shard_of_group(group));
+        let is_added = shard.is_some_and(|shard| shard.0 >= world.plan.shards);
+        world.counts.borrow_mut().groups_on_added_shards += u64::from(is_added);
         let fetch = async || fetch_offsets(world, group).await;
         let reply = world.eventually("a group's offsets are fetched", fetch).await;
         let GroupReply::Offsets(offsets) = reply else { unreachable!("it was checked") };
@@ -173,7 +183,13 @@ async fn fetch_offsets(world: &Rc<World>, group: &'static str) -> Option<GroupRe
     let (world, reply) = (world.clone(), send(world, &*coordinator(world, group)?, group, fetch)?);
     patiently(async move {
         let (reply, mut oracle) = (reply.await?, world.oracle.borrow_mut());
-        let GroupReply::Offsets(found) = &reply else { panic!("a fetch got {reply:?}") };
+        let found = match &reply {
+            GroupReply::Offsets(found) => found,
+            GroupReply::Refused(GroupRefusal::OnAnotherShard | GroupRefusal::Unavailable) => {
+                return None;
+            }
+            other => panic!("a fetch got {other:?}"),
+        };
         let found = found.iter().filter_map(|(id, at)| {
             let at = at.as_ref()?;
             Some((*id, (at.offset, at.leader_epoch.expect("every commit has a serial"))))

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::Instant;
 use weir_catalog::Catalog;
 use weir_node::ExpiryRules;
-use weir_records::{Offset, PartitionId};
+use weir_records::{Offset, PartitionId, ShardId};
 
 use super::records::stretch;
 use crate::process::FASTEST_CLOCK;
@@ -45,6 +45,8 @@ struct Group {
     partitions: BTreeMap<PartitionId, Committed>,
     /// When the latest commit was sent that it is known to have taken.
     used_at: Option<Instant>,
+    /// The last on its route that any catalog has given it.
+    shard: Option<ShardId>,
 }
 
 #[derive(Default)]
@@ -121,7 +123,15 @@ impl Offsets {
         self.clock_jumped_at = Some(Instant::now());
     }
 
+    pub fn is_only_on(&self, group: &str, shard: Option<ShardId>) -> bool {
+        self.groups.get(group).is_some_and(|group| group.shard == shard)
+    }
+
     pub fn saw(&mut self, catalog: &Catalog) {
+        for name in crate::clients::member::groups() {
+            let group = self.groups.entry(name.into()).or_default();
+            group.shard = group.shard.max(catalog.shard_of_group(name));
+        }
         for id in catalog.topics().flat_map(|topic| topic.partitions()) {
             let start = self.starts.entry(id).or_default();
             *start = catalog.start(id).unwrap_or_default().max(*start);
@@ -159,7 +169,7 @@ impl Offsets {
     }
 
     fn excuse_what_may_have_expired(&mut self, group: &str) {
-        let Some(Group { partitions, used_at }) = self.groups.get_mut(group) else { return };
+        let Some(Group { partitions, used_at, .. }) = self.groups.get_mut(group) else { return };
         let has_been_idle = |time| {
             let used_at = used_at.filter(|&at| Some(at) > self.clock_jumped_at);
             used_at.is_none_or(|at| at.elapsed().mul_f64(FASTEST_CLOCK) >= time)

@@ -1,4 +1,4 @@
-//! FindCoordinator: a group's coordinator is the leader of the shard that its name hashes to.
+//! FindCoordinator: a group's coordinator is the leader of the shard that holds its name.
 
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
 use kafka_protocol::messages::{FindCoordinatorRequest, FindCoordinatorResponse};
