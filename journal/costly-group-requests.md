@@ -1,1 +1,38 @@
 # What a group's request may cost
+
+**Problem.** A user who could read one group could take the cluster down. A member id was checked only by its ending, so a member could have one of 4 MB, lead, and have it copied into every
+answer: 501 joins took a broker from 36 MB to 3.5 GB. One LeaveGroup of 65,000 members held the node for a second. A protocol type of 40 KB broke everybody's list of groups.
+
+Going through every request found more of the same kind.
+
+| what | cure |
+|---|---|
+| Serials are easy to guess, so anybody could use up the id that another group had offered to a newcomer | An offer is kept as a hash of the id and its group. |
+| Each leaver was looked for among all members | Static members have an index. A list is as long as a group may be, 4,096. |
+| One commit, deletion or fetch could name 65,000 partitions, and a list of groups was built in one step | The wire asks in parts of 4,096 partitions, or 1,024 groups. |
+| A megabyte of subscription could name half a million empty topics, each of them read | A topic weighs 24 bytes at least. |
+| One request could describe every large group | After 4 MiB, the remaining groups get a retriable error. |
+| A static member's return, of 100 bytes, saves the whole roster, up to 4 MiB, at every round trip | Turns, below. |
+
+**Bounds are not enough.** A join is allowed to walk its group, and a thousand connections can each send one in the same turn of the node.
+
+| option | verdict |
+|---|---|
+| Make every step incremental | Counters for weight, protocols, expiry and held joins, each a new way to be wrong. A roster would still be logged whole. Reasoned. |
+| Run coordinators on another thread | It needs the ledger's groups in step with the log, and the log would still be flooded. Reasoned. |
+| **Charge each request for what it touches, and let the costly ones wait their turn** | Chosen. |
+
+The node has no clock within a turn, so a cost is an estimate: 0.8 µs for each member or offset, about four times the work, and 32 ns for each byte of roster logged. Up to 4 ms of cost is spent at once.
+Those who wait are served in rotation by the group's owner, so a flood delays another user's join by one request. Heartbeats and small commits never wait.
+
+Single steps, from a throwaway loop in an optimised build, on a machine with three times as much work as cores:
+
+| step | took |
+|---|---|
+| a join in a group of 4,096; with 16 protocols each, of 2,400 | 0.2 ms; 0.5 ms (medians) |
+| describing it | 0.9 ms |
+| all its members leave at once | 2 to 4 ms |
+| a commit of 4,096 partitions, with its encoding and apply | 0.9 ms |
+| reading 200,000 offsets in one step | 13 ms, so that is now done in parts too |
+
+**Still large.** The first commit after a cut copies its group, which for 200,000 offsets should take about as long as that read. A new coordinator loads all rosters in one step. And a user can make a shard log 30 MB a second of rosters.

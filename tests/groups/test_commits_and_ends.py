@@ -2,6 +2,8 @@
 
 import itertools
 
+from confluent_kafka import TopicPartition
+
 import raw_groups as groups
 import raw_kafka as kafka
 from cluster import wait_until
@@ -69,3 +71,12 @@ def test_a_partition_that_cannot_be_asked_refuses_only_new_offsets_and_only_for_
         broker.resume()
     assert commit_for_good(cluster, group, topic, {partition: 21}) == [groups.OFFSET_OUT_OF_RANGE]
     assert commit_for_good(cluster, group, topic, {partition: 20}) == [0]
+
+
+def test_a_group_of_ten_thousand_partitions_commits_and_reads_them_all_at_once(start_cluster):
+    cluster = start_cluster(brokers=1, settings={"log.capacity": "128MiB"})
+    topic = Topic(cluster, partitions=10_000)
+    assert commit_for_good(cluster, "wide", topic, dict.fromkeys(topic.partitions, 0)) == [0] * 10_000
+    with topic.consumer("wide") as consumer:
+        found = consumer.committed([TopicPartition(topic.name, it) for it in topic.partitions], 60)
+    assert [each.offset for each in found] == [0] * 10_000

@@ -3,6 +3,8 @@
 //! Invariants: every ticket is answered once, or handed back by `abdicate`. No event costs more
 //! than the size of the one group that it concerns, and a heartbeat or commit not even that.
 
+use std::ops::Bound;
+
 use weir_records::{Moment, PartitionId, Term, Ticket};
 
 use crate::commit::Screened;
@@ -179,7 +181,10 @@ impl Coordinator {
         match request {
             GroupRequest::Heartbeat(_) => None,
             GroupRequest::Commit(_) => unless_small((items, bytes)),
-            GroupRequest::FetchOffsets { partitions: None, .. } => unless_small(stored()),
+            GroupRequest::FetchOffsets { partitions: None, .. }
+            | GroupRequest::FetchOffsetsAfter { .. } => {
+                unless_small((stored().0.min(limits::PARTITIONS_AT_ONCE), stored().1))
+            }
             GroupRequest::FetchOffsets { .. } => {
                 let metadata = stored().1.min(items * limits::OFFSET_METADATA_BYTES);
                 unless_small((items, bytes + metadata))
@@ -250,6 +255,10 @@ impl Coordinator {
             GroupRequest::Commit(commit) => self.commit(now, groups, ticket, commit)?,
             GroupRequest::FetchOffsets { group, partitions } => {
                 Some(GroupReply::Offsets(inspection::offsets(groups, &group, partitions)))
+            }
+            GroupRequest::FetchOffsetsAfter { group, after } => {
+                let page = inspection::page_of_offsets(groups, &group, Bound::Excluded(after));
+                Some(GroupReply::Offsets(page))
             }
             GroupRequest::Describe { group } => {
                 let live = self.live.get(&group);

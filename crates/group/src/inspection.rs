@@ -1,6 +1,7 @@
 //! Answers that change nothing: offsets, descriptions, and what members subscribe to.
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 
 use bytes::Bytes;
 use weir_records::PartitionId;
@@ -21,8 +22,18 @@ pub(crate) fn offsets(
         Some(asked) => {
             asked.into_iter().map(|p| (p, groups.committed(group, p).cloned())).collect()
         }
-        None => groups.offsets(group).map(|(p, committed)| (p, Some(committed.clone()))).collect(),
+        None => page_of_offsets(groups, group, Bound::Unbounded),
     }
+}
+
+pub(crate) fn page_of_offsets(
+    groups: &Groups,
+    group: &str,
+    from: Bound<PartitionId>,
+) -> Vec<(PartitionId, Option<Committed>)> {
+    let offsets =
+        groups.get(group).into_iter().flat_map(|it| it.offsets.range((from, Bound::Unbounded)));
+    offsets.take(limits::PARTITIONS_AT_ONCE).map(|(id, it)| (*id, Some(it.clone()))).collect()
 }
 
 pub(crate) fn list(groups: &Groups, live: &LiveGroups, after: Option<&str>) -> Vec<Listing> {

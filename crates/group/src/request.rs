@@ -20,10 +20,15 @@ pub enum GroupRequest {
     Heartbeat(Heartbeat),
     Leave(Leave),
     Commit(Commit),
-    /// Without `partitions`, asks for every offset that the group has.
+    /// Without `partitions`, asks for the group's first [`limits::PARTITIONS_AT_ONCE`] offsets.
     FetchOffsets {
         group: String,
         partitions: Option<Vec<PartitionId>>,
+    },
+    /// Asks for as many again.
+    FetchOffsetsAfter {
+        group: String,
+        after: PartitionId,
     },
     Describe {
         group: String,
@@ -51,6 +56,7 @@ impl GroupRequest {
             | Self::Leave(Leave { group, .. })
             | Self::Commit(Commit { group, .. })
             | Self::FetchOffsets { group, .. }
+            | Self::FetchOffsetsAfter { group, .. }
             | Self::Describe { group }
             | Self::Delete { group }
             | Self::DeleteOffsets { group, .. } => Some(group),
@@ -63,6 +69,7 @@ impl GroupRequest {
     pub fn is_read(&self) -> bool {
         match self {
             Self::FetchOffsets { .. }
+            | Self::FetchOffsetsAfter { .. }
             | Self::Describe { .. }
             | Self::List { .. }
             | Self::Delete { .. }
@@ -109,6 +116,7 @@ impl GroupRequest {
                 require(self.items() <= limits::PARTITIONS_AT_ONCE, GroupRefusal::TooLong)
             }
             Self::Heartbeat(_)
+            | Self::FetchOffsetsAfter { .. }
             | Self::Describe { .. }
             | Self::List { .. }
             | Self::Delete { .. } => Ok(()),
@@ -133,6 +141,7 @@ impl GroupRequest {
             Self::FetchOffsets { partitions, .. } => partitions.as_ref().map_or(0, Vec::len),
             Self::DeleteOffsets { partitions, .. } => partitions.len(),
             Self::Heartbeat(_)
+            | Self::FetchOffsetsAfter { .. }
             | Self::Describe { .. }
             | Self::List { .. }
             | Self::Delete { .. } => 0,

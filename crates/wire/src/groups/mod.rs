@@ -63,7 +63,9 @@ fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), C
     use GroupRequest::*;
     let operation = match request {
         Join(_) | Sync(_) | Heartbeat(_) | Leave(_) | Commit(_) => Operation::Read,
-        FetchOffsets { .. } | Describe { .. } | List { .. } => Operation::Describe,
+        FetchOffsets { .. } | FetchOffsetsAfter { .. } | Describe { .. } | List { .. } => {
+            Operation::Describe
+        }
         Delete { .. } | DeleteOffsets { .. } => Operation::Delete,
     };
     call.may(operation, request.group().map_or(Resource::Cluster, Resource::Group))

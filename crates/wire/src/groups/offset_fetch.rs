@@ -113,14 +113,7 @@ async fn read<B: Backend>(
     partitions.take_if(|asked| asked.len() > limits::PARTITIONS_AT_ONCE);
     loop {
         size.check()?;
-        let request =
-            GroupRequest::FetchOffsets { group: group.to_owned(), partitions: partitions.clone() };
-        authorize(call, &request)?;
-        let offsets = match call.ask_group(request).await.map_err(codes::offset_fetch)? {
-            GroupReply::Offsets(offsets) => offsets,
-            GroupReply::Refused(refusal) => return Err(codes::group(&refusal)),
-            other => mismatched(other),
-        };
+        let offsets = ask_for_offsets(call, group, partitions.clone()).await?;
         let view = call.view();
         if partitions.is_none() || partitions == ids(&view, asked) {
             let committed = offsets.into_iter().filter_map(|(id, offset)| Some((id, offset?)));
@@ -130,6 +123,32 @@ async fn read<B: Backend>(
         }
         // A name has come to mean another topic. Asking for everything depends on no name.
         partitions = None;
+    }
+}
+
+/// Without `partitions` it reads all, a page at a time.
+async fn ask_for_offsets<B: Backend>(
+    call: &Call<'_, B>,
+    group: &str,
+    partitions: Option<Vec<PartitionId>>,
+) -> Result<Vec<(PartitionId, Option<Committed>)>, Code> {
+    let (mut offsets, reads_all) = (Vec::new(), partitions.is_none());
+    let mut request = GroupRequest::FetchOffsets { group: group.to_owned(), partitions };
+    loop {
+        authorize(call, &request)?;
+        let page = match call.ask_group(request).await.map_err(codes::offset_fetch)? {
+            GroupReply::Offsets(page) => page,
+            // Older Java clients do not expect "not available" here.
+            GroupReply::Refused(GroupRefusal::Unavailable) => {
+                return Err(Code::CoordinatorLoadInProgress);
+            }
+            GroupReply::Refused(refusal) => return Err(codes::group(&refusal)),
+            other => mismatched(other),
+        };
+        let last_of_a_full_page = page.get(limits::PARTITIONS_AT_ONCE - 1).map(|(id, _)| *id);
+        offsets.extend(page);
+        let Some(after) = last_of_a_full_page.filter(|_| reads_all) else { return Ok(offsets) };
+        request = GroupRequest::FetchOffsetsAfter { group: group.to_owned(), after };
     }
 }
 

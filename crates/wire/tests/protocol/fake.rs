@@ -202,6 +202,7 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
         GroupRequest::FetchOffsets { partitions, .. } => GroupReply::Offsets(
             partitions.into_iter().flatten().map(|id| (id, Some(committed.clone()))).collect(),
         ),
+        GroupRequest::FetchOffsetsAfter { .. } => GroupReply::Offsets(Vec::new()),
         GroupRequest::Describe { .. } => {
             let members = vec![DescribedMember { instance, ..Default::default() }];
             GroupReply::Described(Description { members, ..Default::default() })
