@@ -134,8 +134,29 @@ async fn vouch(State(node): State<NodeHandle>, Json(Vouch { broker, log }): Json
     if let Some(refusal) = misdirected(&node, broker) {
         return refusal;
     }
+    // Each replica knows whether to heed it.
     node.tell(Event::Vouch(log));
-    (StatusCode::OK, String::new())
+    let view = node.view();
+    let holdings = view.brokers.get(&broker).into_iter().flat_map(|own| &own.holdings);
+    let refusals: Vec<_> = holdings
+        .filter(|&(&held, it)| {
+            log.is_none_or(|log| log == held) && it.remains.is_damaged_voter(broker)
+        })
+        .map(|(&log, _)| refusal_to_vouch(broker, log))
+        .collect();
+    (if refusals.is_empty() { StatusCode::OK } else { StatusCode::CONFLICT }, refusals.join("\n"))
+}
+
+fn refusal_to_vouch(broker: BrokerId, log: LogId) -> String {
+    let (name, which) = match log {
+        LogId::Catalog => ("the catalog".to_owned(), "--catalog".to_owned()),
+        LogId::Shard(id, _) => (format!("shard {id}"), format!("--shard {id}")),
+    };
+    format!(
+        "broker {broker}'s copy of {name} is known to be damaged or incomplete, and was not vouched \
+         for. Start the other brokers, and it is repaired at no loss. Only if they are gone for \
+         good, `weir revive {which} --dry-run` says what would be given up"
+    )
 }
 
 async fn drain(

@@ -127,6 +127,7 @@ fn start(me: BrokerId, life: Life, founding: Option<Founding>) -> (Node, Log) {
         entry_pace: Duration::ZERO,
         fetch_pace: Duration::ZERO,
         max_producers: 100,
+        scrub_rate: 0,
     };
     (Node::new(Moment::START, config, recovered), log)
 }

@@ -43,6 +43,7 @@ mod planner;
 mod produces;
 mod reads;
 mod revival;
+mod scrubber;
 
 pub use advice::{Advice, Holding, Remedy};
 pub use bucket_check::{BucketReport, BucketStanding};

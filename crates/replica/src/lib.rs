@@ -10,7 +10,7 @@
 //!    ├─ leader       proposals, replication, hand-over and changes of membership
 //!    ├─ following    what is done with a leader's messages
 //!    ├─ election     when to stand, and when to vote
-//!    ├─ repair       how damaged entries are fetched again from any peer (I13)
+//!    ├─ repair       how damaged entries are fetched again from any peer (I14)
 //!    └─ rejoin       how a mute replica earns its voice (I12)
 //!         │
 //! local       what every role works with: the log, its disk, the library and the way to the peers

@@ -53,6 +53,8 @@ pub struct Sealer {
     cut_proposed: Option<Moment>,
     /// Likewise for each closed range that this sealer cut.
     cut_at: BTreeMap<LogIndex, Moment>,
+    /// The open range is not to wait until it is large or old.
+    is_urgent: bool,
     /// How far each range has come, by the cut that ends it.
     stages: BTreeMap<LogIndex, Stage>,
     /// The pace of the newest range's upload. Each earlier one has been hurried.
@@ -79,6 +81,7 @@ impl Sealer {
             unsealed_since,
             cut_proposed: None,
             cut_at: BTreeMap::new(),
+            is_urgent: false,
             stages: BTreeMap::new(),
             pace: Pace::none(),
         }
@@ -94,11 +97,16 @@ impl Sealer {
         let large = shard.open_footprint() >= self.rules.size.min(quota / 16);
         // Behind a backlog, cutting by age would only pile up small ranges and their checkpoints.
         let old = age.is_some_and(|age| age >= self.rules.interval) && shard.unsealed().is_empty();
-        if self.cut_proposed.is_some() || !(large || old) {
+        if self.cut_proposed.is_some() || !(large || old || self.is_urgent) {
             return None;
         }
         self.cut_proposed = Some(now);
         Some(Command::Cut { age: age.unwrap_or_default() })
+    }
+
+    /// Makes the next cut due at once.
+    pub fn cut_soon(&mut self) {
+        self.is_urgent = true;
     }
 
     /// The log had no room for it.
@@ -110,6 +118,7 @@ impl Sealer {
         let since = self.dirty_since.take().unwrap_or(now);
         self.unsealed_since.insert(to, since);
         self.pace.hurry();
+        self.is_urgent = false;
         if let Some(proposed) = self.cut_proposed.take() {
             self.cut_at.insert(to, proposed);
             let bytes = shard.range(to).map_or(0, |range| range.record_bytes);

@@ -46,6 +46,7 @@ pub enum Fault {
     StoppedCopyAmbush,
     Duplicate,
     FlipBits,
+    SpoilSectors,
     LoseFile,
     FailFsync,
     FillDisk,
@@ -85,7 +86,7 @@ pub struct Strike<'a> {
 }
 
 impl Fault {
-    pub const ALL: [Self; 37] = [
+    pub const ALL: [Self; 38] = [
         Self::Kill,
         Self::Leave,
         Self::PowerLoss,
@@ -104,6 +105,7 @@ impl Fault {
         Self::StoppedCopyAmbush,
         Self::Duplicate,
         Self::FlipBits,
+        Self::SpoilSectors,
         Self::LoseFile,
         Self::FailFsync,
         Self::FillDisk,
@@ -155,6 +157,7 @@ impl Fault {
             Self::Duplicate => strike.harm_disk(false, Strike::duplicate),
             Self::Outrun => strike.outrun(),
             Self::FlipBits => strike.harm_disk(true, Strike::flip_bits),
+            Self::SpoilSectors => strike.harm_disk(true, Strike::spoil_sectors),
             Self::LoseFile => strike.harm_disk(true, Strike::lose_file),
             Self::FailFsync => strike.machine.disk.fail_next_sync(),
             Self::FillDisk => strike.fill_disk(),

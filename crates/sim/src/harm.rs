@@ -1,7 +1,8 @@
 //! The faults that take from a disk something that it had made durable.
 //!
 //! Invariant: these stay within what P1 promises. Only one broker at a time has a disk that has
-//! lost something, and another's turn comes only when every log is whole again.
+//! lost something, and another's turn comes only when every log is whole again. Damage on several
+//! disks at once is in `rot`.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -108,6 +109,18 @@ impl Strike<'_> {
         let (disk, dice) = (&self.machine.disk, &self.world.dice);
         for (name, size) in dice.shuffled(disk.files()).into_iter().take(dice.within(1..=8)) {
             disk.flip_bit(&name, dice.within(0..=size));
+        }
+        if dice.chance(0.5) {
+            self.kill_and_perhaps_reboot();
+        }
+    }
+
+    pub fn spoil_sectors(&self) {
+        let (disk, dice) = (&self.machine.disk, &self.world.dice);
+        let segments = disk.files().into_iter().filter(|(name, _)| name.starts_with("segment"));
+        for (name, size) in dice.shuffled(segments).into_iter().take(dice.within(1..=8)) {
+            let at = dice.within(0..=size);
+            (0..dice.within(1..=4)).for_each(|next| disk.spoil_sector(&name, at + next * 512));
         }
         if dice.chance(0.5) {
             self.kill_and_perhaps_reboot();

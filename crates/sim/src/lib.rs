@@ -30,6 +30,7 @@ mod oracle;
 mod plan;
 mod process;
 mod reshaping;
+mod rot;
 mod run;
 mod storm;
 mod world;

@@ -31,6 +31,8 @@ pub struct Plan {
     pub log_capacity: u64,
     /// All but broker 2 have this many times as much.
     pub larger_logs: u64,
+    /// A pass takes some 16 MiB of it, since the logs here are small.
+    pub scrub_rate: u64,
     pub seal: SealRules,
     pub planner: PlanRules,
     pub group_expiry: ExpiryRules,
@@ -67,6 +69,8 @@ pub enum Act {
     Endure(Illness),
     /// Every broker is killed, one after the other, and started without its mark.
     RebootInTurn,
+    /// Several disks are damaged at once, and all of it must be repaired at no loss.
+    Rot,
     /// No log is left more than half full, though the clients go on.
     CatchUp,
     /// A new cluster is restored from the bucket and resumed. The old one is lost, or runs on.
@@ -117,6 +121,7 @@ impl Plan {
                 retention: dice.chance(0.25).then(|| dice.millis(1000..=4000)),
             },
             max_producers: dice.chance(0.4).then_some(128),
+            scrub_rate: dice.pick(&[0, 2 << 20, 16 << 20]),
         }
     }
 
@@ -178,6 +183,7 @@ impl Plan {
 
 fn acts(dice: &Dice) -> Vec<Act> {
     let mut acts = Vec::from_iter(dice.chance(0.8).then_some(Act::Recover));
+    acts.extend(dice.chance(0.2).then_some(Act::Rot));
     let disasters = dice.pick(&[0, 0, 0, 0, 0, 1, 1, 2]);
     let storm = || Act::Storm(dice.millis(3000..=12_000) / (disasters + 1));
     for _ in 0..disasters {
@@ -193,6 +199,7 @@ fn acts(dice: &Dice) -> Vec<Act> {
         acts.extend([Act::LoseTheBucket, Act::Wait(dice.millis(0..=20_000))]);
     }
     acts.push(storm());
+    acts.extend(dice.chance(0.1).then_some(Act::Rot));
     if dice.chance(0.2) {
         acts.push(Act::Endure(dice.pick(&Illness::ALL)));
         acts.extend(dice.chance(0.3).then_some(Act::RebootInTurn));

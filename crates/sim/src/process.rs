@@ -78,6 +78,7 @@ impl Process {
             info: BrokerInfo { peer: format!("broker-{}", machine.id), ..BrokerInfo::default() },
             life: Life(world.dice.number()),
             log_capacity: world.plan.log_capacity_of(machine.id),
+            scrub_rate: world.plan.scrub_rate,
             seal: world.plan.seal,
             timing: Timing::default(),
             plan: world.plan.planner,

@@ -13,7 +13,7 @@ use crate::bucket::healthy;
 use crate::cluster::Cluster;
 use crate::world::World;
 use crate::{
-    Act, Fault, audit, clients, disaster, faults, lasting, lost_majority, operator, reshaping,
+    Act, Fault, audit, clients, disaster, faults, lasting, lost_majority, operator, reshaping, rot,
 };
 
 pub async fn play(world: Rc<World>) {
@@ -32,6 +32,7 @@ pub async fn play(world: Rc<World>) {
             Act::Recover => recover(&world).await,
             Act::Endure(illness) => lasting::endure(&world, illness).await,
             Act::RebootInTurn => lasting::reboot_in_turn(&world).await,
+            Act::Rot => rot::spread(&world).await,
             Act::CatchUp => catch_up(&world).await,
             Act::Restore { with_survivors } => disaster::restore(&world, with_survivors).await,
             Act::LoseABroker { is_drained } => reshaping::lose_a_broker(&world, is_drained).await,

@@ -48,6 +48,7 @@ pub struct Counts {
     pub faults: u64,
     pub uploads_interrupted: u64,
     pub disks_harmed: u64,
+    pub logs_damaged_on_several_disks: u64,
     pub wrong_buckets: u64,
     pub clean_stops: u64,
     /// Second processes under a broker's id.
@@ -171,6 +172,7 @@ impl AddAssign for Counts {
         self.simulated += more.simulated;
         self.faults += more.faults;
         self.uploads_interrupted += more.uploads_interrupted;
+        self.logs_damaged_on_several_disks += more.logs_damaged_on_several_disks;
         self.disks_harmed += more.disks_harmed;
         self.wrong_buckets += more.wrong_buckets;
         self.clean_stops += more.clean_stops;

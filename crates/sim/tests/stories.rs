@@ -227,3 +227,9 @@ fn a_catalog_of_five_voters_survives_second_disks_and_processes() {
     let plan = |seed| Plan { brokers: 7, faults: faults.into(), ..story(seed, &acts) };
     assert!(tell(TELLINGS, plan).disks_harmed > TELLINGS);
 }
+
+#[test]
+fn damage_on_several_disks_at_once_is_repaired_and_loses_nothing() {
+    let counts = tell(4 * TELLINGS, |seed| story(seed, &[Act::Rot, Act::Rot]));
+    assert!(counts.logs_damaged_on_several_disks > 8 * TELLINGS, "{counts:?}");
+}

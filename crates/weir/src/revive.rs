@@ -144,7 +144,12 @@ fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
         }
     }
     let kept = copy.map(|copy| if target.0.is_some() { copy.last } else { copy.committed });
+    let cut_off = copy.map_or(0, |copy| copy.cut_off);
     match (kept, survivors.last_reported) {
+        (Some(kept), reported) if cut_off > 0 => println!(
+            "  how much  {} entries or more: broker {from}'s log is damaged there, and the rest depends on that",
+            cut_off.max(reported.unwrap_or_default().0.saturating_sub(kept.0))
+        ),
         (Some(kept), Some(reported)) => println!(
             "  how much  {} entries, as far as its last leader reported; it may have gone on unheard",
             reported.0.saturating_sub(kept.0)

@@ -94,6 +94,15 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
     out.family("weir_log_used_bytes", "Segments that hold something live.")
         .is(parts.log.used_bytes());
     out.family("weir_log_capacity_bytes", "The setting log.capacity.").is(parts.log_capacity);
+    let meters = &own.totals.meters;
+    out.family("weir_log_scrubbed_bytes_total", "Read from the disk in search of damage.")
+        .is(meters.scrubbed_bytes);
+    out.family("weir_log_scrub_passes_total", "Times that every log here has been scrubbed.")
+        .is(meters.scrub_passes);
+    out.family("weir_log_damage_found_total", "Entries and checkpoints that could not be read.")
+        .is(meters.damage_found);
+    out.family("weir_log_damage_repaired_total", "Those of them that are repaired, or dropped.")
+        .is(meters.damage_repaired);
 }
 
 fn bucket(out: &mut Exposition, parts: &Parts) {

@@ -73,6 +73,8 @@ pub struct Log {
     pub capacity: ByteSize,
     /// A folder in memory that outlives the process but not the machine. By default `/dev/shm`.
     pub mark_dir: Option<PathBuf>,
+    /// How much of the log is read each second in search of damage. 0 turns that off.
+    pub scrub_rate: ByteSize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,7 +167,7 @@ pub struct Tuning {
 
 impl Default for Log {
     fn default() -> Self {
-        Self { capacity: ByteSize::gb(64), mark_dir: None }
+        Self { capacity: ByteSize::gb(64), mark_dir: None, scrub_rate: ByteSize::mib(1) }
     }
 }
 
@@ -257,6 +259,7 @@ impl Settings {
             info: self.info()?,
             life,
             log_capacity: self.log.capacity.0,
+            scrub_rate: self.log.scrub_rate.0,
             seal: SealRules { size: self.seal.size.0, interval: self.seal.interval },
             timing: Timing::default(),
             plan: PlanRules {

@@ -21,6 +21,8 @@ pub struct CopyStatus {
     /// It knows the entries to be committed this far.
     pub committed: LogIndex,
     pub last: LogIndex,
+    /// So many more entries follow, but the first of them is damaged.
+    pub cut_off: u64,
     pub unsealed_bytes: u64,
 }
 
@@ -29,7 +31,8 @@ impl Survivors {
         let copy = |&broker: &BrokerId| {
             let holding = view.holding(broker, log)?;
             let (committed, last) = (holding.remains.committed.index, holding.remains.last?.index);
-            Some(CopyStatus { broker, committed, last, unsealed_bytes: holding.unsealed_bytes })
+            let (cut_off, unsealed_bytes) = (holding.remains.cut_off, holding.unsealed_bytes);
+            Some(CopyStatus { broker, committed, last, cut_off, unsealed_bytes })
         };
         let mut brokers = view.brokers.iter();
         Self {

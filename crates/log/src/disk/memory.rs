@@ -85,6 +85,14 @@ impl MemoryDisk {
         files.values_mut().for_each(|file| file.tear(rng));
     }
 
+    /// Another disk with the same files and the same mark, on which no fault is waiting.
+    pub fn duplicate(&self) -> Self {
+        let (copy, state) = (Self::new(0), self.state());
+        copy.state().files = state.files.clone();
+        copy.state().marks = state.marks.clone();
+        copy
+    }
+
     pub fn image(&self) -> DiskImage {
         DiskImage(self.state().files.clone())
     }

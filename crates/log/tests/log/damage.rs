@@ -258,9 +258,29 @@ fn no_lost_or_shortened_file_passes_for_a_shorter_log() {
 fn a_lost_identity_file_is_mended_from_its_copy() {
     let (disk, _) = filled();
     for name in ["identity", "identity-copy"] {
-        disk.flip_bit(name, 8);
+        disk.remove_file(name);
         assert_eq!(standings(&disk), [Current, Current]);
     }
+}
+
+#[test]
+fn a_flipped_bit_in_both_identity_files_costs_nothing() {
+    let (disk, _) = filled();
+    for repetition in 0..8 {
+        for name in ["identity", "identity-copy"] {
+            disk.flip_bit(name, 8 + repetition % 4 * 128);
+        }
+        assert_eq!(standings(&disk), [Current, Current]);
+    }
+}
+
+#[test]
+fn a_disk_on_which_neither_identity_file_can_be_read_is_left_as_it_is() {
+    let (disk, _) = filled();
+    let files = disk.files();
+    ["identity", "identity-copy"].into_iter().for_each(|name| disk.spoil_sector(name, 0));
+    assert!(Log::open(Arc::new(disk.clone()), config(CAPACITY)).is_err());
+    assert_eq!(disk.files(), files);
 }
 
 #[test]

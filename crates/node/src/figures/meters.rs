@@ -30,6 +30,7 @@ pub struct Meters {
     pub elections: u64,
     /// What the scrubber has read from the disk.
     pub scrubbed_bytes: u64,
+    pub scrub_passes: u64,
     /// Entries and checkpoints in this broker's log.
     pub damage_found: u64,
     pub damage_repaired: u64,

@@ -5,6 +5,7 @@
 
 mod applying;
 mod in_flight;
+mod lost_checkpoint;
 mod proposing;
 
 use std::time::Duration;
@@ -12,10 +13,11 @@ use std::time::Duration;
 use weir_group::GroupRequest;
 use weir_log::{Damage, ReadError};
 use weir_records::{BrokerId, Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
-use weir_replica::Replica;
+use weir_replica::{DamagedPart, Replica, Trouble};
 use weir_shard::{Intake, Shard};
 
 use self::in_flight::InFlight;
+use self::lost_checkpoint::CheckpointDownload;
 use crate::commits::EndsRequest;
 use crate::context::Context;
 use crate::interface::job::{ForLead, ReadBackError};
@@ -42,6 +44,7 @@ pub(crate) struct Host {
     stepped_down_at: Moment,
     /// A term that it won with a log that ends before the shard's recorded history.
     outdated_in: Option<Term>,
+    download: CheckpointDownload,
 }
 
 impl Host {
@@ -59,6 +62,7 @@ impl Host {
             next_entry_at: Moment::START,
             stepped_down_at: Moment::START,
             outdated_in: None,
+            download: CheckpointDownload::default(),
         }
     }
 
@@ -124,6 +128,7 @@ impl Host {
 
     /// Applies twice, because polling the replica is also what sends the entries just proposed.
     pub fn poll(&mut self, cx: &mut Context) {
+        self.download_checkpoint_if_damaged(cx);
         self.apply_committed(cx);
         self.step_down_if_outdated(cx);
         if let Some(lead) = &mut self.lead {
@@ -154,6 +159,8 @@ impl Host {
 
     pub fn holding(&self) -> Holding {
         let mut remains = self.replica.remains();
+        // The bucket has a copy of that.
+        remains.is_beyond_repair &= !self.replica.damage().checkpoint;
         remains.is_beyond_repair |= self.is_outdated();
         Holding { remains, unsealed_bytes: self.shard.unsealed_bytes() }
     }
@@ -164,6 +171,13 @@ impl Host {
             return Some(format!("{why}; put the newer ones back, or else revive the shard"));
         }
         match self.replica.trouble() {
+            Some(Trouble::NoGoodCopy { part: part @ DamagedPart::Checkpoint(_), .. }) => {
+                let why = self.download.failure.as_ref().map(|failure| format!(": {failure}"));
+                let why = why.unwrap_or_default();
+                Some(format!(
+                    "its log is damaged in {part}, and it waits for the bucket's copy{why}"
+                ))
+            }
             Some(trouble) => Some(trouble.to_string()),
             None => self.lead.as_ref()?.trouble(&self.shard, self.replica.fullness()),
         }

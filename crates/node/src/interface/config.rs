@@ -18,6 +18,8 @@ pub struct NodeConfig {
     /// Also the seed of everything that the node draws at random.
     pub life: Life,
     pub log_capacity: u64,
+    /// How many bytes of the log are read each second in search of damage.
+    pub scrub_rate: u64,
     pub seal: SealRules,
     pub timing: Timing,
     pub plan: PlanRules,

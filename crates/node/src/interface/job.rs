@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::{ArchiveError, Catalog};
-use weir_log::{CleanStop, Entry, LogReader, ReadError};
+use weir_log::{CleanStop, Entry, LogReader, ReadError, Scrubbed};
 use weir_records::encoding::Undecodable;
 use weir_records::{BrokerId, Life, LogId, LogIndex, Position, Term, Timestamp};
 use weir_replica::ReadId;
@@ -35,6 +35,7 @@ pub(crate) enum Work {
     Entries { log: LogId, id: ReadId, from: LogIndex, through: LogIndex, max_bytes: usize },
     ReadBack { log: LogId, term: Term, range: ReadBack },
     Salvage { log: LogId, range: Salvage },
+    Scrub { log: LogId, from: LogIndex, bytes: usize },
     TouchSlab { log: LogId, term: Term, order: SlabOrder },
     EncodeCheckpoint { log: LogId, checkpoint: Checkpoint },
     EncodeCatalog { at: Position, catalog: Arc<Catalog> },
@@ -66,6 +67,13 @@ pub(crate) enum Transfer {
         stop: CleanStop,
         life: Life,
     },
+    /// In place of one that is damaged. It stands for the log `through` this entry.
+    DownloadCheckpoint {
+        log: LogId,
+        checkpoint: ObjectRef,
+        through: LogIndex,
+        is_seed: bool,
+    },
     DownloadSeed {
         log: LogId,
         checkpoint: ObjectRef,
@@ -77,6 +85,8 @@ pub(crate) enum Finished {
     CheckpointEncoded,
     CatalogEncoded(Position, Bytes),
     CleanStopClaimed(Result<bool, BucketError>),
+    Scrubbed(Scrubbed),
+    CheckpointDownloaded(LogIndex, Result<Bytes, ReadFailure>),
     SeedDownloaded(Result<Bytes, ReadFailure>),
     Checked(Checked),
     /// Of use only to the lead of this term, which may have ended meanwhile.
@@ -120,6 +130,9 @@ impl BlockingJob {
                 let through = range.through;
                 let range = range.run(|from| read_up_to_damage(reader, log, from, through));
                 Done(log, Finished::ForRevival(ForRevival::Read(range)))
+            }
+            Work::Scrub { log, from, bytes } => {
+                Done(log, Finished::Scrubbed(reader.scrub(log, from, bytes)))
             }
             Work::TouchSlab { log, term, order } => {
                 Done(log, Finished::ForLead(term, ForLead::Slab(order.fill())))
@@ -184,12 +197,23 @@ impl BucketJob {
                 Done(LogId::Catalog, Finished::CleanStopClaimed(claimed))
             }
             Transfer::DownloadSeed { log, checkpoint } => {
-                let sealed = weir_tier::download_checkpoint(bucket, &checkpoint).await;
-                let unreadable = |why| ReadFailure::Unreadable(checkpoint.key, why);
-                let state =
-                    sealed.and_then(|s| Shard::first_checkpoint_after(&s).map_err(unreadable));
-                Done(log, Finished::SeedDownloaded(state))
+                Done(log, Finished::SeedDownloaded(download_seed(bucket, &checkpoint).await))
+            }
+            Transfer::DownloadCheckpoint { log, checkpoint, through, is_seed } => {
+                let state = if is_seed {
+                    download_seed(bucket, &checkpoint).await
+                } else {
+                    weir_tier::download_checkpoint(bucket, &checkpoint).await
+                };
+                Done(log, Finished::CheckpointDownloaded(through, state))
             }
         }
     }
+}
+
+/// The state that an incarnation starts with, made from its predecessor's last checkpoint.
+async fn download_seed(bucket: &dyn Bucket, checkpoint: &ObjectRef) -> Result<Bytes, ReadFailure> {
+    let sealed = weir_tier::download_checkpoint(bucket, checkpoint).await?;
+    Shard::first_checkpoint_after(&sealed)
+        .map_err(|why| ReadFailure::Unreadable(checkpoint.key, why))
 }

@@ -33,6 +33,10 @@ impl Sealing {
     }
 
     pub fn cut_if_due(&mut self, now: Moment, shard: &Shard, replica: &mut Replica) {
+        // No disk can give these records back, so this leader's memory has the only copy.
+        if replica.damage_to_outlive().is_some_and(|index| index > shard.last_cut()) {
+            self.sealer.cut_soon();
+        }
         if replica.takes_proposals()
             && let Some(cut) = self.sealer.cut_if_due(now, shard, replica.smallest_wanted_quota())
             && replica.propose(cut.encode()).is_err()

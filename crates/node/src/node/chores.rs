@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_catalog::Command;
-use weir_records::{Incarnation, Moment};
+use weir_records::{Incarnation, LogId, Moment};
 use weir_replica::TransferReason;
 
 use super::Node;
@@ -29,6 +29,12 @@ impl Node {
         self.plan(now);
         self.check_bucket(now);
         self.hand_over_if_unfit(now);
+        self.scrub(now);
+    }
+
+    fn scrub(&mut self, now: Moment) {
+        let shards = self.hosting.hosts.values().map(|host| host.log());
+        self.scrubber.poll(now, shards.chain([LogId::Catalog]), &mut self.out);
     }
 
     fn register(&mut self, now: Moment) {

@@ -32,6 +32,7 @@ use crate::produces::Produces;
 use crate::reads::Reads;
 use crate::reads::query::Query;
 use crate::revival::Revivals;
+use crate::scrubber::Scrubber;
 use crate::{Done, Event, LogReport, NodeConfig, Outbox, Refusal, Reply, Request, Sample};
 
 pub struct Node {
@@ -47,6 +48,7 @@ pub struct Node {
     producer_ids: ProducerIds,
     planner: Planner,
     revivals: Revivals,
+    scrubber: Scrubber,
     out: Output,
     peers: BTreeSet<BrokerId>,
     alarms: BTreeMap<&'static str, String>,
@@ -76,6 +78,7 @@ impl Node {
             directory: Directory::default(),
             bucket_check: BucketCheck::new(config.me, config.life),
             upload_window: UploadWindow::default(),
+            scrubber: Scrubber::new(now, config.scrub_rate),
             produces: Produces::default(),
             reads: Reads::new(config.fetch_pace),
             commits: Commits::new(config.life),
@@ -268,6 +271,17 @@ impl Node {
             Finished::Entries(id, entries) => {
                 if let Some(replica) = self.replica(log) {
                     replica.read_done(now, id, entries);
+                }
+            }
+            Finished::Scrubbed(step) => {
+                self.scrubber.finished(now, log, &step, &mut self.out);
+                if let Some(replica) = self.replica(log).filter(|_| !step.damage.is_empty()) {
+                    replica.report_damage(now, step.damage);
+                }
+            }
+            Finished::CheckpointDownloaded(through, state) => {
+                if let Some(host) = self.hosting.host_of(log) {
+                    host.checkpoint_downloaded(now, through, state);
                 }
             }
             Finished::ForRevival(finished) => {

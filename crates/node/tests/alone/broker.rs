@@ -79,6 +79,7 @@ impl Broker {
             entry_pace: Duration::ZERO,
             fetch_pace: Duration::ZERO,
             max_producers: 500_000,
+            scrub_rate: 0,
         };
         Self {
             disk,

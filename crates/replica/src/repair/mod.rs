@@ -1,4 +1,4 @@
-//! How a replica gets good copies of what is damaged on its disk (I13). This is protocol-aware
+//! How a replica gets good copies of what is damaged on its disk (I14). This is protocol-aware
 //! recovery (Alagappan et al., FAST '18), but between any two replicas, so it needs no leader.
 //!
 //! A damaged replica still knows its vote and the position of every entry. So it goes on voting and

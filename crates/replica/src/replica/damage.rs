@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use weir_log::{Damage, Standing};
+use bytes::Bytes;
+use weir_log::{Checkpoint, Damage, Standing};
 use weir_records::{LogIndex, Moment, Position};
 
 use super::{Replica, Role};
@@ -54,6 +55,23 @@ impl Replica {
         let before = store.damage.first_entry().map(|first| LogIndex(first.0 - 1));
         let through = store.position_at(before.unwrap_or(store.last.index));
         through.filter(|_| store.exists() && !store.damage.checkpoint)
+    }
+
+    /// Whether its checkpoint is damaged, and the state as of this entry would do in its place.
+    pub fn may_replace_checkpoint(&self, through: LogIndex) -> bool {
+        let store = self.local.store();
+        store.damage.checkpoint && (store.base()..=store.commit).contains(&through)
+    }
+
+    /// For a state that the node has found elsewhere. Nothing happens if a peer was quicker.
+    pub fn replace_checkpoint(&mut self, through: LogIndex, state: Bytes) {
+        if self.may_replace_checkpoint(through) {
+            let store = self.local.store();
+            let position = store.position_at(through).expect("it is within the log");
+            let membership = store.membership_at(through).clone();
+            self.local.take_checkpoint(Checkpoint { position, membership, state });
+            self.is_stirred = true;
+        }
     }
 
     /// A peer has lost its checkpoint at this entry, which has been applied here. It can be repaired

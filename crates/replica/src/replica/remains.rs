@@ -19,8 +19,17 @@ pub struct Remains {
     pub committed: Position,
     /// The last entry before any damage. `None` if it has no log.
     pub last: Option<Position>,
+    /// The entries after `last`: the first is damaged, and the others depend on it.
+    pub cut_off: u64,
     /// It has heard from enough voters to know that no majority can vouch for every commit.
     pub is_beyond_repair: bool,
+}
+
+impl Remains {
+    /// A learner that is still being filled lacks entries too, but nothing waits for its vote.
+    pub fn is_damaged_voter(&self, holder: BrokerId) -> bool {
+        self.standing == Standing::Incomplete && self.voters.contains(&holder)
+    }
 }
 
 impl Replica {
@@ -33,6 +42,7 @@ impl Replica {
             standing: if self.is_damaged() { Standing::Incomplete } else { self.local.standing },
             committed: store.committed().min(last.unwrap_or_default()),
             last,
+            cut_off: last.map_or(0, |last| store.last.index.0 - last.index.0),
             is_beyond_repair: self.trouble().is_some_and(is_lost),
         }
     }

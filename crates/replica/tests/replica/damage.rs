@@ -1,4 +1,4 @@
-//! I13: damage is repaired as long as each entry has a good copy, and is never skipped if not.
+//! I14: damage is repaired as long as each entry has a good copy, and is never skipped if not.
 
 use weir_log::Damage;
 use weir_records::{LogIndex, Position};

@@ -1,0 +1,73 @@
+//! Reads this broker's logs over and over, to find damage while the other copies are still good.
+//!
+//! Invariant: one small read is under way at a time, as a job, and the next waits until the rate
+//! has paid for it.
+
+use std::time::Duration;
+
+use weir_log::Scrubbed;
+use weir_records::{LogId, LogIndex, Moment};
+
+use crate::interface::job::Work;
+use crate::output::Output;
+
+/// A write that arrives during a step may wait behind it, so there are several in a second.
+const STEPS_IN_A_SECOND: u64 = 4;
+const LARGEST_STEP: u64 = 1 << 20;
+/// A pass over all the logs costs at least this, or small ones would be read without rest.
+const CHEAPEST_PASS: u64 = 16 << 20;
+
+pub(crate) struct Scrubber {
+    /// In bytes a second.
+    rate: u64,
+    /// The log that it is in, and where. `None` between two passes.
+    at: Option<(LogId, Option<LogIndex>)>,
+    read_in_this_pass: u64,
+    due: Moment,
+}
+
+impl Scrubber {
+    /// Recovery has just read everything, so it starts with a rest.
+    pub fn new(now: Moment, rate: u64) -> Self {
+        let mut scrubber = Self { rate, at: None, read_in_this_pass: 0, due: now };
+        scrubber.rest(now, CHEAPEST_PASS);
+        scrubber
+    }
+
+    /// `logs` are those that this broker has a replica of.
+    pub fn poll(&mut self, now: Moment, logs: impl Iterator<Item = LogId>, out: &mut Output) {
+        if now < self.due {
+            return;
+        }
+        let next = match self.at {
+            Some((log, Some(from))) => Some((log, from)),
+            ended => {
+                let later = logs.filter(|&log| ended.is_none_or(|(ended, _)| log > ended));
+                later.min().map(|log| (log, LogIndex(0)))
+            }
+        };
+        let Some((log, from)) = next else {
+            let read = std::mem::take(&mut self.read_in_this_pass);
+            self.at = None;
+            out.meters.scrub_passes += 1;
+            return self.rest(now, CHEAPEST_PASS.saturating_sub(read));
+        };
+        self.due = Moment::NEVER;
+        let bytes = (self.rate / STEPS_IN_A_SECOND).min(LARGEST_STEP) as usize;
+        out.start(Work::Scrub { log, from, bytes });
+    }
+
+    pub fn finished(&mut self, now: Moment, log: LogId, step: &Scrubbed, out: &mut Output) {
+        self.at = Some((log, step.next));
+        self.read_in_this_pass += step.bytes;
+        out.meters.scrubbed_bytes += step.bytes;
+        self.rest(now, step.bytes);
+    }
+
+    fn rest(&mut self, now: Moment, bytes: u64) {
+        self.due = match self.rate {
+            0 => Moment::NEVER,
+            rate => now + Duration::from_secs_f64(bytes as f64 / rate as f64),
+        };
+    }
+}

@@ -1,0 +1,320 @@
+"""Damage is repaired while each entry has a good copy somewhere, and is never skipped (P1, P9)."""
+
+import os
+import re
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from cluster import WEIR, http, wait_until, weir
+from traffic import Topic, value_of
+
+# Nothing is sealed, so that the bucket cannot make up for what the logs lose.
+LOGS_ALONE = {"log.capacity": "128MiB", "seal.interval": "1h"}
+
+
+def places(broker, wanted):
+    """Every file and offset at which the broker's disk has these bytes."""
+    found = [
+        (file, match.start())
+        for file in sorted(broker.data_dir.glob("segment-*"))
+        for match in re.finditer(re.escape(wanted), file.read_bytes())
+    ]
+    assert found, "it is not on the disk"
+    return found
+
+
+def record(topic, serial):
+    return value_of(serial, topic.record_size)[:100]
+
+
+def flip_bit(file, at):
+    with open(file, "r+b") as opened:
+        os.pwrite(opened.fileno(), bytes([os.pread(opened.fileno(), 1, at)[0] ^ 4]), at)
+        os.fsync(opened.fileno())
+
+
+def spoil(broker, wanted):
+    for file, at in places(broker, wanted):
+        flip_bit(file, at)
+
+
+def spoil_frame(broker, wanted, into):
+    """Flips a bit this far into the frame that has these bytes."""
+    for file, at in places(broker, wanted):
+        flip_bit(file, file.read_bytes().rindex(b"Weir", 0, at) + into)
+
+
+HARMS = {
+    "a record": spoil,
+    "a frame's header": lambda broker, wanted: spoil_frame(broker, wanted, 20),
+    "an entry's header": lambda broker, wanted: spoil_frame(broker, wanted, 45),
+}
+
+
+def written(cluster):
+    """A thousand records, of which each hundred is in entries and writes of its own."""
+    topic = Topic(cluster)
+    producer = topic.producer()
+    for _ in range(10):
+        topic.send(producer, 100)
+        topic.settle(producer)
+        wait_until(lambda: all(has(it, topic, topic.sent - 1) for it in up(cluster)), "all disks")
+    return topic
+
+
+def up(cluster):
+    return [broker for broker in cluster.brokers if broker.pid]
+
+
+def has(broker, topic, serial):
+    files = broker.data_dir.glob("segment-*")
+    return any(record(topic, serial) in file.read_bytes() for file in files)
+
+
+def kill_all(cluster, rebooted=False):
+    # Or the last two would elect a leader, which would seal what the test is about to damage.
+    for broker in up(cluster):
+        broker.pause()
+    for broker in up(cluster):
+        broker.kill()
+    if rebooted:
+        cluster.lose_marks(*cluster.brokers)
+
+
+def metric(broker, name):
+    return float(re.search(f"^{name} (.*)$", http(f"{broker.admin}/metrics"), re.MULTILINE)[1])
+
+
+def status_text(cluster):
+    command = [WEIR, "status", f"--dir={cluster.dir}"]
+    return subprocess.run(command, capture_output=True, text=True).stdout
+
+
+def assert_loses_nothing(cluster, topic):
+    cluster.wait_in_sync()
+    topic.write(100)
+    topic.check()
+
+
+@pytest.mark.parametrize(
+    "harm, damaged, rebooted",
+    [
+        ("a record", 2, False),
+        ("a record", 3, True),
+        ("a frame's header", 3, False),
+        ("an entry's header", 3, True),
+    ],
+)
+def test_replicas_that_are_damaged_in_different_entries_repair_each_other(
+    start_cluster, harm, damaged, rebooted
+):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = written(cluster)
+    kill_all(cluster, rebooted)
+    for broker, serial in zip(cluster.brokers[:damaged], [150, 850, 450]):
+        HARMS[harm](broker, record(topic, serial))
+    for broker in cluster.brokers:
+        broker.restart()
+    assert_loses_nothing(cluster, topic)
+
+
+def test_two_damaged_replicas_carry_on_without_the_third(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = written(cluster)
+    kill_all(cluster)
+    for broker, serial in zip(cluster.brokers, [150, 850]):
+        spoil(broker, record(topic, serial))
+        broker.restart()
+    topic.write(100)
+    topic.check()
+
+
+def test_damage_that_a_new_leader_meets_while_it_runs_is_repaired(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = written(cluster)
+    # So that no replica still has the early entries in memory.
+    topic.write(4000)
+    cluster.wait_in_sync()
+    leader = cluster.leader()
+    for broker, serial in zip((it for it in cluster.brokers if it is not leader), [150, 850]):
+        spoil(broker, record(topic, serial))
+    leader.kill()
+    topic.write(100)
+    topic.check()
+
+
+@pytest.mark.parametrize("damaged", [2, 3])
+def test_damaged_checkpoints_are_replaced_from_a_peer_or_the_bucket(start_cluster, damaged):
+    cluster = start_cluster(shards=1, settings={"log.capacity": "128MiB", "seal.size": "256KiB"})
+    topic, group = Topic(cluster), "a-group-that-only-checkpoints-still-name"
+    topic.write(100)
+    topic.commit(group, 7)
+    topic.write(1000)
+    sealed = lambda it: len(places(it, group.encode())) > 1
+    wait_until(lambda: all(map(sealed, cluster.brokers)), "a checkpoint on every disk")
+    kill_all(cluster)
+    for broker in cluster.brokers[:damaged]:
+        spoil(broker, group.encode())
+    for broker in cluster.brokers:
+        broker.restart()
+    assert_loses_nothing(cluster, topic)
+    assert topic.committed(group) == 7
+
+
+def test_a_damaged_last_write_is_not_taken_for_one_that_was_never_made(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = written(cluster)
+    *holders, behind = cluster.brokers
+    behind.kill()
+    topic.write(1)
+    kill_all(cluster)
+    # Only these two have the last record. The record is spoiled on one, and its manifest on both.
+    for broker in holders:
+        ((file, at),) = places(broker, record(topic, 1000))
+        flip_bit(file, file.read_bytes().index(b"Weir", at) + 45)
+    spoil(holders[0], record(topic, 1000))
+    for broker in cluster.brokers:
+        broker.restart()
+    assert_loses_nothing(cluster, topic)
+
+
+def test_the_scrubber_repairs_damage_that_nobody_reads(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE | {"log.scrub_rate": "32MiB"})
+    topic = written(cluster)
+    topic.write(4000)
+    # The same record rots on every disk in turn, so without repairs no copy would be left.
+    for broker in cluster.brokers:
+        spoil(broker, record(topic, 150))
+        repaired = lambda it=broker: metric(it, "weir_log_damage_repaired_total") > 0
+        wait_until(repaired, "the scrubber to find it")
+        assert metric(broker, "weir_log_damage_found_total") > 0
+        assert metric(broker, "weir_log_scrubbed_bytes_total") > 0
+    assert "found damage in the log" in cluster.logs(lines=1000)
+    kill_all(cluster)
+    for broker in cluster.brokers:
+        broker.restart()
+    assert_loses_nothing(cluster, topic)
+
+
+def test_the_scrubber_keeps_to_its_budget_and_reads_the_disk_itself(start_cluster):
+    began, rate = time.monotonic(), 4 << 20
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE | {"log.scrub_rate": rate})
+    (broker,) = cluster.brokers
+    Topic(cluster).write(4000)
+    wait_until(lambda: metric(broker, "weir_log_scrubbed_bytes_total") > 6_000_000, "two passes")
+    scrubbed = metric(broker, "weir_log_scrubbed_bytes_total")
+    # It may be ahead by one step, which is an entry at least.
+    assert scrubbed <= rate * (time.monotonic() - began) + (2 << 20)
+    if os.major(broker.data_dir.stat().st_dev) != 0:
+        counts = Path(f"/proc/{broker.pid}/io").read_text()
+        assert int(re.search(r"^read_bytes: (\d+)", counts, re.MULTILINE)[1]) > scrubbed / 2
+
+
+def test_a_damaged_log_waits_for_its_good_copy_and_cannot_be_vouched_for(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    away, damaged, behind = cluster.brokers
+    cluster.wait_in_sync()
+    behind.kill()
+    topic = written(cluster)
+    kill_all(cluster)
+    spoil(damaged, record(topic, 750))
+    damaged.restart()
+    behind.restart()
+    cluster.wait_for_trouble(r"broker 1: shard 0: .*damaged in entry \d+.*waits for broker 0")
+    assert "vouch" not in status_text(cluster)
+    refusal = weir("vouch", "--broker=1", f"--admin={damaged.admin}", succeeds=False)
+    assert "damaged" in refusal and "weir revive" in refusal
+
+    away.restart()
+    assert_loses_nothing(cluster, topic)
+
+
+def test_an_entry_with_no_good_copy_is_named_and_never_skipped(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = written(cluster)
+    kill_all(cluster)
+    for broker in cluster.brokers:
+        spoil(broker, record(topic, 750))
+    (good_copy,) = places(cluster.brokers[2], record(topic, 750)[1:])
+    for broker in cluster.brokers:
+        broker.restart()
+    for broker in cluster.brokers:
+        lost = r"damaged in entry \d+, and no replica has a good copy; the \d+ entries after"
+        cluster.wait_for_trouble(f"broker {broker.id}: shard 0: .*{lost}")
+    assert "vouch" not in status_text(cluster)
+    assert cluster.status()["shards"][0]["leader"] is None
+
+    dry_run = weir("revive", "--shard=0", "--dry-run", f"--dir={cluster.dir}")
+    assert re.search(r"how much +\d+ entries or more: broker \d's log is damaged", dry_run)
+
+    # Nothing was thrown away meanwhile, so one copy that turns up is enough.
+    flip_bit(good_copy[0], good_copy[1] - 1)
+    assert_loses_nothing(cluster, topic)
+
+
+def test_giving_up_a_lost_entry_keeps_all_before_it_and_reuses_no_offset(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = written(cluster)
+    kill_all(cluster)
+    # Each broker is damaged further up too, where the others have good copies.
+    for broker, serial in zip(cluster.brokers, [150, 250, 350]):
+        spoil(broker, record(topic, serial))
+        spoil(broker, record(topic, 750))
+        broker.restart()
+    cluster.wait_for_trouble("weir revive --shard 0")
+    weir("revive", "--shard=0", f"--dir={cluster.dir}", succeeds=False)
+    weir("revive", "--shard=0", "--accept-data-loss", f"--dir={cluster.dir}")
+
+    before = {partition: dict(offsets) for partition, offsets in topic.acknowledged.items()}
+    topic.write(100)
+    found = topic.read()
+    for partition, offsets in before.items():
+        kept = {offset: serial for offset, serial in offsets.items() if serial < 700}
+        assert kept.items() <= found[partition].items() <= topic.acknowledged[partition].items()
+        assert min(topic.acknowledged[partition].keys() - offsets.keys()) >= 1 << 32
+
+
+def test_a_running_leader_seals_an_entry_that_no_disk_can_give_back(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE | {"log.scrub_rate": "32MiB"})
+    topic = written(cluster)
+    topic.write(3000)
+    cluster.wait_in_sync()
+    for broker in cluster.brokers:
+        broker.pause()
+    for broker in cluster.brokers:
+        spoil(broker, record(topic, 150))
+    for broker in cluster.brokers:
+        broker.resume()
+    cluster.wait_sealed()
+    assert_loses_nothing(cluster, topic)
+
+
+@pytest.fixture
+def bad_sectors(tmp_path, monkeypatch):
+    """A file in which to list the bytes that no broker can read."""
+    source, library = Path(__file__).with_name("bad_sectors.c"), tmp_path / "bad_sectors.so"
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("BAD_SECTORS", str(tmp_path / "bad_sectors"))
+    return tmp_path / "bad_sectors"
+
+
+def test_brokers_start_on_disks_with_unreadable_sectors(bad_sectors, start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = written(cluster)
+    kill_all(cluster)
+    bad = []
+    for broker, serial in zip(cluster.brokers, [150, 850, 450]):
+        unused = max(broker.data_dir.glob("segment-*"))
+        bad += [(unused, unused.stat().st_size - 1), (broker.data_dir / "identity", 0)]
+        bad += places(broker, record(topic, serial))
+    bad_sectors.write_text("".join(f"{at} {file.resolve()}\n" for file, at in bad))
+    for broker in cluster.brokers:
+        broker.restart()
+    wait_until(lambda: cluster.statuses() or not cluster.brokers[0].running(), "them to start")
+    assert all(broker.running() for broker in cluster.brokers)
+    assert_loses_nothing(cluster, topic)
+    assert all(metric(it, "weir_log_damage_repaired_total") > 0 for it in cluster.brokers)
