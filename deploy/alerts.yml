@@ -66,6 +66,13 @@ groups:
           summary: Shard {{ $labels.shard }} is short of a replica, and one more loss may stop it.
           runbook: A lost disk
 
+      - alert: WeirLogIsDamaged
+        expr: increase(weir_log_damage_found_total[1h]) > 0 or weir_log_damage_found_total > weir_log_damage_repaired_total
+        labels: {severity: warn}
+        annotations:
+          summary: The disk of the broker at {{ $labels.instance }} has damaged its log.
+          runbook: A damaged log
+
       - alert: WeirAcknowledgementsAreSlow
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(weir_ack_seconds_bucket[5m]))) > 0.02
         for: 10m

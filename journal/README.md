@@ -17,6 +17,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Catching up without holding up](catching-up.md): how a laggard was sent its log ten times over, and bad disks timed.
 - [One log per broker](one-log-per-broker.md): one fsync for all replicas.
 - [A manifest in every write](a-manifest-in-every-write.md): recovery that replays nothing.
+- [Repairing damage](repairing-damage.md): two flipped bits stopped a shard for good; entries are now put back one by one, and the logs are scrubbed.
 
 ## Speed
 

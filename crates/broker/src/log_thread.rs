@@ -4,7 +4,8 @@
 //! with one write. So the slower the disk, the more each fsync carries.
 
 use std::io;
-use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::Duration;
 
 use tokio::sync::oneshot;
 use weir_log::{Log, LogError};
@@ -35,12 +36,16 @@ fn run(log: &mut Log, flushes: &Receiver<Flush>, node: &NodeHandle) -> Result<()
     loop {
         // Tidying goes a step at a time, so that a flush never waits long behind it.
         let has_more_to_tidy = log.tidy()?;
-        let first =
-            if has_more_to_tidy { flushes.try_recv() } else { flushes.recv().map_err(From::from) };
-        let mut all = match first {
+        let patience =
+            if has_more_to_tidy { Some(Duration::ZERO) } else { log.repeat_manifest_after() };
+        let mut all = match flushes.recv_timeout(patience.unwrap_or(Duration::MAX)) {
             Ok(flush) => flush,
-            Err(TryRecvError::Empty) => continue,
-            Err(TryRecvError::Disconnected) => return Ok(()),
+            Err(RecvTimeoutError::Timeout) if has_more_to_tidy => continue,
+            Err(RecvTimeoutError::Timeout) => {
+                log.repeat_manifest()?;
+                continue;
+            }
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
         };
         for flush in flushes.try_iter() {
             all.id = flush.id;

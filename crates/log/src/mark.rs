@@ -9,7 +9,9 @@
 
 use std::io;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use weir_records::encoding::{decode, encode};
 use weir_records::{BrokerId, Life, LogId, Position};
 
 use crate::format::envelope;
@@ -26,6 +28,9 @@ pub struct CleanStop {
     pub life: Life,
 }
 
+/// With more, the mark would not fit in one page, and a signal could tear it.
+const LARGEST_MANIFEST: usize = 2560;
+
 #[derive(Serialize, Deserialize)]
 pub struct Mark {
     /// The secret of the disk's identity.
@@ -33,6 +38,8 @@ pub struct Mark {
     pub write: WriteName,
     /// The replicas whose logs were complete at that write.
     complete: Vec<Marked>,
+    /// That write's manifest, encoded, in case it is damaged on the disk. Empty if it is too large.
+    manifest: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,11 +63,13 @@ impl Mark {
                 since: head.own_disk.since,
             })
         };
-        Self {
-            disk: identity.secret,
-            write,
-            complete: manifest.heads.iter().filter_map(marked).collect(),
-        }
+        let complete = manifest.heads.iter().filter_map(marked).collect();
+        let manifest = Some(encode(manifest)).filter(|it| it.len() <= LARGEST_MANIFEST);
+        Self { disk: identity.secret, write, complete, manifest: manifest.unwrap_or_default() }
+    }
+
+    pub fn manifest(&self) -> Option<Manifest> {
+        decode(&self.manifest).ok()
     }
 
     pub fn load(disk: &dyn Disk, broker: BrokerId) -> io::Result<Option<Self>> {

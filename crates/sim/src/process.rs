@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::{spawn_local, yield_now};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use weir_catalog::{BrokerInfo, Catalog};
 use weir_cold::{ColdConfig, ColdReader};
 use weir_log::{Log, LogError, LogReader, Recovered};
@@ -259,8 +259,16 @@ impl Threads {
     async fn write_the_log(self: Rc<Self>, mut log: Log, mut flushes: UnboundedReceiver<Flush>) {
         let mut is_untidy = true;
         loop {
-            let first = if is_untidy { flushes.try_recv().ok() } else { flushes.recv().await };
-            match self.write_and_tidy(&mut log, first, &mut flushes).await {
+            let first = match log.repeat_manifest_after() {
+                _ if is_untidy => Ok(flushes.try_recv().ok()),
+                Some(idle) => timeout(idle, flushes.recv()).await,
+                None => Ok(flushes.recv().await),
+            };
+            let has_more = match first {
+                Ok(first) => self.write_and_tidy(&mut log, first, &mut flushes).await,
+                Err(_) => log.repeat_manifest().map(|()| true),
+            };
+            match has_more {
                 Ok(more) => is_untidy = more,
                 Err(error) => return self.machine.fail(&self.world, &self.cluster, &error),
             }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use memmap2::MmapMut;
 use rustix::io::Errno;
 use weir_records::BrokerId;
 
@@ -88,6 +89,12 @@ fn read_around_bad_sectors(
         );
     }
     Ok(())
+}
+
+/// Whether the block at this place is a bad sector.
+pub fn is_unreadable(file: &dyn DiskFile, block: usize, at: usize) -> bool {
+    let read = MmapMut::map_anon(block).and_then(|mut memory| file.read_at(at as u64, &mut memory));
+    read.is_err_and(|error| is_bad_sector(&error))
 }
 
 /// How disks and file systems say that the bytes at one place are lost.

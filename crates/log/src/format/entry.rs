@@ -16,7 +16,9 @@ use crate::format::frame::StrandId;
 use crate::format::manifest::Stretch;
 use crate::{Entry, EntryKind};
 
-pub const HEADER: usize = 25;
+pub const HEADER: usize = 23;
+/// Of an index, a header stores enough to tell it from those of the 16 million entries before it.
+const INDEX_BYTES: usize = 3;
 
 #[derive(Clone, Copy)]
 struct Header {
@@ -33,16 +35,16 @@ pub fn header(secret: u64, strand: StrandId, entry: &Entry) -> [u8; HEADER] {
 }
 
 impl Header {
-    /// The secret, the strand and half of the index are not stored, but the checksum covers them.
+    /// The secret, the strand and the whole index are not stored, but the checksum covers them.
     fn encode(self, secret: u64, strand: StrandId) -> [u8; HEADER] {
-        let mut covered = [0; HEADER - 4 + 20];
+        let Position { term, index } = self.position;
+        let mut covered = [0; HEADER - 4 + 24];
         let mut out = &mut covered[..];
-        out.put_u32_le(self.position.index.0 as u32);
-        out.put_u64_le(self.position.term.0);
-        out.put_u8((self.kind == EntryKind::Membership).into());
+        out.put_uint_le(index.0, INDEX_BYTES);
+        out.put_u64_le(term.0 << 1 | u64::from(self.kind == EntryKind::Membership));
         out.put_u32_le(self.len);
         out.put_u32_le(self.data_checksum);
-        out.put_u32_le((self.position.index.0 >> 32) as u32);
+        out.put_u64_le(index.0);
         out.put_u64_le(secret);
         out.put_u64_le(strand.bits());
         envelope::checked_header(&covered)
@@ -50,10 +52,12 @@ impl Header {
 
     /// Of an entry that is not before `least`.
     fn unchecked(mut fields: &[u8], least: LogIndex) -> Self {
-        let index = least + u64::from(fields.get_u32_le().wrapping_sub(least.0 as u32));
+        let ahead =
+            fields.get_uint_le(INDEX_BYTES).wrapping_sub(least.0) % (1 << (8 * INDEX_BYTES));
+        let term_and_kind = fields.get_u64_le();
         Self {
-            position: Position { index, term: Term(fields.get_u64_le()) },
-            kind: if fields.get_u8() == 0 { EntryKind::Command } else { EntryKind::Membership },
+            position: Position { index: least + ahead, term: Term(term_and_kind >> 1) },
+            kind: if term_and_kind & 1 == 0 { EntryKind::Command } else { EntryKind::Membership },
             len: fields.get_u32_le(),
             data_checksum: fields.get_u32_le(),
         }

@@ -9,6 +9,7 @@ mod truncation;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_records::{BrokerId, Life, LogId, LogIndex};
 
@@ -109,6 +110,19 @@ impl Log {
                 (head.proven, head.clean_stop) = (false, Some(stop));
             }
             log.writer.flush()
+        })
+    }
+
+    /// After a reboot, a damaged last write passes for a torn one, and is dropped in silence. So a
+    /// log that has had no write for this long should make one that holds nothing new.
+    pub fn repeat_manifest_after(&self) -> Option<Duration> {
+        (!self.writer.has_repeated).then_some(Duration::from_secs(1))
+    }
+
+    pub fn repeat_manifest(&mut self) -> Result<(), LogError> {
+        self.unless_failed(|log| {
+            log.relocation.make_room(&mut log.writer)?;
+            log.writer.repeat_manifest()
         })
     }
 

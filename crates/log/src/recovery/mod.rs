@@ -3,6 +3,7 @@
 //! Invariant: every entry has passed its checksum or is reported as damaged, and none is dropped. A
 //! replica that is known to have lost writes, and so cannot say what it lacks, is `Incomplete`.
 
+mod last_write;
 mod scan;
 mod survey;
 
@@ -51,6 +52,8 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     let mark = Mark::load(disk, config.broker).map_err(unreadable)?;
     let bears = |mark: &Mark| mark.bears_on(&volume.identity, newest.name, &newest.manifest);
     if let Some(mark) = mark.filter(bears) {
+        let damaged = last_write::damaged(&volume, &written, &newest, &mark);
+        newest = damaged.map_err(unreadable)?.unwrap_or(newest);
         hold_against(&mark, &mut newest, disk, &volume.identity)?;
     } else if may_have_lost_writes(&volume, &newest, &broken, &full_size) {
         tracing::warn!(dir = disk.location(), "the end of the log is damaged");
@@ -170,14 +173,14 @@ fn survey(
                     survey.offer(volume, frame, &bytes[frame.payload()]);
                     volume.atlas().place(segment.id, frame);
                 } else {
-                    doubtful.push((write.has_end, segment.id, *frame));
+                    doubtful.push((write.has_manifest, segment.id, *frame));
                 }
             }
         }
     }
     // A frame of a damaged write may well be intact, but any other copy is better. Of two such
     // frames, the later may be the repair of the earlier.
-    doubtful.sort_by_key(|&(has_end, ..)| has_end);
+    doubtful.sort_by_key(|&(has_manifest, ..)| has_manifest);
     for (_, segment, frame) in doubtful.iter().rev() {
         volume.atlas().place_where_missing(*segment, frame);
     }

@@ -24,8 +24,10 @@ pub struct WrittenSegment {
 pub struct Write {
     pub number: WriteNumber,
     pub frames: Vec<Frame>,
+    /// Where the last of them ends, in the segment.
+    pub end: usize,
     /// Its manifest's frame was found, so it is less likely torn than damaged.
-    pub has_end: bool,
+    pub has_manifest: bool,
     /// Its manifest and its checksum, if every byte of it is as it was written.
     pub whole: Option<(Frame, u32)>,
 }
@@ -69,15 +71,17 @@ impl WrittenSegment {
             let mut write = writes.pop_if(|write| write.number == frame.write).unwrap_or(Write {
                 number: frame.write,
                 frames: Vec::new(),
-                has_end: false,
+                end: 0,
+                has_manifest: false,
                 whole: None,
             });
             if frame.strand == StrandId::MANIFEST {
-                write.has_end = true;
+                write.has_manifest = true;
                 write.whole = checked(&bytes, &frame).map(|checksum| (frame, checksum));
             } else {
                 write.frames.push(frame);
             }
+            write.end = frame.payload().end;
             writes.push(write);
         }
         Ok((bytes, writes))

@@ -43,6 +43,8 @@ pub struct Writer {
     manifest_room: usize,
     /// The heads differ from the disk in more than hints.
     changed: bool,
+    /// The last write only repeated the manifest before it.
+    pub has_repeated: bool,
     draft: Draft,
     /// The part of each strand to keep, once the draft is durable.
     trims: Vec<(StrandId, Range<u64>)>,
@@ -73,6 +75,7 @@ impl Writer {
             manifest,
             manifest_room: 0,
             changed: true,
+            has_repeated: false,
             draft,
             trims: Vec::new(),
             number,
@@ -196,11 +199,20 @@ impl Writer {
         self.manifest.previous = name;
         self.number = self.number.next();
         self.changed = false;
+        self.has_repeated = false;
 
         let mut atlas = self.volume.atlas();
         self.draft.drain().for_each(|frame| atlas.place(active, &frame));
         self.trims.drain(..).for_each(|(strand, kept)| atlas.keep_only(strand, kept));
         atlas.heads.clone_from(&self.manifest.heads);
+        Ok(())
+    }
+
+    pub fn repeat_manifest(&mut self) -> Result<(), LogError> {
+        self.flush()?;
+        self.changed = true;
+        self.flush()?;
+        self.has_repeated = true;
         Ok(())
     }
 

@@ -26,7 +26,7 @@ fn spoil(disk: &MemoryDisk, text: &str) {
 /// The first byte of an entry's header.
 fn spoil_header(disk: &MemoryDisk, id: LogId, index: u64) {
     let (file, at) = disk.find(label(id, 1, index).as_bytes()).unwrap();
-    disk.flip_bit(&file, at - 25);
+    disk.flip_bit(&file, at - 23);
 }
 
 fn only(first: u64, last: u64) -> Damage {
@@ -189,7 +189,7 @@ fn the_scrubber_finds_all_that_a_restart_would() {
     spoil_header(&disk, A, 20);
     // The header of its frame, which a reader does not need.
     let (file, at) = disk.find(label(A, 1, 30).as_bytes()).unwrap();
-    disk.flip_bit(&file, at - 25 - 20);
+    disk.flip_bit(&file, at - 23 - 20);
     let (file, at) = disk.find(label(A, 1, 35).as_bytes()).unwrap();
     disk.spoil_sector(&file, at);
     let found = scrub(&log, A);
@@ -213,15 +213,45 @@ fn a_segment_with_an_unreadable_sector_can_still_be_emptied() {
 
 #[test]
 fn a_spoiled_last_write_is_a_torn_tail_unless_the_mark_knows_better() {
-    for (reboot, expected) in [(true, Unproven), (false, Incomplete)] {
+    for (reboot, standing, last) in [(true, Unproven, 40), (false, Current, 41)] {
         let (disk, mut log) = filled();
         append(&mut log, A, 1, 41..=41, 30);
         spoil(&disk, &label(A, 1, 41));
         if reboot {
             disk.power_loss();
         }
-        assert_eq!(standings(&disk), [expected, Unproven]);
+        let (_, found) = open(&disk);
+        assert_eq!((found[&A].standing, found[&A].last), (standing, position(1, last)));
+        assert_eq!(found[&A].damage, if reboot { Damage::default() } else { only(41, 41) });
     }
+}
+
+#[test]
+fn with_the_mark_no_damage_to_the_last_write_loses_a_vote_or_an_intact_entry() {
+    let (disk, mut log) = filled();
+    log.write(&[(A, vote(7)), (A, Change::Append(entries(A, 1, 41..=41, 30)))]).unwrap();
+    let (file, at) = disk.find(label(A, 1, 41).as_bytes()).unwrap();
+    let sector = at / 512 * 512;
+    for flipped in (sector..sector + 512).map(Some).chain([None]) {
+        let disk = disk.duplicate();
+        flipped.map_or_else(|| disk.spoil_sector(&file, at), |at| disk.flip_bit(&file, at));
+        let (_, found) = open(&disk);
+        let Recovered { standing, vote, last, damage, .. } = &found[&A];
+        assert_eq!((*standing, vote.term, *last), (Current, Term(7), position(1, 41)));
+        assert_eq!(damage.is_empty(), flipped.is_some_and(|it| it >= at + 30), "{flipped:?}");
+    }
+}
+
+#[test]
+fn once_the_manifest_is_repeated_the_last_write_needs_no_mark() {
+    let (disk, mut log) = filled();
+    assert!(log.repeat_manifest_after().is_some());
+    log.repeat_manifest().unwrap();
+    assert!(log.repeat_manifest_after().is_none());
+    spoil(&disk, &label(B, 1, 40));
+    disk.power_loss();
+    let (_, found) = open(&disk);
+    assert_eq!((found[&B].last, &found[&B].damage), (position(1, 40), &only(40, 40)));
 }
 
 #[test]

@@ -1,0 +1,46 @@
+//! Tells a last write that is damaged from one that was torn, or that this disk never had.
+//!
+//! On the disk alone they look alike. But a mark names only writes that were durable, and has their
+//! manifest. With that, the write counts, and what cannot be read of it is damage like any other.
+//!
+//! Invariant (I12): the mark's manifest is used only on a disk that shows a trace of that very
+//! write. An old copy of the disk does not.
+
+use std::io;
+
+use super::scan::{NewestWrite, WrittenSegment};
+use crate::disk;
+use crate::mark::Mark;
+use crate::volume::Volume;
+
+/// The write that the mark names, if it came after `whole`, the newest whole one, and is damaged.
+pub fn damaged(
+    volume: &Volume,
+    written: &[WrittenSegment],
+    whole: &NewestWrite,
+    mark: &Mark,
+) -> io::Result<Option<NewestWrite>> {
+    let name = mark.write;
+    let Some(manifest) = mark.manifest().filter(|_| name.number > whole.name.number) else {
+        return Ok(None);
+    };
+    let is_next = manifest.previous == whole.name;
+    if !is_next && name.life != whole.name.life {
+        return Ok(None);
+    }
+    let mut place = None;
+    if let Some(segment) = written.iter().rfind(|it| it.first_write <= name.number) {
+        let found = segment.read(volume)?.1.into_iter().find(|it| it.number == name.number);
+        place = found.map(|write| (segment.id, write.end.next_multiple_of(volume.block)));
+    }
+    // A small write can lie wholly within one bad sector.
+    if place.is_none() && is_next && is_unreadable_after(volume, whole) {
+        place = Some((whole.segment, whole.end));
+    }
+    Ok(place.map(|(segment, end)| NewestWrite { name, manifest, segment, end }))
+}
+
+fn is_unreadable_after(volume: &Volume, write: &NewestWrite) -> bool {
+    let file = volume.atlas().segment(write.segment).and_then(|segment| segment.file.clone());
+    file.is_some_and(|file| disk::is_unreadable(&*file, volume.block, write.end))
+}

@@ -1,0 +1,68 @@
+# Repairing damage
+
+**Problem.** One flipped bit in record 100 on broker 0, one in record 900 on broker 1, and broker 2 whole: the shard stopped, and
+the status advised giving up all 1,000 records. Recovery cut a log at its first bad entry, and the replica then counted as a lost disk. Two of
+those are a lost majority. The status also advised vouching for a log that had been cut so, which lost 250 records and reused their offsets.
+Nothing read a healthy follower's log, so damage could gather unseen. And one unreadable sector, even in unused space, kept a broker from starting.
+
+The simulator saw none of it, because it harmed one disk at a time.
+
+## What a damaged replica should be
+
+Only the last option was built. The others were reasoned about.
+
+| option | two damaged, one whole | all three damaged | cost |
+|---|---|---|---|
+| Keep cutting, but remember the true end, and copy the best log as after a reboot | recovers, if the whole one is not behind | stops | waits for every voter; copies the whole unsealed log for one bit |
+| Stay mute, and fetch the bad entries | recovers | recovers | an entry that only it ever had is never overwritten, as it hears no leader |
+| The leader repairs, as in Alagappan et al. (FAST '18) | recovers | recovers | a damaged leader must be elected first, and replicas that are mute after a power cut elect nobody |
+| **Go on voting and following, do not campaign, and fetch from any peer** | recovers | recovers | the terms and memberships must survive damage |
+
+The paper's main idea is kept: an entry's identity is stored apart from the entry. Weir already ended every write with a manifest, so the terms
+and memberships went there, as the *outline*. That is about 5 bytes for each term. The catalog's log could gather them for months, so it now takes
+a checkpoint after 32 new terms or changes of membership.
+
+A copy is proved right by its term and index alone. So the repair needs no leader, no fence and no quorum, and a late answer is as good as any.
+
+## Where the good copy goes
+
+- *Append it, and everything after it, again.* That was the old way. It drops entries of which this disk may have the only good copy.
+- *A new strand, spliced into the log.* The manifest grows by two stretches for each repair, and a strand would need holes.
+- **Its old offset in its old strand,** as a relocation would write it. No head changes, so a crash in the middle needs no thought.
+
+A damaged header used to hide all the entries behind it. With three replicas that is harmless, since the lowest damage can always be repaired
+first. But a stretch begins with a few entries that the checkpoint covers, and no peer need have those. So a header now stores three bytes of its
+index, its checksum covers the log's secret, and a reader looks for the next one. It grew from 21 bytes to 23. The first live entry
+may then be put where the covered ones were.
+
+## An entry that was never committed
+
+A leader's last entry can be damaged before anybody else has it. The next leader overwrites it. But after a power cut every replica is mute, and
+wants to copy the best log, which is the damaged one. The first design stopped there for good, where the old code had carried on. Now the
+replica drops the entry once a majority of voters, none of which has lost writes, say that they never had it. It then rejoins as a lost disk, so
+the step is as safe as the old cut was, and needs no argument of its own.
+
+## The last write
+
+A damaged last write looks like a torn one. The paper treats it as damage and lets the replicas decide, but a power cut tears the same entry on
+all three, and then nobody can decide. So without more evidence it is still taken as torn. There are two sources of more:
+
+- The mark names only durable writes, and now carries the manifest. This costs one more encoding in each write, and no disk.
+- A log that has been idle for a second writes its manifest again. Rot takes time, so the write that it hits has a successor.
+
+Writing each manifest twice was the alternative. Both copies would mostly share a sector, and it would cost every write some hundreds of bytes.
+
+## The scrubber
+
+It walks each log by entry rather than each segment by block. A walk by block would check dead bytes too, and could not say whose entry is bad. It
+also checks the headers of frames, which a reader does not need but recovery does. The rate is 1 MiB a second, in four steps. Under load a log is
+truncated long before a pass ends, so the scrubber matters for the catalog, for idle shards, and while the bucket is down.
+
+## What went wrong
+
+- Recovery checks frames as it meets them. It fed the parser half of a damaged entry, and later the other half of its repair, and reported damage
+  that was no longer there. The log's model test found that in 9 of 1,200 seeds, once it repaired what it had damaged.
+- The first tests on real processes killed the brokers one after another. The last two elected a leader, which sealed the records that the test
+  was about to damage, so most tests passed with nothing to repair. They now pause all three first.
+- The same model test runs out of room when a log that is never truncated is restarted a hundred times, since each start adds a stretch to
+  the manifest: 1.3 KB, in its segments of 16 KB. Cutting at damage used to hide that. A real segment is 256 KB at least.
