@@ -44,12 +44,16 @@ struct Plans {
     /// Loses the catalog's majority in every run, and perhaps twice
     #[arg(long)]
     survivors: bool,
+    /// Begins every run with damage on several disks at once
+    #[arg(long)]
+    rotting: bool,
 }
 
 impl Plans {
     fn of(self, seed: u64) -> Plan {
         let plan = if self.reshaping { Plan::reshaping(seed) } else { Plan::of(seed) };
         let plan = if self.survivors { plan.with_survivors() } else { plan };
+        let plan = if self.rotting { plan.rotting() } else { plan };
         let plan = if self.lasting { plan.lasting() } else { plan };
         if self.lopsided { plan.lopsided() } else { plan }
     }

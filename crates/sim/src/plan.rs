@@ -158,6 +158,12 @@ impl Plan {
         Self { larger_logs: dice.pick(&[2, 8, 64]), ..self }
     }
 
+    /// The same plan, after damage on several disks at once.
+    pub fn rotting(mut self) -> Self {
+        self.acts.splice(..0, [Act::Rot; 3]);
+        self
+    }
+
     /// The same plan, which then ends with a fault that does not.
     pub fn lasting(mut self) -> Self {
         let dice = Dice::new(self.seed.rotate_left(32) ^ 3);
