@@ -17,6 +17,10 @@ All were reasoned about. Only the last was built.
 | Every broker writes one | brokers that are cut off from the bucket | nine times that; and a read-only cluster would delete |
 | **A roll call: the restore leaves a question, and any broker answers** | the same | a GET every 4 s from each broker; 15 s for each restore of a dead cluster |
 
+The first version stopped there, and wrote down what it missed as a limit. But a cluster whose credentials have expired is the very one that has most
+unsealed, and that an operator wants to restore. So after a silent roll call the restore also calls the admin ports, and refuses if a broker says that
+it cannot reach its bucket. One that can, and did not answer, has another bucket, so a copy can still be restored from.
+
 The roll call only spares a mistake. What makes a restore safe is still its claim. `weir dev --restore` skips the wait when the bucket is its own,
 since it has only just started that. `--dry-run` writes nothing, so it cannot call the roll, and says so.
 
@@ -37,4 +41,4 @@ that the lost cluster had never archived, which may be the only copy of those re
 ## A test that raced
 
 The test of a surviving cluster needed it to take 1,000 writes before it noticed the restore, and once it noticed in 0.35 s. Now the survivor reaches the bucket
-through a relay that the test cuts. So it cannot notice until the test lets it, and it cannot answer the roll call either.
+through a relay that the test cuts. So it cannot notice until the test lets it.

@@ -92,20 +92,25 @@ def test_offsets_that_were_only_ever_unsealed_are_not_reused_by_a_second_restore
     topic.check(dense=False)
 
 
+def go_through(relay, cluster):
+    for broker in cluster.brokers:
+        broker.kill()
+        broker.command.append(f"--set=bucket.endpoint={relay.url}")
+        broker.restart()
+
+
 def test_survivors_of_the_old_cluster_change_nothing_that_the_new_one_reads(start_cluster):
     old = start_cluster(settings=QUICK)
     with Relay(old.bucket.url) as relay:
-        for broker in old.brokers:
-            broker.kill()
-            broker.command.append(f"--set=bucket.endpoint={relay.url}")
-            broker.restart()
+        go_through(relay, old)
         topic, stray = Topic(old), Topic(old, "stray")
         topic.write(4000)
         old.wait_sealed()
 
-        # Cut off from the bucket, the old cluster can neither answer the restore nor notice it.
+        # Cut off from the bucket, the old cluster cannot notice the restore.
         relay.cut()
-        new = start_cluster("--restore", settings=QUICK | {"bucket.endpoint": old.bucket.url})
+        settings = QUICK | {"bucket.endpoint": old.bucket.url}
+        new = start_cluster("--restore", "--accept-data-loss", settings=settings)
         stray.write(1000)
         admin = topic.admin()
         admin.delete_topics([topic.name])[topic.name].result()
@@ -157,6 +162,21 @@ def test_a_running_cluster_is_restored_over_only_by_accepting_the_loss(start_clu
     assert "generation 1" in restore(cluster, tmp_path / "new", "--accept-data-loss")
 
 
+def test_a_running_cluster_that_is_cut_off_from_its_bucket_is_found_too(start_cluster, tmp_path):
+    cluster = start_cluster(settings=QUICK)
+    with Relay(cluster.bucket.url) as relay:
+        go_through(relay, cluster)
+        topic = Topic(cluster)
+        topic.write(400)
+        cluster.wait_sealed()
+        relay.cut()
+        topic.write(400)
+        assert "--accept-data-loss" in restore(cluster, tmp_path / "new", succeeds=False)
+        relay.mend()
+        cluster.wait_sealed()
+        assert cluster.verify()["records"] == 800
+
+
 def test_a_restore_is_rehearsed_and_says_until_when_each_shard_is_whole(start_cluster, tmp_path):
     cluster = start_cluster(shards=2, settings=QUICK)
     topic = Topic(cluster)
@@ -172,11 +192,13 @@ def test_a_restore_is_rehearsed_and_says_until_when_each_shard_is_whole(start_cl
     rehearsal = json.loads(restore(cluster, tmp_path / "new", "--dry-run", "--json"))
     assert [cluster.bucket.stats()[count] for count in ["puts", "deletes"]] == [0, 0]
     assert not (tmp_path / "new").exists()
-    assert [began_ms <= it["complete_until_ms"] <= sealed_ms for it in rehearsal["shards"]] == [True] * 2
-    assert rehearsal["shards"][0]["complete_until"] in restore(cluster, tmp_path / "new", "--dry-run")
+    first, second = rehearsal["shards"]
+    assert all(began_ms <= shard["complete_until_ms"] <= sealed_ms for shard in [first, second])
+    assert first["complete_until"] in restore(cluster, tmp_path / "new", "--dry-run")
 
     # The cluster died a moment ago, and that needs no flag.
-    assert json.loads(restore(cluster, tmp_path / "new", "--json")) == rehearsal | {"dry_run": False}
+    report = json.loads(restore(cluster, tmp_path / "new", "--json"))
+    assert report == rehearsal | {"dry_run": False}
 
 
 def test_a_restored_cluster_deletes_nothing_until_it_is_resumed(start_cluster):

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use weir_catalog::{Catalog, Founding, check_not_running, claim_unused};
+use weir_catalog::{Catalog, Founding, claim_unused};
 use weir_log::{FileDisk, Log, LogConfig, Recovered};
 use weir_records::{BrokerId, ClusterId, Life, LogId};
 use weir_tier::{BucketConfig, S3Bucket};
 
-use crate::Settings;
+use crate::{Settings, still_running};
 
 const REPLICAS: u16 = 3;
 
@@ -41,7 +41,7 @@ pub async fn restore(settings: &Settings, brokers: u16, if_running: IfRunning) -
     let log = open_empty_log(settings)?;
     let bucket = S3Bucket::new(&settings.bucket)?;
     if if_running == IfRunning::Refuse {
-        check_not_running(&bucket).await?;
+        still_running::check_none_is(settings, &bucket).await?;
     }
     begin(settings, log, weir_catalog::restore(&bucket, brokers, Life(rand::random())).await?)
 }

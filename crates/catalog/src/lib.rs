@@ -54,7 +54,9 @@ pub use command::{Command, Outcome, Rejection};
 pub use disaster::Salvage;
 pub use keeper::{KeeperConfig, Seat, keep};
 pub use moves::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, Tenure};
-pub use restore::{check_not_running, check_unused, claim_unused, rehearse_restore, restore};
+pub use restore::{
+    archived_catalog, check_not_running, check_unused, claim_unused, rehearse_restore, restore,
+};
 pub use revival::{TopicOutline, UnarchivedTopics};
 pub use roll_call::{ANSWER_ROLL_CALL_EVERY, ROLL_CALL_LASTS, RollCall};
 pub use settings::{BadSetting, Setting, SettingKind, TimestampType, TopicSettings};

@@ -34,9 +34,14 @@ pub async fn check_not_running(bucket: &dyn Bucket) -> Result<(), ArchiveError> 
     running.first().map_or(Ok(()), |&broker| Err(ArchiveError::StillRunning { broker }))
 }
 
+/// The present generation's catalog, as far as the archive has it.
+pub async fn archived_catalog(bucket: &dyn Bucket) -> Result<Catalog, ArchiveError> {
+    Ok(read_catalog(Archive(bucket)).await?.0)
+}
+
 /// The catalog that [`restore`] would build now. It only reads, so no broker may be given it.
 pub async fn rehearse_restore(bucket: &dyn Bucket, brokers: u16) -> Result<Catalog, ArchiveError> {
-    let (mut catalog, _) = read_catalog(Archive(bucket)).await?;
+    let mut catalog = archived_catalog(bucket).await?;
     catalog.begin_generation(brokers);
     Ok(catalog)
 }

@@ -7,7 +7,7 @@ pub(crate) mod troubles;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Rejection;
 use weir_node::{Advice, LogReport, View};
-use weir_records::{BrokerId, Generation, Incarnation, LogId, ShardId, Term};
+use weir_records::{BrokerId, ClusterId, Generation, Incarnation, LogId, ShardId, Term};
 
 pub use changes::MoveStatus;
 pub use survivors::{CopyStatus, Survivors};
@@ -18,6 +18,7 @@ pub struct Status {
     pub me: BrokerId,
     /// It has caught up with the catalog.
     pub caught_up: bool,
+    pub cluster: ClusterId,
     pub generation: Generation,
     /// False after a restore, until it is resumed.
     pub writable: bool,
@@ -70,6 +71,8 @@ pub struct BrokerStatus {
     pub up: bool,
     /// It answers clients.
     pub ready: bool,
+    /// The bucket has answered it in the last few seconds, and is not known to be the wrong one.
+    pub reaches_bucket: bool,
     pub draining: bool,
     pub kafka: String,
     pub admin: String,
@@ -95,6 +98,7 @@ impl Status {
             id,
             up: view.is_up(id),
             ready: view.brokers.get(&id).is_some_and(|report| report.ready),
+            reaches_bucket: view.brokers.get(&id).is_some_and(|report| report.bucket.is_in_reach),
             draining: catalog.is_draining(id),
             kafka: info.kafka.to_string(),
             admin: format!("http://{}", info.admin),
@@ -103,6 +107,7 @@ impl Status {
         let mut status = Self {
             me,
             caught_up: view.caught_up,
+            cluster: catalog.cluster(),
             generation: catalog.generation(),
             writable: catalog.is_writable(),
             catalog: LogStatus::of(view, LogId::Catalog, catalog.voters().into_iter().collect()),

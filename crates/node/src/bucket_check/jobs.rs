@@ -23,11 +23,12 @@ pub(crate) enum Checked {
     /// `None` if the bucket gave no answer.
     Peer(Question, Option<bool>),
     MarkersDeleted,
-    RollCallAnswered,
+    RollCall {
+        is_in_reach: bool,
+    },
 }
 
 impl CheckJob {
-    /// The last two are done again some time, so their errors do not matter.
     pub async fn run(self, bucket: &dyn Bucket) -> Checked {
         match self {
             Self::Own(catalog, marker) => Checked::Own(check_own(bucket, &catalog, marker).await),
@@ -35,12 +36,12 @@ impl CheckJob {
                 Checked::Peer(question, question.marker.is_in(bucket).await.ok())
             }
             Self::DeleteEarlierMarkers(marker) => {
+                // The next process tries again.
                 let _ = marker.delete_earlier(bucket).await;
                 Checked::MarkersDeleted
             }
             Self::AnswerRollCall(roll_call, me) => {
-                let _ = roll_call.answer(bucket, me).await;
-                Checked::RollCallAnswered
+                Checked::RollCall { is_in_reach: roll_call.answer(bucket, me).await.is_ok() }
             }
         }
     }

@@ -35,6 +35,8 @@ const RETRY_WRONG_AFTER: Duration = Duration::from_secs(3);
 const RECHECK_EVERY: Duration = Duration::from_secs(30);
 /// How long the others may take to answer before that is a trouble.
 const ANSWERS_TAKE: Duration = Duration::from_secs(5);
+/// Less than a roll call lasts, so a broker that was cut off all through one says so at its end.
+const IN_REACH_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BucketStanding {
@@ -52,6 +54,8 @@ pub enum BucketStanding {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BucketReport {
     pub standing: BucketStanding,
+    /// It would have heard a roll call.
+    pub is_in_reach: bool,
     question: Option<Question>,
     /// Whether this broker found each marker that is asked about.
     answers: Vec<(Question, bool)>,
@@ -84,6 +88,7 @@ pub(crate) struct BucketCheck {
     has_archive: bool,
     answering: Answering,
     answer_roll_call_at: Moment,
+    in_reach_until: Moment,
     /// The report has changed, and should be announced at once.
     pub has_news: bool,
 }
@@ -112,6 +117,7 @@ impl BucketCheck {
             has_archive: false,
             answering: Answering::default(),
             answer_roll_call_at: Moment::START,
+            in_reach_until: Moment::START,
             has_news: false,
         }
     }
@@ -147,8 +153,9 @@ impl BucketCheck {
             || (!self.is(BucketStanding::Wrong) && self.report.question.is_some_and(is_found))
     }
 
-    pub fn report(&self) -> BucketReport {
-        BucketReport { answers: self.answering.answers(), ..self.report.clone() }
+    pub fn report(&self, now: Moment) -> BucketReport {
+        let is_in_reach = now < self.in_reach_until && !self.is(BucketStanding::Wrong);
+        BucketReport { is_in_reach, answers: self.answering.answers(), ..self.report.clone() }
     }
 
     pub fn trouble(&self) -> Option<String> {
@@ -210,8 +217,7 @@ impl BucketCheck {
         let others = directory.brokers.iter().filter(|&(&id, _)| id != self.me && self.has_archive);
         let questions = others.filter_map(|(_, report)| report.bucket.question);
         self.answering.poll(now, questions, |question| start(CheckJob::Peer(question)));
-        // A cluster that has been restored from already has nothing more to lose by it.
-        if now >= self.answer_roll_call_at && catalog.fenced_by().is_none() {
+        if now >= self.answer_roll_call_at {
             self.answer_roll_call_at = Moment::NEVER;
             start(CheckJob::AnswerRollCall(catalog.roll_call(), self.me));
         }
@@ -233,7 +239,12 @@ impl BucketCheck {
                 self.has_news = true;
             }
             Checked::MarkersDeleted => {}
-            Checked::RollCallAnswered => self.answer_roll_call_at = now + ANSWER_ROLL_CALL_EVERY,
+            Checked::RollCall { is_in_reach } => {
+                self.answer_roll_call_at = now + ANSWER_ROLL_CALL_EVERY;
+                if is_in_reach {
+                    self.in_reach_until = now + IN_REACH_FOR;
+                }
+            }
         }
     }
 

@@ -49,7 +49,7 @@ impl Node {
                 catching_up: self.catching_up(now),
                 catalog_version: self.copy.catalog.version(),
                 reaches_catalog: self.copy.contact.is_good(now),
-                bucket: self.bucket_check.report(),
+                bucket: self.bucket_check.report(now),
                 troubles: self.troubles(),
                 holdings: self.holdings(),
                 reviving: self.revivals.under_way(),
