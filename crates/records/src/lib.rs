@@ -8,6 +8,7 @@ mod batch;
 mod builder;
 mod compression;
 pub mod encoding;
+pub mod format;
 mod ids;
 mod limit;
 mod record;

@@ -1,0 +1,210 @@
+//! How a live type becomes bytes: by way of its message in `weir-proto`.
+//!
+//! The bytes carry neither a version nor a checksum. Whatever holds them, an object, a log or a
+//! connection, has both.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use weir_proto::records as proto;
+
+use crate::encoding::Undecodable;
+use crate::*;
+
+pub type Decoded<T> = Result<T, Undecodable>;
+
+/// A live type that is stored or sent, and what stands for it then.
+pub trait Format: Sized {
+    type Proto;
+
+    fn to_proto(&self) -> Self::Proto;
+
+    /// Refuses whatever would break one of the live type's invariants.
+    fn from_proto(proto: Self::Proto) -> Decoded<Self>;
+}
+
+pub fn encode<T: Format<Proto: Message>>(value: &T) -> Bytes {
+    value.to_proto().encode_to_vec().into()
+}
+
+/// Byte strings in the result are copies, so it keeps no larger buffer alive.
+pub fn decode<T: Format<Proto: Message + Default>>(bytes: &[u8]) -> Decoded<T> {
+    live(T::Proto::decode(bytes).map_err(|_| Undecodable::Malformed)?)
+}
+
+/// [`Format::from_proto`] for whichever type is wanted.
+pub fn live<T: Format>(proto: T::Proto) -> Decoded<T> {
+    T::from_proto(proto)
+}
+
+/// Likewise, for a field that holds a message. Protocol Buffers let any of those be left out.
+pub fn required<T: Format>(proto: Option<T::Proto>) -> Decoded<T> {
+    live(proto.ok_or(Undecodable::Malformed)?)
+}
+
+/// Implements [`Format`] for types that wrap one number, such as `Offset(u64)`.
+#[macro_export]
+macro_rules! format_as_inner {
+    ($($name:ident($inner:ty)),* $(,)?) => {$(
+        impl $crate::format::Format for $name {
+            type Proto = <$inner as $crate::format::Format>::Proto;
+
+            fn to_proto(&self) -> Self::Proto {
+                $crate::format::Format::to_proto(&self.0)
+            }
+
+            fn from_proto(proto: Self::Proto) -> $crate::format::Decoded<Self> {
+                $crate::format::live(proto).map(Self)
+            }
+        }
+    )*};
+}
+
+/// Implements [`Format`] for an enum without data, whose variants have the same names in both.
+#[macro_export]
+macro_rules! format_as_enum {
+    ($name:ty, $proto:ty, [$($variant:ident),* $(,)?]) => {
+        impl $crate::format::Format for $name {
+            type Proto = i32;
+
+            fn to_proto(&self) -> i32 {
+                match self {
+                    $(Self::$variant => <$proto>::$variant.into(),)*
+                }
+            }
+
+            fn from_proto(proto: i32) -> $crate::format::Decoded<Self> {
+                match <$proto>::try_from(proto) {
+                    $(Ok(<$proto>::$variant) => Ok(Self::$variant),)*
+                    _ => Err($crate::encoding::Undecodable::Malformed),
+                }
+            }
+        }
+    };
+}
+
+macro_rules! integers {
+    ($($live:ty as $proto:ty),*) => {$(
+        impl Format for $live {
+            type Proto = $proto;
+
+            fn to_proto(&self) -> $proto {
+                *self as $proto
+            }
+
+            fn from_proto(proto: $proto) -> Decoded<Self> {
+                proto.try_into().map_err(|_| Undecodable::Malformed)
+            }
+        }
+    )*};
+}
+
+integers!(u8 as u32, u16 as u32, u32 as u32, u64 as u64, usize as u64);
+integers!(i16 as i32, i32 as i32, i64 as i64);
+
+format_as_inner! {
+    Offset(u64), LogIndex(u64), Term(u64), LeaderEpoch(u64), BrokerId(u16), ShardId(u16),
+    TopicId(u32), ProducerId(u64), ClusterId(u64), Generation(u32), Incarnation(u32),
+    CatalogVersion(u64), Life(u64), Timestamp(i64),
+}
+
+macro_rules! sequences {
+    ($($sequence:ident $(: $bound:ident)?),*) => {$(
+        impl<T: Format $(+ $bound)?> Format for $sequence<T> {
+            type Proto = Vec<T::Proto>;
+
+            fn to_proto(&self) -> Self::Proto {
+                self.iter().map(T::to_proto).collect()
+            }
+
+            fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+                proto.into_iter().map(T::from_proto).collect()
+            }
+        }
+    )*};
+}
+
+sequences!(Vec, VecDeque, BTreeSet: Ord);
+
+impl<T: Format> Format for Option<T> {
+    type Proto = Option<T::Proto>;
+
+    fn to_proto(&self) -> Self::Proto {
+        self.as_ref().map(T::to_proto)
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        proto.map(T::from_proto).transpose()
+    }
+}
+
+impl<T: Format> Format for Arc<T> {
+    type Proto = T::Proto;
+
+    fn to_proto(&self) -> Self::Proto {
+        T::to_proto(self)
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        T::from_proto(proto).map(Arc::new)
+    }
+}
+
+impl Format for Duration {
+    type Proto = u64;
+
+    fn to_proto(&self) -> u64 {
+        self.as_micros().try_into().unwrap_or(u64::MAX)
+    }
+
+    fn from_proto(micros: u64) -> Decoded<Self> {
+        Ok(Self::from_micros(micros))
+    }
+}
+
+impl Format for PartitionId {
+    type Proto = proto::PartitionId;
+
+    fn to_proto(&self) -> Self::Proto {
+        proto::PartitionId { topic: self.topic.to_proto(), index: self.index }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { topic: live(proto.topic)?, index: proto.index })
+    }
+}
+
+impl Format for LogId {
+    type Proto = proto::LogId;
+
+    fn to_proto(&self) -> Self::Proto {
+        match self {
+            Self::Catalog => proto::LogId::default(),
+            Self::Shard(shard, incarnation) => {
+                proto::LogId { shard: Some(shard.to_proto()), incarnation: incarnation.to_proto() }
+            }
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(match proto.shard {
+            None => Self::Catalog,
+            Some(shard) => Self::Shard(live(shard)?, live(proto.incarnation)?),
+        })
+    }
+}
+
+impl Format for Position {
+    type Proto = proto::Position;
+
+    fn to_proto(&self) -> Self::Proto {
+        proto::Position { term: self.term.to_proto(), index: self.index.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { term: live(proto.term)?, index: live(proto.index)? })
+    }
+}
