@@ -1,7 +1,7 @@
 //! How a live type becomes bytes: by way of its message in `weir-proto`.
 //!
-//! The bytes carry neither a version nor a checksum. Whatever holds them, an object, a log or a
-//! connection, has both.
+//! Most such bytes carry neither a version nor a checksum. Whatever holds them, an object, a log or
+//! a connection, has both.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -33,6 +33,28 @@ pub fn encode<T: Format<Proto: Message>>(value: &T) -> Bytes {
 /// Byte strings in the result are copies, so it keeps no larger buffer alive.
 pub fn decode<T: Format<Proto: Message + Default>>(bytes: &[u8]) -> Decoded<T> {
     live(T::Proto::decode(bytes).map_err(|_| Undecodable::Malformed)?)
+}
+
+/// For what is read first in its medium, such as an object's table of contents or a greeting. The
+/// format's version comes before it, so that a build refuses one that it does not know by name,
+/// instead of misreading it or clearing it away as damage.
+pub fn encode_versioned<T: Format<Proto: Message>>(format: u8, value: &T) -> Bytes {
+    let proto = value.to_proto();
+    let mut bytes = Vec::with_capacity(1 + proto.encoded_len());
+    bytes.push(format);
+    proto.encode(&mut bytes).expect("a vector grows as needed");
+    bytes.into()
+}
+
+pub fn decode_versioned<T: Format<Proto: Message + Default>>(
+    medium: Medium,
+    bytes: &[u8],
+) -> Decoded<T> {
+    match bytes.split_first() {
+        Some((&format, body)) if medium.is_known(format) => decode(body),
+        Some((&format, _)) if format != 0 => Err(Undecodable::OtherFormat(format)),
+        _ => Err(Undecodable::Malformed),
+    }
 }
 
 /// [`Format::from_proto`] for whichever type is wanted.
@@ -108,7 +130,7 @@ integers!(i16 as i32, i32 as i32, i64 as i64);
 format_as_inner! {
     Offset(u64), LogIndex(u64), Term(u64), LeaderEpoch(u64), BrokerId(u16), ShardId(u16),
     TopicId(u32), ProducerId(u64), ClusterId(u64), Generation(u32), Incarnation(u32),
-    CatalogVersion(u64), Life(u64), Timestamp(i64),
+    CatalogVersion(u64), Life(u64), Timestamp(i64), ClusterVersion(u32),
 }
 
 macro_rules! sequences {

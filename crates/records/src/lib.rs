@@ -12,10 +12,12 @@ pub mod format;
 mod ids;
 mod limit;
 mod record;
+pub mod sample;
 mod stripped;
 mod time;
 mod validation;
 pub mod varint;
+mod version;
 
 pub use batch::{Batch, BatchView, Sequence, batches, empty_batch_before, stamp};
 pub use builder::BatchBuilder;
@@ -26,6 +28,7 @@ pub use record::RecordTime;
 pub use stripped::{Header, Stripped};
 pub use time::{Moment, Now, Timestamp};
 pub use validation::{BadBatch, BatchRules};
+pub use version::{ClusterVersion, Medium};
 
 /// The checksum of record batches, and of everything that Weir itself stores or sends.
 pub fn crc32c(bytes: &[u8]) -> u32 {

@@ -1,0 +1,65 @@
+//! Which formats this build knows, and which a cluster writes.
+//!
+//! The bucket, the log and the peers' protocol each have versions of their own. The catalog holds one
+//! *cluster version*, which picks one of each. A new build writes nothing new until the operator has
+//! raised that, so until then it can be rolled back (docs/upgrades.md).
+//!
+//! Invariant: a row of [`FORMATS`] never changes once it is released, and whatever was once written
+//! to a bucket is read by every later build.
+
+use std::fmt;
+
+/// One row for each cluster version, from the first on. Formats before 4 were never released.
+const FORMATS: &[Formats] = &[Formats { bucket: 4, log: 4, peers: 4 }];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClusterVersion(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Formats {
+    pub bucket: u8,
+    pub log: u8,
+    pub peers: u8,
+}
+
+/// Where bytes go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Medium {
+    Bucket,
+    Log,
+    Peers,
+}
+
+impl ClusterVersion {
+    pub const FIRST: Self = Self(1);
+    pub const NEWEST: Self = Self(FORMATS.len() as u32);
+
+    /// The version of the format that such a cluster writes there.
+    pub fn format_of(self, medium: Medium) -> u8 {
+        let formats = FORMATS[self.clamp(Self::FIRST, Self::NEWEST).0 as usize - 1];
+        match medium {
+            Medium::Bucket => formats.bucket,
+            Medium::Log => formats.log,
+            Medium::Peers => formats.peers,
+        }
+    }
+}
+
+impl Default for ClusterVersion {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Medium {
+    pub fn is_known(self, format: u8) -> bool {
+        (ClusterVersion::FIRST.format_of(self)..=ClusterVersion::NEWEST.format_of(self))
+            .contains(&format)
+    }
+}
