@@ -35,3 +35,4 @@ coordinator decides.
 **Checks.** The simulator's clients used to commit the time of day. They now commit the furthest offset that any client has seen, lost records included, a little
 less, a little more, or a million more. The oracle fails a refusal of an offset that was seen, and any later look-up that ends before an accepted one.
 Offsets now repeat, so each commit carries a serial as its leader epoch. The chaos run's clerk also counted upward without regard to the end, and now waits for records.
+With the check planted away, 39 of 40 seeds failed. With a refusal by an older answer planted, 29 did.

@@ -35,3 +35,4 @@ the longest encodings, and an offset weighs 32 bytes where it weighed 64. Memory
 It is the rule by which network switches share their buffers. Several users who act together can still leave little, and where nobody logs in there is one user.
 
 **A wrong guess.** The simulator's oracle first reported two offsets that expired early. They had not: its brokers' clocks run up to 1.3 times fast, and jump. It now allows for both.
+With an expiry planted that is early by one offset, 21 of 40 seeds failed.

@@ -23,3 +23,4 @@ other names than the catalog thinks, and some would be refused everywhere for ev
 A split counts only shards that have started, because only those are sure to be in the archive.
 
 The simulator's groups now begin one after another, so that some are older than an added shard and some younger. 800 seeds that change shape, with 377 disasters, ended with 2,041 groups on added shards and broke no promise.
+With a split planted that keeps no group, 23 of 40 failed.

@@ -44,3 +44,4 @@ pause, but makes a range's checkpoint something to wait for; it was not built.
 
 The second row is close to the 32 MiB at which a
 shard takes no new groups. Groups are never dropped by age, even ones with no offsets: an operator deletes them.
+([That has since changed.](expiring-groups.md))

@@ -13,7 +13,8 @@ success, and no change. It read the higher offset back and went on from there. I
 | Fail any OffsetFetch that follows a backward commit | Java's `committed()` after a seek would throw. |
 | **Fail it for KafkaJS only** | Chosen. The skip happens at that read and nowhere else. |
 
-So the handler gets an error, not its records. No answer that keeps the promise can give it both. Our tests run the last two refused cases with the real clients, to see that they carry on.
+So the handler gets an error, not its records. No answer that keeps the promise can give it both. `tests/clients/test_rewinds.py` has six clients seek back and commit,
+and four of them then ask for their offsets, to see that they carry on.
 
 **Telling KafkaJS.** The client id and the assignor's name can be set by the application. But KafkaJS stops at OffsetCommit v5, and no release of Kafka
 did: 2.0 has v4, and 2.1 has v6. None of our other eight clients sends it. If KafkaJS ever sends a later one, its test fails.
@@ -26,4 +27,4 @@ gives them after the commit arrived. We first meant to take -1 as the end from e
 earliest, so for any other client going to the end could skip records. Theirs change nothing.
 
 **What we could not mend.** `admin.setOffsets` runs a consumer of its own, and waits for its first fetch. If that consumer meets any error, the promise is never settled. So a rewind by
-that call no longer reports a false success, but it reports no error either.
+that call no longer reports a false success, but the error is only logged, and a script that awaits it ends with status 0.

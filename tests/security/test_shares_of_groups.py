@@ -15,7 +15,7 @@ def test_a_user_who_has_made_all_the_groups_it_can_leaves_room_for_the_others(tm
         mallory, alice = cluster.add_user(*grants), cluster.add_user(*grants)
 
         def commits(login, group):
-            offsets = [TopicPartition(topic, index, 0, "m" * 4096) for index in range(3)]
+            offsets = [TopicPartition(topic, index, 0, "m" * 4000) for index in range(3)]
             settings = {
                 "bootstrap.servers": cluster.bootstrap,
                 "group.id": group,
