@@ -264,6 +264,8 @@ def test_giving_up_a_lost_entry_keeps_all_before_it_and_reuses_no_offset(start_c
         spoil(broker, record(topic, serial))
         spoil(broker, record(topic, 750))
         broker.restart()
+    for broker in cluster.brokers:
+        cluster.wait_for_trouble(f"broker {broker.id}: shard 0: .*no replica has a good copy")
     cluster.wait_for_trouble("weir revive --shard 0")
     weir("revive", "--shard=0", f"--dir={cluster.dir}", succeeds=False)
     weir("revive", "--shard=0", "--accept-data-loss", f"--dir={cluster.dir}")

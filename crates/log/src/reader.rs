@@ -2,10 +2,9 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use weir_records::{LogId, LogIndex};
 
-use crate::format::entry::{self, Landmark, Parsed, Parser};
+use crate::format::entry::{self, Input, Landmark, Parsed, Parser};
 use crate::format::manifest::Stretch;
 use crate::volume::Volume;
 use crate::{Entry, ReadError, footprint};
@@ -128,11 +127,11 @@ impl LogReader {
     }
 
     /// The next bytes for a parser that is expected to stop at `end`. Damage can take it further.
-    fn read_for(&self, parser: &Parser, stretch: &Stretch, end: u64) -> Option<Bytes> {
+    fn read_for(&self, parser: &Parser, stretch: &Stretch, end: u64) -> Option<Input> {
         let from = parser.fed();
         let ahead = end.checked_sub(from).filter(|&ahead| ahead > 0);
         let wanted = parser.lacks().max(ahead.unwrap_or(self.volume.landmark_spacing()) as usize);
-        let read = self.volume.read_or_zeros(stretch, from, wanted, WIDEST_GAP);
+        let read = self.volume.read_input(stretch.strand, from, wanted, WIDEST_GAP);
         read.inspect_err(|error| tracing::warn!(%error, "a read of the log failed")).ok()
     }
 }

@@ -56,7 +56,8 @@ impl LogReader {
                 None if parser.next().index > from && scrubbed.bytes >= bytes as u64 => break,
                 None => {
                     let wanted = parser.lacks().max(bytes);
-                    let (read, cost) = self.volume.read_strictly(stretch, parser.fed(), wanted);
+                    let (read, cost) =
+                        self.volume.read_strictly(stretch.strand, parser.fed(), wanted);
                     scrubbed.bytes += cost as u64;
                     parser.feed(read);
                 }

@@ -11,9 +11,9 @@ use bytes::Bytes;
 
 use crate::atlas::{Atlas, Fragment, Segment};
 use crate::disk::{self, LARGEST_READ};
+use crate::format::entry::Input;
 use crate::format::frame::{self, Framing, SegmentId, StrandId};
 use crate::format::identity::Identity;
-use crate::format::manifest::Stretch;
 use crate::{DiskFile, space};
 
 /// A handle: its clones share one atlas.
@@ -55,27 +55,28 @@ impl Volume {
         self.read_across(id, from, wanted, 0)
     }
 
-    /// Like `read_across`, but bytes that are on no segment read as zeros, and so as damage.
-    pub fn read_or_zeros(
+    /// Like `read_across`, but for a parser, which can go on past bytes that are missing.
+    pub fn read_input(
         &self,
-        stretch: &Stretch,
+        id: StrandId,
         from: u64,
         wanted: usize,
         gap: u32,
-    ) -> io::Result<Bytes> {
-        let bytes = self.read_across(stretch.strand, from, wanted, gap)?;
-        Ok(bytes.unwrap_or_else(|| {
-            let next = self.atlas().fragments(stretch.strand, from..stretch.offsets.end).next();
-            let missing = next.map_or(stretch.offsets.end, |(offset, _)| offset) - from;
-            vec![0; missing.min(LARGEST_READ as u64) as usize].into()
-        }))
+    ) -> io::Result<Input> {
+        Ok(match self.read_across(id, from, wanted, gap)? {
+            Some(bytes) => Input::Bytes(bytes),
+            None => {
+                let next = self.atlas().fragments(id, from..u64::MAX).next();
+                Input::Missing(next.map_or(u64::MAX, |(offset, _)| offset) - from)
+            }
+        })
     }
 
-    /// Like `read_or_zeros`, but from the disk itself, and with zeros for all that a restart would
-    /// not find. Also says about how much it read for that.
-    pub fn read_strictly(&self, stretch: &Stretch, from: u64, wanted: usize) -> (Bytes, usize) {
+    /// Like `read_input`, but from the disk itself, and whatever a restart would not find is
+    /// missing. Also says about how much it read for that.
+    pub fn read_strictly(&self, id: StrandId, from: u64, wanted: usize) -> (Input, usize) {
         let atlas = self.atlas();
-        let fragment = atlas.neighbours(stretch.strand, from, wanted, 0).pop();
+        let fragment = atlas.neighbours(id, from, wanted, 0).pop();
         let segment = fragment.and_then(|it| atlas.segment(it.segment));
         let file = segment.and_then(|segment| Some((segment.file.clone()?, segment.reuses)));
         drop(atlas);
@@ -91,13 +92,16 @@ impl Volume {
                     || self.atlas().segment(fragment.segment).is_none_or(|it| it.reuses != reuses);
             }
         }
-        let bytes = match self.read_or_zeros(stretch, from, wanted, 0) {
-            Ok(bytes) if is_framed => bytes,
-            _ => vec![0; fragment.map_or(1, |it| it.len as usize)].into(),
+        let input = match self.read_input(id, from, wanted, 0) {
+            Ok(input) if is_framed => input,
+            _ => Input::Missing(fragment.map_or(1, |it| it.len.into())),
         };
-        let read =
-            fragment.filter(|it| it.several_frames).map_or(bytes.len(), |it| it.span as usize);
-        (bytes, read + 2 * self.block)
+        let read = match (&input, fragment) {
+            (_, Some(fragment)) if fragment.several_frames => fragment.span as usize,
+            (Input::Bytes(bytes), _) => bytes.len(),
+            (Input::Missing(_), _) => 0,
+        };
+        (input, read + 2 * self.block)
     }
 
     /// Like `read`, but its one read of the disk goes on across gaps that are narrower than `gap`.

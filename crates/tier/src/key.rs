@@ -6,7 +6,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use weir_records::{ClusterId, Generation, Incarnation, LogIndex, ShardId, crc32c};
+use weir_records::{ClusterId, Generation, Incarnation, LogIndex, ShardId, Term, crc32c};
 
 /// The directory of every data, checkpoint and index object.
 pub const OBJECTS: &str = "objects/";
@@ -30,6 +30,17 @@ pub struct RangeName {
 /// paused leader can wake and finish its upload after its successor has sealed the same range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Attempt(pub u64);
+
+impl Attempt {
+    pub fn of_leader(term: Term, count: u64) -> Self {
+        Self(term.0 << 32 | count)
+    }
+
+    /// Of a range. A survivor's upload has one that no log ever reaches.
+    pub fn term(self) -> Term {
+        Term(self.0 >> 32)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Kind {

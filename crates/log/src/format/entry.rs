@@ -71,6 +71,13 @@ pub struct Landmark {
     pub offset: u64,
 }
 
+/// What comes next in a strand.
+pub enum Input {
+    Bytes(Bytes),
+    /// So many bytes are on no segment.
+    Missing(u64),
+}
+
 pub enum Parsed {
     Intact(Entry),
     Damaged(DamagedRun),
@@ -126,8 +133,21 @@ impl Parser {
         self.header.map_or(HEADER, |header| header.len as usize).saturating_sub(self.buffered)
     }
 
-    pub fn feed(&mut self, mut bytes: Bytes) {
-        bytes.truncate(self.stretch.offsets.end.saturating_sub(self.fed) as usize);
+    pub fn feed(&mut self, input: Input) {
+        let left = self.stretch.offsets.end.saturating_sub(self.fed);
+        let mut bytes = match input {
+            Input::Bytes(bytes) => bytes,
+            // They are an entry's data, which will fail its checksum.
+            Input::Missing(len) if self.header.is_some() => {
+                vec![0; len.min(self.lacks() as u64) as usize].into()
+            }
+            Input::Missing(len) => {
+                (self.chunks, self.buffered) = (VecDeque::new(), 0);
+                self.fed += len.min(left);
+                return;
+            }
+        };
+        bytes.truncate(left as usize);
         self.buffered += bytes.len();
         self.fed += bytes.len() as u64;
         self.chunks.push_back(bytes);
@@ -191,7 +211,7 @@ impl Parser {
     fn decode(&self, bytes: &[u8], at: u64) -> Option<Header> {
         let header = Header::unchecked(bytes, self.next.index);
         let is_plausible = header.position.index <= self.stretch.last
-            && at + (HEADER as u64) + u64::from(header.len) <= self.stretch.offsets.end;
+            && HEADER as u64 + u64::from(header.len) <= self.stretch.offsets.end - at;
         (is_plausible && header.encode(self.secret, self.stretch.strand) == bytes).then_some(header)
     }
 

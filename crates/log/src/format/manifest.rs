@@ -10,10 +10,13 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use weir_records::{Life, LogId, LogIndex, Position};
 
-use crate::format::entry::Landmark;
+use crate::format::entry::{self, Landmark};
 use crate::format::frame::{SegmentId, StrandId, WriteNumber};
 use crate::format::outline::Outline;
 use crate::{CleanStop, OwnDisk, Registry, Standing, Vote};
+
+/// No index or offset comes near this, so arithmetic on them cannot overflow.
+const CEILING: u64 = 1 << 62;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -27,6 +30,13 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// Recovery goes by what a manifest says even where it finds no bytes, so that must make sense.
+    pub fn is_plausible(&self) -> bool {
+        self.heads.values().all(|head| {
+            head.base.index.0 < CEILING && head.all_stretches().all(Stretch::is_plausible)
+        })
+    }
+
     pub fn uses(&self, segment: SegmentId) -> bool {
         self.in_use.get(segment.place() / 8).is_some_and(|bits| bits >> (segment.0 % 8) & 1 == 1)
     }
@@ -111,6 +121,14 @@ pub struct Stretch {
 }
 
 impl Stretch {
+    fn is_plausible(&self) -> bool {
+        let bytes = self.offsets.end.saturating_sub(self.offsets.start);
+        let later_entries = self.last.0.checked_sub(self.first.0);
+        later_entries.is_some_and(|later| later < bytes / entry::HEADER as u64)
+            && self.last.0 < CEILING
+            && self.offsets.end < CEILING
+    }
+
     pub fn start(&self) -> Landmark {
         Landmark { index: self.first, offset: self.offsets.start }
     }

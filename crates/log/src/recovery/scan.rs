@@ -107,7 +107,7 @@ pub fn newest(
         for Write { number, whole, .. } in writes.into_iter().rev() {
             let found = whole.and_then(|(frame, checksum)| {
                 let (encoded, _) = bytes[frame.payload()].split_last_chunk::<CHECKSUM>()?;
-                let manifest: Manifest = decode(encoded).ok()?;
+                let manifest = decode(encoded).ok().filter(Manifest::is_plausible)?;
                 let name = WriteName { life: manifest.life, number, checksum };
                 let end = frame.payload().end.next_multiple_of(volume.block);
                 Some(NewestWrite { name, manifest, segment: segment.id, end })

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use weir_records::LogIndex;
 
 use crate::disk::LARGEST_READ;
-use crate::format::entry::{self, Landmark, Parsed, Parser};
+use crate::format::entry::{self, Input, Landmark, Parsed, Parser};
 use crate::format::frame::Frame;
 use crate::format::manifest::Stretch;
 use crate::volume::Volume;
@@ -52,8 +52,10 @@ impl Survey {
             return;
         }
         let unseen = &payload[(self.parser.fed() - frame.offset) as usize..];
-        self.parser.feed(Bytes::copy_from_slice(unseen));
-        while let Some(parsed) = self.parser.pop() {
+        self.parser.feed(Input::Bytes(Bytes::copy_from_slice(unseen)));
+        while self.takes_offers
+            && let Some(parsed) = self.parser.pop()
+        {
             match parsed {
                 Parsed::Intact(entry) => self.note(volume, entry),
                 // A later write may have repaired it.
@@ -83,7 +85,12 @@ impl Survey {
                 }
                 None => {
                     let from = self.parser.fed();
-                    self.parser.feed(volume.read_or_zeros(&self.stretch, from, LARGEST_READ, 0)?);
+                    self.parser.feed(volume.read_input(
+                        self.stretch.strand,
+                        from,
+                        LARGEST_READ,
+                        0,
+                    )?);
                 }
             }
         }

@@ -5,7 +5,7 @@
 
 mod applying;
 mod in_flight;
-mod lost_checkpoint;
+pub(crate) mod lost_checkpoint;
 mod proposing;
 
 use std::time::Duration;

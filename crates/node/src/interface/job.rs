@@ -19,6 +19,7 @@ use weir_tier::{
 
 use crate::Proofs;
 use crate::bucket_check::jobs::{CheckJob, Checked};
+use crate::host::lost_checkpoint::Source;
 
 const READ_BACK_STEP: usize = 4 << 20;
 
@@ -67,12 +68,11 @@ pub(crate) enum Transfer {
         stop: CleanStop,
         life: Life,
     },
-    /// In place of one that is damaged. It stands for the log `through` this entry.
+    /// In place of one that is damaged.
     DownloadCheckpoint {
         log: LogId,
         checkpoint: ObjectRef,
-        through: LogIndex,
-        is_seed: bool,
+        source: Source,
     },
     DownloadSeed {
         log: LogId,
@@ -86,7 +86,7 @@ pub(crate) enum Finished {
     CatalogEncoded(Position, Bytes),
     CleanStopClaimed(Result<bool, BucketError>),
     Scrubbed(Scrubbed),
-    CheckpointDownloaded(LogIndex, Result<Bytes, ReadFailure>),
+    CheckpointDownloaded(Source, Result<Bytes, ReadFailure>),
     SeedDownloaded(Result<Bytes, ReadFailure>),
     Checked(Checked),
     /// Of use only to the lead of this term, which may have ended meanwhile.
@@ -199,13 +199,13 @@ impl BucketJob {
             Transfer::DownloadSeed { log, checkpoint } => {
                 Done(log, Finished::SeedDownloaded(download_seed(bucket, &checkpoint).await))
             }
-            Transfer::DownloadCheckpoint { log, checkpoint, through, is_seed } => {
-                let state = if is_seed {
+            Transfer::DownloadCheckpoint { log, checkpoint, source } => {
+                let state = if source.is_seed {
                     download_seed(bucket, &checkpoint).await
                 } else {
                     weir_tier::download_checkpoint(bucket, &checkpoint).await
                 };
-                Done(log, Finished::CheckpointDownloaded(through, state))
+                Done(log, Finished::CheckpointDownloaded(source, state))
             }
         }
     }

@@ -115,7 +115,7 @@ impl Sealing {
     /// A term has one leader, so no one else can ever use this attempt's names.
     fn next_attempt(&mut self) -> Attempt {
         self.uploads += 1;
-        Attempt(self.term.0 << 32 | self.uploads)
+        Attempt::of_leader(self.term, self.uploads)
     }
 }
 

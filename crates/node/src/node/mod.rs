@@ -279,9 +279,9 @@ impl Node {
                     replica.report_damage(now, step.damage);
                 }
             }
-            Finished::CheckpointDownloaded(through, state) => {
+            Finished::CheckpointDownloaded(source, state) => {
                 if let Some(host) = self.hosting.host_of(log) {
-                    host.checkpoint_downloaded(now, through, state);
+                    host.checkpoint_downloaded(now, source, state);
                 }
             }
             Finished::ForRevival(finished) => {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use weir_log::{Checkpoint, Damage, Standing};
-use weir_records::{LogIndex, Moment, Position};
+use weir_records::{LogIndex, Moment, Position, Term};
 
 use super::{Replica, Role};
 use crate::RaftEvent;
@@ -57,15 +57,20 @@ impl Replica {
         through.filter(|_| store.exists() && !store.damage.checkpoint)
     }
 
-    /// Whether its checkpoint is damaged, and the state as of this entry would do in its place.
-    pub fn may_replace_checkpoint(&self, through: LogIndex) -> bool {
+    /// Whether its checkpoint is damaged, and a state that has been found elsewhere would do in its
+    /// place: that as of entry `through`, which the leader of `term` knew to be committed.
+    ///
+    /// A log that has reached that term has the same entry there (Raft §5.4), whatever it knows of
+    /// commits.
+    pub fn may_replace_checkpoint(&self, through: LogIndex, term: Term) -> bool {
         let store = self.local.store();
-        store.damage.checkpoint && (store.base()..=store.commit).contains(&through)
+        let known = if store.last.term >= term { store.last.index } else { store.commit };
+        store.damage.checkpoint && (store.base()..=known).contains(&through)
     }
 
-    /// For a state that the node has found elsewhere. Nothing happens if a peer was quicker.
-    pub fn replace_checkpoint(&mut self, through: LogIndex, state: Bytes) {
-        if self.may_replace_checkpoint(through) {
+    /// Nothing happens if a peer was quicker.
+    pub fn replace_checkpoint(&mut self, through: LogIndex, term: Term, state: Bytes) {
+        if self.may_replace_checkpoint(through, term) {
             let store = self.local.store();
             let position = store.position_at(through).expect("it is within the log");
             let membership = store.membership_at(through).clone();
