@@ -14,6 +14,8 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [The Raft library](raft-library.md): why raft-rs, and how little of it is used.
 - [The parts of a replica](the-parts-of-a-replica.md): one struct became three layers, and how that was shown to change nothing.
 - [Rejoining](rejoining.md): how an old or empty disk earns its vote again.
+- [Fencing a replaced disk](fencing-a-replaced-disk.md): disk ids that spread with every message, and two live processes with one id.
+- [A clean reboot](a-clean-reboot.md): a proof in the bucket that only one copy of a disk can claim; marks left behind; five voters.
 - [Catching up without holding up](catching-up.md): how a laggard was sent its log ten times over, and bad disks timed.
 - [One log per broker](one-log-per-broker.md): one fsync for all replicas.
 - [A manifest in every write](a-manifest-in-every-write.md): recovery that replays nothing.

@@ -103,8 +103,8 @@ def test_bad_input_on_the_peer_port_closes_its_connection(start_cluster):
     cluster = start_cluster(settings=SMALL)
     address = tomllib.loads((cluster.dir / "broker-0.toml").read_text())["peer"]["listen"]
     # A broker with an empty disk, which the cluster has yet to meet: format 3, no cluster, id 77,
-    # no others.
-    greeting = b"WEIR" + sized(b"\3\0\x4d\x0b127.0.0.1:9\0")
+    # life 1, its address, not ready, no others and no incumbents.
+    greeting = b"WEIR" + sized(b"\3\0\x4d\1\x0b127.0.0.1:9\0\0\0")
 
     def message(body):
         return struct.pack("<II", len(body), kafka.crc32c(body)) + body

@@ -79,8 +79,8 @@ def test_two_empty_brokers_keep_no_connection_that_could_come_to_join_two_cluste
     broker.wipe()
     broker.restart()
     cluster.wait_for_trouble("has not caught up")
-    # No lineage, broker 7, its address, and no others.
-    greeting = FORMAT + b"\0\7\x0b127.0.0.1:9\0"
+    # No lineage, broker 7, life 1, its address, not ready, no others and no incumbents.
+    greeting = FORMAT + b"\0\7\1\x0b127.0.0.1:9\0\0\0"
     with kafka.connect(peer_address(cluster, broker)) as connection:
         connection.sendall(b"WEIR" + kafka.sized(greeting))
         connection.settimeout(10)

@@ -24,6 +24,16 @@ use super::{ALARM_LASTS, Peer, Peers};
 /// A process that has just been let in keeps its place this long without having announced itself.
 const ANNOUNCES_WITHIN: Duration = Duration::from_secs(1);
 
+/// A broker that wakes from a pause may greet a restarted peer before it sees the old sockets close.
+const NO_RESTART_AFTER: Duration = Duration::from_millis(500);
+
+/// Which of the two ends of a connection is turned away.
+#[derive(Clone, Copy)]
+enum Whose {
+    Own,
+    Peers,
+}
+
 /// One process that runs under a broker's id.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Process {
@@ -66,26 +76,36 @@ impl Peers {
                  at {heard} has that id; stop it, or give it an id of its own"
             ))
         };
-        if let Some(trouble) = duplicate(ours, theirs) {
-            if self.shared.yielded_at.replace(Some(Instant::now())).is_none() {
-                spawn_local(self.clone().stand_aside(trouble.clone()));
-            }
-            return Err(io::Error::other(trouble));
+        let (whose, trouble) = match (duplicate(ours, theirs), duplicate(theirs, ours)) {
+            (Some(trouble), _) => (Whose::Own, trouble),
+            (None, Some(trouble)) => (Whose::Peers, trouble),
+            (None, None) => return Ok(()),
+        };
+        if self.shared.duplicate_seen_at[whose as usize].replace(Some(Instant::now())).is_none() {
+            spawn_local(self.clone().report_duplicate(whose, trouble.clone()));
         }
-        duplicate(theirs, ours).map_or(Ok(()), |trouble| Err(self.refuse(trouble)))
+        Err(io::Error::other(trouble))
     }
 
-    /// It dials again several times a second, so this lasts until it is no longer turned away.
-    async fn stand_aside(self, trouble: String) {
-        let shared = &self.shared;
-        shared.node.tell(Event::Alarm("id", Some(trouble)));
-        shared.node.tell(Event::Duplicate(true));
-        while shared.yielded_at.get().is_some_and(|at| at.elapsed() < ALARM_LASTS) {
-            sleep(ALARM_LASTS / 4).await;
+    /// A process that is turned away dials again several times a second, and this lasts as long.
+    async fn report_duplicate(self, whose: Whose, trouble: String) {
+        let (node, seen_at) = (&self.shared.node, &self.shared.duplicate_seen_at[whose as usize]);
+        let report = |trouble: Option<String>| match whose {
+            Whose::Own => {
+                node.tell(Event::Duplicate(trouble.is_some()));
+                node.tell(Event::Alarm("this process", trouble));
+            }
+            Whose::Peers => node.tell(Event::Alarm("another process", trouble)),
+        };
+        let (began, mut trouble) = (Instant::now(), Some(trouble));
+        while let Some(at) = seen_at.get().filter(|at| at.elapsed() < ALARM_LASTS) {
+            if at - began >= NO_RESTART_AFTER && trouble.is_some() {
+                report(trouble.take());
+            }
+            sleep(NO_RESTART_AFTER / 4).await;
         }
-        shared.yielded_at.set(None);
-        shared.node.tell(Event::Duplicate(false));
-        shared.node.tell(Event::Alarm("id", None));
+        seen_at.set(None);
+        report(None);
     }
 
     pub(super) fn make_incumbent(&self, broker: BrokerId, process: Process) {

@@ -58,8 +58,8 @@ struct Shared {
     lineage: Cell<Option<Lineage>>,
     /// When a peer was last turned away, for as long as the alarm about it stands.
     refused_at: Cell<Option<Instant>>,
-    /// Likewise, when a peer last turned this process away as a duplicate.
-    yielded_at: Cell<Option<Instant>>,
+    /// Likewise, when this process and when a peer's was last turned away as a duplicate.
+    duplicate_seen_at: [Cell<Option<Instant>>; 2],
     catalog_seen: Cell<CatalogVersion>,
     known: RefCell<BTreeMap<BrokerId, Peer>>,
     trust: Trust,
@@ -93,7 +93,7 @@ impl Peers {
             life,
             lineage: Cell::new(Lineage::of(&node.view().catalog)),
             refused_at: Cell::default(),
-            yielded_at: Cell::default(),
+            duplicate_seen_at: Default::default(),
             catalog_seen: Cell::default(),
             known: RefCell::default(),
             trust,
