@@ -38,7 +38,7 @@ A registry keeps an entry of 9 bytes for every broker that has ever voted in tha
 Each would hear that it is superseded, rejoin, and supersede the other. Stopping the loser for good would need an operator in the common case, an old disk whose
 replacement has gone. So it rejoins, but each broker lets in only one process for an id: the one that serves, for as long as it is heard. A broker that is given a
 taken id by mistake then never gets as far as superseding. Between two that do not serve, the higher life wins everywhere, or each could hold half the voters for ever.
-The alarm waits half a second, since a broker that wakes from a pause can meet a restarted peer before it sees the old sockets close.
+The alarm waits half a second, since a broker that wakes from a pause can meet a restarted peer before it sees the old sockets close. That race was only reasoned about: five tries did not produce it.
 
 ## The model
 
@@ -52,6 +52,7 @@ It found nothing new. `cargo test` runs the first four rows, in about 10 s.
 | a voter | 2 | 1 | 2 | another voter is wiped | 462,886 |
 | a learner | 2 | 2 | 2 | | 429,308 |
 | a voter | 2 | 1 | 3 | another voter is wiped | 1,406,152 |
+| a learner | 2 | 2 | 3 | a clean stop | 11,858,592 |
 | a voter | 3 | 2 | 2 | | 17,066,158 |
 | a learner | 3 | 3 | 2 | | 26,468,676 |
 

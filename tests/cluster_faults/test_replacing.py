@@ -199,17 +199,3 @@ def test_a_second_process_with_a_taken_id_is_named_and_puts_nobody_out(start_clu
     wait_until(lambda: is_whole(second), "the second process to rejoin")
     topic.write(1000)
     topic.check()
-
-
-def test_a_restart_while_a_peer_is_paused_is_not_taken_for_a_duplicate(start_cluster):
-    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
-    _, restarted, paused = cluster.brokers
-    for _ in range(5):
-        wait_until(lambda: all(map(is_whole, cluster.brokers)), "the cluster to be whole")
-        paused.pause()
-        restarted.kill()
-        restarted.restart()
-        wait_until(lambda: answers_metadata(restarted), "the broker to serve again")
-        paused.resume()
-        is_named = lambda: "duplicate" in troubles_of(restarted) + troubles_of(paused)
-        assert_never(1, is_named, "a restart was taken for a second process")

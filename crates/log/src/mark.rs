@@ -106,9 +106,13 @@ impl Mark {
     }
 }
 
+pub fn erase(disk: &dyn Disk, broker: BrokerId) -> io::Result<()> {
+    disk.store_mark(broker, &[0; 8])
+}
+
 /// After a failed sync nobody knows what the disk holds, so the mark is erased.
 pub fn sync_failed(disk: &dyn Disk, broker: BrokerId, source: io::Error) -> LogError {
-    if let Err(error) = disk.store_mark(broker, &[0; 8]) {
+    if let Err(error) = erase(disk, broker) {
         tracing::error!(%error, "the mark could not be erased after a failed sync");
     }
     LogError::SyncFailed { dir: disk.location().to_owned(), source }

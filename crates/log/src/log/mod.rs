@@ -102,12 +102,10 @@ impl Log {
     /// if the mark still did, this disk could go on while a copy of it claimed the proof.
     pub fn close(mut self, stop: CleanStop) -> Result<(), LogError> {
         self.unless_failed(|log| {
-            let proven = log.writer.heads().iter().filter(|(_, head)| head.proven);
-            for id in proven.map(|(&id, _)| id).collect::<Vec<_>>() {
+            for id in log.writer.give_up_mark()? {
                 log.relocation.make_room(&mut log.writer)?;
                 log.writer.prepare()?;
-                let head = log.writer.head(id);
-                (head.proven, head.clean_stop) = (false, Some(stop));
+                log.writer.head(id).clean_stop = Some(stop);
             }
             log.writer.flush()
         })

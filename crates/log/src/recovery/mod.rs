@@ -84,8 +84,7 @@ fn hold_against(
     let is_current = [newest.name, newest.manifest.previous].contains(&mark.write);
     if is_current {
         for (&log, head) in &mut newest.manifest.heads {
-            // The mark may be from just before the write that gave it up.
-            head.proven = mark.proves(log) && head.clean_stop.is_none();
+            head.proven = mark.proves(log);
         }
         // Or one more crash could leave the disk two writes ahead of the mark.
         Mark::of(identity, newest.name, &newest.manifest).store(disk, identity.broker)

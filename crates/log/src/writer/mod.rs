@@ -122,6 +122,16 @@ impl Writer {
         self.manifest.heads.get_mut(&log)
     }
 
+    /// Returns the logs that it proved. No later mark proves them either.
+    pub fn give_up_mark(&mut self) -> Result<Vec<LogId>, LogError> {
+        mark::erase(&*self.disk, self.volume.identity.broker)
+            .map_err(|source| self.io_error("erase the mark of the log", source))?;
+        let heads = self.manifest.heads.iter_mut();
+        Ok(heads
+            .filter_map(|(&log, head)| std::mem::take(&mut head.proven).then_some(log))
+            .collect())
+    }
+
     pub fn remove_head(&mut self, log: LogId) {
         self.changed = true;
         let head = self.manifest.heads.remove(&log).unwrap_or_default();

@@ -118,7 +118,7 @@ fn another_disks_mark_says_nothing_though_it_is_further_on() {
 #[test]
 fn a_clean_stop_gives_up_the_mark_wherever_it_is_cut_short() {
     let stop = CleanStop { number: 1, life: weir_records::Life(7) };
-    for changes in 0..4 {
+    for changes in 0..5 {
         let (disk, mut log) = seeded();
         log.write(&[(B, Change::Doubt)]).unwrap();
         disk.crash_after(changes);
@@ -126,7 +126,8 @@ fn a_clean_stop_gives_up_the_mark_wherever_it_is_cut_short() {
         disk.restart();
         let (mut log, found) = open(&disk);
         let a = (found[&A].standing, found[&A].clean_stop);
-        assert!(a == (Unproven, Some(stop)) || (!is_whole && a == (Current, None)), "{a:?}");
+        assert!(a == (Unproven, Some(stop)) || (!is_whole && a.1.is_none()), "{a:?}");
+        assert!(changes == 0 || a.0 == Unproven, "the mark outlived the first step");
         assert_eq!((found[&B].standing, found[&B].clean_stop), (Incomplete, None));
 
         log.write(&[(A, Change::Prove)]).unwrap();
