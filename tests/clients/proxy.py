@@ -1,5 +1,6 @@
 """A proxy before one broker that can lose its answers to Produce, as a bad link or a pause would."""
 
+import collections
 import contextlib
 import socket
 import struct
@@ -14,7 +15,10 @@ class Proxy:
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         self.mutes = False
-        self.metadata_answers = 0
+        self.is_closed = False
+        self.clients = []
+        # By client id.
+        self.metadata_answers = collections.Counter()
         # These clients hear nothing more, not even that the broker has gone.
         self.muted = []
         threading.Thread(target=self.accept, daemon=True).start()
@@ -25,32 +29,47 @@ class Proxy:
         while self.muted:
             self.muted.pop().shutdown(socket.SHUT_RDWR)
 
+    @contextlib.contextmanager
+    def closed(self):
+        """Sends its clients to other brokers for a while."""
+        self.is_closed = True
+        for client in self.clients[:]:
+            with contextlib.suppress(OSError):
+                client.shutdown(socket.SHUT_RDWR)
+        yield
+        self.is_closed = False
+
     def accept(self):
         while True:
             client, _ = self.listener.accept()
-            threading.Thread(target=self.serve, args=[client], daemon=True).start()
+            self.clients.append(client)
+            if self.is_closed:
+                client.close()
+            else:
+                threading.Thread(target=self.serve, args=[client], daemon=True).start()
 
     def serve(self, client):
-        apis = {}
+        asked = {}
         with contextlib.suppress(OSError):
             broker = connect(self.broker.kafka)
             broker.settimeout(None)
-            threading.Thread(target=self.forward, args=[client, broker, apis], daemon=True).start()
+            threading.Thread(target=self.forward, args=[client, broker, asked], daemon=True).start()
             answers = broker.makefile("rb")
             while answer := receive(answers):
-                api = apis.pop(answer[:4])
+                api, client_id = asked.pop(answer[:4])
                 if api == PRODUCE and self.mutes:
                     return self.muted.append(client)
                 client.sendall(sized(answer))
-                self.metadata_answers += api == METADATA
+                self.metadata_answers[client_id] += api == METADATA
         with contextlib.suppress(OSError):
             client.shutdown(socket.SHUT_RDWR)
 
-    def forward(self, client, broker, apis):
+    def forward(self, client, broker, asked):
         with broker, contextlib.suppress(OSError):
             requests = client.makefile("rb")
             while request := receive(requests):
-                (apis[request[4:8]],) = struct.unpack_from(">h", request)
+                api, _, correlation, size = struct.unpack_from(">hh4sh", request)
+                asked[correlation] = api, request[10 : 10 + size].decode()
                 broker.sendall(sized(request))
             broker.shutdown(socket.SHUT_RDWR)
 

@@ -9,6 +9,7 @@ import pytest
 from confluent_kafka.admin import NewTopic
 
 import raw_kafka
+import traffic
 from cluster import http, wait_until
 from observer import Observer, fetch
 from proxy import put_proxies_before
@@ -30,7 +31,7 @@ def test_java_retries_a_batch_whose_answer_the_old_leader_owed_it(start_cluster,
     with Topic(",".join(proxy.address for proxy in proxies.values())) as topic:
         topic.observer.admin.create_topics([NewTopic(topic.name, 1)])[topic.name].result()
         topic.wait_for_partitions(1)
-        settings = {"metadata.max.age.ms": "500", "request.timeout.ms": "100000"}
+        settings = {"client.id": "java", "metadata.max.age.ms": "500", "request.timeout.ms": "100000"}
         java = topic.start(JAVA_CLIENT, "produce", settings=settings, flush=False)
         assert not topic.send(java, topic.new_records(1))
 
@@ -43,14 +44,17 @@ def test_java_retries_a_batch_whose_answer_the_old_leader_owed_it(start_cluster,
 
         wait_for_the_preferred_leader(cluster)
         old = cluster.leader()
-        wait_for_fresh_metadata(topic, proxies)
+        others = [proxy for broker, proxy in proxies.items() if broker is not old]
+        # With no other connection, Java would ask for metadata on the one that is to be muted.
+        with proxies[old].closed():
+            wait_for_fresh_metadata(others)
         proxies[old].mutes = True
         write_a_batch()
         wait_until(lambda: proxies[old].muted, "its answer to be lost")
         old.kill(signal.SIGTERM)
         cluster.wait_for_all(lambda it: it["shards"][0]["leader"] not in (None, old.id), "a leader")
         new = cluster.leader()
-        wait_for_fresh_metadata(topic, proxies)
+        wait_for_fresh_metadata(others)
 
         proxies[new].mutes = muted == "both_leaders"
         for _ in range(5):
@@ -71,14 +75,12 @@ def wait_for_the_preferred_leader(cluster):
     cluster.wait_for_all(leads, "the preferred leader")
 
 
-def wait_for_fresh_metadata(topic, proxies):
-    """Java asks twice a second, and an idle observer hardly ever."""
-
+def wait_for_fresh_metadata(proxies):
     def answers():
-        return sum(proxy.metadata_answers for proxy in proxies.values())
+        return sum(proxy.metadata_answers["java"] for proxy in proxies)
 
-    wanted = answers() + 10
-    wait_until(lambda: answers() >= wanted, f"the leader of {topic.name} to be known")
+    wanted = answers() + 3
+    wait_until(lambda: answers() >= wanted, "Java to ask for metadata")
 
 
 def flood(broker, name, ids):
@@ -129,8 +131,12 @@ def test_a_producer_carries_on_after_it_was_evicted(start_cluster, client, leade
 
         check_acknowledged(topic, client)
         assert ends(cluster, topic) - flooded == len(topic.given) // 2, "some were stored twice"
-        metrics = http(f"{cluster.leader().admin}/metrics")
-        assert re.search(r'unknown_producer"\S* [1-9]', metrics), "it was never evicted"
+        assert unknown_producers(cluster), "it was never evicted"
+
+
+def unknown_producers(cluster):
+    metrics = "".join(http(f"{broker.admin}/metrics") for broker in cluster.brokers if broker.pid)
+    return sum(map(int, re.findall(r'unknown_producer"\S* (\d+)', metrics)))
 
 
 def ends(cluster, topic):
@@ -180,3 +186,17 @@ def test_a_producer_carries_on_after_a_restore(start_cluster, client):
 
         check_acknowledged(topic, client)
         assert ends(cluster, topic) == (PARTITIONS << 32) + len(topic.given), "some were stored twice"
+
+
+def test_a_fleet_that_is_many_times_the_bound_carries_on(start_cluster):
+    """Stock partitioners take each van to every partition, so most of its batches find it evicted."""
+    cluster = start_cluster(shards=1, settings=SMALLEST_LOG | {"tuning.max_producers": 200})
+    topic = traffic.Topic(cluster, partitions=50, record_size=100)
+    vans = [topic.producer() for _ in range(20)]
+    for _ in range(3):
+        for van in vans:
+            topic.send(van, 100)
+        for van in vans:
+            topic.settle(van)
+    assert topic.read() == topic.acknowledged and topic.count() == topic.sent
+    assert unknown_producers(cluster) > 20 * 50

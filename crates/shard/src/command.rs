@@ -31,7 +31,7 @@ pub enum Command {
     Freeze,
     /// Lets those go on that are not yet sealed.
     Thaw,
-    /// Each of these partitions evicts its least recent rows, until so many are left.
+    /// Each of these partitions evicts rows about its producers, until so many are left.
     EvictProducers(Vec<(PartitionId, Rows)>),
 }
 

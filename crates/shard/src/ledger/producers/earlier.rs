@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use weir_records::{Offset, ProducerId, Sequence, UNSEALED_OFFSET_LIMIT};
 
 use super::Uptime;
-use super::producer::{Age, Producer, Table, retain};
+use super::producer::{Producer, Table, newest_to_evict, retain};
 
 /// Every duplicate is looked for under each of them.
 const MOST_LEADERS: usize = 32;
@@ -72,11 +72,9 @@ impl EarlierLeaders {
         self.0.iter().map(|change| change.before.len()).sum()
     }
 
-    pub fn ages(&self) -> impl Iterator<Item = Age> {
-        self.0.iter().flat_map(|change| change.before.iter().map(|(&id, row)| (row.base, id)))
-    }
-
-    pub fn evict_through(&mut self, age: Age) {
+    pub fn keep_only(&mut self, most: usize) {
+        let ages = self.0.iter().flat_map(|it| it.before.iter().map(|(&id, row)| (row.base, id)));
+        let Some(age) = newest_to_evict(ages, self.len(), most) else { return };
         for change in &mut self.0 {
             retain(&mut change.before, |id, row| (row.base, id) > age);
         }

@@ -71,12 +71,16 @@ impl Gaps {
         self.0.len()
     }
 
-    pub fn ages(&self) -> impl Iterator<Item = Age> {
-        self.0.iter().map(|(&id, gap)| (gap.end, id))
-    }
-
-    pub fn evict_through(&mut self, age: Age) {
-        retain(&mut self.0, |id, gap| (gap.end, id) > age);
+    /// Keeps the oldest and the newest. With only the newest, a crowd of producers would each be
+    /// evicted just before it returned. With only the oldest, those that never return would fill it.
+    pub fn keep_only(&mut self, most: usize) {
+        let Some(excess) = self.len().checked_sub(most).filter(|&excess| excess > 0) else {
+            return;
+        };
+        let mut ages: Vec<Age> = self.0.iter().map(|(&id, gap)| (gap.end, id)).collect();
+        let (_, &mut first, later) = ages.select_nth_unstable(most / 2);
+        let last = excess.checked_sub(2).map_or(first, |at| *later.select_nth_unstable(at).1);
+        retain(&mut self.0, |id, gap| !(first..=last).contains(&(gap.end, id)));
     }
 
     pub fn expire(&mut self, now: Uptime) {

@@ -24,7 +24,7 @@ use weir_records::{Offset, ProducerId, Sequence};
 use self::earlier::EarlierLeaders;
 use self::gaps::Gaps;
 pub(crate) use self::producer::precedes;
-use self::producer::{Age, Producer, Table, retain};
+use self::producer::{Producer, Table, newest_to_evict, retain};
 use super::eviction::Rows;
 use crate::Refusal;
 
@@ -101,6 +101,7 @@ impl Producers {
             && (producer.epoch, producer.next) == (batch.epoch, batch.first)
         {
             self.earlier.keep(id, producer, now);
+            self.gaps.remove(id);
             producer.remember(count, base, now);
             return Admission::New;
         }
@@ -216,22 +217,12 @@ impl Producers {
         }
     }
 
-    /// Evicts the rows that were used longest ago.
     pub fn keep_only(&mut self, most: Rows) {
-        let Rows { known, temporary } = self.rows();
         let ages = self.known.iter().map(|(&id, producer)| (producer.base, id));
-        if let Some(age) = newest_to_go(ages, known.saturating_sub(most.known)) {
+        if let Some(age) = newest_to_evict(ages, self.known.len(), most.known) {
             retain(&mut self.known, |id, producer| (producer.base, id) > age);
         }
-        let ages = self.earlier.ages().chain(self.gaps.ages());
-        if let Some(age) = newest_to_go(ages, temporary.saturating_sub(most.temporary)) {
-            self.earlier.evict_through(age);
-            self.gaps.evict_through(age);
-        }
+        self.gaps.keep_only(most.temporary);
+        self.earlier.keep_only(most.temporary - self.gaps.len());
     }
-}
-
-fn newest_to_go(ages: impl Iterator<Item = Age>, excess: usize) -> Option<Age> {
-    let last = excess.checked_sub(1)?;
-    Some(*Vec::from_iter(ages).select_nth_unstable(last).1)
 }

@@ -17,6 +17,16 @@ pub(super) type Table<T> = Arc<FxHashMap<ProducerId, T>>;
 /// Orders a partition's rows by their last use, the same way on every replica.
 pub(super) type Age = (Offset, ProducerId);
 
+/// If only `most` of these `count` rows may stay, those up to this age must go.
+pub(super) fn newest_to_evict(
+    ages: impl Iterator<Item = Age>,
+    count: usize,
+    most: usize,
+) -> Option<Age> {
+    let last = count.checked_sub(most)?.checked_sub(1)?;
+    Some(*Vec::from_iter(ages).select_nth_unstable(last).1)
+}
+
 /// Copies a shared table only if it loses a row.
 pub(super) fn retain<T: Clone>(table: &mut Table<T>, keeps: impl Fn(ProducerId, &T) -> bool) {
     if !table.iter().all(|(&id, row)| keeps(id, row)) {

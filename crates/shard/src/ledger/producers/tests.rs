@@ -208,3 +208,33 @@ fn eviction_takes_the_rows_that_were_used_longest_ago_and_bounds_each_kind_apart
     assert_eq!([1, 2, 3, 4].map(|id| hears(id, 6)), [UNKNOWN, New, New, UNKNOWN]);
     assert_eq!([2, 3, 4].map(|id| hears(id, 0)), [1, 2, 3].map(|at| Duplicate(Offset(at))));
 }
+
+/// Evicting the least recent would drop each one's first attempt just before its second.
+#[test]
+fn more_unknown_producers_than_there_is_room_to_watch_all_get_through_in_turn() {
+    let most = Rows { known: 10, temporary: 10 };
+    let mut partition = Partition::default();
+    let mut waiting = Vec::from_iter(0..50);
+    for _ in 0..20 {
+        waiting.retain(|&id| {
+            // Others write meanwhile.
+            (partition.id, partition.end) = (id, partition.end.next());
+            let is_refused = partition.send(7, 1) == UNKNOWN;
+            partition.producers.keep_only(most);
+            assert!(partition.producers.rows().temporary <= most.temporary);
+            is_refused
+        });
+    }
+    assert!(waiting.is_empty(), "{waiting:?}");
+}
+
+#[test]
+fn unknown_producers_that_never_return_do_not_keep_a_later_one_out() {
+    let mut partition = Partition::default();
+    for id in 0..50 {
+        (partition.id, partition.end) = (id, partition.end.next());
+        assert_eq!(partition.send(7, 1), UNKNOWN);
+        partition.producers.keep_only(Rows { known: 10, temporary: 10 });
+    }
+    assert_eq!(partition.send(7, 1), New);
+}
