@@ -44,6 +44,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [The archive](archive.md): the catalog's log in the bucket, and how to prune it.
 - [Deletion by proof](deletion-by-proof.md): only what an archived catalog shows to be dead.
 - [Exact retention](exact-retention.md): one extent read for each start, within a ration.
+- [Timestamps from the future](timestamps-from-the-future.md): one wrong clock stopped deletion.
 - [Restore](restore.md): skipping what the archive never heard of.
 - [Going on from a survivor](going-on-from-a-survivor.md): reviving the catalog and a shard without losing what is left, and advice that the simulator follows.
 - [Restoring over a running cluster](restoring-over-a-running-cluster.md): a roll call through the bucket, and what time a shard came back to.
@@ -62,6 +63,8 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [What a group's request may cost](costly-group-requests.md): bounds, and turns for the requests that walk a group.
 - [Namesakes](namesakes.md): how a topic that was created again got the old one's offsets, and kept them; and why a deleted topic's name is held back.
 - [Gaps after a refusal](gaps-after-a-refusal.md): how Kafka's own error code made duplicates.
+- [Retries across leaders](retries-across-leaders.md): why Java stalled or wrote duplicates after a failover.
+- [Forgotten producers](forgotten-producers.md): where an unknown producer may begin, and whom to evict.
 - [Stock clients](stock-clients.md): what nine of them turned up.
 
 ## Running it

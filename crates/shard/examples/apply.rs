@@ -32,6 +32,11 @@ fn main() {
              with a checkpoint of {checkpoint} bytes",
             producers * PARTITIONS
         );
+        let (most, began) = (shard.producer_rows().known - 1, Instant::now());
+        let eviction = Command::EvictProducers(shard.plan_eviction(most));
+        apply(&mut shard, eviction.encode());
+        let evicted = most + 1 - shard.producer_rows().known;
+        println!("        one eviction, of {evicted} pairs: {:.1?}", began.elapsed());
     }
 }
 

@@ -1,4 +1,4 @@
-//! Idempotent producers that pipeline as Java and librdkafka do, and whose answers can go missing.
+//! Idempotent producers that pipeline as Java and librdkafka do, and whose connections can go dead.
 //!
 //! Both go on at a new leader while the old one still has their requests. They also fall silent, are
 //! evicted, and outlive disasters. None may get a duplicate, a gap or a reordering, or stall (I2).
@@ -47,6 +47,8 @@ struct Producer {
     acknowledged: BTreeMap<i32, Offset>,
     /// A disaster may have taken a batch that it will not send again, from behind one that it will.
     may_have_a_gap: bool,
+    /// The partition may not know it, and it has sent nothing since.
+    is_starting: bool,
 }
 
 struct Unacknowledged {
@@ -57,8 +59,9 @@ struct Unacknowledged {
 #[derive(Default)]
 struct Connection {
     in_flight: VecDeque<InFlight>,
-    /// Requests get through, but answers do not.
-    is_muted: bool,
+    /// Once either begins, it lasts until the client hangs up.
+    loses_answers: bool,
+    loses_requests: bool,
 }
 
 struct InFlight {
@@ -94,6 +97,7 @@ impl Producer {
             unacknowledged: BTreeMap::new(),
             acknowledged: BTreeMap::new(),
             may_have_a_gap: false,
+            is_starting: true,
         })
     }
 
@@ -110,7 +114,7 @@ impl Producer {
             if world.is_closing.get() || world.dice.chance(0.4) {
                 return Some(());
             }
-            self.be_evicted().await;
+            self.is_starting = self.be_evicted().await.is_some();
             world.rest(0..=500).await;
         }
     }
@@ -163,7 +167,7 @@ impl Producer {
             && let Some(request) = connection.in_flight.front_mut()
         {
             let (first, is_overdue) = (request.first, request.since.elapsed() > REQUEST_TIMEOUT);
-            match if connection.is_muted {
+            match if connection.loses_answers {
                 Err(TryRecvError::Empty)
             } else {
                 request.answer.try_recv()
@@ -257,12 +261,20 @@ impl Producer {
         let batch = self.unacknowledged.get_mut(&first).expect("it was composed");
         batch.is_in_flight = true;
         world.note(format_args!("{:?} producer {id} sends {first} to {partition}", self.style));
-        let reply = request(&world, &process, vec![batch.id], Some(self.era));
         let (tell, answer) = oneshot::channel();
-
         let connection = self.connections.entry(to).or_default();
         connection.in_flight.push_back(InFlight { first, since: Instant::now(), answer });
-        connection.is_muted |= !world.is_closing.get() && world.dice.chance(0.02);
+        // Most often the first, since overtaking that one is what a partition cannot see.
+        let risk = if std::mem::take(&mut self.is_starting) { 0.3 } else { 0.02 };
+        if !world.is_closing.get() && world.dice.chance(risk) {
+            connection.loses_answers = true;
+            connection.loses_requests |= world.dice.chance(0.5);
+        }
+        if connection.loses_requests {
+            return;
+        }
+
+        let reply = request(&world, &process, vec![batch.id], Some(self.era));
         world.oracle.borrow_mut().records.producers.open(partition, id);
         spawn_local(async move {
             let results = reply.await;
