@@ -177,13 +177,15 @@ class Cluster:
         self.flags += [f"--set={key}={value}" for key, value in settings.items()]
         self.dev, self.bootstrap, self.bucket, self.brokers = None, None, None, []
         self.secret_flags = []
+        # What every process of the cluster is run under.
+        self.wrapper = []
 
     def start(self, *more_flags):
         self.marks.mkdir(parents=True, exist_ok=True)
         described = self.dir / "cluster.json"
         described.unlink(missing_ok=True)
         with open(self.dir / "dev.log", "ab") as log:
-            command = [WEIR, "dev", *self.flags, *more_flags]
+            command = [*self.wrapper, WEIR, "dev", *self.flags, *more_flags]
             self.dev = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         wait_until(lambda: described.exists() or self.dev.poll() is not None, "weir dev to start")
         assert self.dev.poll() is None, f"weir dev has exited\n{self.logs()}"
@@ -195,6 +197,8 @@ class Cluster:
             Broker(broker, self.dir / f"restarted-{broker['id']}.log")
             for broker in sorted(cluster["brokers"], key=lambda broker: broker["id"])
         ]
+        for process in [self.bucket, *self.brokers]:
+            process.command = [*self.wrapper, *process.command]
         return self
 
     def stop(self):

@@ -141,3 +141,43 @@ def test_full_logs_survive_a_lost_disk_and_a_loss_of_power(start_cluster):
             cluster.bucket.set_faults()
     topic.check()
     assert topic.committed("readers") == 70
+
+
+def lose_a_large_voter_while_a_small_one_is_behind(start_cluster, hide_its_size):
+    """Broker 2 has the small log. It is away while the others fill theirs, and is then needed."""
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    topic, (*large, small) = Topic(cluster), cluster.brokers
+    small.kill()
+    small.command.append("--set=log.capacity=24MiB")
+    if not hide_its_size:
+        small.restart()
+        cluster.wait_in_sync()
+        topic.write(100)
+        cluster.wait_sealed()
+        small.kill()
+    # No leader has heard from it now.
+    for broker in large:
+        broker.kill()
+    for broker in large:
+        broker.restart()
+    cluster.bucket.set_faults(down=True)
+
+    with topic.writing(per_second=20_000, at_most=60_000, **{"batch.size": 100_000}):
+        wait_until(lambda: fullness(cluster) > 0.8, "the log to fill")
+        # The one that is left has to be elected again, by a voter that cannot take its first entry.
+        for broker in large:
+            broker.kill()
+        large[0].restart()
+        small.restart()
+        cluster.bucket.set_faults()
+        topic.wait_for_progress()
+    cluster.wait_sealed()
+    topic.check()
+
+
+def test_a_shard_drains_though_its_new_leader_never_heard_from_its_smallest_voter(start_cluster):
+    lose_a_large_voter_while_a_small_one_is_behind(start_cluster, hide_its_size=False)
+
+
+def test_a_shard_drains_though_a_voter_that_it_needs_came_back_too_small_for_it(start_cluster):
+    lose_a_large_voter_while_a_small_one_is_behind(start_cluster, hide_its_size=True)

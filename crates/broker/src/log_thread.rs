@@ -5,13 +5,15 @@
 
 use std::io;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 use weir_log::{Log, LogError};
 use weir_node::{Event, Flush};
 
-use crate::node_thread::NodeHandle;
+use crate::node_thread::{Input, NodeHandle};
+
+const LOOK_AT_DISK_EVERY: Duration = Duration::from_millis(250);
 
 /// Once the sender is dropped and all that it sent is written, the log goes to `hand_back`.
 pub(crate) fn spawn(
@@ -20,6 +22,7 @@ pub(crate) fn spawn(
     hand_back: oneshot::Sender<Log>,
 ) -> io::Result<Sender<Flush>> {
     let (sender, flushes) = mpsc::channel();
+    node.tell(Event::Space(log.space()));
     std::thread::Builder::new().name("log".into()).spawn(move || {
         weir_process::ask_for_short_turns();
         if let Err(error) = run(&mut log, &flushes, &node) {
@@ -33,14 +36,23 @@ pub(crate) fn spawn(
 }
 
 fn run(log: &mut Log, flushes: &Receiver<Flush>, node: &NodeHandle) -> Result<(), LogError> {
+    let (mut told, mut look_at) = (log.space(), Instant::now());
     loop {
+        if Instant::now() >= look_at {
+            log.look_at_disk()?;
+            look_at = Instant::now() + LOOK_AT_DISK_EVERY;
+        }
         // Tidying goes a step at a time, so that a flush never waits long behind it.
         let has_more_to_tidy = log.tidy()?;
+        if log.space() != told {
+            told = log.space();
+            node.tell(Event::Space(told));
+        }
         let patience =
             if has_more_to_tidy { Some(Duration::ZERO) } else { log.repeat_manifest_after() };
-        let mut all = match flushes.recv_timeout(patience.unwrap_or(Duration::MAX)) {
+        let mut all = match flushes.recv_timeout(patience.unwrap_or(LOOK_AT_DISK_EVERY)) {
             Ok(flush) => flush,
-            Err(RecvTimeoutError::Timeout) if has_more_to_tidy => continue,
+            Err(RecvTimeoutError::Timeout) if has_more_to_tidy || patience.is_none() => continue,
             Err(RecvTimeoutError::Timeout) => {
                 log.repeat_manifest()?;
                 continue;
@@ -52,6 +64,8 @@ fn run(log: &mut Log, flushes: &Receiver<Flush>, node: &NodeHandle) -> Result<()
             all.changes.extend(flush.changes);
         }
         log.write(&all.changes)?;
-        node.tell(Event::Flushed(all.id));
+        told = log.space();
+        // Together, so that the node wakes once, and never counts these writes as neither.
+        node.inbox.post([Event::Flushed(all.id), Event::Space(told)].map(Input::Event));
     }
 }

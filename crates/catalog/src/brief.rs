@@ -64,6 +64,12 @@ impl Catalog {
         }
     }
 
+    /// How far the log of this incarnation is recorded and archived, as its brief would say.
+    pub fn sealed_through(&self, shard: ShardId, incarnation: Incarnation) -> Option<LogIndex> {
+        let progress = self.progress(shard);
+        (progress.incarnation == incarnation).then_some(progress.sealed)
+    }
+
     /// When that shard's brief last changed, without building it.
     pub fn brief_version(&self, shard: ShardId) -> CatalogVersion {
         self.progress(shard).briefed.max(self.all_briefed)

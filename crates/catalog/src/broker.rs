@@ -17,6 +17,8 @@ pub struct BrokerInfo {
     pub peer: String,
     pub admin: String,
     pub rack: Option<String>,
+    /// So that a leader knows the quota of a voter that it has never heard from.
+    pub log_capacity: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -86,6 +86,7 @@ impl Brokers {
             }
             node.handle(self.now, Event::Flushed(flush.id));
         }
+        node.handle(self.now, Event::Space(log.space()));
         for job in outbox.blocking_jobs {
             node.handle(self.now, Event::Done(job.run(&log.reader())));
         }

@@ -34,8 +34,16 @@ pub enum Change {
     Register(BrokerId, Registration),
     /// The replica's disk takes a new id, as it does in every rejoin.
     Identify(OwnDisk),
+    /// A hint that the log should own room for so many more bytes, if the disk has them.
+    Reserve(u64),
     /// This broker no longer holds the replica.
     Remove,
+}
+
+impl Change {
+    pub(crate) fn is_hint(&self) -> bool {
+        matches!(self, Self::Commit(_) | Self::Reserve(_))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -23,7 +23,7 @@
 //! | `scrub` | looks for `damage` before a reader meets it |
 //! | `reader` | reads entries back, from any thread |
 //! | `volume`, `atlas` | the bytes of a strand, and where each live one is |
-//! | `format`, `space` | how things lie on disk, and how its capacity is divided |
+//! | `format`, `space` | how things lie on disk, and how much of it the log owns |
 //! | `disk` | the disk, real or simulated |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -53,4 +53,4 @@ pub use mark::CleanStop;
 pub use reader::LogReader;
 pub use registry::{DiskId, OwnDisk, Registration, Registry};
 pub use scrub::Scrubbed;
-pub use space::{footprint, quota_pool};
+pub use space::{Space, footprint, quota_pool};

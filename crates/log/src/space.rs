@@ -1,18 +1,143 @@
-//! How the log's capacity is divided.
+//! How much disk the log owns, and how much of that its replicas may fill.
 //!
-//! Three quarters are for entries, a sixteenth for checkpoints (a replica's old one and its new one
-//! overlap for a moment), and the rest is the slack that lets relocation always gain ground.
+//! Free space is no promise: another process can take all of it at once. Only the segments that the
+//! log has allocated are its own. So it allocates them ahead of need, and tells its node two things
+//! ([`Space`]): what fits in the segments that it has, and what would fit in those that it can still
+//! get. The first is a hard limit on writes. The second sets the quotas, which push producers back.
+//!
+//! Invariant (I11): whatever [`Space`] says there is room for can be written without more disk.
+//!
+//! Of the segments, three are for relocation to work in, and 2 in 15 of the rest are the slack that
+//! lets it always gain ground. What remains is *usable*: at full size, three quarters of the capacity
+//! for entries, and a sixteenth for checkpoints.
 
 use crate::LogError;
+
+/// What the log can take, as of its last write. Entries count by their [`footprint`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Space {
+    /// What all replicas' entries together could come to, if the log got the disk that is free now.
+    pub pool: u64,
+    /// What the segments that it owns can hold, live or not.
+    pub usable: u64,
+    /// How much more of entries fits in those. It leaves room for the next checkpoint.
+    pub room_for_entries: u64,
+    /// The largest checkpoint that fits in them. It is written before the old one is let go of.
+    pub room_for_checkpoint: u64,
+    /// What the replicas' checkpoints take.
+    pub checkpoints: u64,
+    pub largest_checkpoint: u64,
+    /// The bytes that are free on the file system.
+    pub disk_free: u64,
+    /// The size that the log can reach, if the disk makes that less than its capacity.
+    pub short_at: Option<u64>,
+    /// Something else has filled the disk.
+    pub is_disk_full: bool,
+}
+
+/// What the log holds, with the checkpoints that it has yet to write.
+#[derive(Clone, Copy, Default)]
+pub struct Live {
+    pub entries: u64,
+    pub checkpoints: u64,
+    pub largest_checkpoint: u64,
+}
+
+/// What a log has of the disk, and could have. All but the sizes in bytes count segments.
+#[derive(Clone, Copy)]
+pub struct Segments {
+    pub size: u64,
+    /// What a write takes beside its bytes: the manifest, and the rest of its last block.
+    pub write_overhead: u64,
+    pub owned: usize,
+    /// By `log.capacity`.
+    pub limit: usize,
+    pub disk_free: u64,
+}
 
 /// What one entry counts against its replica's quota.
 pub fn footprint(data_len: usize) -> u64 {
     data_len as u64 + 64
 }
 
-/// While all replicas' footprints together stay under this, the log fits in `capacity`.
+/// What all replicas' entries together may come to, on a disk that has room for `capacity`.
 pub fn quota_pool(capacity: u64) -> u64 {
     capacity / 4 * 3
+}
+
+/// Relocation needs two to be free, beside the one that is being written.
+pub const WORKING_SEGMENTS: usize = 3;
+const FEWEST_TO_OWN: usize = 7;
+
+impl Segments {
+    /// How many to own while the log holds this much, and has been asked for room for `asked` more.
+    pub fn wanted(&self, live: Live, asked: u64) -> usize {
+        // With a sixth to spare, a log whose disk is taken has not yet used up the quotas that are left.
+        let spare = (live.total() / 6).max(2 * self.size).max(asked);
+        let usable = live.total() + live.largest_checkpoint + spare;
+        FEWEST_TO_OWN
+            .max(WORKING_SEGMENTS + (usable + usable / 25).div_ceil(self.usable_of_one()) as usize)
+    }
+
+    /// How many it could own. The last sixteenth of the disk, or GiB, is left to others.
+    pub fn attainable(&self) -> usize {
+        let obtainable = self.disk_free.saturating_sub(self.left_to_others()) / self.size;
+        let most = self.owned.saturating_add(obtainable as usize);
+        most.max(FEWEST_TO_OWN.min(self.owned + (self.disk_free / self.size) as usize))
+            .min(self.limit)
+    }
+
+    /// How many not to give up. On a short disk what is not needed goes back, since brokers may share
+    /// it, but not to someone who is taking all there is.
+    pub fn kept(&self, wanted: usize) -> usize {
+        let gives_back = self.attainable() < self.limit && !self.is_disk_full();
+        // Above a lowered capacity, it keeps what the entries that empty the log need.
+        if gives_back { self.limit.min(2 * wanted) } else { self.limit }.max(wanted.min(self.owned))
+    }
+
+    pub fn space(&self, live: Live, kept: usize) -> Space {
+        let (usable, attainable) = (self.usable(self.owned.min(kept)), self.attainable());
+        // The next checkpoint may be somewhat larger than the last.
+        let held_back = |usable: u64| live.largest_checkpoint + usable / 26;
+        let room_for_checkpoint = usable.saturating_sub(live.total());
+        let most = self.usable(attainable);
+        Space {
+            pool: most.saturating_sub((live.checkpoints + held_back(most)).max(most / 13)),
+            usable,
+            room_for_entries: room_for_checkpoint.saturating_sub(held_back(usable)),
+            room_for_checkpoint,
+            checkpoints: live.checkpoints,
+            largest_checkpoint: live.largest_checkpoint,
+            disk_free: self.disk_free,
+            short_at: (attainable < self.limit).then_some(attainable as u64 * self.size),
+            is_disk_full: attainable < self.limit && self.is_disk_full(),
+        }
+    }
+
+    fn usable(&self, segments: usize) -> u64 {
+        segments.saturating_sub(WORKING_SEGMENTS) as u64 * self.usable_of_one()
+    }
+
+    /// To empty a segment takes up to three writes, which matters if segments are tiny.
+    fn usable_of_one(&self) -> u64 {
+        (self.size * 13 / 15)
+            .min(self.size.saturating_sub(3 * self.write_overhead))
+            .max(self.size / 4)
+    }
+
+    fn left_to_others(&self) -> u64 {
+        (self.disk_free.saturating_add(self.owned as u64 * self.size) / 16).min(1 << 30)
+    }
+
+    fn is_disk_full(&self) -> bool {
+        self.disk_free < self.left_to_others() / 4
+    }
+}
+
+impl Live {
+    fn total(self) -> u64 {
+        self.entries + self.checkpoints
+    }
 }
 
 const FEWEST_SEGMENTS: u64 = 64;
@@ -20,12 +145,13 @@ const FEWEST_BLOCKS_IN_A_SEGMENT: u64 = 16;
 pub const MOST_SEGMENTS: u64 = 1 << 16;
 pub const LARGEST_SEGMENT: u64 = 1 << 30;
 
-/// The size of a new log's segments. It is kept for good, whatever the capacity becomes.
-pub fn segment_size(capacity: u64, block: usize) -> Result<u32, LogError> {
+/// The size of a new log's segments. It is kept for good, whatever the capacity and the disk become.
+pub fn segment_size(capacity: u64, disk_free: u64, block: usize) -> Result<u32, LogError> {
     let least = FEWEST_SEGMENTS * FEWEST_BLOCKS_IN_A_SEGMENT * block as u64;
     if capacity < least {
         return Err(LogError::TooSmall { capacity, least });
     }
+    let capacity = capacity.min(disk_free.max(least));
     // Each segment is an open file, so very large logs get larger segments and not more of them.
     let size = (capacity / FEWEST_SEGMENTS).min(64 << 20).max(capacity / 1024).min(LARGEST_SEGMENT);
     Ok((size - size % block as u64) as u32)

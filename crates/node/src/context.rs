@@ -11,12 +11,14 @@ use crate::commits::Commits;
 use crate::directory::Directory;
 use crate::output::Output;
 use crate::produces::Produces;
+use crate::quotas::Quotas;
 use crate::reads::Reads;
 
 pub(crate) struct Context<'a> {
     pub now: Moment,
     pub config: &'a NodeConfig,
     pub catalog: &'a Catalog,
+    pub quotas: &'a Quotas,
     pub directory: &'a Directory,
     pub bucket_check: &'a BucketCheck,
     pub upload_window: &'a UploadWindow,

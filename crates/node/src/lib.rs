@@ -16,6 +16,7 @@
 //! | `host` | one shard's replica, and the batches on their way through it |
 //! | `lead` | what only a shard's leader does |
 //! | `hosting` | which replicas run here, and how they start and end |
+//! | `quotas` | their shares of the disk |
 //! | `catalog_copy` | this broker's copy of the catalog, and what it asks of it |
 //! | `planner` | where the catalog's leader wants everything to be |
 //! | `directory` | who is up, and who leads |
@@ -41,6 +42,7 @@ mod node;
 mod output;
 mod planner;
 mod produces;
+mod quotas;
 mod reads;
 mod revival;
 mod scrubber;

@@ -1,6 +1,6 @@
 //! What a replica is told by its node, and the bounds in bytes that follow from it (I5).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_log::Membership;
@@ -12,8 +12,40 @@ pub struct ReplicaConfig {
     /// Never used before for this log on this broker. It also seeds the timeouts.
     pub life: Life,
     pub timing: Timing,
-    /// The most that the log's live entries may take, as `weir_log::footprint` counts.
+    /// Its share of `log.capacity`, until the node sets a [`Quota`].
     pub quota: u64,
+}
+
+/// How much a replica's entries may take, as `weir_log::footprint` counts (I11).
+///
+/// The first two are soft: a leader holds producers back by them, but a follower takes what it is
+/// sent. The other two are hard, since the disk has no more.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Quota {
+    /// Its share of `log.capacity`.
+    pub configured: u64,
+    /// Its share of the disk that is really there, which is no more than that.
+    pub available: u64,
+    /// What its entries may come to until the node says otherwise.
+    pub limit: u64,
+    pub largest_checkpoint: u64,
+}
+
+impl Quota {
+    /// For a replica that has a disk of this size to itself.
+    pub fn of(bytes: u64) -> Self {
+        Self { configured: bytes, available: bytes, limit: bytes, largest_checkpoint: u64::MAX }
+    }
+}
+
+/// What a replica takes of the disk, and would like to.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub used: u64,
+    /// The part of that which has yet to reach the disk.
+    pub unwritten: u64,
+    /// The size of what it last had no room for.
+    pub lacks: u64,
 }
 
 /// What the node has told it since it started. `Replica`'s setters say what each is for.
@@ -25,6 +57,7 @@ pub(crate) struct Orders {
     pub expected_peers: usize,
     /// Until then the node may yet claim the proof of a clean stop.
     pub claim_due: Moment,
+    pub configured_quotas: BTreeMap<BrokerId, u64>,
     /// Its broker is shutting down.
     pub is_leaving: bool,
     /// Any other voter should lead in its place.

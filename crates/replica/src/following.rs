@@ -1,12 +1,13 @@
 //! What a replica does with a leader's messages. Each function returns whether the sender is its
 //! leader, which it is unless its term is over.
 //!
-//! Invariant: it takes no entry beyond its quota (I11) or its disk's backlog (I5). The leader sends
+//! Invariant: it takes no entry beyond its disk's room (I11) or backlog (I5). The leader sends
 //! those again.
 
 use weir_log::{Checkpoint, Entry, Standing};
 use weir_records::{BrokerId, LogIndex, Position, Term};
 
+use crate::Quota;
 use crate::RaftEvent;
 use crate::config::FOLLOWER_BACKLOG_BYTES;
 use crate::local::{Fit, Input, Local};
@@ -51,7 +52,7 @@ pub(crate) fn on_install(
     if !follows(local, from, term) {
         return false;
     }
-    if local.store().is_advanced_by(&checkpoint) {
+    if local.store().is_advanced_by(&checkpoint) && local.has_room_for(&checkpoint) {
         local.tell(RaftEvent::InstalledSnapshot { from, through: checkpoint.position.index });
         local.take_checkpoint(checkpoint);
     }
@@ -66,7 +67,8 @@ fn follows(local: &Local, leader: BrokerId, term: Term) -> bool {
 fn report(local: &Local) -> Report {
     Report {
         quota: local.config.quota,
-        room: local.store().space.room_for_proposals(),
+        available: local.store().space.quota.available,
+        unspent: local.store().space.unspent(),
         full_since: local.is_full.then(|| local.store().base()),
         may_vote_as: (local.standing == Standing::Current).then(|| local.disks.own()),
         disk_lag: local.writes.lag(local.now),
@@ -91,9 +93,10 @@ fn drop_what_does_not_fit(local: &mut Local, entries: &mut Vec<Entry>, leaders_b
     // A follower may have to lead, so it keeps room for that. And it does not fill up on entries
     // that its leader has already dropped: the leader's checkpoint will free it.
     let lags_in_truncating = store.base() < leaders_base;
-    let spare = if lags_in_truncating { local.config.quota / 8 } else { store.space.reserve() / 2 };
-    let Fit { held, fitting } = store.fit(entries, spare);
-    local.is_full = fitting < entries.len();
+    let Quota { available, limit, .. } = store.space.quota;
+    let most = if lags_in_truncating { available - available / 8 } else { limit };
+    let spare = limit.saturating_sub(most).max(store.space.reserve() / 2);
+    let Fit { held, fitting } = local.fit(entries, spare);
     let is_swamped = local.writes.backlog() >= FOLLOWER_BACKLOG_BYTES;
     entries.truncate(if is_swamped { held } else { fitting });
 }

@@ -36,7 +36,7 @@ mod repair;
 mod replica;
 mod trouble;
 
-pub use config::{ReplicaConfig, Timing};
+pub use config::{Quota, ReplicaConfig, Timing, Usage};
 pub use effect::{Effect, ReadId, WriteId};
 pub use leader::NotLeader;
 pub use local::Round;

@@ -195,9 +195,11 @@ pub(crate) struct Alive {
 /// What a follower tells its leader about itself.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
+    /// Its share of `log.capacity`.
     pub quota: u64,
-    /// What it could propose, if it led.
-    pub room: u64,
+    /// Its share of the disk that is really there, and what it has left of that.
+    pub available: u64,
+    pub unspent: u64,
     /// The follower's checkpoint, if its log is too full for the last append.
     pub full_since: Option<LogIndex>,
     /// The disk that it would vote with, if it may vote.

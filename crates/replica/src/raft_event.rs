@@ -71,6 +71,7 @@ pub enum TransferReason {
     LogFull,
     /// Its broker could neither seal nor serve history.
     WrongBucket,
+    DiskShort,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -198,6 +199,7 @@ impl Display for TransferReason {
             Self::DiskStalled => "this broker's disk has stalled",
             Self::LogFull => "this replica's log is full",
             Self::WrongBucket => "this broker has the wrong bucket",
+            Self::DiskShort => "this broker's disk has less space than the others",
         })
     }
 }

@@ -48,7 +48,7 @@ pub enum Trouble {
     NoLeader(Vec<BrokerId>),
     #[error("its disk has not finished a write for {millis} ms; check the disk")]
     DiskStalled { millis: u64 },
-    #[error("its log is at its quota and takes no more entries; check that sealing keeps up")]
+    #[error("it has no room for more entries; check its disk, and that sealing keeps up")]
     Full,
 }
 

@@ -94,15 +94,26 @@ impl<T> Intake<T> {
         self.slowed_until
     }
 
-    /// Packs the oldest batches into one entry, as far as the log's room allows.
-    pub fn pack(&mut self, now: Moment, fullness: f64, quota: u64) -> Option<Packed<T>> {
+    /// Packs the oldest batches into one entry, as far as the log's quota allows.
+    ///
+    /// `disk_room` gives the largest footprint that the disk takes now, unless that is less than the
+    /// one that it is asked about.
+    pub fn pack(
+        &mut self,
+        now: Moment,
+        fullness: f64,
+        quota: u64,
+        disk_room: impl FnOnce(u64) -> Option<u64>,
+    ) -> Option<Packed<T>> {
         let room = Room::Records.left(fullness) * quota as f64;
         let oldest = self.queue.front()?;
         let (first_size, since) = (oldest.size(), oldest.since);
         if now < self.slowed_until || footprint(first_size + ENTRY_OVERHEAD) as f64 > room {
             return None;
         }
-        let most = ENTRY_BYTES.min((room * SHARE_OF_ROOM) as usize).max(first_size);
+        let fits = disk_room(footprint(first_size + ENTRY_OVERHEAD))? - footprint(ENTRY_OVERHEAD);
+        let most =
+            ENTRY_BYTES.min((room * SHARE_OF_ROOM).min(fits as f64) as usize).max(first_size);
         let mut packer = Packer::new(BATCHES, most.min(self.bytes));
         let mut askers = Vec::with_capacity(self.queue.len().min(most / first_size));
         let (mut size, mut behind_refusals) = (0, Vec::new());
@@ -125,10 +136,21 @@ impl<T> Intake<T> {
 
     /// Gives up on the oldest batch if no amount of sealing would make room for it.
     pub fn drop_too_large(&mut self, quota: u64) -> Option<T> {
+        Some(self.pop_too_large(quota)?.asker)
+    }
+
+    /// Likewise, for a quota that is only small for now. Its producer will send it again.
+    pub fn refuse_too_large(&mut self, now: Moment, quota: u64) -> Option<T> {
+        let refused = self.pop_too_large(quota)?;
+        self.refused.add(now, refused.partition, &refused.batch);
+        Some(refused.asker)
+    }
+
+    fn pop_too_large(&mut self, quota: u64) -> Option<Waiting<T>> {
         let most = Room::Records.left(NEARLY_EMPTY) * quota as f64;
-        let dropped = self.queue.pop_front_if(|oldest| footprint(oldest.size()) as f64 > most)?;
-        self.bytes -= dropped.size();
-        Some(dropped.asker)
+        let oldest = self.queue.pop_front_if(|oldest| footprint(oldest.size()) as f64 > most)?;
+        self.bytes -= oldest.size();
+        Some(oldest)
     }
 
     /// Gives up on the batches that have waited for `patience` or longer.
@@ -164,7 +186,9 @@ mod tests {
             let now = Moment::START + Duration::from_millis(ms);
             intake.push(now, PartitionId::default(), batch.clone(), ()).unwrap();
             intake.expire(now, Duration::from_millis(100)).for_each(drop);
-            while let Some(entry) = intake.pack(now, used as f64 / QUOTA as f64, QUOTA) {
+            while let Some(entry) =
+                intake.pack(now, used as f64 / QUOTA as f64, QUOTA, |_| Some(QUOTA))
+            {
                 used += footprint(entry.data.len());
                 last_second += if ms >= 59_000 { entry.data.len() as u64 } else { 0 };
             }

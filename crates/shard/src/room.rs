@@ -1,13 +1,13 @@
 //! How far each kind of entry may fill a shard's log.
 //!
-//! A full log is emptied by entries too: a cut, and then a brief that says it is sealed. Invariant
-//! (I11): the last of the quota is kept for those.
+//! Invariant (I11): the last of the quota is kept for the cut that lets the open range be sealed, and
+//! for changes of leader and of membership. Producers are stopped first, so that consumers can still
+//! commit what they have read.
 
 #[derive(Clone, Copy, Debug)]
 pub enum Room {
     Records,
     Groups,
-    /// Those that free nothing.
     Briefs,
 }
 
@@ -25,7 +25,7 @@ impl Room {
         (limit - fullness).max(0.0)
     }
 
-    /// `fullness` is a share of `quota`, which is the smallest among the log's voters.
+    /// `fullness` is a share of `quota`, which is the one that the log's leader goes by.
     pub fn bytes_left(self, fullness: f64, quota: u64) -> u64 {
         (self.left(fullness) * quota as f64) as u64
     }

@@ -88,13 +88,19 @@ impl Sealer {
     }
 
     /// A cut, if one is due. The caller must propose it.
-    pub fn cut_if_due(&mut self, now: Moment, shard: &Shard, quota: u64) -> Option<Command> {
+    pub fn cut_if_due(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        quota: u64,
+        a_brief_waits: bool,
+    ) -> Option<Command> {
         if shard.is_dirty() {
             self.dirty_since.get_or_insert(now);
         }
         let age = self.dirty_since.map(|since| now - since);
         // Several ranges must fit in the quota, so that some can fill while others upload.
-        let large = shard.open_footprint() >= self.rules.size.min(quota / 16);
+        let large = shard.open_footprint(a_brief_waits) >= self.rules.size.min(quota / 16);
         // Behind a backlog, cutting by age would only pile up small ranges and their checkpoints.
         let old = age.is_some_and(|age| age >= self.rules.interval) && shard.unsealed().is_empty();
         if self.cut_proposed.is_some() || !(large || old || self.is_urgent) {

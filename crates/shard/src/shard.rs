@@ -1,7 +1,7 @@
 //! The state machine that every replica of a shard runs: the ledger, and the ranges that have been
 //! cut but are not yet sealed.
 //!
-//! Invariant (I6): a range is given up only by a brief that says it is sealed.
+//! Invariant (I6): a range is given up only once the catalog, or a brief, says that it is sealed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -39,8 +39,6 @@ pub struct Range {
     pub record_bytes: u64,
     /// How long it took to fill. Only the sealer's own cuts say.
     pub age: Option<Duration>,
-    /// What its entries take of the quota.
-    footprint: u64,
     pub(crate) spans: FxHashMap<PartitionId, Span>,
 }
 
@@ -49,6 +47,8 @@ struct OpenRange {
     before: Checkpoint,
     record_bytes: u64,
     footprint: u64,
+    /// The part of that which its latest brief takes.
+    last_brief: u64,
     /// It holds something that a restore would miss. Briefs do not count: sealing a range brings a
     /// new brief, so an idle shard would seal for ever.
     dirty: bool,
@@ -56,7 +56,7 @@ struct OpenRange {
 
 impl OpenRange {
     fn after(from: LogIndex, before: Checkpoint) -> Self {
-        Self { from, before, record_bytes: 0, footprint: 0, dirty: false }
+        Self { from, before, record_bytes: 0, footprint: 0, last_brief: 0, dirty: false }
     }
 }
 
@@ -107,7 +107,10 @@ impl Shard {
             }
             Decoded::NewLeader => self.leader_changed(entry.position),
             Decoded::Command(Command::Cut { age }) => self.cut(entry.position, age),
-            Decoded::Command(Command::Adopt(brief)) => self.adopt(brief),
+            Decoded::Command(Command::Adopt(brief)) => {
+                self.open.last_brief = footprint(entry.data.len());
+                self.adopt(brief)
+            }
             Decoded::Command(Command::Group(change)) => {
                 self.open.dirty = true;
                 Applied::Group(self.ledger.groups.apply(&change))
@@ -161,6 +164,12 @@ impl Shard {
     fn adopt(&mut self, brief: Brief) -> Applied {
         let sealed = brief.sealed;
         self.ledger.adopt(brief);
+        self.release(sealed)
+    }
+
+    /// Gives up the ranges that are sealed. The ledger does not change, so the replicas need not do
+    /// this at the same entry (I1), and a log can be emptied while it commits nothing.
+    pub fn release(&mut self, sealed: LogIndex) -> Applied {
         let mut applied = Applied::Nothing;
         while let Some(range) = self.unsealed.pop_front_if(|range| range.to.index <= sealed) {
             applied = Applied::Sealed(range);
@@ -171,19 +180,10 @@ impl Shard {
     fn cut(&mut self, to: Position, age: Duration) -> Applied {
         let spans = self.ledger.cut(to.index, age);
         let after = Checkpoint::of(self.ledger.clone());
-        let OpenRange { from, before, record_bytes, footprint, .. } =
+        let OpenRange { from, before, record_bytes, .. } =
             std::mem::replace(&mut self.open, OpenRange::after(to.index, after.clone()));
         let age = Some(age).filter(|age| !age.is_zero());
-        self.unsealed.push_back(Range {
-            from,
-            to,
-            before,
-            after,
-            record_bytes,
-            age,
-            footprint,
-            spans,
-        });
+        self.unsealed.push_back(Range { from, to, before, after, record_bytes, age, spans });
         Applied::Cut(to.index)
     }
 
@@ -289,14 +289,10 @@ impl Shard {
         self.open.record_bytes + self.unsealed.iter().map(|range| range.record_bytes).sum::<u64>()
     }
 
-    /// How much of the quota a brief would free, if it said that the log is `sealed` so far.
-    pub fn footprint_through(&self, sealed: LogIndex) -> u64 {
-        let freed = self.unsealed.iter().take_while(|range| range.to.index <= sealed);
-        freed.map(|range| range.footprint).sum()
-    }
-
-    pub(crate) fn open_footprint(&self) -> u64 {
-        self.open.footprint
+    /// Without the latest brief, unless the next one waits for its room. Every seal brings a new
+    /// brief, so a large one would make an idle shard seal for ever.
+    pub(crate) fn open_footprint(&self, a_brief_waits: bool) -> u64 {
+        self.open.footprint - if a_brief_waits { 0 } else { self.open.last_brief }
     }
 
     pub(crate) fn is_dirty(&self) -> bool {

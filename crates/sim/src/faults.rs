@@ -49,7 +49,9 @@ pub enum Fault {
     SpoilSectors,
     LoseFile,
     FailFsync,
+    /// Something else takes all the free space.
     FillDisk,
+    FillEveryDisk,
     StallDisk,
     Isolate,
     Split,
@@ -109,6 +111,7 @@ impl Fault {
         Self::LoseFile,
         Self::FailFsync,
         Self::FillDisk,
+        Self::FillEveryDisk,
         Self::StallDisk,
         Self::Isolate,
         Self::Split,
@@ -161,6 +164,7 @@ impl Fault {
             Self::LoseFile => strike.harm_disk(true, Strike::lose_file),
             Self::FailFsync => strike.machine.disk.fail_next_sync(),
             Self::FillDisk => strike.fill_disk(),
+            Self::FillEveryDisk => strike.fill_every_disk(),
             Self::StallDisk => strike.machine.stalled_until.set(Instant::now() + lasts),
             Self::Isolate => strike.split(&[strike.machine.id]),
             Self::Split => strike.split(&dice.shuffled(strike.brokers())[..2]),
@@ -289,6 +293,13 @@ impl Strike<'_> {
     fn fill_disk(self) {
         self.machine.disk.set_full(true);
         self.world.after(self.lasts, move |_| self.machine.disk.set_full(false));
+    }
+
+    fn fill_every_disk(self) {
+        let Self { world, cluster, lasts, .. } = self;
+        for machine in cluster.machines.clone() {
+            Strike { world, cluster: cluster.clone(), machine, lasts: lasts * 4 }.fill_disk();
+        }
     }
 
     pub fn brokers(&self) -> impl Iterator<Item = BrokerId> {

@@ -56,6 +56,7 @@ impl Strike<'_> {
         self.cluster.victim.set(Some(Victim { has_rot: victim.has_rot || is_rot, ..victim }));
         self.world.note(format_args!("{} is the victim", victim.broker));
         self.world.counts.borrow_mut().disks_harmed += 1;
+        self.cluster.machine(victim.broker).has_lost_files.set(true);
         harm(&Self { machine: self.cluster.machine(victim.broker).clone(), ..self });
     }
 
@@ -100,6 +101,7 @@ impl Strike<'_> {
                 let strike =
                     |machine, lasts| Strike { world, cluster: cluster.clone(), machine, lasts };
                 strike(witness, Duration::from_millis(1500)).kill();
+                victim.has_lost_files.set(true);
                 forget(&strike(victim, Duration::from_millis(10)));
             }
         });

@@ -19,7 +19,7 @@ use crate::faults::Strike;
 use crate::harm::Victim;
 use crate::machine::Machine;
 use crate::world::World;
-use crate::{Fault, audit, faults, storm, wrong_bucket};
+use crate::{Fault, audit, faults, reshaping, storm, wrong_bucket};
 
 const FOR_GOOD: Duration = Duration::from_secs(24 * 3600);
 /// By then every broker has been heard in its present life, so "in sync" is no old news.
@@ -90,14 +90,7 @@ impl Illness {
 
 /// One broker of a whole cluster falls ill, and gets well only once the others have made progress.
 pub async fn endure(world: &Rc<World>, illness: Illness) {
-    storm::recover(world).await;
-    world.rest(SETTLES_IN_MS..=2 * SETTLES_IN_MS).await;
-    storm::recover(world).await;
-    let cluster = world.cluster();
-    // Rot may come to light at any time, and two brokers in trouble are no minority.
-    let rotten = cluster.victim.get().and_then(Victim::rotten);
-    let any = world.dice.pick(&cluster.machines);
-    let machine = rotten.map_or(any, |broker| cluster.machine(broker).clone());
+    let (cluster, machine) = (world.cluster(), choose_a_minority(world).await);
     let ill = machine.id;
     illness.befall(Strike { world, cluster, machine, lasts: FOR_GOOD });
     world.rest(0..=3000).await;
@@ -129,7 +122,25 @@ async fn reboot_another(world: &Rc<World>, ill: BrokerId) {
     world.rest(1500..=1500).await;
 }
 
-async fn demand_progress(world: &Rc<World>) {
+/// Returns once the cluster is whole, and so can do without that broker.
+pub async fn choose_a_minority(world: &Rc<World>) -> Rc<Machine> {
+    storm::recover(world).await;
+    // A catalog that has just been revived is whole with one voter, and then with two.
+    let has_its_voters = async || {
+        reshaping::undrain(world);
+        world.cluster().catalog().filter(|catalog| catalog.voters().len() >= 3)
+    };
+    world.eventually("the catalog wants three voters", has_its_voters).await;
+    world.rest(SETTLES_IN_MS..=2 * SETTLES_IN_MS).await;
+    storm::recover(world).await;
+    let cluster = world.cluster();
+    // Rot may come to light at any time, and two brokers in trouble are no minority.
+    let rotten = cluster.victim.get().and_then(Victim::rotten);
+    let any = world.dice.pick(&cluster.machines);
+    rotten.map_or(any, |broker| cluster.machine(broker).clone())
+}
+
+pub async fn demand_progress(world: &Rc<World>) {
     let cluster = world.cluster();
     let resume = async || admin::command(world, &cluster, Command::Resume).await?.ok();
     world.eventually("the catalog takes a command", resume).await;

@@ -18,6 +18,7 @@ mod desk;
 mod dice;
 mod disaster;
 mod faults;
+mod full_disks;
 mod harm;
 mod identity;
 mod keeper;

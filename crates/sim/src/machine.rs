@@ -32,6 +32,8 @@ pub struct Machine {
     pub stalled_until: Cell<Instant>,
     /// The write at which the process dies is cut short by a power loss.
     pub is_losing_power: Cell<bool>,
+    /// Or has yet to have any. Only such a log may fail for want of space.
+    pub has_lost_files: Cell<bool>,
     pub wall_skew_ms: Arc<AtomicI64>,
     /// What its settings lead to, if that is not the cluster's bucket.
     pub wrong_bucket: RefCell<Option<Arc<WatchedBucket>>>,
@@ -41,9 +43,12 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(world: &World, id: BrokerId) -> Rc<Self> {
+        let disk = MemoryDisk::new(world.dice.number());
+        disk.set_size(world.plan.disk_size_of(id));
         Rc::new(Self {
             id,
-            disk: MemoryDisk::new(world.dice.number()),
+            disk,
+            has_lost_files: Cell::new(true),
             spare: MemoryDisk::new(0),
             is_scrapped: Cell::new(false),
             backups: RefCell::default(),
@@ -77,6 +82,12 @@ impl Machine {
         }
         let (log, recovered) = match self.open_log(world) {
             Ok(opened) => opened,
+            // A log that has lost files needs space to be made again.
+            Err(LogError::DiskFull { .. })
+                if self.has_lost_files.get() || self.disk.files().len() < 3 =>
+            {
+                return self.start_after(world, cluster, world.dice.millis(100..=1000));
+            }
             Err(error) => return self.fail(world, cluster, &error),
         };
         for (log, Recovered { standing, vote, checkpoint, commit, last, .. }) in &recovered {
@@ -88,6 +99,7 @@ impl Machine {
             ));
         }
         world.note(format_args!("{} starts", self.id));
+        self.has_lost_files.set(false);
         self.inbound.borrow_mut().drop_arrived(Instant::now());
         let process = Process::start(world, cluster, self, log, recovered);
         for peer in cluster.processes().filter(|peer| peer.id != self.id) {
@@ -126,7 +138,8 @@ impl Machine {
     pub fn fail(self: &Rc<Self>, world: &Rc<World>, cluster: &Rc<Cluster>, error: &LogError) {
         world.note(format_args!("{} fails: {error}", self.id));
         let is_the_disk = self.disk.has_crashed()
-            || matches!(error, LogError::DiskFull { .. } | LogError::SyncFailed { .. });
+            || matches!(error, LogError::SyncFailed { .. })
+            || (matches!(error, LogError::DiskFull { .. }) && self.has_lost_files.get());
         assert!(is_the_disk, "I11: broker {} stops on a sound disk: {error}", self.id);
         self.kill(world, cluster);
         self.start_after(world, cluster, world.dice.millis_of_any_scale(RESTART_AFTER_AN_ERROR_MS));

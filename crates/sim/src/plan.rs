@@ -33,6 +33,8 @@ pub struct Plan {
     pub larger_logs: u64,
     /// A pass takes some 16 MiB of it, since the logs here are small.
     pub scrub_rate: u64,
+    /// The size of each disk, in percent of its broker's `log.capacity`.
+    pub disk_percent: u64,
     pub seal: SealRules,
     pub planner: PlanRules,
     pub group_expiry: ExpiryRules,
@@ -67,6 +69,12 @@ pub enum Act {
     Recover,
     /// One broker falls ill for good, and the others must do all the work without it.
     Endure(Illness),
+    /// Something else takes all the free space of every disk, until faults end.
+    FillTheDisks,
+    /// Faults end, but every disk is full, and the cluster must work all the same.
+    DrainOnFullDisks,
+    /// A broker dies for good, just when one whose disk is full has fallen behind.
+    NeedAFullVoter,
     /// Every broker is killed, one after the other, and started without its mark.
     RebootInTurn,
     /// Several disks are damaged at once, and all of it must be repaired at no loss.
@@ -115,6 +123,7 @@ impl Plan {
             fault_gap_ms: dice.pick(&[300, 1000, 2000]),
             acts: acts(&dice),
             ends_in_a_restore: dice.chance(0.1),
+            disk_percent: dice.pick(&[200, 200, 200, 70, 40]),
             waits_for_fsync: true,
             group_expiry: ExpiryRules {
                 interval: dice.millis(300..=2000),
@@ -167,7 +176,8 @@ impl Plan {
     /// The same plan, which then ends with a fault that does not.
     pub fn lasting(mut self) -> Self {
         let dice = Dice::new(self.seed.rotate_left(32) ^ 3);
-        self.acts.push(Act::Endure(dice.pick(&Illness::ALL)));
+        let illness = Act::Endure(dice.pick(&Illness::ALL));
+        self.acts.push(if dice.chance(0.8) { illness } else { Act::NeedAFullVoter });
         self
     }
 
@@ -180,6 +190,10 @@ impl Plan {
             self.acts.extend([Act::LoseTheCatalog(dice.pick(&Fate::ALL)), storm]);
         }
         self
+    }
+
+    pub(crate) fn disk_size_of(&self, broker: BrokerId) -> u64 {
+        self.log_capacity_of(broker) * self.disk_percent / 100
     }
 
     pub(crate) fn log_capacity_of(&self, broker: BrokerId) -> u64 {
@@ -209,6 +223,17 @@ fn acts(dice: &Dice) -> Vec<Act> {
     if dice.chance(0.2) {
         acts.push(Act::Endure(dice.pick(&Illness::ALL)));
         acts.extend(dice.chance(0.3).then_some(Act::RebootInTurn));
+    } else if dice.chance(0.05) {
+        acts.push(Act::NeedAFullVoter);
+    } else if dice.chance(0.05) {
+        let outage = Act::Wait(dice.millis(0..=10_000));
+        acts.extend([
+            Act::Recover,
+            Act::LoseTheBucket,
+            Act::FillTheDisks,
+            outage,
+            Act::DrainOnFullDisks,
+        ]);
     }
     acts
 }

@@ -28,6 +28,7 @@ use crate::{faults, keeper};
 /// A node that asks to be polled again this often in one instant would burn a core.
 const MOST_TURNS_AT_ONCE: u32 = 10_000;
 const PEERS_ARE_HEARD_AFTER: Duration = Duration::from_millis(2);
+const LOOK_AT_DISK_EVERY: Duration = Duration::from_millis(250);
 const STALL_STEP: Duration = Duration::from_millis(200);
 
 /// How fast a process's monotonic clock may run.
@@ -73,11 +74,14 @@ impl Process {
         log: Log,
         recovered: BTreeMap<LogId, Recovered>,
     ) -> Rc<Self> {
+        let (peer, log_capacity) =
+            (format!("broker-{}", machine.id), world.plan.log_capacity_of(machine.id));
+        let info = BrokerInfo { peer, log_capacity, ..BrokerInfo::default() };
         let config = NodeConfig {
             me: machine.id,
-            info: BrokerInfo { peer: format!("broker-{}", machine.id), ..BrokerInfo::default() },
+            info,
             life: Life(world.dice.number()),
-            log_capacity: world.plan.log_capacity_of(machine.id),
+            log_capacity,
             scrub_rate: world.plan.scrub_rate,
             seal: world.plan.seal,
             timing: Timing::default(),
@@ -88,6 +92,7 @@ impl Process {
             max_producers: world.plan.max_producers.unwrap_or(usize::MAX),
         };
         let mut node = Node::new(Moment::START, config, recovered);
+        node.handle(Moment::START, Event::Space(log.space()));
         let view = node.poll(Moment::START).view.clone().expect("a new node has news");
         let memory = world.dice.pick(&[256 << 10, 16 << 20]);
         let cold = ColdConfig { memory, ..ColdConfig::default() };
@@ -257,17 +262,22 @@ impl Threads {
     }
 
     async fn write_the_log(self: Rc<Self>, mut log: Log, mut flushes: UnboundedReceiver<Flush>) {
-        let mut is_untidy = true;
+        let (mut is_untidy, mut look_at) = (true, Instant::now());
         loop {
+            self.process.desk.tell(Event::Space(log.space()));
             let first = match log.repeat_manifest_after() {
                 _ if is_untidy => Ok(flushes.try_recv().ok()),
                 Some(idle) => timeout(idle, flushes.recv()).await,
-                None => Ok(flushes.recv().await),
+                None => Ok(timeout(LOOK_AT_DISK_EVERY, flushes.recv()).await.ok().flatten()),
             };
-            let has_more = match first {
+            let mut has_more = match first {
                 Ok(first) => self.write_and_tidy(&mut log, first, &mut flushes).await,
                 Err(_) => log.repeat_manifest().map(|()| true),
             };
+            if has_more.is_ok() && Instant::now() >= look_at {
+                look_at = Instant::now() + LOOK_AT_DISK_EVERY;
+                has_more = log.look_at_disk().map(|()| true);
+            }
             match has_more {
                 Ok(more) => is_untidy = more,
                 Err(error) => return self.machine.fail(&self.world, &self.cluster, &error),

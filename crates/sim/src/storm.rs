@@ -13,7 +13,7 @@ use crate::bucket::healthy;
 use crate::cluster::Cluster;
 use crate::world::World;
 use crate::{
-    Act, Fault, audit, clients, disaster, faults, lasting, lost_majority, operator, reshaping, rot,
+    Act, Fault, audit, clients, disaster, faults, full_disks, lasting, lost_majority, operator, reshaping, rot,
 };
 
 pub async fn play(world: Rc<World>) {
@@ -31,6 +31,9 @@ pub async fn play(world: Rc<World>) {
             Act::LoseTheBucket => world.bucket.store.set_faults(Faults { down: true, ..healthy() }),
             Act::Recover => recover(&world).await,
             Act::Endure(illness) => lasting::endure(&world, illness).await,
+            Act::FillTheDisks => full_disks::fill_all(&world),
+            Act::DrainOnFullDisks => full_disks::drain(&world).await,
+            Act::NeedAFullVoter => full_disks::need_a_full_voter(&world).await,
             Act::RebootInTurn => lasting::reboot_in_turn(&world).await,
             Act::Rot => rot::spread(&world).await,
             Act::CatchUp => catch_up(&world).await,

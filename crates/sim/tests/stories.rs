@@ -233,3 +233,30 @@ fn damage_on_several_disks_at_once_is_repaired_and_loses_nothing() {
     let counts = tell(4 * TELLINGS, |seed| story(seed, &[Act::Rot, Act::Rot]));
     assert!(counts.logs_damaged_on_several_disks > 8 * TELLINGS, "{counts:?}");
 }
+
+#[test]
+fn disks_that_fill_while_the_bucket_is_down_stop_no_broker() {
+    let acts = [
+        Recover,
+        Act::LoseTheBucket,
+        Act::FillTheDisks,
+        wait(8000),
+        Strike(Fault::PowerLossEverywhere),
+        wait(3000),
+        Act::DrainOnFullDisks,
+    ];
+    let plan = |seed| Plan { shards: 3, largest_record: 6000, ..story(seed, &acts) };
+    assert!(tell(TELLINGS, plan).refused_as_full > 0);
+}
+
+#[test]
+fn a_shard_drains_though_its_majority_needs_a_voter_that_has_no_room() {
+    let plan = |seed| Plan {
+        brokers: 3,
+        shards: 2,
+        partitions: 4,
+        largest_record: 6000,
+        ..story(seed, &[Act::NeedAFullVoter])
+    };
+    tell(TELLINGS, plan);
+}

@@ -28,6 +28,8 @@ pub(super) struct Reading {
     /// The committed offsets of each group that it coordinates.
     pub groups: Arc<Vec<(String, Offsets)>>,
     pub backward_commits: u64,
+    pub disk_free: u64,
+    pub log_attainable: u64,
 }
 
 /// Two of these from one process give its rates.
@@ -55,7 +57,11 @@ impl Detail {
 }
 
 impl Reading {
-    pub fn of(parts: &Parts, uptime: Duration, Sample { meters, led, ends }: Sample) -> Self {
+    pub fn of(
+        parts: &Parts,
+        uptime: Duration,
+        Sample { meters, space, led, ends }: Sample,
+    ) -> Self {
         let view = parts.node.view();
         let full_in = led.iter().filter_map(|shard| {
             let seconds = full_in(shard.room, view.shard(shard.id)?)?;
@@ -72,6 +78,8 @@ impl Reading {
         Self {
             totals: Totals { broker: parts.node.me, uptime, meters, cold_bytes },
             full_in: full_in.collect(),
+            disk_free: space.disk_free,
+            log_attainable: space.short_at.unwrap_or(parts.log_capacity),
             ends,
             groups: Arc::new(groups.collect()),
             backward_commits: led.iter().map(|shard| shard.groups.backward_commits()).sum(),

@@ -280,6 +280,7 @@ impl Settings {
 
     fn info(&self) -> Result<BrokerInfo> {
         Ok(BrokerInfo {
+            log_capacity: self.log.capacity.0,
             kafka: self.kafka.advertised("kafka", Self::KAFKA_PORT)?,
             peer: self.peer.advertised("peer", Self::PEER_PORT)?.to_string(),
             admin: self.admin.advertised("admin", Self::ADMIN_PORT)?.to_string(),

@@ -23,7 +23,7 @@ pub fn start(_: u64) -> Box<dyn Target> {
     let produce = |first| {
         let (mut intake, now) = (weir_shard::Intake::default(), weir_records::Moment::START);
         let queued = intake.push(now, PartitionId::default(), batch(Compression::None, first), ());
-        let packed = queued.ok().and_then(|()| intake.pack(now, 0.0, 1 << 30));
+        let packed = queued.ok().and_then(|()| intake.pack(now, 0.0, 1 << 30, |_| Some(1 << 30)));
         packed.expect("an empty log has room").data.to_vec()
     };
     let committed = Committed { offset: Offset(1), leader_epoch: Some(1), metadata: "m".into() };

@@ -8,6 +8,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -209,7 +210,22 @@ impl Disk for FileDisk {
         }
     }
 
+    fn free_bytes(&self) -> u64 {
+        // Where it cannot say, the log finds out when an allocation fails.
+        let told = rustix::fs::fstatvfs(&*self.folder.directory).ok().filter(|it| it.f_blocks > 0);
+        told.map_or(u64::MAX, |told| told.f_bavail.saturating_mul(told.f_frsize))
+    }
+
+    fn wait_for_space(&self) -> bool {
+        std::thread::sleep(Duration::from_millis(200));
+        true
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
+        // It would lie beyond a gap, which the next start would have to find the space to fill.
+        if let Some((foreseen, ..)) = self.take_foreseen().filter(|(it, ..)| it != name) {
+            self.folder.remove(&foreseen)?;
+        }
         self.folder.remove(name)
     }
 

@@ -38,6 +38,7 @@ struct State {
     crashed: bool,
     fail_next_sync: bool,
     full: bool,
+    size: u64,
     reads: u64,
     bytes_read: u64,
     bytes_written: u64,
@@ -53,6 +54,7 @@ impl MemoryDisk {
             crashed: false,
             fail_next_sync: false,
             full: false,
+            size: u64::MAX,
             reads: 0,
             bytes_read: 0,
             bytes_written: 0,
@@ -172,8 +174,13 @@ impl MemoryDisk {
         self.state().full = full;
     }
 
+    /// What its files may come to. Those that are there already stay.
+    pub fn set_size(&self, bytes: u64) {
+        self.state().size = bytes;
+    }
+
     pub fn used_bytes(&self) -> u64 {
-        self.state().files.values().map(|file| file.bytes.len() as u64).sum()
+        self.state().used_bytes()
     }
 
     pub fn reads(&self) -> u64 {
@@ -209,6 +216,16 @@ impl MemoryDisk {
 
     fn handle(&self, name: &str) -> Arc<dyn DiskFile> {
         Arc::new(Handle { disk: self.clone(), name: name.to_owned() })
+    }
+}
+
+impl State {
+    fn used_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.bytes.len() as u64).sum()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        if self.full { 0 } else { self.size.saturating_sub(self.used_bytes()) }
     }
 }
 
@@ -250,9 +267,10 @@ impl Disk for MemoryDisk {
 
     fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>> {
         self.change(|state, dies| {
+            let free = state.free_bytes();
             let bytes = &mut state.files.entry(name.to_owned()).or_default().bytes;
             if bytes.len() < size as usize && !dies {
-                if state.full {
+                if size - bytes.len() as u64 > free {
                     return Err(io::ErrorKind::StorageFull.into());
                 }
                 bytes.resize(size as usize, 0);
@@ -260,6 +278,10 @@ impl Disk for MemoryDisk {
             Ok(())
         })?;
         Ok(self.handle(name))
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.state().free_bytes()
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

@@ -27,6 +27,12 @@ pub trait Disk: Send + Sync {
     fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>>;
     /// A hint that the next `allocate` will be for this new file, which another thread may begin.
     fn foresee(&self, _name: &str, _size: u64) {}
+    /// What the file system says that `allocate` could still get.
+    fn free_bytes(&self) -> u64;
+    /// Lets a moment pass in which someone may free some space. False if time does not pass here.
+    fn wait_for_space(&self) -> bool {
+        false
+    }
     fn remove(&self, name: &str) -> io::Result<()>;
     /// What was last stored, perhaps followed by older bytes. Empty if there is no mark.
     fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>>;

@@ -60,7 +60,8 @@ impl Identity {
             }
             Some(identity) => identity,
             None => {
-                let segment_size = space::segment_size(config.capacity, disk.block_size())?;
+                let (capacity, free) = (config.capacity, disk.free_bytes());
+                let segment_size = space::segment_size(capacity, free, disk.block_size())?;
                 for name in names.iter().filter(|name| SegmentId::from_file_name(name).is_some()) {
                     tracing::warn!(name, "removing a segment that is unreadable with no identity");
                     disk.remove(name).map_err(failed)?;

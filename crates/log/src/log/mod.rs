@@ -5,6 +5,7 @@
 
 mod relocation;
 mod repair;
+mod sizing;
 mod truncation;
 
 use std::collections::BTreeMap;
@@ -44,6 +45,8 @@ pub struct Log {
     /// The strands that may be appended to. One from an earlier start may not: a torn write can
     /// have left other bytes under its next offsets.
     growing: BTreeMap<LogId, GrowingStrand>,
+    /// The room that a `Reserve` has asked for.
+    asked: u64,
     failed: bool,
 }
 
@@ -66,8 +69,10 @@ impl Log {
             relocation: Relocation::default(),
             checkpoints: Vec::new(),
             growing: BTreeMap::new(),
+            asked: 0,
             failed: false,
         };
+        log.claim_first_segments()?;
         log.relocation.make_room(&mut log.writer)?;
         Ok((log, replicas))
     }
@@ -79,7 +84,7 @@ impl Log {
                 log.apply(*id, change)?;
             }
             // A hint is not worth a write of its own. It goes with the next.
-            if changes.iter().all(|(_, change)| matches!(change, Change::Commit(_))) {
+            if changes.iter().all(|(_, change)| change.is_hint()) {
                 return Ok(());
             }
             log.write_checkpoints(CHECKPOINT_PER_WRITE)?;
@@ -90,6 +95,9 @@ impl Log {
     /// A small step of housekeeping, for when no write is waiting. True if there may be more.
     pub fn tidy(&mut self) -> Result<bool, LogError> {
         self.unless_failed(|log| {
+            if log.resize()? {
+                return Ok(true);
+            }
             if log.checkpoints.is_empty() {
                 return log.relocation.step(&mut log.writer);
             }
@@ -177,6 +185,7 @@ impl Log {
                 let head = self.writer.head(log);
                 (head.own_disk, head.clean_stop) = (*own, None);
             }
+            Change::Reserve(bytes) => self.asked = self.asked.max(*bytes),
             Change::Remove => {
                 self.abandon_checkpoint(log);
                 self.growing.remove(&log);
@@ -270,8 +279,12 @@ impl Log {
     }
 
     fn require_reserve(&mut self) -> Result<(), LogError> {
-        let has_reserve = self.relocation.make_room(&mut self.writer)?;
-        if has_reserve { Ok(()) } else { Err(self.writer.out_of_space()) }
+        while !self.relocation.make_room(&mut self.writer)? {
+            if !self.writer.wait_to_grow()? {
+                return Err(self.writer.out_of_space());
+            }
+        }
+        Ok(())
     }
 
     /// Drops the entries from `from` on, which is after the checkpoint.

@@ -1,7 +1,7 @@
 //! Keeps segments free, by copying what is live out of the sparsest.
 //!
 //! One stuck or trickling replica would otherwise pin every segment that it has a byte in.
-//! The segments that a lowered capacity leaves out are emptied in the same way, last first.
+//! The segments that the log gives up are emptied in the same way, last first.
 //! Invariant: appends leave two segments' worth free, so there is always room to empty another.
 
 use std::collections::BTreeMap;
@@ -112,7 +112,7 @@ impl Evacuation {
         if free + writer.unmade_bytes() < SHORT_BELOW * size {
             Self::sparsest(writer, size / 4 * 3)
         } else if free < CLEAR_BELOW * size {
-            Self::sparsest(writer, size / 32)
+            Self::sparsest(writer, if writer.has_spread { size / 8 } else { size / 32 })
         } else {
             None
         }

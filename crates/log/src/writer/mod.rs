@@ -15,6 +15,7 @@ use weir_records::LogId;
 use weir_records::encoding::encode;
 
 use self::draft::{Draft, FRAME_OVERHEAD};
+use crate::error::is_out_of_space;
 use crate::format::frame::{CHECKSUM, SegmentId, StrandId, WriteNumber};
 use crate::format::manifest::{Head, Manifest, Stretch, WriteName};
 use crate::mark::{self, Mark};
@@ -41,6 +42,8 @@ pub struct Writer {
     manifest: Manifest,
     /// The room at the end of the draft that is kept for the manifest.
     manifest_room: usize,
+    /// Of the largest that was written.
+    manifest_bytes: usize,
     /// The heads differ from the disk in more than hints.
     changed: bool,
     /// The last write only repeated the manifest before it.
@@ -54,8 +57,16 @@ pub struct Writer {
     /// Where in the active segment the draft will go.
     at: usize,
     segment_limit: usize,
-    /// The disk had no room for a new segment. It is asked again after the next one is filled.
+    /// The segments from this one on are being given up.
+    pub segments_kept: usize,
+    /// It owns several times what it needs, as a few live bytes pin each segment.
+    pub has_spread: bool,
+    /// As the file system last said.
+    disk_free: u64,
+    /// The disk refused the last segment, whatever it says is free. A quota on its user may do that.
     is_disk_full: bool,
+    /// A write that finds no space waits for some. At start it is better to say so and stop.
+    pub waits_for_space: bool,
 }
 
 impl Writer {
@@ -70,10 +81,12 @@ impl Writer {
         let mut writer = Self {
             active: end.map(|(segment, _)| segment),
             at: end.map_or(volume.segment_size(), |(_, at)| at),
+            disk_free: disk.free_bytes(),
             disk,
             volume,
             manifest,
             manifest_room: 0,
+            manifest_bytes: 0,
             changed: true,
             has_repeated: false,
             draft,
@@ -81,12 +94,19 @@ impl Writer {
             number,
             strands_made: 0,
             segment_limit,
+            segments_kept: usize::MAX,
+            has_spread: false,
             is_disk_full: false,
+            waits_for_space: false,
         };
         // What recovery found must be durable before the files that show it are mended.
         writer.flush()?;
         for segment in (0..writer.segment_count()).map(|place| SegmentId(place as u16)) {
-            writer.mend(segment)?;
+            match writer.mend(segment) {
+                // The disk filled while it was being made.
+                Err(LogError::DiskFull { .. }) if writer.give_up_if_last_and_free(segment)? => {}
+                mended => drop(mended?),
+            }
         }
         Ok(writer)
     }
@@ -199,9 +219,15 @@ impl Writer {
         self.describe_segments(active);
         let framing = self.volume.framing(active);
         let manifest = encode(&self.manifest);
+        self.manifest_bytes = self.manifest_bytes.max(manifest.len());
         let (blocks, checksum) = self.draft.close(framing, self.at, self.number, &manifest);
-        file.write_at(self.at as u64, blocks)
-            .map_err(|source| mark::sync_failed(&*self.disk, broker, source))?;
+        while let Err(source) = file.write_at(self.at as u64, blocks) {
+            // A file system that copies on write needs free space even within a file. Nothing
+            // counts on this write yet, so it is safe to make the whole of it again.
+            if !(is_out_of_space(&source) && self.waits_for_space && self.disk.wait_for_space()) {
+                return Err(mark::sync_failed(&*self.disk, broker, source));
+            }
+        }
         self.at += blocks.len();
 
         let name = WriteName { life: self.manifest.life, number: self.number, checksum };

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::Writer;
 use crate::error::is_out_of_space;
 use crate::format::frame::SegmentId;
+use crate::space::Segments;
 use crate::{DiskFile, LogError};
 
 impl Writer {
@@ -26,17 +27,48 @@ impl Writer {
         (free_segments + 1) * size - self.at - self.draft.len()
     }
 
+    pub fn segments(&self) -> Segments {
+        Segments {
+            size: self.volume.segment_size() as u64,
+            write_overhead: (self.manifest_bytes + self.volume.block / 2) as u64,
+            owned: self.segment_count(),
+            limit: self.segment_limit,
+            disk_free: if self.is_disk_full { 0 } else { self.disk_free },
+        }
+    }
+
     /// What the segments that have yet to be made would hold.
     pub fn unmade_bytes(&self) -> usize {
-        let unmade = self.segment_limit.saturating_sub(self.segment_count());
-        if self.is_disk_full { 0 } else { unmade * self.volume.segment_size() }
+        let segments = self.segments();
+        segments.attainable().saturating_sub(segments.owned) * self.volume.segment_size()
+    }
+
+    pub fn look_at_disk(&mut self) -> Result<(), LogError> {
+        self.disk_free = self.disk.free_bytes();
+        // Only a segment that is granted shows that a refusal is over.
+        if self.is_disk_full && self.disk_free >= self.volume.segment_size() as u64 {
+            self.is_disk_full = false;
+            self.grow()?;
+        }
+        Ok(())
+    }
+
+    /// The last resort, for a log that was given more than it had room for. False if it is no use.
+    pub fn wait_to_grow(&mut self) -> Result<bool, LogError> {
+        let owned = self.segment_count();
+        while self.segment_count() == owned && !self.grow()? {
+            if owned >= self.segment_limit || !self.waits_for_space || !self.disk.wait_for_space() {
+                return Ok(false);
+            }
+            self.look_at_disk()?;
+        }
+        Ok(true)
     }
 
     /// The draft must be empty.
     pub(super) fn next_segment(&mut self) -> Result<(), LogError> {
-        self.is_disk_full = false;
         self.choose_spare();
-        if self.manifest.spare.is_none() && self.grow()? {
+        if self.manifest.spare.is_none() && self.wait_to_grow()? {
             self.choose_spare();
         }
         let next = self.manifest.spare.take().ok_or_else(|| self.out_of_space())?;
@@ -48,7 +80,7 @@ impl Writer {
 
     /// Brings up to date what the manifest says of the segments.
     pub(super) fn describe_segments(&mut self, active: SegmentId) {
-        self.manifest.spare.take_if(|spare| spare.place() >= self.segment_limit);
+        self.manifest.spare.take_if(|spare| spare.place() >= self.segments_kept);
         self.choose_spare();
         let atlas = self.volume.atlas();
         self.manifest.in_use = vec![0; atlas.segment_count().div_ceil(8)];
@@ -92,11 +124,10 @@ impl Writer {
         match self.disk.allocate(&name, self.volume.segment_size() as u64) {
             Ok(file) => {
                 self.volume.atlas().add_segment(Some(file));
+                self.disk_free = self.disk.free_bytes();
                 self.foresee_growth();
             }
             Err(error) if is_out_of_space(&error) => {
-                let dir = self.disk.location();
-                tracing::warn!(dir, "the disk is full: the log makes do with the segments it has");
                 // There may be no such file, and an empty one does no harm.
                 let _ = self.disk.remove(&name);
                 self.is_disk_full = true;
@@ -114,10 +145,10 @@ impl Writer {
         }
     }
 
-    /// The last segment, if the capacity was lowered to leave it out.
+    /// The last segment, if it is to be given up.
     pub fn excess_segment(&self) -> Option<SegmentId> {
         let count = self.segment_count();
-        (count > self.segment_limit).then(|| SegmentId((count - 1) as u16))
+        (count > self.segments_kept).then(|| SegmentId((count - 1) as u16))
     }
 
     /// It is being written, or is next to be.
@@ -137,12 +168,18 @@ impl Writer {
 
     /// Gives up the excess segment, if it is free.
     pub fn shrink(&mut self) -> Result<bool, LogError> {
-        let is_free =
-            |id: &SegmentId| !self.is_in_line(*id) && self.volume.atlas().empty().contains(id);
-        let Some(last) = self.excess_segment().filter(is_free) else { return Ok(false) };
+        self.excess_segment().map_or(Ok(false), |last| self.give_up_if_last_and_free(last))
+    }
+
+    pub(super) fn give_up_if_last_and_free(&mut self, last: SegmentId) -> Result<bool, LogError> {
+        let is_free = !self.is_in_line(last) && self.volume.atlas().empty().contains(&last);
+        if !is_free || last.place() + 1 != self.segment_count() {
+            return Ok(false);
+        }
         self.volume.atlas().drop_last_segment();
         let removed = self.disk.remove(&last.file_name());
         removed.map_err(|source| self.io_error("remove a segment", source))?;
+        self.disk_free = self.disk.free_bytes();
         Ok(true)
     }
 }

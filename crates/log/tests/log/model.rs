@@ -269,6 +269,7 @@ impl Run {
             self.history.push(self.model.clone());
         };
         match change {
+            Change::Reserve(_) => {}
             Change::Append(entries) => {
                 for entry in Held::all(id, entries) {
                     let index = entry.position.index;

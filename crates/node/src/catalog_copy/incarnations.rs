@@ -66,6 +66,9 @@ impl CatalogCopy {
         out.remove(LogId::Catalog);
         self.incarnation = next;
         self.since_checkpoint = 0;
-        config.replica(Life(config.life.0.wrapping_add(next.0.into())), config.catalog_quota())
+        config.replica(
+            Life(config.life.0.wrapping_add(next.0.into())),
+            crate::quotas::for_catalog(config.log_capacity),
+        )
     }
 }

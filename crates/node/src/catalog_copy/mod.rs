@@ -22,7 +22,7 @@ use self::proposals::{Forwarded, Proposal, Proposals, Purpose, Taken};
 use crate::interface::job::Work;
 use crate::interface::message::Body;
 use crate::output::{Committed, Output};
-use crate::{LogReport, NodeConfig, Refusal};
+use crate::{LogReport, NodeConfig, Refusal, quotas};
 
 /// The catalog's log is dropped behind a checkpoint as often as this much has been added.
 const CHECKPOINT_EVERY: u64 = 16 << 20;
@@ -65,7 +65,7 @@ pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
 
 impl CatalogCopy {
     pub fn open(now: Moment, config: &NodeConfig, recovered: Option<Recovered>) -> Self {
-        let replica = config.replica(config.life, config.catalog_quota());
+        let replica = config.replica(config.life, quotas::for_catalog(config.log_capacity));
         let mut replica = Replica::open(replica, recovered, now);
         // Until its checkpoint says how many brokers there are.
         replica.expect_peers(usize::MAX);
@@ -115,7 +115,7 @@ impl CatalogCopy {
 
     /// A leader takes no command once the smallest voter is full, so it must not wait for more.
     fn checkpoint_every(&self) -> u64 {
-        CHECKPOINT_EVERY.min(self.replica.smallest_wanted_quota() / 4)
+        CHECKPOINT_EVERY.min(self.replica.quota_for_ranges() / 4).max(1)
     }
 
     fn is_checkpoint_due(&mut self) -> bool {

@@ -4,6 +4,7 @@
 
 use weir_catalog::Catalog;
 use weir_group::Groups;
+use weir_log::Space;
 use weir_records::{Offset, PartitionId, ShardId};
 use weir_shard::Room;
 
@@ -12,6 +13,7 @@ use crate::hosting::Hosts;
 
 pub struct Sample {
     pub meters: Meters,
+    pub space: Space,
     pub led: Vec<LedShard>,
     /// The high watermark of each partition that this broker leads.
     pub ends: Vec<(PartitionId, Offset)>,
@@ -25,7 +27,12 @@ pub struct LedShard {
 }
 
 impl Sample {
-    pub(crate) fn take(meters: &Meters, catalog: &Catalog, hosts: &mut Hosts) -> Self {
+    pub(crate) fn take(
+        meters: &Meters,
+        space: Space,
+        catalog: &Catalog,
+        hosts: &mut Hosts,
+    ) -> Self {
         let (mut led, mut ends) = (Vec::new(), Vec::new());
         for (&id, host) in hosts {
             let room =
@@ -41,6 +48,6 @@ impl Sample {
             }
             led.push(LedShard { id, room, groups: shard.groups().clone() });
         }
-        Self { meters: meters.clone(), led, ends }
+        Self { meters: meters.clone(), space, led, ends }
     }
 }

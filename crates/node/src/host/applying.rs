@@ -76,7 +76,7 @@ impl Host {
     }
 
     /// On every replica, a cut's checkpoint is encoded, and replaces its range once that is sealed.
-    fn keep_checkpoints(&mut self, cx: &mut Context, applied: &Applied) {
+    pub(super) fn keep_checkpoints(&mut self, cx: &mut Context, applied: &Applied) {
         let log = self.log();
         match applied {
             Applied::Cut(to) => {

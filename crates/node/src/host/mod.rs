@@ -4,6 +4,7 @@
 //! shard's leader needs is kept apart, in a [`Lead`].
 
 mod applying;
+mod draining;
 mod in_flight;
 pub(crate) mod lost_checkpoint;
 mod proposing;
@@ -16,6 +17,7 @@ use weir_records::{BrokerId, Incarnation, LogId, LogIndex, Moment, ShardId, Term
 use weir_replica::{DamagedPart, Replica, Trouble};
 use weir_shard::{Intake, Shard};
 
+use self::draining::Draining;
 use self::in_flight::InFlight;
 use self::lost_checkpoint::CheckpointDownload;
 use crate::commits::EndsRequest;
@@ -37,6 +39,7 @@ pub(crate) struct Host {
     pub has_news: bool,
     shard: Shard,
     lead: Option<Lead>,
+    draining: Draining,
     intake: Intake<Asker>,
     in_flight: InFlight,
     /// When `entry_pace` allows the next entry.
@@ -57,6 +60,7 @@ impl Host {
             // A stand-in: the replica hands over its checkpoint before its first entry.
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
             lead: None,
+            draining: Draining::NotNeeded,
             intake: Intake::default(),
             in_flight: InFlight::default(),
             next_entry_at: Moment::START,
@@ -123,6 +127,8 @@ impl Host {
         }
         if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) {
             lead.finished(now, finished);
+        } else {
+            self.draining.finished(now, term, finished);
         }
     }
 
@@ -131,6 +137,8 @@ impl Host {
         self.download_checkpoint_if_damaged(cx);
         self.apply_committed(cx);
         self.step_down_if_outdated(cx);
+        self.drop_sealed_ranges(cx);
+        self.seal_if_nobody_leads(cx);
         if let Some(lead) = &mut self.lead {
             // Before any batch, so that a partition exists by the time that its first one applies.
             lead.poll(cx, &self.shard, &mut self.replica);

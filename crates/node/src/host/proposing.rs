@@ -44,11 +44,17 @@ impl Host {
             let Some(lead) = &mut self.lead else { return };
             let (fullness, quota) = (self.replica.fullness(), self.replica.smallest_quota());
             // It would hold up every batch behind it, and its producer would send it for ever.
-            if let Some(asker) = self.intake.drop_too_large(quota) {
+            if let Some(asker) = self.intake.drop_too_large(self.replica.smallest_wanted_quota()) {
                 cx.produces.settle(asker, Err(Refusal::TooLarge), cx.out);
                 continue;
             }
-            let Some(packed) = self.intake.pack(cx.now, fullness, quota) else { break };
+            // This one will fit once the disks have their space back.
+            if let Some(asker) = self.intake.refuse_too_large(cx.now, quota) {
+                cx.produces.settle(asker, Err(Refusal::LogFull), cx.out);
+                continue;
+            }
+            let disk_room = |at_least| self.replica.room_to_propose(at_least);
+            let Some(packed) = self.intake.pack(cx.now, fullness, quota, disk_room) else { break };
             let Packed { data, askers, behind_refusals, since } = packed;
             cx.produces.refuse(behind_refusals, Refusal::LogFull, cx.out);
             if askers.is_empty() {

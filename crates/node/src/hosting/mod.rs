@@ -3,9 +3,6 @@
 //! Invariant (P9): a replica starts with an empty log and a vote only if the catalog has just
 //! granted this very process that shard's seed, which it does once. Any other empty replica may
 //! have voted in a life that its disk has forgotten, so it starts mute and rejoins.
-//!
-//! Invariant (I11): the replicas share one budget, so a new one starts only once the others have
-//! shrunk to the smaller share.
 
 pub(crate) mod seeds;
 mod tombstones;
@@ -23,7 +20,7 @@ use self::tombstones::Tombstones;
 use crate::context::Context;
 use crate::host::Host;
 use crate::output::Output;
-use crate::{BucketStanding, NodeConfig};
+use crate::{BucketStanding, NodeConfig, quotas};
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
 const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
@@ -39,8 +36,8 @@ pub(crate) struct Hosting {
     tombstones: Tombstones,
     /// How many replicas share the budget: those that run, and those that are about to.
     shares: usize,
-    /// A new replica cannot start until the others have shrunk.
-    awaits_room: bool,
+    /// What each broker gives a shard replica, as far as the catalog can tell.
+    configured_quotas: BTreeMap<BrokerId, u64>,
     replicas_started: u64,
     next_hand_over: Moment,
 }
@@ -76,15 +73,18 @@ impl Hosting {
     pub fn reconcile(&mut self, cx: &mut Context, may_seed: bool) {
         self.seeds.drop_replaced(cx.catalog, cx.out);
         self.tombstones.drop_replaced(cx.catalog, cx.out);
-        let has_room = self.make_room(cx);
+        self.count_shares(cx);
+        let brokers = cx.catalog.brokers().keys();
+        self.configured_quotas =
+            brokers.filter_map(|&id| Some((id, quotas::for_shard_on(cx.catalog, id)?))).collect();
         for (&id, info) in cx.catalog.shards() {
             self.drop_if_dismissed(cx, id, info);
             let log = LogId::Shard(id, info.incarnation);
             if self.hosts.contains_key(&id) {
                 self.steer(cx, id, info);
             } else if info.unseeded.contains(&cx.config.me) {
-                self.seeds.advance(cx, log, info, may_seed && has_room);
-            } else if has_room && !self.seeds.is_claiming(log) {
+                self.seeds.advance(cx, log, info, may_seed);
+            } else if !self.seeds.is_claiming(log) {
                 self.start_mute_if_needed(cx, id, info);
             }
         }
@@ -141,15 +141,8 @@ impl Hosting {
 
     pub fn troubles(&self) -> impl Iterator<Item = String> {
         let trouble = |host: &Host| Some(format!("shard {}: {}", host.id, host.trouble()?));
-        let room = "a new replica waits for sealing to make room in the log";
-        let room = self.awaits_room.then(|| room.to_owned());
         let groups = self.hosts.values().filter_map(Host::trouble_with_groups);
-        self.hosts
-            .values()
-            .filter_map(trouble)
-            .chain(self.seeds.troubles())
-            .chain(room)
-            .chain(groups)
+        self.hosts.values().filter_map(trouble).chain(self.seeds.troubles()).chain(groups)
     }
 
     fn drop_if_dismissed(&mut self, cx: &mut Context, id: ShardId, info: &ShardInfo) {
@@ -178,8 +171,12 @@ impl Hosting {
         self.steer(cx, id, info);
     }
 
-    /// Returns whether the replicas that the catalog wants here may start.
-    fn make_room(&mut self, cx: &Context) -> bool {
+    /// How many replicas share the log.
+    pub fn shares(&self) -> usize {
+        self.shares.max(self.hosts.len())
+    }
+
+    fn count_shares(&mut self, cx: &Context) {
         let is_here = |&(&id, info): &(&ShardId, &ShardInfo)| {
             self.hosts.contains_key(&id)
                 || info.replicas.contains(&cx.config.me)
@@ -187,10 +184,6 @@ impl Hosting {
                 || is_awaited(cx, LogId::Shard(id, info.incarnation))
         };
         self.shares = cx.catalog.shards().iter().filter(is_here).count();
-        self.share_quota(cx.config);
-        let has_room = self.hosts.values().all(|host| host.replica.is_within_quota());
-        self.awaits_room = !has_room && self.shares > self.hosts.len();
-        has_room
     }
 
     /// Moves the shard's membership and leadership toward what the catalog wants.
@@ -201,6 +194,7 @@ impl Hosting {
         };
         let voters = info.replicas.iter().copied().collect();
         host.replica.set_contacts(cx.catalog.brokers().keys().copied().collect());
+        host.replica.set_configured_quotas(self.configured_quotas.clone());
         host.replica.set_wanted(Membership { voters, ..Membership::default() });
 
         if host.leading_since().is_some_and(|since| cx.now - since >= LEAD_AT_LEAST)
@@ -222,16 +216,10 @@ impl Hosting {
         // A replica that is removed and later started again must not be taken for its former self.
         self.replicas_started += 1;
         let life = Life(config.life.0.wrapping_add(self.replicas_started << 32));
-        let quota = config.shard_quota(self.shares.max(self.hosts.len() + 1));
+        let quota = quotas::for_shard(config.log_capacity, self.shares.max(self.hosts.len() + 1));
         let replica = replica(config.replica(life, quota));
         self.hosts.insert(id, Host::new(id, incarnation, replica));
-        self.share_quota(config);
         self.hosts.get_mut(&id).expect("just inserted")
-    }
-
-    fn share_quota(&mut self, config: &NodeConfig) {
-        let quota = config.shard_quota(self.shares.max(self.hosts.len()));
-        self.hosts.values_mut().for_each(|host| host.replica.set_quota(quota));
     }
 }
 

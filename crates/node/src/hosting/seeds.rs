@@ -77,7 +77,13 @@ impl Seeds {
         let LogId::Shard(shard, incarnation) = log else { return };
         let step = match self.steps.remove(&log).unwrap_or_else(|| download(cx, log, info)) {
             Step::DownloadFailed(_, retry_at) if cx.now >= retry_at => download(cx, log, info),
-            Step::Downloaded(state) => self.write(cx, log, info, state),
+            Step::Downloaded(state) if state.len() as u64 <= cx.quotas.space.room_for_entries => {
+                self.write(cx, log, info, state)
+            }
+            Step::Downloaded(state) => {
+                cx.out.write(log, Change::Reserve(state.len() as u64));
+                Step::Downloaded(state)
+            }
             Step::Written { flush, claim_at }
                 if may_claim && cx.out.is_flushed(flush) && cx.now >= claim_at =>
             {

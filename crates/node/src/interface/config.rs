@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use weir_catalog::BrokerInfo;
 use weir_group::ExpiryRules;
-use weir_log::quota_pool;
 use weir_records::{BrokerId, Life};
 use weir_replica::{ReplicaConfig, Timing};
 use weir_shard::SealRules;
@@ -33,15 +32,6 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
-    pub(crate) fn catalog_quota(&self) -> u64 {
-        (quota_pool(self.log_capacity) / 10).min(256 << 20)
-    }
-
-    /// The shards' replicas share evenly what the catalog's replica leaves.
-    pub(crate) fn shard_quota(&self, replicas: usize) -> u64 {
-        (quota_pool(self.log_capacity) - self.catalog_quota()) / replicas.max(1) as u64
-    }
-
     pub(crate) fn replica(&self, life: Life, quota: u64) -> ReplicaConfig {
         ReplicaConfig { me: self.me, life, timing: self.timing, quota }
     }

@@ -1,5 +1,6 @@
 //! Everything that can happen to a node.
 
+use weir_log::Space;
 use weir_records::{BrokerId, LogId, Ticket};
 
 use crate::{Done, FlushId, PeerMessage, Request};
@@ -14,6 +15,8 @@ pub enum Event {
     PeerClosed(BrokerId),
     /// Every flush up to this one is durable.
     Flushed(FlushId),
+    /// What the log can take, with every flush that has been reported. Until told, it takes nothing.
+    Space(Space),
     Done(Done),
     /// Something outside the node, named by the first field, has gone wrong or come right.
     Alarm(&'static str, Option<String>),

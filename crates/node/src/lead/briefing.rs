@@ -1,7 +1,7 @@
 //! Copies the catalog's briefs into a shard's log.
 //!
-//! Only a brief can empty the log, and yet each brief takes room in it. Invariant (I11): a brief goes
-//! in only if it frees as much as it takes, or leaves room for another that does.
+//! A brief that does not fit waits. That holds up no sealing: each replica drops a range as soon as
+//! its own copy of the catalog says so (`host::draining`).
 
 use std::time::Duration;
 
@@ -70,12 +70,12 @@ impl Briefing {
         (is_new && may_try).then(|| catalog.brief(id))
     }
 
-    pub fn offer(&mut self, now: Moment, brief: Brief, shard: &Shard, replica: &mut Replica) {
-        let (version, frees) = (brief.version, shard.footprint_through(brief.sealed));
+    pub fn offer(&mut self, now: Moment, brief: Brief, replica: &mut Replica) {
+        let version = brief.version;
         let entry = Command::Adopt(brief).encode();
         let bytes = footprint(entry.len());
         let room = Room::Briefs.bytes_left(replica.fullness(), replica.smallest_quota());
-        if (frees >= bytes || 2 * bytes <= room) && replica.propose(entry).is_ok() {
+        if bytes <= room && replica.propose(entry).is_ok() {
             (self.proposed, self.withheld) = (version, None);
         } else {
             self.withheld = Some(Withheld { bytes, retry_at: now + TRY_AGAIN_AFTER });

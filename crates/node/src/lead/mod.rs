@@ -106,7 +106,7 @@ impl Lead {
             Applied::Group(outcome) => self.coordination.applied(now, shard, outcome),
             Applied::Sealed(range) => {
                 self.sealing.sealer.sealed(range.to.index);
-                self.mover.sealed(now, range.to.index);
+                self.mover.sealed(range.to.index);
             }
             Applied::Evicted => self.eviction.applied(),
             Applied::Nothing => {}
@@ -138,7 +138,7 @@ impl Lead {
             self.briefing.withheld_bytes().is_none() && !self.briefing.is_giving_back();
         self.coordination.poll(cx, is_briefed, shard, replica);
         self.eviction.poll(cx.config, shard, replica);
-        self.sealing.cut_if_due(cx.now, shard, replica);
+        self.sealing.cut_if_due(cx.now, self.briefing.withheld_bytes().is_some(), shard, replica);
         self.supply_the_tail(cx, shard);
     }
 
@@ -208,7 +208,7 @@ impl Lead {
             && replica.takes_proposals()
             && let Some(brief) = self.briefing.due(cx.now, cx.catalog, self.id)
         {
-            self.briefing.offer(cx.now, brief, shard, replica);
+            self.briefing.offer(cx.now, brief, replica);
         }
     }
 

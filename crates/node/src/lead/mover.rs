@@ -71,12 +71,10 @@ impl Mover {
         self.held.into_iter().map(|held| held.asker)
     }
 
-    pub fn sealed(&mut self, now: Moment, through: LogIndex) {
-        self.stage = match self.stage {
-            Stage::Clearing { cut } if cut <= through => Stage::Cleared,
-            Stage::Frozen { cut, .. } if cut <= through => Stage::Idle { until: now },
-            stage => stage,
-        };
+    pub fn sealed(&mut self, through: LogIndex) {
+        if matches!(self.stage, Stage::Clearing { cut } if cut <= through) {
+            self.stage = Stage::Cleared;
+        }
     }
 
     pub fn poll(&mut self, cx: &mut Context, shard: &Shard, replica: &mut Replica) {
@@ -100,6 +98,8 @@ impl Mover {
         // A log that is filling has a slow bucket, and no room for cuts that it does not need.
         let may_go = shard.departures().stages().any(|stage| stage == Departure::Open)
             && replica.fullness() < Room::SLOW_FROM;
+        let is_any_frozen =
+            shard.departures().stages().any(|it| matches!(it, Departure::Frozen(_)));
         let mut propose = |command: Command| Some(replica.propose(command.encode()).ok()?.index);
         let next = match self.stage {
             Stage::Idle { until } if may_go && now >= until => {
@@ -108,6 +108,10 @@ impl Mover {
             Stage::Cleared if may_go => propose(Command::Freeze)
                 .map(|cut| Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE }),
             Stage::Cleared => Some(Stage::Idle { until: now }),
+            // Only a brief ends a freeze, and it may come well after the range was dropped.
+            Stage::Frozen { cut, .. } if shard.last_cut() >= cut && !is_any_frozen => {
+                Some(Stage::Idle { until: now })
+            }
             Stage::Frozen { thaw_at, .. } if now >= thaw_at => {
                 propose(Command::Thaw).map(|_| Stage::Idle { until: now + FREEZE_AGAIN_AFTER })
             }

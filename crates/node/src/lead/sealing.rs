@@ -15,7 +15,7 @@ use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
 use crate::interface::job::Transfer;
 
-pub(super) struct Sealing {
+pub(crate) struct Sealing {
     pub sealer: Sealer,
     term: Term,
     /// How many uploads this term has begun.
@@ -32,13 +32,20 @@ impl Sealing {
         Self { sealer, term, uploads: 0, unfinished: BTreeMap::new(), failure: None }
     }
 
-    pub fn cut_if_due(&mut self, now: Moment, shard: &Shard, replica: &mut Replica) {
+    pub fn cut_if_due(
+        &mut self,
+        now: Moment,
+        a_brief_waits: bool,
+        shard: &Shard,
+        replica: &mut Replica,
+    ) {
         // No disk can give these records back, so this leader's memory has the only copy.
         if replica.damage_to_outlive().is_some_and(|index| index > shard.last_cut()) {
             self.sealer.cut_soon();
         }
         if replica.takes_proposals()
-            && let Some(cut) = self.sealer.cut_if_due(now, shard, replica.smallest_wanted_quota())
+            && let Some(cut) =
+                self.sealer.cut_if_due(now, shard, replica.quota_for_ranges(), a_brief_waits)
             && replica.propose(cut.encode()).is_err()
         {
             self.sealer.cut_refused();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use weir_catalog::Command;
+use weir_log::Change;
 use weir_records::{Incarnation, LogId, Moment};
 use weir_replica::TransferReason;
 
@@ -26,6 +27,7 @@ impl Node {
         self.free_names(now);
         self.follow_placement(now);
         self.revive(now);
+        self.ask_for_room();
         self.plan(now);
         self.check_bucket(now);
         self.hand_over_if_unfit(now);
@@ -82,6 +84,21 @@ impl Node {
         if self.caught_up {
             let (hosting, mut cx) = self.hosting_and_context(now);
             hosting.reconcile(&mut cx, is_replicated);
+            self.share_space();
+        }
+    }
+
+    /// The log grows ahead of its entries by itself, but cannot foresee a large one, a checkpoint,
+    /// or what it takes to drain.
+    fn ask_for_room(&mut self) {
+        let (quotas, shares) = (&self.quotas, self.hosting.shares());
+        let shards = self.hosting.hosts.values().map(|host| (&host.replica, shares));
+        let replicas = shards.chain([(&self.copy.replica, 1)]);
+        let lacked =
+            replicas.filter_map(|(it, shares)| quotas.room_to_ask(it.usage().lacks, shares));
+        if let Some(bytes) = lacked.chain(quotas.room_to_drain(self.config.seal, shares)).max() {
+            self.out.write(LogId::Catalog, Change::Reserve(bytes));
+            self.replicas().for_each(|(_, replica)| replica.forget_lack());
         }
     }
 

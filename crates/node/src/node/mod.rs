@@ -29,6 +29,7 @@ use crate::interface::message::Body;
 use crate::output::Output;
 use crate::planner::Planner;
 use crate::produces::Produces;
+use crate::quotas::Quotas;
 use crate::reads::Reads;
 use crate::reads::query::Query;
 use crate::revival::Revivals;
@@ -39,6 +40,7 @@ pub struct Node {
     config: NodeConfig,
     copy: CatalogCopy,
     hosting: Hosting,
+    quotas: Quotas,
     directory: Directory,
     bucket_check: BucketCheck,
     upload_window: UploadWindow,
@@ -75,6 +77,7 @@ impl Node {
         let mut node = Self {
             copy: CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog)),
             hosting: Hosting::open(now, &config, recovered, &mut out),
+            quotas: Quotas::new(config.log_capacity),
             directory: Directory::default(),
             bucket_check: BucketCheck::new(config.me, config.life),
             upload_window: UploadWindow::default(),
@@ -124,6 +127,10 @@ impl Node {
                         replica.written(now, write);
                     }
                 }
+            }
+            Event::Space(space) => {
+                self.quotas.space = space;
+                self.share_space();
             }
             Event::Done(done) => self.finished(now, done),
             Event::Alarm(source, Some(trouble)) => {
@@ -183,7 +190,12 @@ impl Node {
     }
 
     pub fn sample(&mut self) -> Sample {
-        Sample::take(&self.out.meters, &self.copy.catalog, &mut self.hosting.hosts)
+        Sample::take(
+            &self.out.meters,
+            self.quotas.space,
+            &self.copy.catalog,
+            &mut self.hosting.hosts,
+        )
     }
 
     fn request(&mut self, now: Moment, ticket: Ticket, request: Request) {
@@ -336,6 +348,7 @@ impl Node {
                 };
                 let (hosting, mut cx) = self.hosting_and_context(now);
                 hosting.claimed(&mut cx, log, claim);
+                self.share_space();
             }
             Purpose::Revival(log) => self.revivals.settled(log, outcome),
             Purpose::Plan | Purpose::Unwatched => {}
@@ -344,6 +357,11 @@ impl Node {
 
     fn serves_clients(&self) -> bool {
         self.caught_up && !self.duplicate && !self.is_retired()
+    }
+
+    fn share_space(&mut self) {
+        let shares = self.hosting.shares();
+        self.quotas.share(&mut self.copy.replica, &mut self.hosting.hosts, shares);
     }
 
     /// A retired broker no longer follows the catalog, and may never get the entry that says so.
@@ -372,6 +390,7 @@ impl Node {
             now,
             config: &self.config,
             catalog: &self.copy.catalog,
+            quotas: &self.quotas,
             directory: &self.directory,
             bucket_check: &self.bucket_check,
             upload_window: &self.upload_window,

@@ -94,6 +94,8 @@ impl Node {
         }
         troubles.extend(self.bucket_check.trouble());
         troubles.extend(self.hosting.troubles());
+        let used = self.hosting.hosts.values().map(|host| host.replica.usage().used).sum();
+        troubles.extend(self.quotas.trouble(used));
         troubles.extend(self.alarms.iter().map(|(source, trouble)| format!("{source}: {trouble}")));
         troubles
     }

@@ -112,6 +112,8 @@ impl Broker {
             self.written.extend(flush.changes);
             self.node.handle(self.now, Event::Flushed(flush.id));
         }
+        while self.log.tidy().unwrap() {}
+        self.node.handle(self.now, Event::Space(self.log.space()));
         if self.jobs_hang {
             return;
         }

@@ -25,8 +25,8 @@ pub(super) struct Follower {
 impl Follower {
     pub fn new(now: Moment) -> Self {
         Self {
-            // Until it has said, its quota holds nobody back.
-            report: Report { quota: u64::MAX, ..Report::default() },
+            // Until it has said, only what the catalog knows of its quota holds anybody back.
+            report: Report { quota: u64::MAX, available: u64::MAX, ..Report::default() },
             round: Round::default(),
             told_commit: LogIndex(0),
             install_at: now,

@@ -84,12 +84,6 @@ impl Followers {
         let live = self.0.keys().filter(|&&peer| self.is_live(local, peer));
         live.map(|&peer| local.library.matched(peer)).min()
     }
-
-    /// A silent voter counts too. Entries that it has no room for may be the only way to a majority
-    /// when it is back, and the entry that would free it would wait behind them for ever.
-    pub fn smallest_quota(&self, local: &Local) -> u64 {
-        self.voters(local).map(|(_, it)| it.report.quota).fold(local.config.quota, u64::min)
-    }
 }
 
 /// Whether this many voters and the leader are a majority.

@@ -6,6 +6,7 @@
 use weir_records::{BrokerId, Moment};
 
 use super::followers::Followers;
+use super::quota;
 use crate::local::Local;
 use crate::message::Body;
 
@@ -39,7 +40,7 @@ impl HandOver {
 }
 
 /// Whether a hand-over to this voter would be brief, and last: it could serve at once, it is no
-/// more than a moment behind, and its disk is not much slower than ours.
+/// more than a moment behind, and its disk is not much slower or shorter than ours.
 pub(super) fn is_fit(local: &Local, followers: &Followers, voter: BrokerId, now: Moment) -> bool {
     let timing = local.config.timing;
     followers.heirs(local).any(|(heir, follower)| {
@@ -47,6 +48,8 @@ pub(super) fn is_fit(local: &Local, followers: &Followers, voter: BrokerId, now:
             && follower.is_ready()
             && follower.kept_up_within(timing.heartbeat * 2, now)
             && follower.report.disk_lag < timing.quick_write() + local.writes.lag(now) * 2
+            && follower.report.available >= quota::for_the_log(local, followers) / 3 * 2
+            && (follower.report.unspent > 0 || local.store().space.unspent() == 0)
     })
 }
 
@@ -69,10 +72,22 @@ pub(super) fn heir_if_stalled(local: &Local, followers: &Followers) -> Option<Br
 /// A follower with a small quota may fill up and then be elected. It could not propose the entry
 /// that frees it, but a voter with room can.
 pub(super) fn heir_if_full(local: &Local, followers: &Followers) -> Option<BrokerId> {
-    let scant = local.config.quota / 128;
-    if local.store().space.room_for_proposals() >= scant {
+    let space = &local.store().space;
+    let scant = space.quota.available / 128;
+    if space.unspent().max(space.room_for_proposals()) >= scant {
         return None;
     }
-    let (room, heir) = followers.heirs(local).map(|(heir, it)| (it.report.room, heir)).max()?;
-    (room > scant * 2).then_some(heir)
+    let holds_all = |&(heir, _): &_| local.library.matched(heir) == local.store().last.index;
+    let heirs = followers.heirs(local).filter(holds_all);
+    let (unspent, heir) = heirs.map(|(heir, it)| (it.report.unspent, heir)).max()?;
+    (unspent > scant * 2).then_some(heir)
+}
+
+/// Whom to hand over to, if only the leader's own disk keeps the log small.
+pub(super) fn heir_if_short_of_disk(local: &Local, followers: &Followers) -> Option<BrokerId> {
+    if quota::without_the_leader(local, followers)? / 2 <= local.store().space.quota.available {
+        return None;
+    }
+    let fit = followers.heirs(local).filter(|&(heir, _)| is_fit(local, followers, heir, local.now));
+    Some(fit.map(|(heir, it)| (it.report.available, heir)).max()?.1)
 }

@@ -50,7 +50,7 @@ fn next_to_promote(local: &Local, replication: &Replication) -> Option<(BrokerId
     let learners = local.orders.wanted.voters.intersection(&store.membership().learners);
     learners.copied().find_map(|learner| {
         let report = followers.get(learner)?.report;
-        let is_fit = has_room(report.quota)
+        let is_fit = has_room(report.available)
             && followers.is_live(local, learner)
             && replication.holds_recent(local, learner);
         Some((learner, report.may_vote_as.filter(|_| is_fit)?))

@@ -5,6 +5,7 @@ mod followers;
 mod hand_over;
 mod membership;
 mod petitions;
+mod quota;
 mod replication;
 mod window;
 
@@ -66,7 +67,7 @@ impl Leader {
         data: Bytes,
     ) -> Result<Position, NotLeader> {
         let bytes = footprint(data.len());
-        if !self.takes_proposals(local) || bytes > local.store().space.room_for_proposals() {
+        if !self.takes_proposals(local) || !local.has_room_to_propose(bytes) {
             return Err(NotLeader);
         }
         let position = local.originate(kind, data);
@@ -121,6 +122,8 @@ impl Leader {
                 self.hand_over(local, Some(heir), TransferReason::DiskStalled);
             } else if let Some(heir) = hand_over::heir_if_full(local, self.followers()) {
                 self.hand_over(local, Some(heir), TransferReason::LogFull);
+            } else if let Some(heir) = hand_over::heir_if_short_of_disk(local, self.followers()) {
+                self.hand_over(local, Some(heir), TransferReason::DiskShort);
             }
         }
         self.step_toward_wanted(local);
@@ -204,12 +207,18 @@ impl Leader {
         hand_over::is_fit(local, self.followers(), voter, now)
     }
 
-    pub fn smallest_quota(&self, local: &Local) -> u64 {
-        self.followers().smallest_quota(local)
+    pub fn quota_for_the_log(&self, local: &Local) -> u64 {
+        quota::for_the_log(local, self.followers())
     }
 
-    pub fn quota_of(&self, follower: BrokerId) -> Option<u64> {
-        self.followers().get(follower).map(|it| it.report.quota)
+    pub fn quota_for_ranges(&self, local: &Local) -> u64 {
+        quota::for_ranges(local, self.followers())
+    }
+
+    /// Among the voters, and the learners that are to vote.
+    pub fn smallest_configured_quota(&self, local: &Local) -> u64 {
+        let members = local.store().voters().iter().chain(&local.orders.wanted.voters);
+        quota::smallest_configured(local, self.followers(), members)
     }
 
     pub fn replicated_everywhere(&self, local: &Local) -> Option<LogIndex> {

@@ -13,6 +13,7 @@ mod library;
 mod lives;
 mod peers;
 mod reads;
+mod room;
 mod space;
 mod store;
 mod translation;
@@ -59,6 +60,8 @@ pub(crate) struct Local {
     pub dismissed_at: Position,
     /// The quota kept out some of the last entries that a peer sent.
     pub is_full: bool,
+    /// The size of the last entries or checkpoint that it had no room for, until the node has seen it.
+    pub lacks: u64,
     pub disks: Disks,
     /// The proof that would show this disk current, until a rejoin has given the disk another id.
     pub clean_stop: Option<CleanStop>,
@@ -92,6 +95,7 @@ impl Local {
             standing: Standing::Current,
             dismissed_at: Position::default(),
             is_full: false,
+            lacks: 0,
             disks: Disks::new(config.me, OwnDisk::default(), Registry::default()),
             clean_stop: None,
             has_met_a_voter: false,
@@ -126,11 +130,6 @@ impl Local {
 
     pub fn confirm(&mut self) -> Round {
         self.confirmation.ask(self.store().last.index)
-    }
-
-    pub fn set_quota(&mut self, bytes: u64) {
-        self.config.quota = bytes;
-        self.library.store_mut().space.set_quota(bytes);
     }
 
     pub fn tell(&mut self, event: RaftEvent) {

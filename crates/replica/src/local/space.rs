@@ -9,6 +9,8 @@ use std::collections::VecDeque;
 
 use weir_records::LogIndex;
 
+use crate::Quota;
+
 /// A full log is counted in about this many tallies.
 const TALLIES: u64 = 4096;
 
@@ -17,29 +19,21 @@ pub(crate) struct Space {
     /// The last index of each tally, and its footprint.
     tallies: VecDeque<(LogIndex, u64)>,
     used: u64,
-    quota: u64,
-    /// The quota in force. Truncating a log takes entries, so one that was caught above a lowered
-    /// quota could never get back under it: the old one holds until there is room to spare.
-    limit: u64,
+    pub quota: Quota,
 }
 
 impl Space {
     pub fn new(quota: u64, tallies: Vec<(LogIndex, u64)>) -> Self {
         let used = tallies.iter().map(|(_, bytes)| bytes).sum();
-        let limit = if used > quota { used + used / 16 } else { quota };
-        Self { tallies: tallies.into(), used, quota, limit }
+        Self { tallies: tallies.into(), used, quota: Quota::of(quota) }
     }
 
     pub fn used(&self) -> u64 {
         self.used
     }
 
-    pub fn limit(&self) -> u64 {
-        self.limit
-    }
-
     pub fn room(&self) -> u64 {
-        self.limit.saturating_sub(self.used)
+        self.quota.limit.saturating_sub(self.used)
     }
 
     pub fn room_for_proposals(&self) -> u64 {
@@ -48,27 +42,25 @@ impl Space {
 
     /// The last of the room, which is for new leaders' first entries.
     pub fn reserve(&self) -> u64 {
-        (self.quota / 64).min(1 << 20)
+        (self.quota.available / 64).clamp(512, 64 << 10)
+    }
+
+    /// What is left of the available quota, but for the reserve.
+    pub fn unspent(&self) -> u64 {
+        self.quota.available.saturating_sub(self.used + self.reserve())
     }
 
     /// The room there would be with the log cut after `index`.
     pub fn room_after(&self, index: LogIndex) -> u64 {
         let dropped = self.tallies.iter().rev().take(self.wholly_after(index));
         let freed: u64 = dropped.map(|(_, bytes)| bytes).sum();
-        self.limit.saturating_sub(self.used - freed)
-    }
-
-    pub fn set_quota(&mut self, quota: u64) {
-        self.quota = quota;
-        if quota > self.limit || self.used <= quota / 2 {
-            self.limit = quota;
-        }
+        self.quota.limit.saturating_sub(self.used - freed)
     }
 
     pub fn push(&mut self, index: LogIndex, bytes: u64) {
         self.used += bytes;
         match self.tallies.back_mut() {
-            Some((last, sum)) if *sum < self.quota / TALLIES => {
+            Some((last, sum)) if *sum < self.quota.configured / TALLIES => {
                 *last = index;
                 *sum += bytes;
             }
@@ -88,7 +80,6 @@ impl Space {
         while let Some((_, bytes)) = self.tallies.pop_front_if(|(last, _)| *last <= index) {
             self.used -= bytes;
         }
-        self.set_quota(self.quota);
     }
 
     /// How many tallies are known to start after `index`.

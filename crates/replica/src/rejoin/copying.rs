@@ -51,7 +51,7 @@ impl Copying {
     }
 
     pub fn on_checkpoint(&mut self, local: &mut Local, checkpoint: Checkpoint) {
-        if local.store().is_advanced_by(&checkpoint) {
+        if local.store().is_advanced_by(&checkpoint) && local.has_room_for(&checkpoint) {
             self.reach(checkpoint.position, local.now);
             let through = checkpoint.position.index;
             local.tell(RaftEvent::InstalledSnapshot { from: self.source, through });
@@ -65,8 +65,7 @@ impl Copying {
         if piece.after != self.reached || !follows_on || piece.after.index < store.commit {
             return;
         }
-        let Fit { held, fitting } = store.fit(&piece.entries, store.space.reserve() / 2);
-        local.is_full = fitting < piece.entries.len();
+        let Fit { held, fitting } = local.fit(&piece.entries, store.space.reserve() / 2);
         piece.entries.truncate(fitting);
         let last = piece.last();
         if fitting > 0 {

@@ -10,6 +10,7 @@ mod requests;
 mod status;
 mod superseding;
 
+use bytes::Bytes;
 use weir_log::{Checkpoint, Recovered, Standing, Vote};
 use weir_records::{LogIndex, Moment, Position, Term};
 
@@ -38,6 +39,7 @@ pub struct Replica {
     goal: Option<LogIndex>,
     /// The last word from a leader was that it is no member.
     is_ruled_out: bool,
+    postponed_truncation: Option<(Position, Bytes)>,
     /// It has heard that it was superseded, and the node has yet to ask.
     was_superseded: bool,
 
@@ -117,6 +119,7 @@ impl Replica {
             damage_count: DamageCount::of(&local.store().damage),
             goal: is_current.then_some(local.store().commit),
             is_ruled_out: false,
+            postponed_truncation: None,
             was_superseded: false,
             is_stirred: true,
             wake: local.now,

@@ -1,13 +1,13 @@
 //! What the node wants of a replica.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use weir_log::{Checkpoint, CleanStop, EntryKind, Membership, Standing};
 use weir_records::{BrokerId, Moment, Position};
 
 use super::{Replica, Role};
-use crate::{NotLeader, RaftEvent, Round, TransferReason};
+use crate::{NotLeader, Quota, RaftEvent, Round, TransferReason};
 
 impl Replica {
     /// Adds one entry. Its fate is known from the position that is later applied at its index.
@@ -28,11 +28,17 @@ impl Replica {
     }
 
     /// Replaces the log up to `through`, which has been applied, with the state as of then.
+    /// If the disk has no room for that, it happens as soon as there is.
     pub fn truncate(&mut self, through: Position, state: Bytes) {
         let store = self.local.store();
         if through.index > store.base() && through.index <= store.commit && store.holds(through) {
             let membership = store.membership_at(through.index).clone();
-            self.local.take_checkpoint(Checkpoint { position: through, membership, state });
+            let checkpoint = Checkpoint { position: through, membership, state };
+            if !self.local.has_room_for(&checkpoint) {
+                self.postponed_truncation = Some((through, checkpoint.state));
+                return;
+            }
+            self.local.take_checkpoint(checkpoint);
             self.is_stirred = true;
         }
     }
@@ -123,8 +129,27 @@ impl Replica {
         self.is_stirred = true;
     }
 
-    /// A lower quota shows in `fullness` at once, and is enforced once the log is well under it.
-    pub fn set_quota(&mut self, bytes: u64) {
-        self.local.set_quota(bytes);
+    /// It takes hold at once, whatever the log holds.
+    pub fn set_quota(&mut self, quota: Quota) {
+        self.local.set_quota(quota);
+        if let Some((through, state)) = self.postponed_truncation.take() {
+            self.truncate(through, state);
+        }
+    }
+
+    /// The other members' shares of `log.capacity`, for as long as they have not said themselves.
+    pub fn set_configured_quotas(&mut self, quotas: BTreeMap<BrokerId, u64>) {
+        self.local.orders.configured_quotas = quotas;
+    }
+
+    /// The largest footprint that `propose` would take now, if that is `at_least` this much.
+    pub fn room_to_propose(&mut self, at_least: u64) -> Option<u64> {
+        let room = self.local.store().space.room_for_proposals();
+        self.local.has_room_to_propose(at_least).then_some(room)
+    }
+
+    /// The node has asked the log for the room that `usage` said it lacks.
+    pub fn forget_lack(&mut self) {
+        self.local.lacks = 0;
     }
 }

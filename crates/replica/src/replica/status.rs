@@ -4,7 +4,7 @@ use weir_log::Membership;
 use weir_records::{BrokerId, LogIndex, Moment, Position, Term};
 
 use super::{Replica, Role};
-use crate::{Round, Trouble};
+use crate::{Round, Trouble, Usage};
 
 impl Replica {
     pub fn term(&self) -> Term {
@@ -86,18 +86,23 @@ impl Replica {
         self.local.dismissed_at
     }
 
-    /// Its own quota, or on a leader the smallest among the voters.
+    /// What the log may grow to: its own available quota, or on a leader what its voters allow.
     pub fn smallest_quota(&self) -> u64 {
-        let local = &self.local;
-        self.as_leader().map_or(local.config.quota, |leader| leader.smallest_quota(local))
+        let own = self.local.store().space.quota.available;
+        self.as_leader().map_or(own, |leader| leader.quota_for_the_log(&self.local))
     }
 
-    /// Likewise, but also among the learners that are to vote. None of them is promoted until the
-    /// log fits in its quota, so this is the size to keep the log well under.
+    /// The smallest share of `log.capacity` among the voters, and the learners that are to vote.
+    /// A full disk does not change it, so it is what to bound a state machine by.
     pub fn smallest_wanted_quota(&self) -> u64 {
-        let wanted = self.local.orders.wanted.voters.iter();
-        let quotas = wanted.filter_map(|&voter| self.as_leader()?.quota_of(voter));
-        quotas.fold(self.smallest_quota(), u64::min)
+        let own = self.local.config.quota;
+        self.as_leader().map_or(own, |leader| leader.smallest_configured_quota(&self.local))
+    }
+
+    /// The size to keep the log well under, so that every replica that is to vote can hold it.
+    pub fn quota_for_ranges(&self) -> u64 {
+        let own = self.local.store().space.quota.available;
+        self.as_leader().map_or(own, |leader| leader.quota_for_ranges(&self.local))
     }
 
     /// The share of `smallest_quota` that is in use.
@@ -105,9 +110,18 @@ impl Replica {
         self.local.store().space.used() as f64 / self.smallest_quota().max(1) as f64
     }
 
-    /// False while a higher quota than the one that was last set is still in force.
-    pub fn is_within_quota(&self) -> bool {
-        self.local.store().space.limit() <= self.local.config.quota
+    pub fn usage(&self) -> Usage {
+        let local = &self.local;
+        Usage {
+            used: local.store().space.used(),
+            unwritten: local.writes.backlog(),
+            lacks: local.lacks,
+        }
+    }
+
+    /// It had no room for the last entries that it was sent.
+    pub fn is_full(&self) -> bool {
+        self.local.is_full
     }
 
     pub fn trouble(&self) -> Option<Trouble> {

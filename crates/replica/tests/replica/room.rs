@@ -1,6 +1,6 @@
 //! I11 and I5: quotas, and logs that are longer than memory.
 
-use weir_replica::Trouble;
+use weir_replica::{Quota, Trouble};
 
 use crate::cluster::{A, B, C, Cluster, D, QUOTA, id, membership};
 
@@ -38,17 +38,19 @@ fn a_full_follower_is_freed_by_the_leaders_checkpoint() {
 fn a_log_caught_above_a_lowered_quota_can_still_take_the_entry_that_frees_it() {
     let mut cluster = Cluster::of_three();
     (0..30).for_each(|_| _ = cluster.commit(1000));
-    [A, B, C].into_iter().for_each(|broker| cluster.replica(broker).set_quota(QUOTA / 4));
+    let lowered = Quota { limit: QUOTA, ..Quota::of(QUOTA / 4) };
+    [A, B, C].into_iter().for_each(|broker| cluster.replica(broker).set_quota(lowered));
     assert!(cluster.replica(A).fullness() > 1.0);
     cluster.commit(10);
     cluster.truncate(A);
+    cluster.replica(A).set_quota(Quota::of(QUOTA / 4));
     assert_eq!(cluster.propose(A, QUOTA as usize / 4), None);
 }
 
 #[test]
 fn a_voter_that_was_silent_has_room_for_all_that_the_leader_took_meanwhile() {
     let mut cluster = Cluster::of_three();
-    cluster.replica(C).set_quota(QUOTA / 4);
+    cluster.replica(C).set_quota(Quota::of(QUOTA / 4));
     cluster.commit(10);
     cluster.run(100);
     cluster.isolate(C);
@@ -66,7 +68,7 @@ fn a_voter_that_was_silent_has_room_for_all_that_the_leader_took_meanwhile() {
 #[test]
 fn a_learner_whose_quota_the_log_would_fill_is_promoted_only_once_that_has_shrunk() {
     let mut cluster = Cluster::new(1, 4, &[A, B, C]);
-    cluster.replica(D).set_quota(QUOTA / 4);
+    cluster.replica(D).set_quota(Quota::of(QUOTA / 4));
     cluster.commit(10);
     while cluster.replica(A).fullness() < 0.238 {
         cluster.commit(10);

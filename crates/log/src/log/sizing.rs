@@ -1,0 +1,52 @@
+//! Keeps the log at the size that `space` wants, and says what fits in it.
+
+use super::Log;
+use crate::LogError;
+use crate::format::manifest::Stretch;
+use crate::space::{Live, Space, WORKING_SEGMENTS};
+
+impl Log {
+    /// Whoever writes must keep within this. It changes with every `write` and `tidy`.
+    pub fn space(&self) -> Space {
+        self.writer.segments().space(self.live(), self.writer.segments_kept)
+    }
+
+    /// Call a few times a second, to follow what others take and free, and then `tidy`.
+    pub fn look_at_disk(&mut self) -> Result<(), LogError> {
+        // Whoever still lacks room asks again.
+        self.asked -= self.asked.div_ceil(8);
+        self.unless_failed(|log| log.writer.look_at_disk())
+    }
+
+    /// Makes one segment if the log should own more, and says whether it did.
+    pub(super) fn resize(&mut self) -> Result<bool, LogError> {
+        let segments = self.writer.segments();
+        let wanted = segments.wanted(self.live(), self.asked);
+        self.writer.segments_kept = segments.kept(wanted);
+        self.writer.has_spread = segments.owned > 3 * wanted;
+        Ok(segments.owned < wanted && self.writer.grow()?)
+    }
+
+    /// Before anyone else can take the space.
+    pub(super) fn claim_first_segments(&mut self) -> Result<(), LogError> {
+        while self.resize()? {}
+        if self.writer.segments().owned <= WORKING_SEGMENTS {
+            return Err(self.writer.out_of_space());
+        }
+        self.writer.waits_for_space = true;
+        Ok(())
+    }
+
+    fn live(&self) -> Live {
+        let bytes = |stretch: &Stretch| stretch.offsets.end - stretch.offsets.start;
+        let heads = self.writer.heads().values();
+        let written = heads.clone().filter_map(|head| head.checkpoint.as_ref());
+        let checkpoints =
+            written.chain(self.checkpoints.iter().map(|next| &next.stretch)).map(bytes);
+        Live {
+            entries: heads.flat_map(|head| &head.stretches).map(bytes).sum(),
+            checkpoints: checkpoints.clone().sum(),
+            largest_checkpoint: checkpoints.max().unwrap_or(0),
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Shares the log's space among this broker's replicas (I11).
+//!
+//! The rules go from the disk to the producer, in four places:
+//!
+//! | where | decides |
+//! |---|---|
+//! | `log/space.rs` | how much of the disk the log owns, and could own |
+//! | here | each replica's share of that |
+//! | `replica/leader/quota.rs` | whose share a leader goes by |
+//! | `shard/room.rs` | how much of it each kind of entry may take |
+//!
+//! Invariant: the room that the replicas are given adds up to no more than the log has.
+
+use weir_catalog::Catalog;
+use weir_log::{Space, footprint, quota_pool};
+use weir_records::BrokerId;
+use weir_replica::{Quota, Replica, Usage};
+use weir_shard::SealRules;
+
+use crate::hosting::Hosts;
+
+const LARGEST_CATALOG_QUOTA: u64 = 256 << 20;
+/// A few new leaders' first entries. A replica that has no room must still be able to vote and lead.
+const ROOM_FOR_ELECTIONS: u64 = 3;
+/// A short disk is worth a word once the shards have filled this share of it.
+const SHORT_MATTERS_FROM: f64 = 0.5;
+
+pub(crate) fn for_catalog(log_capacity: u64) -> u64 {
+    catalogs_share(quota_pool(log_capacity))
+}
+
+/// For each of a broker's shard replicas.
+pub(crate) fn for_shard(log_capacity: u64, replicas: usize) -> u64 {
+    shards_share(quota_pool(log_capacity)) / replicas.max(1) as u64
+}
+
+/// What each of the broker's shard replicas has, as far as the catalog can tell.
+pub(crate) fn for_shard_on(catalog: &Catalog, broker: BrokerId) -> Option<u64> {
+    let capacity = catalog.brokers().get(&broker)?.log_capacity;
+    let replicas = catalog.shards().values().filter(|info| info.replicas.contains(&broker));
+    (capacity > 0).then(|| for_shard(capacity, replicas.count()))
+}
+
+fn catalogs_share(pool: u64) -> u64 {
+    (pool / 10).min(LARGEST_CATALOG_QUOTA)
+}
+
+fn shards_share(pool: u64) -> u64 {
+    pool - catalogs_share(pool)
+}
+
+pub(crate) struct Quotas {
+    log_capacity: u64,
+    /// What the log last said. Until it has, there is no room.
+    pub space: Space,
+}
+
+/// What the shards' replicas add up to, against an even share each.
+#[derive(Default)]
+struct Totals {
+    used: u64,
+    unwritten: u64,
+    unspent: u64,
+}
+
+impl Quotas {
+    pub fn new(log_capacity: u64) -> Self {
+        Self { log_capacity, space: Space { pool: quota_pool(log_capacity), ..Space::default() } }
+    }
+
+    /// Call when the log reports, and when a replica starts. `shares` counts those about to start too.
+    pub fn share(&self, catalog: &mut Replica, shards: &mut Hosts, shares: usize) {
+        let (space, shares) = (&self.space, shares.max(1) as u64);
+        let pool = self.pool();
+        let even = shards_share(pool) / shares;
+        let totals = Totals::of(shards.values().map(|host| host.replica.usage()), even);
+        let unwritten = totals.unwritten + catalog.usage().unwritten;
+        let room = space.room_for_entries.saturating_sub(unwritten);
+
+        // The catalog comes first, as no log can be emptied unless it records the seal. It may even
+        // take from what is held back for checkpoints to grow by.
+        let last_resort =
+            space.room_for_checkpoint.saturating_sub(space.largest_checkpoint + unwritten) / 2;
+        let catalogs_room = room.max(last_resort).min(catalogs_share(pool)).min(space.usable / 16);
+        let configured = for_catalog(self.log_capacity);
+        self.grant(catalog, configured, catalogs_share(pool), catalogs_room);
+
+        let (room, configured) =
+            (room.saturating_sub(catalogs_room), for_shard(self.log_capacity, shares as usize));
+        // What some hold beyond their shares, the others must do without until it is sealed.
+        let left = shards_share(pool).saturating_sub(totals.used) as f64;
+        let scale = (left / totals.unspent.max(1) as f64).min(1.0);
+        for replica in shards.values_mut().map(|host| &mut host.replica) {
+            let used = replica.usage().used;
+            let available = used.min(even) + (even.saturating_sub(used) as f64 * scale) as u64;
+            // One that is over its share may go on, as its majority may need it. It leaves the last
+            // of the room to those that are not.
+            let room = if used > even { room.saturating_sub(space.usable / 32) } else { room };
+            self.grant(replica, configured, available.max(even / 4), room / shares);
+        }
+    }
+
+    fn grant(&self, replica: &mut Replica, configured: u64, available: u64, room: u64) {
+        let largest_checkpoint = self.space.room_for_checkpoint;
+        let least = (ROOM_FOR_ELECTIONS * footprint(0)).min(largest_checkpoint);
+        let limit = replica.usage().used + room.max(least);
+        replica.set_quota(Quota { configured, available, limit, largest_checkpoint });
+    }
+
+    /// The room to ask of the log, so that a replica's share of it would cover what that `lacks`.
+    pub fn room_to_ask(&self, lacks: u64, shares: usize) -> Option<u64> {
+        (lacks > 0).then(|| lacks * shares.max(1) as u64 + self.space.usable / 8)
+    }
+
+    /// What the log should own at all times, if it does not yet. With that, a broker whose disk is
+    /// taken still holds a range of each shard and the catalog's entries, and so can go on sealing.
+    pub fn room_to_drain(&self, seal: SealRules, shares: usize) -> Option<u64> {
+        let (Space { usable, checkpoints, largest_checkpoint, .. }, pool) =
+            (self.space, self.pool());
+        let ranges = (shards_share(pool) / 16).min(seal.size * shares as u64);
+        let needed = ranges + ranges / 2 + (catalogs_share(pool) / 2).min(32 << 20);
+        (usable.saturating_sub(checkpoints + largest_checkpoint) < needed).then_some(needed)
+    }
+
+    fn pool(&self) -> u64 {
+        self.space.pool.min(quota_pool(self.log_capacity))
+    }
+
+    /// `used` is what the shards' replicas hold.
+    pub fn trouble(&self, used: u64) -> Option<String> {
+        let Space { disk_free, short_at, is_disk_full, checkpoints, pool, .. } = self.space;
+        let (free, capacity) = (disk_free >> 20, self.log_capacity >> 20);
+        let size = short_at.unwrap_or(self.log_capacity);
+        let matters = is_disk_full || used as f64 > shards_share(pool) as f64 * SHORT_MATTERS_FROM;
+        if short_at.is_some() && matters {
+            return Some(format!(
+                "disk: it has {free} MiB free, so the log can take only {} of the {capacity} MiB of \
+                 log.capacity, and holds producers back sooner; free some space, or grow the disk",
+                size >> 20
+            ));
+        }
+        self.is_crowded_by_checkpoints().then(|| {
+            format!(
+                "disk: checkpoints take {} of the log's {} MiB; raise log.capacity, and grow the disk",
+                checkpoints >> 20,
+                size >> 20
+            )
+        })
+    }
+
+    /// Each is written before the last is let go of, so at a third of the log none could be.
+    pub fn is_crowded_by_checkpoints(&self) -> bool {
+        self.space.checkpoints > self.space.short_at.unwrap_or(self.log_capacity) / 4
+    }
+}
+
+impl Totals {
+    fn of(usages: impl Iterator<Item = Usage>, even: u64) -> Self {
+        usages.fold(Self::default(), |sum, it| Self {
+            used: sum.used + it.used,
+            unwritten: sum.unwritten + it.unwritten,
+            unspent: sum.unspent + even.saturating_sub(it.used),
+        })
+    }
+}
