@@ -22,6 +22,13 @@ pub enum Change {
     Commit(LogIndex),
     /// Drops the entries that the checkpoint covers, and keeps the later ones.
     Truncate(Checkpoint),
+    /// The next bytes of a checkpoint's state, ahead of the `Reset` or `Truncate` that brings all of
+    /// it, which then has little left to write. One at offset 0 drops the earlier ones.
+    CheckpointPart {
+        position: Position,
+        offset: u64,
+        bytes: Bytes,
+    },
     /// Replaces the whole log, or starts one.
     Reset(Checkpoint),
     /// The replica has rejoined or was just seeded: its log is complete, and it gets a mark.

@@ -19,7 +19,10 @@ use weir_shard::SealRules;
 
 use crate::hosting::Hosts;
 
-const LARGEST_CATALOG_QUOTA: u64 = 256 << 20;
+/// The catalog is written afresh after a quarter of this at most, and can itself take twice as much.
+const LARGEST_CATALOG_QUOTA: u64 = 1 << 30;
+/// Its log between two checkpoints, and two of those with all the commands that wait for the bucket.
+const CATALOG_IN_AN_OUTAGE: u64 = 48 << 20;
 /// A few new leaders' first entries. A replica that has no room must still be able to vote and lead.
 const ROOM_FOR_ELECTIONS: u64 = 3;
 /// A short disk is worth a word once the shards have filled this share of it.
@@ -72,7 +75,8 @@ impl Quotas {
     pub fn share(&self, catalog: &mut Replica, shards: &mut Hosts, shares: usize) {
         let (space, shares) = (&self.space, shares.max(1) as u64);
         let pool = self.pool();
-        let even = shards_share(pool) / shares;
+        let catalogs = self.catalogs_share();
+        let even = (pool - catalogs) / shares;
         let totals = Totals::of(shards.values().map(|host| host.replica.usage()), even);
         let unwritten = totals.unwritten + catalog.usage().unwritten;
         let room = space.room_for_entries.saturating_sub(unwritten);
@@ -81,21 +85,22 @@ impl Quotas {
         // take from what is held back for checkpoints to grow by.
         let last_resort =
             space.room_for_checkpoint.saturating_sub(space.largest_checkpoint + unwritten) / 2;
-        let catalogs_room = room.max(last_resort).min(catalogs_share(pool)).min(space.usable / 16);
+        let catalogs_room = room.max(last_resort).min(catalogs).min(space.usable / 16);
         let configured = for_catalog(self.log_capacity);
-        self.grant(catalog, configured, catalogs_share(pool), catalogs_room);
+        self.grant(catalog, configured, catalogs, catalogs_room);
 
         let (room, configured) =
             (room.saturating_sub(catalogs_room), for_shard(self.log_capacity, shares as usize));
         // What some hold beyond their shares, the others must do without until it is sealed.
-        let left = shards_share(pool).saturating_sub(totals.used) as f64;
+        let left = (pool - catalogs).saturating_sub(totals.used) as f64;
         let scale = (left / totals.unspent.max(1) as f64).min(1.0);
         for replica in shards.values_mut().map(|host| &mut host.replica) {
             let used = replica.usage().used;
             let available = used.min(even) + (even.saturating_sub(used) as f64 * scale) as u64;
             // One that is over its share may go on, as its majority may need it. It leaves the last
-            // of the room to those that are not.
-            let room = if used > even { room.saturating_sub(space.usable / 32) } else { room };
+            // of the room to the catalog, and to those that are not.
+            let left_to_others = catalogs.min(space.usable / 3);
+            let room = if used > even { room.saturating_sub(left_to_others) } else { room };
             self.grant(replica, configured, available.max(even / 4), room / shares);
         }
     }
@@ -118,8 +123,14 @@ impl Quotas {
         let (Space { usable, checkpoints, largest_checkpoint, .. }, pool) =
             (self.space, self.pool());
         let ranges = (shards_share(pool) / 16).min(seal.size * shares as u64);
-        let needed = ranges + ranges / 2 + (catalogs_share(pool) / 2).min(32 << 20);
+        let needed = ranges + ranges / 4 + catalogs_share(pool).min(CATALOG_IN_AN_OUTAGE) * 3 / 2;
         (usable.saturating_sub(checkpoints + largest_checkpoint) < needed).then_some(needed)
+    }
+
+    /// It shrinks with the disk more slowly than the others.
+    fn catalogs_share(&self) -> u64 {
+        let least = for_catalog(self.log_capacity).min(CATALOG_IN_AN_OUTAGE).min(self.pool() / 3);
+        catalogs_share(self.pool()).max(least)
     }
 
     fn pool(&self) -> u64 {
@@ -141,7 +152,8 @@ impl Quotas {
         }
         self.is_crowded_by_checkpoints().then(|| {
             format!(
-                "disk: checkpoints take {} of the log's {} MiB; raise log.capacity, and grow the disk",
+                "disk: checkpoints take {} of the log's {} MiB; no partitions can be added until \
+                 log.capacity and the disk are larger",
                 checkpoints >> 20,
                 size >> 20
             )

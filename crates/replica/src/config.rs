@@ -92,6 +92,11 @@ impl Timing {
         self.heartbeat / 5
     }
 
+    /// A download of a checkpoint that has not moved for so long is over.
+    pub(crate) fn part_patience(&self) -> Duration {
+        self.election_max * 4
+    }
+
     /// Ample for a write to a healthy disk.
     pub(crate) fn quick_write(&self) -> Duration {
         self.stall / 8
@@ -109,6 +114,11 @@ impl ReplicaConfig {
     /// The most in one piece: of an append, a read or a copy. A larger entry travels alone.
     pub(crate) fn piece_bytes(&self) -> u64 {
         (self.quota / 16).min(2 * MIB)
+    }
+
+    /// The most of a checkpoint in one message. It shares a write with entries that producers wait for.
+    pub(crate) fn part_bytes(&self) -> usize {
+        (self.quota / 64).clamp(1, MIB / 2) as usize
     }
 
     /// Entries stay in memory up to this while someone is still waiting for them.

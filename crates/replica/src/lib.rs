@@ -9,6 +9,7 @@
 //!    │
 //!    ├─ leader       proposals, replication, hand-over and changes of membership
 //!    ├─ following    what is done with a leader's messages
+//!    ├─ snapshot     downloads a large checkpoint, for whichever part is to have it
 //!    ├─ election     when to stand, and when to vote
 //!    ├─ repair       how damaged entries are fetched again from any peer (I14)
 //!    └─ rejoin       how a mute replica earns its voice (I12)
@@ -34,6 +35,7 @@ mod raft_event;
 mod rejoin;
 mod repair;
 mod replica;
+mod snapshot;
 mod trouble;
 
 pub use config::{Quota, ReplicaConfig, Timing, Usage};

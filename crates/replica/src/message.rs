@@ -92,6 +92,8 @@ pub(crate) enum Body {
     WantCopy(Wanted),
     GoodEntries(Piece),
     GoodCheckpoint(Parcel),
+    WantPart(Part),
+    Part(Part),
     NoCopy(Wanted, NoCopy),
 }
 
@@ -248,23 +250,41 @@ pub(crate) struct Piece {
     pub entries: Vec<Entry>,
 }
 
-/// A checkpoint whose state travels outside the header.
+/// A checkpoint whose state travels outside the header, or is only offered (`snapshot`).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Parcel {
-    position: Position,
-    membership: Membership,
+    pub position: Position,
+    pub membership: Membership,
+    pub offer: Option<Offer>,
     #[serde(skip)]
-    state: Bytes,
+    pub state: Bytes,
+}
+
+/// Names a state that is too large for one message, within the life of the replica that has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub number: u64,
+    pub size: u32,
+}
+
+/// Some bytes of an offered state. There are none in a request for them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub offer: Offer,
+    pub offset: u32,
+    #[serde(skip)]
+    pub bytes: Bytes,
 }
 
 impl From<Checkpoint> for Parcel {
     fn from(Checkpoint { position, membership, state }: Checkpoint) -> Self {
-        Self { position, membership, state }
+        Self { position, membership, offer: None, state }
     }
 }
 
 impl From<Parcel> for Checkpoint {
-    fn from(Parcel { position, membership, state }: Parcel) -> Self {
+    fn from(Parcel { position, membership, offer, state }: Parcel) -> Self {
+        assert!(offer.is_none(), "an offered state is downloaded before it is used");
         Self { position, membership, state }
     }
 }
@@ -281,7 +301,8 @@ impl Message {
             | Body::CopiedCheckpoint(..)
             | Body::CopiedEntries { .. }
             | Body::GoodEntries(_)
-            | Body::GoodCheckpoint(_) => Lane::Bulk,
+            | Body::GoodCheckpoint(_)
+            | Body::Part(_) => Lane::Bulk,
             _ => Lane::Control,
         }
     }
@@ -295,6 +316,7 @@ impl Message {
             Body::Install { checkpoint, .. }
             | Body::CopiedCheckpoint(_, checkpoint)
             | Body::GoodCheckpoint(checkpoint) => (&[], Some(&checkpoint.state)),
+            Body::Part(part) => (&[], Some(&part.bytes)),
             _ => (&[], None),
         };
         let labels: Vec<Label> = entries
@@ -324,6 +346,7 @@ impl Message {
             | Body::GoodCheckpoint(checkpoint) => {
                 checkpoint.state = std::mem::take(&mut bytes);
             }
+            Body::Part(part) => part.bytes = std::mem::take(&mut bytes),
             _ => {}
         }
         require(bytes.is_empty() && body.is_well_formed())?;
@@ -409,6 +432,8 @@ impl Body {
             | Self::CopiedEntries { .. }
             | Self::CopyGone(_)
             | Self::GoodEntries(_)
+            | Self::WantPart(_)
+            | Self::Part(_)
             | Self::NoCopy(..) => true,
         }
     }

@@ -63,7 +63,8 @@ fn round(producers: u32, first: i32) -> Vec<Bytes> {
         let to = partition(pair as u32 % PARTITIONS);
         intake.push(Moment::START, to, batch, ()).expect("the intake has room");
     }
-    std::iter::from_fn(|| Some(intake.pack(Moment::START, 0.0, 1 << 30)?.data)).collect()
+    std::iter::from_fn(|| Some(intake.pack(Moment::START, 0.0, 1 << 30, |_| Some(1 << 30))?.data))
+        .collect()
 }
 
 fn apply(shard: &mut Shard, data: Bytes) {

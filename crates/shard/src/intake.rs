@@ -214,7 +214,7 @@ mod tests {
         for (seconds, id, first) in [(4, 7, 0), (4, 7, 1), (9, 8, 1)] {
             push(&mut intake, seconds, id, first);
         }
-        let packed = intake.pack(at(9), 0.0, QUOTA).unwrap();
+        let packed = intake.pack(at(9), 0.0, QUOTA, |_| Some(QUOTA)).unwrap();
         assert_eq!(packed.behind_refusals, [(7, 1), (7, 2)]);
         assert_eq!(packed.askers, [(9, 1), (7, 0), (7, 1), (8, 1)]);
     }

@@ -88,7 +88,7 @@ pub struct Strike<'a> {
 }
 
 impl Fault {
-    pub const ALL: [Self; 38] = [
+    pub const ALL: [Self; 39] = [
         Self::Kill,
         Self::Leave,
         Self::PowerLoss,

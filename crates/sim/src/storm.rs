@@ -13,7 +13,8 @@ use crate::bucket::healthy;
 use crate::cluster::Cluster;
 use crate::world::World;
 use crate::{
-    Act, Fault, audit, clients, disaster, faults, full_disks, lasting, lost_majority, operator, reshaping, rot,
+    Act, Fault, audit, clients, disaster, faults, full_disks, lasting, lost_majority, operator,
+    reshaping, rot,
 };
 
 pub async fn play(world: Rc<World>) {

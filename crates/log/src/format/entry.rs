@@ -29,9 +29,21 @@ struct Header {
 }
 
 pub fn header(secret: u64, strand: StrandId, entry: &Entry) -> [u8; HEADER] {
-    let len = u32::try_from(entry.data.len()).expect("no entry or checkpoint comes near 4 GiB");
+    let len = u32::try_from(entry.data.len()).expect("no entry comes near 4 GiB");
     Header { position: entry.position, kind: entry.kind, len, data_checksum: crc32c(&entry.data) }
         .encode(secret, strand)
+}
+
+/// For a checkpoint, whose checksum is worked out as it is written.
+pub fn header_of_state(
+    secret: u64,
+    strand: StrandId,
+    position: Position,
+    len: u64,
+    data_checksum: u32,
+) -> [u8; HEADER] {
+    let len = u32::try_from(len).expect("the largest catalog is half of 4 GiB");
+    Header { position, kind: EntryKind::Command, len, data_checksum }.encode(secret, strand)
 }
 
 impl Header {

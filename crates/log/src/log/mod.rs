@@ -15,7 +15,7 @@ use std::time::Duration;
 use weir_records::{BrokerId, Life, LogId, LogIndex};
 
 use self::relocation::Relocation;
-use crate::format::checkpoint::PendingCheckpoint;
+use crate::format::checkpoint::{PartialState, PendingCheckpoint};
 use crate::format::entry::{self, Landmark};
 use crate::format::frame::StrandId;
 use crate::format::manifest::{Head, Stretch};
@@ -42,6 +42,8 @@ pub struct Log {
     relocation: Relocation,
     /// Those of the `Truncate`s that have yet to take effect: at most one for each replica.
     checkpoints: Vec<PendingCheckpoint>,
+    /// What has come ahead of each replica's next checkpoint.
+    parts: BTreeMap<LogId, PartialState>,
     /// The strands that may be appended to. One from an earlier start may not: a torn write can
     /// have left other bytes under its next offsets.
     growing: BTreeMap<LogId, GrowingStrand>,
@@ -68,6 +70,7 @@ impl Log {
             writer: Writer::new(disk, volume, segment_limit, resume)?,
             relocation: Relocation::default(),
             checkpoints: Vec::new(),
+            parts: BTreeMap::new(),
             growing: BTreeMap::new(),
             asked: 0,
             failed: false,
@@ -160,6 +163,9 @@ impl Log {
                 }
             }
             Change::Truncate(checkpoint) => self.truncate(log, checkpoint)?,
+            Change::CheckpointPart { position, offset, bytes } => {
+                self.put_part(log, *position, *offset, bytes)?;
+            }
             Change::Reset(checkpoint) => self.reset(log, checkpoint)?,
             Change::Prove => {
                 // The replica may count as complete only because of the checkpoint that it copied.
@@ -187,6 +193,7 @@ impl Log {
             }
             Change::Reserve(bytes) => self.asked = self.asked.max(*bytes),
             Change::Remove => {
+                self.drop_parts(log);
                 self.abandon_checkpoint(log);
                 self.growing.remove(&log);
                 self.writer.remove_head(log);

@@ -43,6 +43,7 @@ impl Log {
         let written = heads.clone().filter_map(|head| head.checkpoint.as_ref());
         let checkpoints =
             written.chain(self.checkpoints.iter().map(|next| &next.stretch)).map(bytes);
+        let checkpoints = checkpoints.chain(self.parts.values().map(|parts| parts.len));
         Live {
             entries: heads.flat_map(|head| &head.stretches).map(bytes).sum(),
             checkpoints: checkpoints.clone().sum(),

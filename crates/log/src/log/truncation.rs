@@ -1,14 +1,15 @@
 //! Replacing the start of a replica's log, or all of it, with a checkpoint.
 //!
 //! A checkpoint can be megabytes, and an acknowledgement should not wait behind one. So that of a
-//! `Truncate` goes out a little with each write. That of a `Reset` is written at once.
+//! `Truncate` goes out a little with each write. That of a `Reset` is written at once, so a
+//! large one should come ahead of it, in parts.
 //!
 //! Invariant: entries are let go of only once the whole checkpoint that covers them has been put.
 
-use weir_records::LogId;
+use weir_records::{LogId, Position};
 
 use super::{Log, relocation};
-use crate::format::checkpoint::PendingCheckpoint;
+use crate::format::checkpoint::{PartialState, PendingCheckpoint};
 use crate::format::entry::Landmark;
 use crate::format::manifest::Head;
 use crate::format::outline::Outline;
@@ -31,8 +32,8 @@ impl Log {
 
     pub(super) fn reset(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
         self.abandon_checkpoint(log);
-        self.write_checkpoints(usize::MAX)?;
         let mut unwritten = self.begin_checkpoint(log, checkpoint);
+        self.leave_room_for_checkpoints(unwritten.bytes_left())?;
         self.put_checkpoint(&mut unwritten, usize::MAX)?;
         self.writer.prepare_for(unwritten.membership.len())?;
         self.growing.remove(&log);
@@ -49,6 +50,34 @@ impl Log {
         };
         old.all_stretches().for_each(|stretch| self.writer.discard(stretch));
         Ok(())
+    }
+
+    pub(super) fn put_part(
+        &mut self,
+        log: LogId,
+        position: Position,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<(), LogError> {
+        if offset == 0 {
+            self.drop_parts(log);
+            self.parts.insert(log, PartialState::new(position, self.writer.new_strand()));
+        }
+        let parts = self.parts.get_mut(&log).expect("a checkpoint's first part comes first");
+        assert_eq!((parts.position, parts.len), (position, offset), "its parts come in order");
+        let (strand, mut at) = (parts.strand, parts.extend(bytes));
+        for slice in bytes.chunks(self.slice_bytes()) {
+            self.relocation.make_room(&mut self.writer)?;
+            self.writer.put(strand, at, slice)?;
+            at += slice.len() as u64;
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_parts(&mut self, log: LogId) {
+        if let Some(parts) = self.parts.remove(&log) {
+            self.writer.keep_only(parts.strand, 0..0);
+        }
     }
 
     /// Writes about `budget` bytes of the waiting checkpoints, the one nearest its end first.
@@ -88,8 +117,13 @@ impl Log {
     }
 
     fn begin_checkpoint(&mut self, log: LogId, checkpoint: &Checkpoint) -> PendingCheckpoint {
-        let strand = self.writer.new_strand();
-        PendingCheckpoint::new(log, self.writer.volume.secret(), strand, checkpoint)
+        let is_of_it = |parts: &PartialState| {
+            parts.position == checkpoint.position && parts.len == checkpoint.state.len() as u64
+        };
+        let parts = self.parts.get(&log).is_some_and(is_of_it).then(|| self.parts.remove(&log));
+        let written = (parts.flatten())
+            .unwrap_or_else(|| PartialState::new(checkpoint.position, self.writer.new_strand()));
+        PendingCheckpoint::new(log, self.writer.volume.secret(), written, checkpoint)
     }
 
     fn remove_pending(&mut self, log: LogId) -> Option<PendingCheckpoint> {
@@ -107,7 +141,7 @@ impl Log {
             self.relocation.make_room(&mut self.writer)?;
             let (offset, bytes) = next.take(budget.min(self.slice_bytes()));
             self.writer.put(next.stretch.strand, offset, &bytes)?;
-            budget -= bytes.len();
+            budget = budget.saturating_sub(bytes.len());
         }
         Ok(budget)
     }

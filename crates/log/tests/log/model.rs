@@ -148,7 +148,7 @@ impl Run {
                 Ok(()) => continue,
                 Err(error) if self.disk.has_crashed() => self.end_process(&error, Fault::Kill),
                 Err(LogError::SyncFailed { .. }) => Fault::Reboot,
-                Err(error) => panic!("{error}"),
+                Err(error) => panic!("{error}, with {:?}", log.space()),
             };
             log = self.start(fault);
         }
@@ -156,7 +156,8 @@ impl Run {
 
     fn step(&mut self, log: &mut Log) -> Result<(), LogError> {
         let count = self.rng.random_range(1..5);
-        let changes: Vec<_> = (0..count).map(|_| self.change()).collect();
+        let pool = log.space().pool.min(quota_pool(CAPACITY));
+        let changes: Vec<_> = (0..count).map(|_| self.change(pool)).collect();
         log.write(&changes)?;
         self.passed = vec![self.model.clone()];
         while self.rng.random_bool(self.tidiness) && log.tidy()? {}
@@ -175,11 +176,11 @@ impl Run {
     }
 
     /// Draws a change, and applies it to the model.
-    fn change(&mut self) -> (LogId, Change) {
+    fn change(&mut self, pool: u64) -> (LogId, Change) {
         let id = LOGS[self.rng.random_range(0..LOGS.len())];
         let live = self.model.values().flat_map(|replica| replica.after(replica.base()));
         let used: u64 = live.map(|held| footprint(held.len)).sum();
-        let room = quota_pool(CAPACITY).saturating_sub(used);
+        let room = pool.saturating_sub(used);
         let replica = self.model.get(&id).cloned().unwrap_or_default();
         let (base, last) = (replica.base(), replica.last());
         let change = match self.rng.random_range(0..1000) {
@@ -269,7 +270,7 @@ impl Run {
             self.history.push(self.model.clone());
         };
         match change {
-            Change::Reserve(_) => {}
+            Change::Reserve(_) | Change::CheckpointPart { .. } => {}
             Change::Append(entries) => {
                 for entry in Held::all(id, entries) {
                     let index = entry.position.index;

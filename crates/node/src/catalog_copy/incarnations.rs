@@ -53,6 +53,7 @@ impl CatalogCopy {
         };
         self.replica = Replica::seed(self.drop_log(config, incarnation, out), checkpoint, now);
         self.replica.campaign();
+        self.starts_its_log = true;
     }
 
     /// Returns what the next replica starts with.
@@ -66,6 +67,7 @@ impl CatalogCopy {
         out.remove(LogId::Catalog);
         self.incarnation = next;
         self.since_checkpoint = 0;
+        self.decoding = Default::default();
         config.replica(
             Life(config.life.0.wrapping_add(next.0.into())),
             crate::quotas::for_catalog(config.log_capacity),

@@ -3,6 +3,7 @@
 //! The copy only ever shows committed facts, but may show old ones.
 
 mod contact;
+pub(crate) mod decoding;
 mod incarnations;
 pub(crate) mod producer_ids;
 pub(crate) mod proposals;
@@ -18,16 +19,19 @@ use weir_records::{
 use weir_replica::Replica;
 
 use self::contact::Contact;
+use self::decoding::{Decoding, Ready};
 use self::proposals::{Forwarded, Proposal, Proposals, Purpose, Taken};
 use crate::interface::job::Work;
 use crate::interface::message::Body;
-use crate::output::{Committed, Output};
+use crate::output::Output;
 use crate::{LogReport, NodeConfig, Refusal, quotas};
 
 /// The catalog's log is dropped behind a checkpoint as often as this much has been added.
 const CHECKPOINT_EVERY: u64 = 16 << 20;
 /// Or sooner, once it holds this many new terms and changes of membership.
 const MOST_TERMS_AND_MEMBERSHIPS: u64 = 32;
+/// A larger checkpoint takes over a millisecond to decode.
+const DECODES_AT_ONCE: u64 = 256 << 10;
 /// A share of the quota. The rest is left for changes of membership and of leader.
 const TAKES_COMMANDS_BELOW: f64 = 0.9;
 
@@ -48,6 +52,11 @@ pub(crate) struct CatalogCopy {
     me: BrokerId,
     /// What this broker has proposed for others, in the term that it leads.
     taken: Taken,
+    decoding: Decoding,
+    /// The next checkpoint is its own, from its disk or a revival, and nothing works without it.
+    starts_its_log: bool,
+    /// The replica's checkpoint, kept so that another thread can be the one to free it.
+    checkpoint: Bytes,
     applied: Position,
     /// The footprint of the entries applied since the last checkpoint was begun.
     since_checkpoint: u64,
@@ -80,6 +89,9 @@ impl CatalogCopy {
             contact: Contact::default(),
             me: config.me,
             taken: Taken::default(),
+            decoding: Decoding::default(),
+            starts_its_log: true,
+            checkpoint: Bytes::new(),
             applied: Position::default(),
             since_checkpoint: 0,
         }
@@ -88,11 +100,20 @@ impl CatalogCopy {
     /// Applies what is committed, and returns the fates of this broker's own proposals.
     pub fn poll(&mut self, now: Moment, out: &mut Output) -> Vec<Settled> {
         let mut settled = Vec::new();
-        for committed in out.poll_replica(now, LogId::Catalog, self.incarnation, &mut self.replica)
-        {
-            match committed {
-                Committed::Restore(checkpoint) => self.restore(checkpoint),
-                Committed::Apply(entry) => settled.extend(self.apply(entry)),
+        let at_once = match std::mem::take(&mut self.starts_its_log) {
+            true => usize::MAX,
+            false => (self.replica.smallest_wanted_quota() / 64).min(DECODES_AT_ONCE) as usize,
+        };
+        let mut committed =
+            out.poll_replica(now, LogId::Catalog, self.incarnation, &mut self.replica).into_iter();
+        loop {
+            match self.decoding.pop() {
+                Some(Ready::Catalog(checkpoint, catalog)) => self.restore(checkpoint, *catalog),
+                Some(Ready::Entry(entry)) => settled.extend(self.apply(entry)),
+                None => match committed.next() {
+                    Some(next) => self.decoding.push(next, at_once, out),
+                    None => break,
+                },
             }
         }
         for (purpose, why) in self.proposals.expire(now) {
@@ -115,7 +136,9 @@ impl CatalogCopy {
 
     /// A leader takes no command once the smallest voter is full, so it must not wait for more.
     fn checkpoint_every(&self) -> u64 {
-        CHECKPOINT_EVERY.min(self.replica.quota_for_ranges() / 4).max(1)
+        // A large catalog is not written again for so little.
+        let every = CHECKPOINT_EVERY.max(self.checkpoint.len() as u64 / 4);
+        every.min(self.replica.quota_for_ranges() / 4).max(1)
     }
 
     fn is_checkpoint_due(&mut self) -> bool {
@@ -159,8 +182,21 @@ impl CatalogCopy {
         }
     }
 
-    pub fn encoded(&mut self, at: Position, state: Bytes) {
-        self.replica.truncate(at, state);
+    pub fn encoded(&mut self, at: Position, state: Bytes, out: &mut Output) {
+        self.replica.truncate(at, state.clone());
+        let last = std::mem::replace(&mut self.checkpoint, state);
+        if last.len() as u64 > CHECKPOINT_EVERY {
+            out.start(Work::Free(last));
+        }
+    }
+
+    pub fn decoded(&mut self, at: Position, catalog: Box<Catalog>) {
+        self.decoding.decoded(at, catalog);
+    }
+
+    /// In this life, the copy has had all that some leader had committed (P9).
+    pub fn caught_up(&self) -> bool {
+        self.replica.caught_up() && !self.decoding.is_under_way()
     }
 
     /// All registered brokers follow the catalog, and a few of them vote.
@@ -170,12 +206,11 @@ impl CatalogCopy {
         Membership { learners: others.copied().collect(), voters }
     }
 
-    fn restore(&mut self, checkpoint: Checkpoint) {
-        let catalog = Catalog::decode(&checkpoint.state)
-            .unwrap_or_else(|error| panic!("the catalog's checkpoint is {error}"));
+    fn restore(&mut self, checkpoint: Checkpoint, catalog: Catalog) {
         self.replica.expect_peers(usize::from(catalog.founding().brokers).saturating_sub(1));
         self.incarnation = catalog.incarnation();
         self.catalog = Arc::new(catalog);
+        self.checkpoint = checkpoint.state;
         self.applied = checkpoint.position;
         self.since_checkpoint = 0;
         self.has_news = true;

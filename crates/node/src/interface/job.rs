@@ -21,6 +21,8 @@ use crate::Proofs;
 use crate::bucket_check::jobs::{CheckJob, Checked};
 use crate::host::lost_checkpoint::Source;
 
+use crate::catalog_copy::decoding;
+
 const READ_BACK_STEP: usize = 4 << 20;
 
 /// Work that blocks its thread.
@@ -40,6 +42,8 @@ pub(crate) enum Work {
     TouchSlab { log: LogId, term: Term, order: SlabOrder },
     EncodeCheckpoint { log: LogId, checkpoint: Checkpoint },
     EncodeCatalog { at: Position, catalog: Arc<Catalog> },
+    DecodeCatalog { at: Position, state: Bytes },
+    Free(Bytes),
 }
 
 pub(crate) enum Transfer {
@@ -84,6 +88,8 @@ pub(crate) enum Finished {
     Entries(ReadId, Result<Vec<Entry>, ReadError>),
     CheckpointEncoded,
     CatalogEncoded(Position, Bytes),
+    CatalogDecoded(Position, Box<Catalog>),
+    Freed,
     CleanStopClaimed(Result<bool, BucketError>),
     Scrubbed(Scrubbed),
     CheckpointDownloaded(Source, Result<Bytes, ReadFailure>),
@@ -141,6 +147,13 @@ impl BlockingJob {
                 // It keeps its bytes, for the upload and the truncation that will want them.
                 checkpoint.bytes();
                 Done(log, Finished::CheckpointEncoded)
+            }
+            Work::DecodeCatalog { at, state } => {
+                Done(LogId::Catalog, Finished::CatalogDecoded(at, decoding::decode(&state)))
+            }
+            Work::Free(bytes) => {
+                drop(bytes);
+                Done(LogId::Catalog, Finished::Freed)
             }
             Work::EncodeCatalog { at, catalog } => {
                 Done(LogId::Catalog, Finished::CatalogEncoded(at, catalog.encode()))

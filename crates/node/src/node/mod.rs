@@ -8,7 +8,7 @@ mod readiness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_catalog::Outcome;
+use weir_catalog::{Command, Outcome};
 use weir_log::Recovered;
 use weir_records::{Batch, BrokerId, Incarnation, LogId, Moment, PartitionId, Ticket};
 use weir_replica::Replica;
@@ -207,6 +207,11 @@ impl Node {
             Request::Catalog(_) if self.copy.proposals.is_full() => {
                 self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
             }
+            Request::Catalog(Command::CreateTopic { .. } | Command::GrowTopic { .. })
+                if self.quotas.is_crowded_by_checkpoints() =>
+            {
+                self.out.reply(ticket, Reply::Catalog(Err(Refusal::LogFull)));
+            }
             Request::Catalog(command) => {
                 self.copy.proposals.propose(now, command, Purpose::Client(ticket));
             }
@@ -273,8 +278,9 @@ impl Node {
 
     fn finished(&mut self, now: Moment, Done(log, finished): Done) {
         match finished {
-            Finished::CheckpointEncoded => {}
-            Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state),
+            Finished::CheckpointEncoded | Finished::Freed => {}
+            Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state, &mut self.out),
+            Finished::CatalogDecoded(at, catalog) => self.copy.decoded(at, catalog),
             Finished::CleanStopClaimed(claimed) => self.clean_stop_claimed(now, claimed),
             Finished::SeedDownloaded(state) => self.hosting.seeds.downloaded(now, log, state),
             Finished::Checked(checked) => {
@@ -321,7 +327,7 @@ impl Node {
         // A disk that has been replaced still has its mark, and only a voter can tell it otherwise.
         if !self.caught_up
             && is_placed
-            && self.copy.replica.caught_up()
+            && self.copy.caught_up()
             && self.replicas().any(|(_, replica)| replica.has_met_a_voter())
         {
             (self.caught_up, self.superseded) = (true, false);

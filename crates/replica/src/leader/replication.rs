@@ -308,6 +308,6 @@ impl Replication {
 
 fn send_checkpoint(local: &mut Local, peer: BrokerId, why: SnapshotReason) {
     local.tell(RaftEvent::SentSnapshot { to: peer, through: local.store().base(), why });
-    let checkpoint = local.store().checkpoint.clone().into();
+    let checkpoint = local.checkpoint_for(peer);
     local.send(peer, Body::Install { term: local.term(), checkpoint });
 }

@@ -11,6 +11,7 @@ mod disks;
 mod hint;
 mod library;
 mod lives;
+mod offers;
 mod peers;
 mod reads;
 mod room;
@@ -40,6 +41,7 @@ use self::disks::Disks;
 use self::hint::Hint;
 use self::library::Library;
 use self::lives::Lives;
+use self::offers::Offers;
 use self::reads::Reads;
 use self::translation::Output;
 use self::writes::Writes;
@@ -69,6 +71,9 @@ pub(crate) struct Local {
     pub has_met_a_voter: bool,
 
     lives: Lives,
+    offers: Offers,
+    /// The checkpoint of which the disk has been given parts, and how many bytes.
+    parts: Option<(Position, u64)>,
     reads: Reads,
     hint: Hint,
     applied: LogIndex,
@@ -100,6 +105,8 @@ impl Local {
             clean_stop: None,
             has_met_a_voter: false,
             lives: Lives::new(config.life, config.timing.round_trip()),
+            offers: Offers::default(),
+            parts: None,
             reads: Reads::default(),
             hint: Hint::new(commit),
             applied: LogIndex(0),

@@ -1,7 +1,9 @@
 //! Whether the disk has room for something (I11). What does not fit is noted, so that the node can
 //! have the log grow.
 
-use weir_log::{Checkpoint, Entry};
+use bytes::Bytes;
+use weir_log::{Change, Checkpoint, Entry};
+use weir_records::Position;
 
 use super::{Fit, Local};
 use crate::Quota;
@@ -18,7 +20,33 @@ impl Local {
     }
 
     pub fn has_room_for(&mut self, checkpoint: &Checkpoint) -> bool {
-        self.note_fit(checkpoint.state.len() as u64, self.store().space.quota.largest_checkpoint)
+        let size = checkpoint.state.len() as u64;
+        self.parts == Some((checkpoint.position, size)) || self.has_room_for_state(size)
+    }
+
+    /// A truncation that frees less than its checkpoint adds must leave room for the next one, which
+    /// may be the one that empties the log.
+    pub fn has_room_to_truncate(&mut self, checkpoint: &Checkpoint) -> bool {
+        let (store, size) = (self.store(), checkpoint.state.len() as u64);
+        let freed =
+            store.checkpoint.state.len() as u64 + store.space.through(checkpoint.position.index);
+        self.has_room_for_state(size + size.saturating_sub(freed))
+    }
+
+    pub fn has_room_for_state(&mut self, bytes: u64) -> bool {
+        self.note_fit(bytes, self.store().space.quota.largest_checkpoint)
+    }
+
+    pub fn write_part(&mut self, position: Position, offset: u64, bytes: Bytes) {
+        self.parts = Some((position, offset + bytes.len() as u64));
+        self.write(Change::CheckpointPart { position, offset, bytes });
+    }
+
+    /// Frees the room of parts that no checkpoint has taken over.
+    pub fn drop_parts(&mut self) {
+        if let Some((position, _)) = self.parts.take() {
+            self.write(Change::CheckpointPart { position, offset: 0, bytes: Bytes::new() });
+        }
     }
 
     /// See [`Store::fit`](super::Store::fit).

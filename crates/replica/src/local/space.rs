@@ -50,6 +50,18 @@ impl Space {
         self.quota.available.saturating_sub(self.used + self.reserve())
     }
 
+    /// For a checkpoint, unless those have room apart.
+    pub fn hold_back(&mut self, bytes: u64) {
+        if self.quota.largest_checkpoint != u64::MAX {
+            self.quota.limit = self.quota.limit.saturating_sub(bytes);
+        }
+    }
+
+    /// What dropping the entries up to `index` would free.
+    pub fn through(&self, index: LogIndex) -> u64 {
+        self.tallies.iter().take_while(|(last, _)| *last <= index).map(|(_, bytes)| bytes).sum()
+    }
+
     /// The room there would be with the log cut after `index`.
     pub fn room_after(&self, index: LogIndex) -> u64 {
         let dropped = self.tallies.iter().rev().take(self.wholly_after(index));

@@ -200,6 +200,9 @@ impl Store {
     pub(super) fn truncate(&mut self, checkpoint: Checkpoint) {
         let index = checkpoint.position.index;
         assert!(index <= self.last.index, "a checkpoint lies within its log");
+        // Until the log reports again: it holds a checkpoint's bytes, and as many back for the next.
+        let growth = checkpoint.state.len().saturating_sub(self.checkpoint.state.len());
+        self.space.hold_back(2 * growth as u64);
         self.checkpoint = checkpoint;
         self.commit = self.commit.max(index);
         self.term_starts.retain(|start| start.index > index);

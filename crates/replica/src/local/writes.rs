@@ -91,6 +91,7 @@ impl Writes {
         let mut bytes = 0;
         match change {
             Change::Append(entries) => bytes = entries.iter().map(Entry::footprint).sum(),
+            Change::CheckpointPart { bytes: part, .. } => bytes = part.len() as u64,
             Change::Vote(_) | Change::Prove | Change::Doubt | Change::Register(..) => {
                 self.gate = self.latest;
             }

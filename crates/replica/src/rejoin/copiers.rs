@@ -20,7 +20,7 @@ impl Copiers {
         let store = local.store();
         let has_checkpoint = store.exists() && !store.damage.checkpoint;
         if has_checkpoint && asked.base.is_none_or(|theirs| theirs < store.base()) {
-            let checkpoint = store.checkpoint.clone().into();
+            let checkpoint = local.checkpoint_for(from);
             local.send(from, Body::CopiedCheckpoint(asked.nonce, checkpoint));
         } else if asked.base.is_some() && can_serve(store, &asked) {
             self.0.insert(from, asked);

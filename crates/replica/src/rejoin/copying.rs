@@ -36,6 +36,12 @@ impl Copying {
         local.now - self.heard_at > local.config.timing.election_max * 4
     }
 
+    pub fn heard_from(&mut self, peer: BrokerId, now: Moment) {
+        if peer == self.source {
+            self.heard_at = now;
+        }
+    }
+
     pub fn ask_if_due(&mut self, local: &mut Local, nonce: Nonce) {
         if local.now < self.ask_at || local.writes.backlog() >= FOLLOWER_BACKLOG_BYTES {
             return;

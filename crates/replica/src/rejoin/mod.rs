@@ -242,6 +242,13 @@ impl Rejoin {
         }
     }
 
+    /// A part of the peer's checkpoint has come.
+    pub fn on_sign_of_progress(&mut self, now: Moment, peer: BrokerId) {
+        if let Some(conditions) = &mut self.conditions {
+            conditions.copying.heard_from(peer, now);
+        }
+    }
+
     fn on_answer(&mut self, local: &Local, from: BrokerId, nonce: Nonce, answer: Testimony) {
         if nonce == self.nonce {
             let known = self.census.voters();

@@ -26,7 +26,7 @@ impl Donor {
             let answer = if store.damage.checkpoint {
                 Body::NoCopy(wanted, NoCopy::DamagedThrough(store.base()))
             } else {
-                Body::GoodCheckpoint(store.checkpoint.clone().into())
+                Body::GoodCheckpoint(local.checkpoint_for(from))
             };
             return local.send_or_keep(from, answer);
         }

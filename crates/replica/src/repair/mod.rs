@@ -99,6 +99,7 @@ impl Repair {
         let first = wanted_from(store, LogIndex(0)).map(Wanted::start);
         if first.is_none_or(|first| first.index > position.index)
             || !store.is_advanced_by(&checkpoint)
+            || !local.has_room_for(&checkpoint)
         {
             return;
         }

@@ -6,7 +6,7 @@ use weir_records::{BrokerId, Moment, Position};
 
 use super::{Replica, Role};
 use crate::local::{Heard, Input, Reader};
-use crate::message::{Alive, Body, Message, Mismatch, Ruling};
+use crate::message::{Alive, Body, Message, Mismatch, Part, Ruling};
 use crate::{ReadId, WriteId, following, rejoin};
 
 impl Replica {
@@ -29,6 +29,10 @@ impl Replica {
     }
 
     pub(super) fn on_body(&mut self, from: BrokerId, body: Body) {
+        let is_mute = self.is_mute();
+        let Some(body) = self.snapshots.unless_offered(&mut self.local, from, body, is_mute) else {
+            return;
+        };
         let Self { local, role, election, copiers, repair, donor, .. } = self;
         if let Role::Leader(leader) = role
             && matches!(body, Body::Ask(_) | Body::Canvass(_))
@@ -46,6 +50,9 @@ impl Replica {
             (Body::GoodEntries(piece), _) => repair.on_entries(local, from, piece.entries),
             (Body::GoodCheckpoint(parcel), _) => repair.on_checkpoint(local, from, parcel.into()),
             (Body::NoCopy(wanted, why), _) => repair.on_no_copy(from, wanted, why),
+
+            (Body::WantPart(wanted), _) => local.send_part(from, wanted),
+            (Body::Part(part), _) => self.on_part(from, part),
 
             (body, Role::Mute(rejoin)) => rejoin.hear(local, from, body),
 
@@ -94,6 +101,17 @@ impl Replica {
         }
     }
 
+    fn on_part(&mut self, from: BrokerId, part: Part) {
+        if let Role::Mute(rejoin) = &mut self.role
+            && self.snapshots.is_downloading_from(from)
+        {
+            rejoin.on_sign_of_progress(self.local.now, from);
+        }
+        if let Some(whole) = self.snapshots.on_part(&mut self.local, from, part) {
+            self.on_body(from, whole);
+        }
+    }
+
     fn heard_from_leader(&mut self, leader: BrokerId) {
         self.election.timer.heard_from_leader(self.local.now, leader);
     }
@@ -121,6 +139,7 @@ impl Replica {
             self.election.on_restart_of(local, peer);
         }
         self.repair.on_new_life(local, peer);
+        self.snapshots.on_new_life(peer);
         match &mut self.role {
             Role::Mute(rejoin) => rejoin.ask(local, peer),
             Role::OnProbation(_) => {}

@@ -24,6 +24,7 @@ use crate::local::{Local, Store};
 use crate::raft_event::{MuteReason, StepDownReason};
 use crate::rejoin::{self, Copiers, Probation, Rejoin};
 use crate::repair::{Donor, Repair};
+use crate::snapshot::Snapshots;
 use crate::{Effect, RaftEvent, ReplicaConfig};
 
 /// One member of one Raft log. Call `poll` after every batch of other calls, and at `next_wake`.
@@ -34,6 +35,7 @@ pub struct Replica {
     copiers: Copiers,
     repair: Repair,
     donor: Donor,
+    snapshots: Snapshots,
     damage_count: DamageCount,
     /// How far it must apply to have caught up (P9), once that is known.
     goal: Option<LogIndex>,
@@ -116,6 +118,7 @@ impl Replica {
             copiers: Copiers::default(),
             repair: Repair::default(),
             donor: Donor::default(),
+            snapshots: Snapshots::default(),
             damage_count: DamageCount::of(&local.store().damage),
             goal: is_current.then_some(local.store().commit),
             is_ruled_out: false,
@@ -135,6 +138,8 @@ impl Replica {
         }
         self.stir(now);
         self.excuse_oversleeping();
+        self.snapshots.run(&mut self.local);
+        self.local.close_idle_offers();
         // Each role may end in the next, which then runs in the same poll.
         let mut wake = self.run_repair().min(self.run_rejoin());
         self.end_probation();

@@ -34,10 +34,11 @@ impl Replica {
         if through.index > store.base() && through.index <= store.commit && store.holds(through) {
             let membership = store.membership_at(through.index).clone();
             let checkpoint = Checkpoint { position: through, membership, state };
-            if !self.local.has_room_for(&checkpoint) {
+            if !self.local.has_room_to_truncate(&checkpoint) {
                 self.postponed_truncation = Some((through, checkpoint.state));
                 return;
             }
+            self.postponed_truncation = None;
             self.local.take_checkpoint(checkpoint);
             self.is_stirred = true;
         }
