@@ -35,6 +35,14 @@ groups:
           summary: Requests keep being refused with {{ $labels.reason }}.
           runbook: A full log
 
+      - alert: WeirDiskIsShort
+        expr: weir_log_attainable_bytes < weir_log_capacity_bytes / 2
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: The disk of {{ $labels.instance }} has room for less than half of log.capacity.
+          runbook: A full disk
+
       - alert: WeirSealingIsBehind
         expr: weir_shard_unsealed_age_seconds > 300
         labels: {severity: warn}

@@ -70,6 +70,9 @@ options were measured and which only reasoned about. Entries tell what was true 
 ## Running it
 
 - [Room to drain](room-to-drain.md): five ways in which a log could stay full.
+- [A disk that fills](a-disk-that-fills.md): free space is no promise, so the log writes only into what it owns.
+- [Draining without a commit](draining-without-a-commit.md): emptying a log whose majority needs a voter that has no room.
+- [Copying a large catalog](copying-a-large-catalog.md): gigabytes in parts, beside the acknowledgements.
 - [Placement](placement.md): repair, joining, draining and even load.
 - [Moving partitions](moving-partitions.md): seal first, then hand over.
 - [Scale](scale.md): floods, a thousand consumers, ninety brokers, and the limits at ten times Quillmark.
@@ -83,6 +86,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 
 - [Model checking](model-checking.md): three ways to lose a commit while promoting a learner.
 - [The simulator](simulator.md): whole clusters from a seed, and the bugs that they found.
+- [Faults that do not end](faults-that-do-not-end.md): demanding progress of the majority, and what "ready" means.
 - [Planted bugs](planted-bugs.md): 25 of them, what caught each, and what a look at the checks turned up.
 - [Fuzzing](fuzzing.md): ten decoders, and what broke them.
 - [Real-process tests](real-process-tests.md): what the binary showed that no crate had.

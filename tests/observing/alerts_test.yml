@@ -19,6 +19,17 @@ tests:
         eval_time: 45m
         exp_samples: []
 
+  - name: something else fills a disk
+    interval: 15s
+    input_series:
+      - {series: 'weir_log_capacity_bytes{instance="a"}', values: 64e9x200}
+      - {series: 'weir_log_attainable_bytes{instance="a"}', values: 64e9x20 2e9x180}
+    promql_expr_test:
+      - expr: *ever
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="WeirDiskIsShort"}', value: 1}
+
   - name: the bucket goes down, and the log fills
     interval: 15s
     input_series:
