@@ -52,8 +52,9 @@ def timing_acknowledgements(cluster, topic):
         while not stop.wait(0.01):
             for broker in cluster.brokers:
                 began = time.monotonic()
-                if raw_kafka.produce(broker, topic, 0, batch) == 0:
-                    waits.append(time.monotonic() - began)
+                with contextlib.suppress(OSError):
+                    if raw_kafka.produce(broker, topic, 0, batch) == 0:
+                        waits.append(time.monotonic() - began)
 
     thread = threading.Thread(target=run, daemon=True)
     thread.start()

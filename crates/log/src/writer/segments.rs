@@ -177,8 +177,12 @@ impl Writer {
             return Ok(false);
         }
         self.volume.atlas().drop_last_segment();
-        let removed = self.disk.remove(&last.file_name());
-        removed.map_err(|source| self.io_error("remove a segment", source))?;
+        match self.disk.remove(&last.file_name()) {
+            Err(source) if source.kind() != std::io::ErrorKind::NotFound => {
+                return Err(self.io_error("remove a segment", source));
+            }
+            _ => {}
+        }
         self.disk_free = self.disk.free_bytes();
         Ok(true)
     }
