@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use weir_records::{Offset, PartitionId, Timestamp, batches};
 
 use crate::index::read_index;
+use crate::object::Parts;
 use crate::sweep::is_released;
 use crate::table::Table;
 use crate::{
@@ -190,7 +191,10 @@ async fn check_data(
     object: ObjectRef,
     live: Vec<Extent>,
 ) -> (ObjectRef, Vec<Extent>, Result<(), Problem>) {
-    let open = |contents: Vec<Extent>, bytes: &Bytes| {
+    let open = |contents, bytes: &Bytes| {
+        let Parts::Data(contents) = contents else {
+            return Err(ReadFailure::malformed(object.key));
+        };
         let mut parts = BTreeMap::new();
         for extent in contents {
             parts.insert(extent, extent.batches_in(bytes, 0)?);

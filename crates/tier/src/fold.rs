@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_records::encoding::encode;
+use weir_records::format::encode_versioned;
 use weir_records::{Generation, ShardId};
 
 use crate::history::{Root, RootName};
-use crate::index::{IndexContents, live_children, point_at};
-use crate::object::Draft;
+use crate::index::{IndexContents, StoredPage, live_children, point_at};
+use crate::object::{Draft, Parts};
 use crate::table::Table;
 use crate::{Attempt, Bucket, BucketError, Extent, History, Kind, ObjectKey, RangeName, retry};
 
@@ -62,12 +62,12 @@ pub(crate) async fn fold_roots(
     let mut draft = Draft::new(key);
     let mut pointers = Vec::new();
     for page in extents.chunk_by(|a, b| a.partition == b.partition) {
-        let place = draft.push([encode(page)]);
+        let place = draft.push([encode_versioned(draft.format, &StoredPage(page.to_vec()))]);
         pointers.push(point_at(page, key, place));
     }
     let pages = pointers.iter().map(|pointer| pointer.place).collect();
     let contents = IndexContents { children: live_children(history, &below), pages };
-    let closed = draft.close(&contents);
+    let closed = draft.close(Parts::Index(contents));
     retry(|| closed.store(bucket)).await?;
 
     let table =

@@ -23,17 +23,17 @@ const SUPERSEDED_CHECKPOINTS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
-    shards: BTreeMap<ShardId, Arc<ShardHistory>>,
+    pub(crate) shards: BTreeMap<ShardId, Arc<ShardHistory>>,
     /// Sorted by partition, then shard. Flat, because every seal copies it.
-    holdings: Arc<Vec<Holding>>,
+    pub(crate) holdings: Arc<Vec<Holding>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct ShardHistory {
-    checkpoint: Option<ObjectRef>,
+pub(crate) struct ShardHistory {
+    pub checkpoint: Option<ObjectRef>,
     /// Earlier checkpoints that no sweep has deleted yet, oldest first.
-    superseded: VecDeque<ObjectKey>,
-    roots: Vec<Root>,
+    pub superseded: VecDeque<ObjectKey>,
+    pub roots: Vec<Root>,
 }
 
 /// One range and its extents (level 0), or one index object and a pointer for each partition.

@@ -9,11 +9,10 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_records::Timestamp;
-use weir_records::encoding::Undecodable;
+use weir_records::format::decode_versioned;
 
-use crate::object::decode_part;
+use crate::object::{Parts, decode_part};
 use crate::read::read_patiently;
 use crate::table::Table;
 use crate::{Bucket, Extent, History, ObjectKey, ObjectRef, Place, ReadFailure, read_once};
@@ -43,8 +42,11 @@ pub async fn read_page(bucket: &dyn Bucket, pointer: &Extent) -> Result<Page, Re
     open_page(pointer, &read_once(bucket, pointer.object, pointer.range()).await?)
 }
 
+/// A [`Page`] as a part of its object. It is read without the object's contents, so it has a version
+/// of its own.
+pub(crate) struct StoredPage(pub Vec<Extent>);
+
 /// The contents of an index object.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct IndexContents {
     /// The objects that its pages point into, oldest first.
     pub children: Vec<Child>,
@@ -53,7 +55,7 @@ pub(crate) struct IndexContents {
 
 /// An object under an index object, and one of its extents. While that extent is live so is the
 /// object, which spares the search for orphans from reading the pages.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Child {
     pub object: ObjectRef,
     pub witness: Extent,
@@ -94,11 +96,11 @@ fn open_page(pointer: &Extent, bytes: &[u8]) -> Result<Page, ReadFailure> {
 }
 
 fn decode_page(key: ObjectKey, place: Place, bytes: &[u8]) -> Result<Vec<Extent>, ReadFailure> {
-    let page: Vec<Extent> = decode_part(key, place, bytes)?;
+    let StoredPage(page) = decode_part(key, place, bytes, decode_versioned)?;
     // Every step of a search goes down a level, so none can go round in circles.
     let goes_down = |extent: &Extent| extent.object.kind.level() < key.kind.level();
     if page.is_empty() || !page.iter().all(goes_down) {
-        return Err(ReadFailure::Unreadable(key, Undecodable::Malformed));
+        return Err(ReadFailure::malformed(key));
     }
     Ok(page)
 }
@@ -108,13 +110,14 @@ pub(crate) async fn read_index(
     bucket: &dyn Bucket,
     object: &ObjectRef,
 ) -> Result<Table, ReadFailure> {
-    let open = |contents: IndexContents, bytes: &Bytes| {
+    let open = |parts, bytes: &Bytes| {
+        let Parts::Index(contents) = parts else { return Err(ReadFailure::malformed(object.key)) };
         let mut extents = Vec::new();
         for place in contents.pages {
             extents.extend(decode_page(object.key, place, &place.slice(bytes, 0))?);
         }
         Table::new(contents.children.iter().map(|child| child.object).collect(), extents)
-            .ok_or(ReadFailure::Unreadable(object.key, Undecodable::Malformed))
+            .ok_or(ReadFailure::malformed(object.key))
     };
     object.read_whole(bucket, open).await
 }

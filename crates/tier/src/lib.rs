@@ -6,7 +6,7 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | what is in the bucket | `key`, `object`, `extent`, `read` |
+//! | what is in the bucket | `key`, `object`, `extent`, `read`, `format` |
 //! | writing a range | `layout`, `upload` |
 //! | the index | `table`, `history`, `fold`, `index`, `lookup` |
 //! | letting go | `front`, `sweep`, `listing`, `orphan` |
@@ -25,6 +25,7 @@ mod audit;
 mod bucket;
 mod extent;
 mod fold;
+mod format;
 mod front;
 mod history;
 mod index;

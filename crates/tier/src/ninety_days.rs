@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use weir_records::encoding::{decode, encode};
+use weir_records::format::{decode, encode};
 use weir_records::*;
 
 use crate::fold::fold_roots;

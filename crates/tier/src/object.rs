@@ -6,20 +6,21 @@
 //!
 //! A part is an extent of record batches, a page of the index, or a checkpoint. Parts have no
 //! framing: whoever points at one holds its [`Place`], checksum included, so neighbours come in
-//! one GET. The contents (a format version, then `postcard`) give the object's own key and the
-//! place of every part. The trailer is the place of the contents, as three little-endian `u32`s,
+//! one GET. The contents give the object's own key and the place of every part
+//! (`tier.proto`). The trailer is the place of the contents, as three little-endian `u32`s,
 //! then `WEIR`. So an object can be understood, and checked to its last byte, with nothing else.
 
 use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, Digest};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use weir_records::{crc32c, encoding};
+use weir_records::format::{Decoded, decode_versioned, encode_versioned};
+use weir_records::{ClusterVersion, Medium, crc32c};
 
+use crate::index::IndexContents;
 use crate::read::read_patiently;
-use crate::{Bucket, BucketError, ObjectKey, ReadFailure, retry};
+use crate::{Bucket, BucketError, Extent, ObjectKey, ReadFailure, retry};
 
 const MAGIC: &[u8; 4] = b"WEIR";
 const TRAILER_BYTES: u64 = 16;
@@ -60,16 +61,31 @@ pub struct ObjectRef {
     pub(crate) contents: Place,
 }
 
+/// An object's table of contents.
+pub(crate) struct Contents {
+    pub key: ObjectKey,
+    pub parts: Parts,
+}
+
+pub(crate) enum Parts {
+    Data(Vec<Extent>),
+    Checkpoint(Place),
+    Index(IndexContents),
+}
+
 /// An object being put together. It holds its parts without copying them.
 pub(crate) struct Draft {
     key: ObjectKey,
+    /// The version of the bucket's format in which it is written.
+    pub format: u8,
     pieces: Vec<Bytes>,
     size: usize,
 }
 
 impl Draft {
     pub fn new(key: ObjectKey) -> Self {
-        Self { key, pieces: Vec::new(), size: 0 }
+        let format = ClusterVersion::FIRST.format_of(Medium::Bucket);
+        Self { key, format, pieces: Vec::new(), size: 0 }
     }
 
     /// Appends one part, made of these pieces.
@@ -90,8 +106,9 @@ impl Draft {
     }
 
     /// Closes the object with its contents and trailer.
-    pub fn close(mut self, contents: &impl Serialize) -> Closed {
-        let contents = self.push([encoding::encode(&(self.key, contents))]);
+    pub fn close(mut self, parts: Parts) -> Closed {
+        let contents = Contents { key: self.key, parts };
+        let contents = self.push([encode_versioned(self.format, &contents)]);
         let object = ObjectRef { key: self.key, contents };
         self.pieces.push(object.trailer());
         Closed { object, pieces: self.pieces }
@@ -136,19 +153,16 @@ impl ObjectRef {
     }
 
     /// Reads the contents alone.
-    pub(crate) async fn read_contents<C: DeserializeOwned>(
-        &self,
-        bucket: &dyn Bucket,
-    ) -> Result<C, ReadFailure> {
+    pub(crate) async fn read_contents(&self, bucket: &dyn Bucket) -> Result<Parts, ReadFailure> {
         let range = Some(self.contents.range());
         read_patiently(bucket, self.key, range, |bytes| self.decode_contents(&bytes)).await
     }
 
     /// Reads the whole object. `open` gets its checked contents, and must check the parts it uses.
-    pub(crate) async fn read_whole<C: DeserializeOwned, T>(
+    pub(crate) async fn read_whole<T>(
         &self,
         bucket: &dyn Bucket,
-        open: impl Fn(C, &Bytes) -> Result<T, ReadFailure>,
+        open: impl Fn(Parts, &Bytes) -> Result<T, ReadFailure>,
     ) -> Result<T, ReadFailure> {
         read_patiently(bucket, self.key, None, |bytes| {
             if bytes.len() as u64 != self.size() || !bytes.ends_with(&self.trailer()) {
@@ -159,19 +173,21 @@ impl ObjectRef {
         .await
     }
 
-    fn decode_contents<C: DeserializeOwned>(&self, bytes: &[u8]) -> Result<C, ReadFailure> {
-        let (key, contents): (ObjectKey, C) = decode_part(self.key, self.contents, bytes)?;
-        if key == self.key { Ok(contents) } else { Err(ReadFailure::Corrupt(self.key)) }
+    fn decode_contents(&self, bytes: &[u8]) -> Result<Parts, ReadFailure> {
+        let Contents { key, parts } =
+            decode_part(self.key, self.contents, bytes, decode_versioned)?;
+        if key == self.key { Ok(parts) } else { Err(ReadFailure::Corrupt(self.key)) }
     }
 }
 
-pub(crate) fn decode_part<T: DeserializeOwned>(
+pub(crate) fn decode_part<T>(
     key: ObjectKey,
     place: Place,
     bytes: &[u8],
+    decode: fn(Medium, &[u8]) -> Decoded<T>,
 ) -> Result<T, ReadFailure> {
     if !place.holds(bytes) {
         return Err(ReadFailure::Corrupt(key));
     }
-    encoding::decode(bytes).map_err(|reason| ReadFailure::Unreadable(key, reason))
+    decode(Medium::Bucket, bytes).map_err(|reason| ReadFailure::Unreadable(key, reason))
 }

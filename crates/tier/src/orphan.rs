@@ -5,10 +5,10 @@
 
 use std::collections::VecDeque;
 
-use weir_records::encoding::Undecodable;
 use weir_records::{ClusterId, Generation, Incarnation};
 
-use crate::index::{Child, IndexContents, live_children, read_index};
+use crate::index::{Child, live_children, read_index};
+use crate::object::Parts;
 use crate::{Bucket, History, ObjectKey, ObjectRef, ReadFailure};
 
 /// Listings go through a shard's ranges in order, so a few paths down the index are enough. Each
@@ -107,7 +107,10 @@ impl<'a> Judge<'a> {
         let known = self.remembered.iter().position(|(key, _)| *key == index.key);
         let mut children = match known.and_then(|at| self.remembered.remove(at)) {
             Some((_, children)) => children,
-            None => index.read_contents::<IndexContents>(self.bucket).await?.children,
+            None => match index.read_contents(self.bucket).await? {
+                Parts::Index(contents) => contents.children,
+                _ => return Err(ReadFailure::malformed(index.key)),
+            },
         };
         // A witness that has been swept proves nothing. Another extent may keep its object alive.
         if toward(&children, key).is_some_and(|child| self.history.is_swept(&child.witness)) {
@@ -115,7 +118,7 @@ impl<'a> Judge<'a> {
         }
         // Every step must go down a level, or the search could go round in circles.
         if children.iter().any(|child| child.object.key.kind.level() >= index.key.kind.level()) {
-            return Err(ReadFailure::Unreadable(index.key, Undecodable::Malformed));
+            return Err(ReadFailure::malformed(index.key));
         }
         let child = toward(&children, key);
         self.remembered.push_front((index.key, children));

@@ -26,6 +26,10 @@ pub enum ReadFailure {
 }
 
 impl ReadFailure {
+    pub(crate) fn malformed(key: ObjectKey) -> Self {
+        Self::Unreadable(key, Undecodable::Malformed)
+    }
+
     fn of(key: ObjectKey, error: BucketError) -> Self {
         match error {
             BucketError::NotFound => Self::Missing(key),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use weir_records::{Offset, PartitionId, Timestamp};
 
-use crate::{Extent, ObjectRef, Place};
+use crate::{Extent, ObjectKey, ObjectRef, Place};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "(Vec<ObjectRef>, Vec<Row>)")]
@@ -19,16 +19,44 @@ pub(crate) struct Table {
 
 /// An [`Extent`] at little more than half the size: rows are nearly all of the catalog's memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Row {
-    partition: PartitionId,
-    base: Offset,
-    records: u64,
-    first_timestamp: Timestamp,
-    max_timestamp: Timestamp,
-    bytes: u64,
+pub(crate) struct Row {
+    pub partition: PartitionId,
+    pub base: Offset,
+    pub records: u64,
+    pub first_timestamp: Timestamp,
+    pub max_timestamp: Timestamp,
+    pub bytes: u64,
     /// A position in the table's objects.
-    object: u32,
-    place: Place,
+    pub object: u32,
+    pub place: Place,
+}
+
+impl Row {
+    pub fn new(extent: &Extent, object: u32) -> Self {
+        let Extent {
+            partition,
+            base,
+            end,
+            first_timestamp,
+            max_timestamp,
+            bytes,
+            object: _,
+            place,
+        } = *extent;
+        let records = end.0.saturating_sub(base.0);
+        Self { partition, base, records, first_timestamp, max_timestamp, bytes, object, place }
+    }
+
+    pub fn extent(&self, object: ObjectKey) -> Extent {
+        let Self { partition, base, records, first_timestamp, max_timestamp, bytes, place, .. } =
+            *self;
+        let end = base + records;
+        Extent { partition, base, end, first_timestamp, max_timestamp, bytes, object, place }
+    }
+
+    pub fn has_offsets(&self) -> bool {
+        self.records > 0 && self.base.0.checked_add(self.records).is_some()
+    }
 }
 
 impl Table {
@@ -41,22 +69,17 @@ impl Table {
         let numbers: BTreeMap<_, u32> = objects.iter().map(|object| object.key).zip(0..).collect();
         let mut rows = Vec::with_capacity(extents.len());
         for extent in extents {
-            rows.push(Row {
-                partition: extent.partition,
-                base: extent.base,
-                records: extent.end.0.saturating_sub(extent.base.0),
-                first_timestamp: extent.first_timestamp,
-                max_timestamp: extent.max_timestamp,
-                bytes: extent.bytes,
-                object: *numbers.get(&extent.object)?,
-                place: extent.place,
-            });
+            rows.push(Row::new(&extent, *numbers.get(&extent.object)?));
         }
         Self::try_from((objects, rows)).ok()
     }
 
     pub fn objects(&self) -> &[ObjectRef] {
         &self.objects
+    }
+
+    pub fn rows(&self) -> &[Row] {
+        &self.rows
     }
 
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
@@ -84,16 +107,7 @@ impl Table {
     }
 
     fn extent(&self, row: &Row) -> Extent {
-        Extent {
-            partition: row.partition,
-            base: row.base,
-            end: row.base + row.records,
-            first_timestamp: row.first_timestamp,
-            max_timestamp: row.max_timestamp,
-            bytes: row.bytes,
-            object: self.objects[row.object as usize].key,
-            place: row.place,
-        }
+        row.extent(self.objects[row.object as usize].key)
     }
 }
 
@@ -101,10 +115,7 @@ impl TryFrom<(Vec<ObjectRef>, Vec<Row>)> for Table {
     type Error = &'static str;
 
     fn try_from((mut objects, mut rows): (Vec<ObjectRef>, Vec<Row>)) -> Result<Self, Self::Error> {
-        let is_sound = |row: &Row| {
-            (row.object as usize) < objects.len()
-                && row.base.0.checked_add(row.records).is_some_and(|end| end > row.base.0)
-        };
+        let is_sound = |row: &Row| (row.object as usize) < objects.len() && row.has_offsets();
         if !rows.iter().all(is_sound) || !rows.is_sorted_by_key(|row| (row.partition, row.base)) {
             return Err("a table's rows are malformed");
         }

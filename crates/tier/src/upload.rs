@@ -14,10 +14,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use weir_records::{BatchView, Timestamp};
 
 use crate::bucket::{Backoff, Rank};
-use crate::object::{Closed, Draft};
+use crate::object::{Closed, Draft, Parts};
 use crate::table::Table;
 use crate::{
-    Attempt, Bucket, BucketError, Extent, FinishedRun, Kind, Layout, ObjectKey, ObjectRef, Place,
+    Attempt, Bucket, BucketError, Extent, FinishedRun, Kind, Layout, ObjectKey, ObjectRef,
     RangeName, ReadFailure, UploadWindow,
 };
 
@@ -112,7 +112,7 @@ impl Upload {
             runs.into_iter().map(|run| push_extent(&mut draft, self.key(kind), run)).collect();
         // Checksums take milliseconds an object, and the thread is shared.
         tokio::task::yield_now().await;
-        Ok((self.put(bucket, draft.close(&extents)).await?, extents))
+        Ok((self.put(bucket, draft.close(Parts::Data(extents.clone()))).await?, extents))
     }
 
     async fn put_checkpoint(
@@ -122,7 +122,7 @@ impl Upload {
     ) -> Result<ObjectRef, BucketError> {
         let mut draft = Draft::new(self.key(Kind::Checkpoint));
         let place = draft.push([state]);
-        self.put(bucket, draft.close(&place)).await
+        self.put(bucket, draft.close(Parts::Checkpoint(place))).await
     }
 
     async fn put(&self, bucket: &dyn Bucket, closed: Closed) -> Result<ObjectRef, BucketError> {
@@ -183,7 +183,10 @@ pub async fn download_checkpoint(
     bucket: &dyn Bucket,
     checkpoint: &ObjectRef,
 ) -> Result<Bytes, ReadFailure> {
-    let open = |place: Place, object: &Bytes| {
+    let open = |parts, object: &Bytes| {
+        let Parts::Checkpoint(place) = parts else {
+            return Err(ReadFailure::malformed(checkpoint.key));
+        };
         let state = place.slice(object, 0);
         if place.holds(&state) { Ok(state) } else { Err(ReadFailure::Corrupt(checkpoint.key)) }
     };

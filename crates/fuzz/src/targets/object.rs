@@ -1,7 +1,10 @@
 //! One data, checkpoint or index object, with a history that has been forged to vouch for it.
 
+use prost::Message;
 use tokio::runtime::Runtime;
-use weir_records::encoding::{decode, encode};
+use weir_proto::tier as proto;
+use weir_proto::tier::contents::Parts;
+use weir_records::format::{Format, live};
 use weir_records::{Generation, Incarnation, Offset, Timestamp, crc32c};
 use weir_tier::*;
 
@@ -14,7 +17,7 @@ const TRAILER: usize = 16;
 struct Objects {
     runtime: Runtime,
     sealed: Sealed,
-    history: Vec<u8>,
+    history: proto::History,
     /// Those that the history names itself.
     objects: Vec<Object>,
 }
@@ -30,15 +33,17 @@ struct Object {
 pub fn start(is_index: bool) -> Box<dyn Target> {
     let runtime = crate::runtime();
     let sealed = runtime.block_on(Sealed::new());
-    let history = encode(sealed.catalog.history()).to_vec();
+    let history = sealed.catalog.history().to_proto();
     let open = |name: String| {
         let (key, bytes) = (ObjectKey::parse(&name)?, sealed.bucket.peek(&name)?.to_vec());
         let trailer = bytes.len() - TRAILER;
         let split = u32::from_le_bytes(*bytes[trailer..].first_chunk()?) as usize;
         let (part, contents) = (place(0, &bytes[..split]), place(split, &bytes[split..trailer]));
-        find(&history, contents)?;
+        let mut forged = history.clone();
+        Forgery { old: contents, new: part }.in_history(&mut forged);
+        let is_named = forged != history;
         let is_wanted = matches!(key.kind, Kind::Index(_)) == is_index;
-        is_wanted.then_some(Object { key, bytes, part, contents })
+        (is_named && is_wanted).then_some(Object { key, bytes, part, contents })
     };
     let objects = sealed.bucket.keys().into_iter().filter_map(open).collect();
     Box::new(Objects { runtime, sealed, history, objects })
@@ -48,15 +53,46 @@ fn place(position: usize, bytes: &[u8]) -> Place {
     Place { position: position as u32, length: bytes.len() as u32, checksum: crc32c(bytes) }
 }
 
-fn find(encoded: &[u8], place: Place) -> Option<std::ops::Range<usize>> {
-    let wanted = &encode(&place)[1..];
-    let at = encoded.windows(wanted.len()).position(|window| window == wanted)?;
-    Some(at..at + wanted.len())
+/// Puts one place for another, in a message that is about to be encoded again.
+struct Forgery {
+    old: Place,
+    new: Place,
 }
 
-fn forge(encoded: &mut Vec<u8>, old: Place, new: Place) {
-    if let Some(range) = find(encoded, old) {
-        encoded.splice(range, encode(&new)[1..].iter().copied());
+impl Forgery {
+    fn in_history(&self, history: &mut proto::History) {
+        for shard in history.shards.values_mut() {
+            shard.checkpoint.iter_mut().for_each(|object| self.in_place(&mut object.contents));
+            for table in shard.roots.iter_mut().flat_map(|root| &mut root.table) {
+                table.objects.iter_mut().for_each(|object| self.in_place(&mut object.contents));
+                table.extents.iter_mut().for_each(|extents| self.in_places(&mut extents.places));
+            }
+        }
+    }
+
+    /// `stored` begins with its version.
+    fn in_contents(&self, stored: &[u8]) -> Vec<u8> {
+        let mut contents = proto::Contents::decode(&stored[1..]).expect("Weir wrote them");
+        match contents.parts.as_mut().expect("Weir wrote them") {
+            Parts::Data(extents) => self.in_places(&mut extents.places),
+            Parts::Checkpoint(place) => *place = self.new.to_proto(),
+            Parts::Index(index) => self.in_places(&mut index.pages),
+        }
+        [&stored[..1], &contents.encode_to_vec()].concat()
+    }
+
+    fn in_place(&self, place: &mut Option<proto::Place>) {
+        if *place == Some(self.old.to_proto()) {
+            *place = Some(self.new.to_proto());
+        }
+    }
+
+    /// A part always begins its object, so its position stays.
+    fn in_places(&self, places: &mut Option<proto::Places>) {
+        let Some(places) = places else { return };
+        if let Some(at) = places.crc32c.iter().position(|&it| it == self.old.checksum) {
+            (places.length[at], places.crc32c[at]) = (self.new.length, self.new.checksum);
+        }
     }
 }
 
@@ -72,21 +108,22 @@ impl Target for Objects {
     fn feed(&mut self, seed: usize, input: Vec<u8>) -> bool {
         let object = &self.objects[seed / 2];
         let (part, rest) = object.bytes.split_at(object.part.length as usize);
-        let (mut bytes, mut contents) = match seed % 2 {
-            0 => (input, rest[..rest.len() - TRAILER].to_vec()),
-            _ => (part.to_vec(), input),
+        let mut history = self.history.clone();
+        let (mut bytes, contents) = if seed.is_multiple_of(2) {
+            let forgery = Forgery { old: object.part, new: place(0, &input) };
+            forgery.in_history(&mut history);
+            (input, forgery.in_contents(&rest[..rest.len() - TRAILER]))
+        } else {
+            (part.to_vec(), input)
         };
-        let (mut history, part) = (self.history.clone(), place(0, &bytes));
-        forge(&mut contents, object.part, part);
-        forge(&mut history, object.part, part);
-        let Place { position, length, checksum } = place(bytes.len(), &contents);
-        forge(&mut history, object.contents, Place { position, length, checksum });
+        let new @ Place { position, length, checksum } = place(bytes.len(), &contents);
+        Forgery { old: object.contents, new }.in_history(&mut history);
         bytes.extend(contents);
         bytes.extend([position, length, checksum].map(u32::to_le_bytes).as_flattened());
         bytes.extend(b"WEIR");
 
         let (bucket, name) = (&self.sealed.bucket, object.key.to_string());
-        let history = decode(&history).expect("only places were changed");
+        let history = live(history).expect("only places were changed");
         bucket.replace(&name, Some(bytes.into()));
         let is_sound = self.runtime.block_on(read_all(bucket, &history, object.key));
         bucket.replace(&name, Some(object.bytes.clone().into()));

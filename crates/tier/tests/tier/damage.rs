@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_records::encoding::{decode, encode};
+use weir_records::format::{decode, encode};
 use weir_records::*;
 use weir_tier::*;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_records::encoding::encode;
+use weir_records::format::Format;
 use weir_records::*;
 use weir_tier::*;
 
@@ -39,7 +39,11 @@ async fn deleted_topics_leave_only_the_newest_checkpoint_even_when_sealed_late()
     world.fill(3, &[1]).await;
     world.sweep_all().await;
     assert_eq!(world.keys(), [world.history.checkpoint(SHARD).unwrap().key]);
-    assert!(encode(&world.history).len() < 40);
+    let stored = world.history.to_proto();
+    let shards = Vec::from_iter(stored.shards.into_values());
+    assert_eq!(shards.len(), 1);
+    assert!(shards[0].roots.is_empty() && shards[0].superseded_checkpoints.is_empty());
+    assert_eq!(stored.holdings, History::default().to_proto().holdings);
 }
 
 #[tokio::test]
