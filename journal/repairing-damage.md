@@ -58,10 +58,20 @@ It walks each log by entry rather than each segment by block. A walk by block wo
 also checks the headers of frames, which a reader does not need but recovery does. The rate is 1 MiB a second, in four steps. Under load a log is
 truncated long before a pass ends, so the scrubber matters for the catalog, for idle shards, and while the bucket is down.
 
+## Checks
+
+The simulator damages live entries, checkpoints, headers and manifests on every disk at once, among crashes, power cuts and a wiped disk. It
+undoes only a strike that would leave an entry with no good copy, or lose a write beyond anyone's knowing. Then it demands that nothing is lost, and
+that no disk is left damaged. Three plans in ten have that, and `weir-sim run --rotting` gives it to all. What the outline and the larger mark add to
+each write has not been measured.
+
 ## What went wrong
 
 - Recovery checks frames as it meets them. It fed the parser half of a damaged entry, and later the other half of its repair, and reported damage
   that was no longer there. The log's model test found that in 9 of 1,200 seeds, once it repaired what it had damaged.
+- With every replica's checkpoint damaged, the shard took the bucket's only if a replica knew its entry to be committed. But that hint is
+  written lazily, and the simulator found a shard that waited for ever in 2 of 300 seeds. A log that has reached the uploader's term is proof enough.
+- Missing bytes were first read as zeros and searched for headers. The fuzzer forged a manifest with an endless stretch, and recovery never returned.
 - The first tests on real processes killed the brokers one after another. The last two elected a leader, which sealed the records that the test
   was about to damage, so most tests passed with nothing to repair. They now pause all three first.
 - The same model test runs out of room when a log that is never truncated is restarted a hundred times, since each start adds a stretch to
