@@ -58,6 +58,9 @@ so it stops no attacker. And a broker whose catalog lags would refuse honest pro
 **The wrong guess** was to evict the counts of attempts by age too. With more unknown producers at once than the bound, each count is then dropped just before its
 producer returns, and nobody ever gets through. Keeping the oldest instead would let producers that never return fill the table. So eviction takes from the middle.
 
+**The simulator found** one bug in this, in about one seed of two thousand. An entry said what each partition may keep of both kinds of row, and for the kind that was
+within its bound that was simply the count at the time. Rows that came between the plan and its commit were then evicted for no reason, such as the copy that a retry needed.
+
 **A check that could not fail.** At first the simulator passed all of 60 seeds with Kafka's rule planted. Its producers lost only answers, so a first batch was hardly
 ever missing when the second arrived. Now they lose requests too, and most often the first.
 

@@ -14,6 +14,7 @@ use weir_records::PartitionId;
 /// no more once they have this many, and the rest wait for the next.
 const ROWS_AT_ONCE: usize = 1 << 14;
 const PARTITIONS_AT_ONCE: usize = 256;
+const NO_LIMIT: usize = u32::MAX as usize;
 
 /// A count of rows about producers. A producer has them in each partition that it writes to.
 ///
@@ -37,7 +38,11 @@ pub(super) fn plan(held: &[(PartitionId, Rows)], most: usize) -> Vec<(PartitionI
     let (mut plan, mut rows) = (Vec::new(), 0);
     for (&(partition, has), kept) in over.into_iter().take(PARTITIONS_AT_ONCE) {
         if rows < ROWS_AT_ONCE {
-            plan.push((partition, kept));
+            // More rows will have come by the time that it is applied, and those need not go.
+            let limit = |has, kept| if kept < has { kept } else { NO_LIMIT };
+            let (known, temporary) =
+                (limit(has.known, kept.known), limit(has.temporary, kept.temporary));
+            plan.push((partition, Rows { known, temporary }));
             rows += has.total();
         }
     }
@@ -117,7 +122,10 @@ mod tests {
         let plan = plan(&held(&[&[700], &[10; 200]]), 1600);
         assert_eq!(plan.len(), 200);
         for (partition, kept) in plan {
-            assert_eq!((partition.topic, kept), (TopicId(1), Rows { known: 4, temporary: 1 }));
+            assert_eq!(
+                (partition.topic, kept),
+                (TopicId(1), Rows { known: 4, temporary: NO_LIMIT })
+            );
         }
     }
 

@@ -151,3 +151,15 @@ fn a_batch_does_not_become_its_producers_first_while_the_one_before_it_is_refuse
         assert!(!takes(&mut ledger, 7, 1));
     }
 }
+
+#[test]
+fn evicting_one_kind_of_row_spares_those_of_the_other_that_came_since_it_was_planned() {
+    let mut ledger = with_scans();
+    assert!((1..=20).all(|producer| takes(&mut ledger, producer, 0)));
+    ledger.leader_changed();
+    let plan = ledger.plan_eviction(16);
+    assert!((1..=5).all(|first| takes(&mut ledger, 7, first)));
+    ledger.evict_producers(&plan);
+    assert_eq!(ledger.producer_rows, Rows { known: 15, temporary: 1 });
+    assert_eq!(duplicate_of(&mut ledger, 0), Some(Offset(6)));
+}
