@@ -163,7 +163,7 @@ async fn run_ahead(
         reshaping::move_partitions(world);
         sleep(dice.millis_of_any_scale(400)).await;
     }
-    if dice.chance(0.6) {
+    if dice.chance(0.7) {
         world.bucket.refuses_the_archive.store(true, std::sync::atomic::Ordering::Relaxed);
     }
     let leader = cluster.report(LogId::Catalog).and_then(|report| report.leader);
@@ -172,7 +172,7 @@ async fn run_ahead(
         let strike = Strike { world, cluster: cluster.clone(), machine, lasts: 2 * lasts };
         strike.cut(|from, to| from == leader && !victims.contains(&to));
     }
-    for _ in 0..dice.within(0..=3) {
+    for _ in 0..dice.within(1..=4) {
         spawn_local(admin::create_and_fill(world.clone()));
     }
     // If this one leads a shard, it is left with entries that its successor replaces.

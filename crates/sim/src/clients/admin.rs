@@ -52,7 +52,7 @@ pub async fn run(world: Rc<World>) {
 
 /// Creates a topic and writes to it, for as long as some brokers have yet to hear of it.
 pub async fn create_and_fill(world: Rc<World>) {
-    let name = format!("{FIRST_TOPIC}-late-{}", world.dice.within(0..2));
+    let name = format!("{FIRST_TOPIC}-late-{}", world.dice.within(0..8));
     let Some(topic) = create(&world, name, world.plan.shards.into(), Vec::new()).await else {
         return;
     };
