@@ -2,6 +2,7 @@
 
 import re
 import shlex
+from pathlib import Path
 
 import pytest
 
@@ -73,6 +74,32 @@ def test_two_of_three_disks_are_lost_and_the_third_keeps_every_record(start_clus
     assert_goes_on_past_a_hole(topic)
     cluster.wait_in_sync()
     cluster.wait_for_all(lambda status: not status["troubles"], "all to be well")
+
+
+def test_to_put_the_old_disks_back_as_the_status_advises_loses_nothing(start_cluster):
+    cluster = start_cluster(settings=LOGS_ALONE)
+    topic = Topic(cluster)
+    topic.write(1000)
+    *lost, survivor = cluster.brokers
+    survivor.kill()
+    topic.write(1000)
+    for broker in lost:
+        broker.kill()
+        broker.data_dir.rename(f"{broker.data_dir}-old")
+    for broker in cluster.brokers:
+        broker.restart()
+    cluster.wait_for_trouble("the catalog lost its majority: put the old disks back")
+    everything = ["revive", "--catalog", "--shard=0,1,2", f"--admin={survivor.admin}"]
+    assert weir(*everything, "--dry-run").count("gives up") == 4
+    assert "nothing was changed" in weir(*everything, succeeds=False)
+
+    for broker in lost:
+        broker.kill()
+        broker.wipe()
+        Path(f"{broker.data_dir}-old").rename(broker.data_dir)
+        broker.restart()
+    topic.write(1000)
+    topic.check()
 
 
 @pytest.mark.parametrize("brokers, lost, are_replaced", [(9, 2, True), (6, 3, False)])

@@ -64,6 +64,11 @@ pub async fn lose_the_catalog(world: &Rc<World>, fate: Fate) {
     let catalog = cluster.catalog().expect("the cluster is whole");
     let mut victims = dice.shuffled(catalog.voters());
     let majority = victims.len() / 2 + 1;
+    // The leader is the one that can be ahead of all the others.
+    let leader = cluster.report(LogId::Catalog).and_then(|report| report.leader);
+    if dice.chance(0.7) {
+        victims.sort_by_key(|&voter| Some(voter) != leader);
+    }
     victims.truncate(dice.within(majority..=majority + 1).min(cluster.machines.len() - 1));
     // Rot may come to light at any time, so that disk cannot be counted on to survive.
     if let Some(rotten) = cluster.victim.get().and_then(Victim::rotten)
@@ -176,8 +181,8 @@ async fn run_ahead(
         spawn_local(admin::create_and_fill(world.clone()));
     }
     // If this one leads a shard, it is left with entries that its successor replaces.
-    let machine = dice.pick(&cluster.machines);
-    if !victims.contains(&machine.id) && dice.chance(0.5) {
+    let spared = cluster.machines.iter().filter(|machine| !victims.contains(&machine.id));
+    if let Some(machine) = dice.shuffled(spared.cloned()).pop().filter(|_| dice.chance(0.5)) {
         let id = machine.id;
         let strike = Strike { world, cluster: cluster.clone(), machine, lasts: 2 * lasts };
         strike.cut(|from, to| from == id || to == id);

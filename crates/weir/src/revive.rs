@@ -74,7 +74,7 @@ async fn settled_status(admin: &Admin, target: Target) -> Result<Status> {
         let is_over = began.elapsed() >= SETTLES_WITHIN;
         if target.of(&status)?.0.leader.is_some() {
             bail!("{target} has a leader, and needs no revival");
-        } else if is_over || target.advice(&status).is_some() {
+        } else if is_over || target.advice(&status).is_some() || target.awaits_catalog(&status) {
             return Ok(status);
         }
         tokio::time::sleep(LOOK_EVERY).await;
@@ -93,6 +93,8 @@ fn choose_survivor(status: &Status, target: Target, from: Option<BrokerId>) -> R
             best.unwrap_or(status.me)
         ),
         (None, None) => match (best, target.0) {
+            // Enough for a dry run. Brokers with new disks say nothing of a shard without the catalog.
+            (Some(best), _) if target.awaits_catalog(status) => Ok(best),
             (None, None) => bail!(
                 "no broker that is up has a copy of the catalog; start one that has. Only if every \
                  disk is lost, see `weir restore --help`"
@@ -176,7 +178,7 @@ fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
 
 async fn revive(admin: &Admin, status: &Status, target: Target, from: BrokerId) -> Result<()> {
     ensure!(
-        target.0.is_none() || status.catalog.leader.is_some(),
+        !target.awaits_catalog(status),
         "the catalog has no leader, and comes first; see `weir status`"
     );
     let survivor = match status.broker(from) {
@@ -234,6 +236,10 @@ impl Target {
         let Some(id) = self.0 else { return Ok((&status.catalog, status.catalog_incarnation)) };
         let shard = status.shard(id).with_context(|| format!("there is no shard {id}"))?;
         Ok((&shard.log, shard.incarnation))
+    }
+
+    fn awaits_catalog(self, status: &Status) -> bool {
+        self.0.is_some() && status.catalog.leader.is_none()
     }
 
     fn survivors(self, status: &Status) -> Result<Survivors> {
