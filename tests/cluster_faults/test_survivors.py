@@ -102,7 +102,7 @@ def test_to_put_the_old_disks_back_as_the_status_advises_loses_nothing(start_clu
     topic.check()
 
 
-@pytest.mark.parametrize("brokers, lost, are_replaced", [(9, 2, True), (6, 3, False)])
+@pytest.mark.parametrize("brokers, lost, are_replaced", [(5, 2, True), (9, 3, True), (6, 3, False)])
 def test_losing_the_catalogs_voters_costs_no_shard_that_kept_its_majority_a_record(
     start_cluster, brokers, lost, are_replaced
 ):
