@@ -74,7 +74,11 @@ Ordinary plans found nothing in 600 seeds. With the catalog lost in every run (`
 | A revived catalog waited for ever. | Its only voter rebooted, and no advice covered that. | It is advised to vouch. |
 | A revival never began. | The survivor had once been denied the bucket, and only the lost voters could clear that. | A later success counts. |
 | Two brokers sent messages without end. | The only voter left the lead to others, for the same reason. | An only voter stands. |
+| Revived shards were never seeded, or never uploaded. | A broker that was chosen as a voter died before it got its vote, and both waited for it. | A revived catalog counts those that are up. |
 | A removed replica reported no leader for ever. | It had stood just as it was removed, and ignored rulings of a lower term. This was older than revivals. | Its log shows that the ruling is current. |
+
+Seven bugs were then planted (`scripts/plant.toml`), and `--survivors --reshaping` caught each. Four of them fail only 1 seed in 100: a topic that is not
+given back, a hand-over shown too early, old voters that are heard, and last entries that keep their offsets. The first has a story of its own, and the second a test in the catalog.
 
 **Still lost:** a survivor that is behind the last seal by its own commit index, and whose log ends in an earlier term than the leader that sealed it, gives up
 the entries after that seal. Nothing proves that they belong to the same log. That is at most what was in flight at one change of leader.

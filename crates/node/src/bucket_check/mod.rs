@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::{ANSWER_ROLL_CALL_EVERY, ArchiveError, Catalog};
-use weir_records::{BrokerId, ClusterId, Life, LogId, Moment};
+use weir_records::{BrokerId, ClusterId, Incarnation, Life, LogId, Moment};
 use weir_tier::BucketError;
 
 use self::answering::Answering;
@@ -308,6 +308,12 @@ impl BucketCheck {
         }
         // This copy of the catalog may be from when this broker was the only voter.
         let mut voters = catalog.voters();
+        // A revived catalog chose its voters from whoever was up. They may be too few to outvote
+        // one wrong bucket, or have died before they could be given their votes.
+        let up = voters.iter().filter(|id| directory.brokers.contains_key(id)).count();
+        if catalog.incarnation() > Incarnation(0) && up <= (voters.len() / 2).max(1) {
+            voters = directory.brokers.keys().copied().collect();
+        }
         voters.insert(directory.leader(LogId::Catalog)?.broker);
         let answer_of = |id: &BrokerId| if *id == self.me { Some(true) } else { answer_of(id) };
         let has_majority = |&found: &bool| {
