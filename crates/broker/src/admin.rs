@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use weir_catalog::Command;
 use weir_node::{Event, Reply, Request};
-use weir_records::{BrokerId, ClusterId, Incarnation, LogId, PartitionId, ShardId};
+use weir_records::{BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, PartitionId, ShardId};
 
 use crate::Status;
 use crate::node_thread::NodeHandle;
@@ -62,6 +62,11 @@ pub struct MovePartition {
     pub to: Option<ShardId>,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Upgrade {
+    pub to: ClusterVersion,
+}
+
 type Answer = (StatusCode, String);
 
 pub(crate) fn routes(node: NodeHandle) -> Router {
@@ -73,6 +78,7 @@ pub(crate) fn routes(node: NodeHandle) -> Router {
         .route("/v1/revive", post(revive))
         .route("/v1/vouch", post(vouch))
         .route("/v1/drain", post(drain))
+        .route("/v1/upgrade", post(upgrade))
         .route("/v1/shards", post(add_shards))
         .route("/v1/move", post(move_partition))
         .route("/v1/topics/{topic}/shards", get(shards_of))
@@ -164,6 +170,10 @@ async fn drain(
     Json(Drain { broker, undo }): Json<Drain>,
 ) -> Answer {
     propose(&node, if undo { Command::Undrain(broker) } else { Command::Drain(broker) }).await
+}
+
+async fn upgrade(State(node): State<NodeHandle>, Json(Upgrade { to }): Json<Upgrade>) -> Answer {
+    propose(&node, Command::Upgrade { to }).await
 }
 
 async fn add_shards(State(node): State<NodeHandle>, Json(add): Json<AddShards>) -> Answer {

@@ -42,8 +42,8 @@ const SEALING_IS_BEHIND_ABOVE: f32 = 0.5;
 /// A search lists the whole bucket, and an orphan costs only its storage.
 const CHORES_PER_SEARCH_FOR_ORPHANS: u32 = 6;
 
-/// Runs a broker until it is told to stop by SIGTERM or Ctrl-C.
-pub fn run(settings: &Settings) -> Result<()> {
+/// Runs a broker until it is told to stop by SIGTERM or Ctrl-C. `build` is its release and commit.
+pub fn run(settings: &Settings, build: &str) -> Result<()> {
     let pools = Pools::start()?;
     let entered = pools.background.enter();
 
@@ -52,7 +52,8 @@ pub fn run(settings: &Settings) -> Result<()> {
     let ports = Ports::bind(settings)?;
 
     let clock = Clock::start();
-    let config = settings.node(life)?;
+    let mut config = settings.node(life)?;
+    config.info.build = build.into();
     let mut node = Node::new(clock.now(), config.clone(), recovered);
     let first_view = node.poll(clock.now()).view.clone().expect("a new node has news");
     let views = watch::Sender::new(first_view);
@@ -66,7 +67,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     broker.start_node_thread(node, clock, outlets, ports.peer)?;
     broker.start_background();
     broker.start_admin_port(ports.admin, routes)?;
-    tracing::info!(broker = %broker.config.me, "started");
+    tracing::info!(broker = %broker.config.me, build, "started");
 
     let serving = broker.serve_clients(ports.kafka, entrance, idle_log);
     let outcome = pools.background.block_on(serving);
@@ -244,7 +245,18 @@ impl<'a> Broker<'a> {
         tokio::select! {
             failed = accepting => failed?.context("cannot serve Kafka clients; check kafka.listen"),
             stopped = stopping => stopped,
+            too_old = self.found_too_old() => Err(too_old),
         }
+    }
+
+    async fn found_too_old(&self) -> anyhow::Error {
+        self.node.wait_for(|view| view.too_old_for.is_some()).await;
+        let version = self.node.view().too_old_for.expect("it stays so");
+        anyhow::anyhow!(
+            "the cluster is at version {version}, and this build of Weir knows only up to {}; \
+             start this broker on a newer build",
+            self.config.info.knows
+        )
     }
 }
 

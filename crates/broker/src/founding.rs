@@ -23,7 +23,8 @@ pub async fn found(settings: &Settings, brokers: u16, shards: u16) -> Result<Cat
     let bucket = S3Bucket::new(&settings.bucket)?;
     let cluster = ClusterId(rand::random::<u64>().max(1));
     let replicas = REPLICAS.min(brokers) as u8;
-    let catalog = Catalog::found(Founding { cluster, brokers, shards, replicas });
+    let version = settings.newest_version();
+    let catalog = Catalog::found(Founding { cluster, brokers, shards, replicas, version });
     claim_unused(&bucket, &catalog).await?;
     begin(settings, log, catalog)
 }
@@ -65,8 +66,12 @@ pub(crate) fn open_log(
     // The cluster's id is not known before the log is read, but no two clusters share a place.
     let BucketConfig { endpoint, name, prefix, .. } = &settings.bucket;
     let disk = disk.of_cluster(format!("{}/{name}/{prefix}", endpoint.as_deref().unwrap_or("")));
-    let config =
-        LogConfig { broker: BrokerId(settings.id), capacity: settings.log.capacity.0, life };
+    let config = LogConfig {
+        broker: BrokerId(settings.id),
+        capacity: settings.log.capacity.0,
+        life,
+        knows: settings.newest_version(),
+    };
     Ok(Log::open(Arc::new(disk), config)?)
 }
 

@@ -46,7 +46,7 @@ mod still_running;
 mod stopping;
 mod threads;
 
-pub use admin::{AddShards, Drain, MovePartition, Revive, Vouch};
+pub use admin::{AddShards, Drain, MovePartition, Revive, Upgrade, Vouch};
 pub use admin_port::send_signed;
 pub use broker::run;
 pub use founding::{IfRunning, found, holds_log, restore};

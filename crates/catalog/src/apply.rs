@@ -113,6 +113,7 @@ impl Catalog {
             Command::ChooseVoters(voters) => self.choose_voters(voters),
             Command::Drain(broker) => self.drain(broker),
             Command::Undrain(broker) => self.undrain(broker),
+            Command::Upgrade { to } => self.upgrade(to),
             Command::Retire(broker) => self.retire(broker),
             Command::AddShards { total, among } => self.add_shards(total, &among, version),
             Command::SplitGroups { incarnation, split } => {

@@ -5,13 +5,17 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_records::BrokerId;
+use weir_records::{BrokerId, ClusterVersion};
 
 use crate::apply::Accepted;
 use crate::{Catalog, Rejection, placement};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BrokerInfo {
+    /// Its release and commit, for the operator.
+    pub build: String,
+    /// The newest cluster version that its build can take part in.
+    pub knows: ClusterVersion,
     /// What clients are told to connect to.
     pub kafka: Address,
     pub peer: String,
@@ -25,6 +29,13 @@ pub struct BrokerInfo {
 pub struct Address {
     pub host: String,
     pub port: u16,
+}
+
+impl Default for BrokerInfo {
+    fn default() -> Self {
+        let (build, kafka, peer, admin, rack, log_capacity) = Default::default();
+        Self { build, knows: ClusterVersion::NEWEST, kafka, peer, admin, rack, log_capacity }
+    }
 }
 
 impl fmt::Display for Address {
@@ -45,6 +56,10 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         if self.is_retired(broker) {
             return Err(Rejection::Retired(broker));
+        }
+        if info.knows < self.cluster_version {
+            let (knows, needed) = (info.knows, self.cluster_version);
+            return Err(Rejection::BrokerTooOld { broker, knows, needed });
         }
         if self.brokers.get(&broker) == Some(&info) {
             return Ok(Accepted::Unchanged);

@@ -13,8 +13,8 @@ use weir_access::Access;
 use weir_group::Split;
 use weir_records::encoding::{self, Undecodable};
 use weir_records::{
-    BrokerId, CatalogVersion, ClusterId, Generation, Incarnation, LogIndex, Offset, PartitionId,
-    ProducerId, ShardId, Timestamp, TopicId,
+    BrokerId, CatalogVersion, ClusterId, ClusterVersion, Generation, Incarnation, LogIndex, Offset,
+    PartitionId, ProducerId, ShardId, Timestamp, TopicId,
 };
 use weir_tier::{Bucket, History, Judge};
 
@@ -31,6 +31,7 @@ pub struct Catalog {
     pub(crate) founding: Founding,
     /// As it was before any restore: the content of the archive's first slot.
     pub(crate) first_founding: Founding,
+    pub(crate) cluster_version: ClusterVersion,
     pub(crate) generation: Generation,
     pub(crate) incarnation: Incarnation,
     /// A later incarnation has claimed the archive, so whatever this one did would be lost.
@@ -67,6 +68,8 @@ pub struct Founding {
     /// More may be added.
     pub shards: u16,
     pub replicas: u8,
+    /// The cluster version that it began with.
+    pub version: ClusterVersion,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -96,6 +99,7 @@ impl Catalog {
         Self {
             founding,
             first_founding: founding,
+            cluster_version: founding.version,
             generation: Generation(0),
             incarnation: Incarnation(0),
             is_superseded: false,

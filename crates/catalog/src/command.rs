@@ -6,7 +6,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use weir_access::{Acl, BadChange};
 use weir_records::{
-    BrokerId, CatalogVersion, Generation, Incarnation, Offset, PartitionId, ShardId, TopicId,
+    BrokerId, CatalogVersion, ClusterVersion, Generation, Incarnation, Offset, PartitionId,
+    ShardId, TopicId,
 };
 use weir_tier::{Fold, HistoryRejection, Seal, Swept};
 
@@ -100,6 +101,10 @@ pub enum Command {
     Undrain(BrokerId),
     /// The planner's: this drained broker is no longer one of the cluster's.
     Retire(BrokerId),
+    /// Raises the cluster version, if every broker's build knows it.
+    Upgrade {
+        to: ClusterVersion,
+    },
     AddShards {
         /// So that asking twice adds them once.
         total: u16,
@@ -236,6 +241,11 @@ pub enum Rejection {
 
     #[error("broker {0} was drained and retired; stop it, or run `weir drain --broker {0} --undo`")]
     Retired(BrokerId),
+    #[error(
+        "broker {broker} runs a build that knows cluster version {knows} but not {needed}; start \
+         it on the new build, or drain it if it is gone for good"
+    )]
+    BrokerTooOld { broker: BrokerId, knows: ClusterVersion, needed: ClusterVersion },
     #[error("broker {0} is not draining, or still holds something")]
     NotDrained(BrokerId),
     #[error("that would leave {staying} brokers for {needed} replicas; add a broker first")]

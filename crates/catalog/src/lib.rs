@@ -44,6 +44,7 @@ mod shards;
 mod survivor;
 mod topic_commands;
 mod topics;
+mod upgrade;
 mod verify;
 
 pub use archive::{ArchiveError, SlotNumber, check_holds_archive};

@@ -28,8 +28,13 @@ pub struct Brokers {
 impl Brokers {
     /// With one shard, and the topic `scans`.
     pub fn found(count: u16, seed: u64) -> Self {
-        let founding =
-            Founding { cluster: ClusterId(1), brokers: count, shards: 1, replicas: count as u8 };
+        let founding = Founding {
+            cluster: ClusterId(1),
+            brokers: count,
+            shards: 1,
+            replicas: count as u8,
+            version: ClusterVersion::NEWEST,
+        };
         let start = |me| start(BrokerId(me), Life(seed << 8 | u64::from(me)), Some(founding));
         let mut brokers = Self {
             now: Moment::START,
@@ -110,7 +115,10 @@ impl Brokers {
 }
 
 fn start(me: BrokerId, life: Life, founding: Option<Founding>) -> (Node, Log) {
-    let (disk, config) = (MemoryDisk::new(0), LogConfig { broker: me, capacity: CAPACITY, life });
+    let (disk, config) = (
+        MemoryDisk::new(0),
+        LogConfig { broker: me, capacity: CAPACITY, life, knows: ClusterVersion::NEWEST },
+    );
     let open = || Log::open(Arc::new(disk.clone()), config).expect("the disk is perfect");
     if let Some(founding) = founding.filter(|_| me == BrokerId(0)) {
         open().0.write(&first_changes(me, &Catalog::found(founding))).expect("the disk is perfect");

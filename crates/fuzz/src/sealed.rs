@@ -30,7 +30,13 @@ pub fn batch(compression: Compression, first: i32) -> Batch {
 
 impl Sealed {
     pub async fn new() -> Self {
-        let founding = Founding { cluster: ClusterId(1), brokers: 1, shards: 1, replicas: 1 };
+        let founding = Founding {
+            cluster: ClusterId(1),
+            brokers: 1,
+            shards: 1,
+            replicas: 1,
+            version: ClusterVersion::NEWEST,
+        };
         Self::kept_during(Catalog::found(founding), Chair::live).await
     }
 

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use weir_log::{Change, Checkpoint, Entry, EntryKind, FileDisk, Log, LogConfig, Membership};
-use weir_records::{BrokerId, Incarnation, Life, LogId, LogIndex, Position, ShardId, Term};
+use weir_records::{
+    BrokerId, ClusterVersion, Incarnation, Life, LogId, LogIndex, Position, ShardId, Term,
+};
 
 const SHARDS: u16 = 4;
 const ENTRY: usize = 25_000;
@@ -23,7 +25,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let open = || {
         let disk = FileDisk::open(Path::new(dir), Some(Path::new("/dev/shm")))?;
         let mark = disk.mark_path(BrokerId(0));
-        let config = LogConfig { broker: BrokerId(0), capacity: 4 << 30, life: Life(1) };
+        let config = LogConfig {
+            broker: BrokerId(0),
+            capacity: 4 << 30,
+            life: Life(1),
+            knows: ClusterVersion::NEWEST,
+        };
         Log::open(Arc::new(disk), config).map(|(log, _)| (log, mark))
     };
     let shards = || (0..SHARDS).map(|shard| LogId::Shard(ShardId(shard), Incarnation(0)));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_records::{BrokerId, LogIndex, Position, Term};
+use weir_records::{BrokerId, ClusterVersion, LogIndex, Position, Term};
 
 use crate::{CleanStop, Damage, OwnDisk, Registration, Registry};
 
@@ -43,6 +43,8 @@ pub enum Change {
     Identify(OwnDisk),
     /// A hint that the log should own room for so many more bytes, if the disk has them.
     Reserve(u64),
+    /// Later changes to any replica may be of this cluster version. No older build opens the disk.
+    Upgrade(ClusterVersion),
     /// This broker no longer holds the replica.
     Remove,
 }
@@ -104,6 +106,8 @@ pub struct Checkpoint {
 /// One replica's log as the disk holds it at start.
 #[derive(Clone, Debug)]
 pub struct Recovered {
+    /// The whole disk's: the highest of any `Upgrade`.
+    pub cluster_version: ClusterVersion,
     pub standing: Standing,
     pub vote: Vote,
     /// Between the checkpoint and `last`.

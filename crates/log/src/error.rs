@@ -2,7 +2,7 @@
 
 use std::io;
 
-use weir_records::{BrokerId, LogId, LogIndex};
+use weir_records::{BrokerId, ClusterVersion, LogId, LogIndex};
 
 /// Each of these ends the process. None leaves the disk in a state that a restart would misread.
 #[derive(Debug, thiserror::Error)]
@@ -15,6 +15,11 @@ pub enum LogError {
     Locked { dir: String },
     #[error("{dir} was written in format {format} by another version of Weir; run that version")]
     OtherFormat { dir: String, format: u8 },
+    #[error(
+        "{dir} has been used in cluster version {found}, and this build of Weir knows only up to \
+         {knows}; run the newer build, since an upgrade that was finished cannot be rolled back"
+    )]
+    TooNew { dir: String, found: ClusterVersion, knows: ClusterVersion },
     #[error("log.capacity is {capacity} bytes; raise it to at least {least}")]
     TooSmall { capacity: u64, least: u64 },
     #[error("the log in {dir} has outgrown log.capacity; raise it and start the broker again")]

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use weir_log::{Change, Checkpoint, Entry};
-use weir_records::{BrokerId, Incarnation, LogId, Moment, Ticket};
+use weir_records::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, Ticket};
 use weir_replica::{DamageNews, Effect, Replica, WriteId};
 
 use crate::interface::job::{Transfer, Work};
@@ -16,6 +16,8 @@ use crate::{BlockingJob, BucketJob, Flush, FlushId, Meters, Outbox, PeerMessage,
 pub(crate) struct Output {
     pub outbox: Outbox,
     pub meters: Meters,
+    /// What is written and sent may be of this cluster version, and of no later one.
+    pub version: ClusterVersion,
     last_flush: FlushId,
     flushed: FlushId,
     unflushed: VecDeque<Unflushed>,
@@ -48,7 +50,7 @@ impl Output {
     }
 
     pub fn send(&mut self, to: BrokerId, body: Body) {
-        self.outbox.messages.push((to, PeerMessage(body)));
+        self.outbox.messages.push((to, PeerMessage { version: self.version, body }));
     }
 
     pub fn start(&mut self, work: Work) {

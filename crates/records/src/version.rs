@@ -9,10 +9,13 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 /// One row for each cluster version, from the first on. Formats before 4 were never released.
 const FORMATS: &[Formats] = &[Formats { bucket: 4, log: 4, peers: 4 }];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
 pub struct ClusterVersion(pub u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +34,8 @@ pub enum Medium {
 }
 
 impl ClusterVersion {
+    /// Of a catalog or a disk that has yet to hear of any. Tests also use it for an older build.
+    pub const NONE: Self = Self(0);
     pub const FIRST: Self = Self(1);
     pub const NEWEST: Self = Self(FORMATS.len() as u32);
 
@@ -42,12 +47,6 @@ impl ClusterVersion {
             Medium::Log => formats.log,
             Medium::Peers => formats.peers,
         }
-    }
-}
-
-impl Default for ClusterVersion {
-    fn default() -> Self {
-        Self::FIRST
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use weir_log::{DiskImage, Log, LogConfig, LogError, MemoryDisk, Recovered};
 use weir_node::Event;
-use weir_records::{BrokerId, Life, LogId};
+use weir_records::{BrokerId, ClusterVersion, Life, LogId};
 
 use crate::bucket::WatchedBucket;
 use crate::cluster::Cluster;
@@ -72,7 +72,10 @@ impl Machine {
 
     pub fn open_log(&self, world: &World) -> Result<(Log, BTreeMap<LogId, Recovered>), LogError> {
         let (capacity, life) = (world.plan.log_capacity_of(self.id), Life(world.dice.number()));
-        Log::open(Arc::new(self.disk.clone()), LogConfig { broker: self.id, capacity, life })
+        Log::open(
+            Arc::new(self.disk.clone()),
+            LogConfig { broker: self.id, capacity, life, knows: ClusterVersion::NEWEST },
+        )
     }
 
     /// Starts a process, unless one runs.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use weir_log::{Log, LogConfig, MemoryDisk};
 use weir_node::{Advice, Event, Remedy};
-use weir_records::{BrokerId, Life, LogId, Stripped};
+use weir_records::{BrokerId, ClusterVersion, Life, LogId, Stripped};
 use weir_shard::{Shard, Verdict};
 use weir_tier::ObjectKey;
 
@@ -102,7 +102,8 @@ fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<ObjectKe
     let (disk, mut held) = (MemoryDisk::new(0), Vec::new());
     disk.roll_back(&machine.disk.image());
     let capacity = world.plan.log_capacity_of(machine.id);
-    let config = LogConfig { broker: machine.id, capacity, life: Life(0) };
+    let config =
+        LogConfig { broker: machine.id, capacity, life: Life(0), knows: ClusterVersion::NEWEST };
     let (opened, mut found) = Log::open(Arc::new(disk), config).expect("a sound disk opens");
     let Some(found) = found.remove(&log) else { return held };
     // If a leader that it never heard of has sealed past it, the rest of its log may be any attempts.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use weir_catalog::Catalog;
 use weir_log::{Log, LogConfig, Recovered, Standing};
-use weir_records::{BrokerId, Life, LogId, LogIndex, Position};
+use weir_records::{BrokerId, ClusterVersion, Life, LogId, LogIndex, Position};
 use weir_tier::Faults;
 
 use crate::bucket::healthy;
@@ -151,7 +151,8 @@ fn inspect(world: &World, machine: &Machine, has_mark: bool) -> (Log, Logs) {
         disk.power_loss();
     }
     let capacity = world.plan.log_capacity_of(machine.id);
-    let config = LogConfig { broker: machine.id, capacity, life: Life(0) };
+    let config =
+        LogConfig { broker: machine.id, capacity, life: Life(0), knows: ClusterVersion::NEWEST };
     Log::open(Arc::new(disk), config).expect("damage does not keep a log from opening")
 }
 

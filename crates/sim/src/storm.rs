@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 use weir_catalog::{Catalog, Founding};
-use weir_records::{ClusterId, LogId};
+use weir_records::{ClusterId, ClusterVersion, LogId};
 use weir_tier::Faults;
 
 use crate::bucket::healthy;
@@ -19,7 +19,13 @@ use crate::{
 
 pub async fn play(world: Rc<World>) {
     let (brokers, shards) = (world.plan.brokers, world.plan.shards);
-    let founding = Founding { cluster: ClusterId(1), brokers, shards, replicas: 3 };
+    let founding = Founding {
+        cluster: ClusterId(1),
+        brokers,
+        shards,
+        replicas: 3,
+        version: ClusterVersion::NEWEST,
+    };
     Cluster::begin(&world, &Catalog::found(founding));
     let members = clients::start(&world);
     spawn_local(operator::run(world.clone()));

@@ -12,7 +12,7 @@ use tokio::task::spawn_local;
 use tokio::time::timeout;
 use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection, Seat, keep, restore};
 use weir_node::BucketStanding;
-use weir_records::{BrokerId, CatalogVersion, ClusterId, Life, Timestamp};
+use weir_records::{BrokerId, CatalogVersion, ClusterId, ClusterVersion, Life, Timestamp};
 use weir_tier::MemoryBucket;
 
 use crate::bucket::WatchedBucket;
@@ -99,7 +99,13 @@ struct Stranger;
 #[async_trait]
 impl Seat for Stranger {
     fn catalog(&self) -> Arc<Catalog> {
-        let founding = Founding { cluster: ClusterId(2), brokers: 1, shards: 1, replicas: 1 };
+        let founding = Founding {
+            cluster: ClusterId(2),
+            brokers: 1,
+            shards: 1,
+            replicas: 1,
+            version: ClusterVersion::NEWEST,
+        };
         Arc::new(Catalog::found(founding))
     }
 

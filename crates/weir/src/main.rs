@@ -2,7 +2,7 @@
 //!
 //! | subcommands | where they live |
 //! |---|---|
-//! | `dev`, `revive`, `status`, `verify` | the modules of those names |
+//! | `dev`, `revive`, `status`, `upgrade`, `verify` | the modules of those names |
 //! | `found`, `restore` | `begin` |
 //! | `drain`, `add-shards`, `move` | `reshape` |
 //! | `resume`, `vouch` | `recover` |
@@ -23,6 +23,7 @@ mod recover;
 mod reshape;
 mod revive;
 mod status;
+mod upgrade;
 mod verify;
 
 use std::process::ExitCode;
@@ -35,9 +36,11 @@ use weir_broker::settings_reference;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const BUILD: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("WEIR_BUILT_FROM"), ")");
+
 /// A Kafka-compatible broker that acknowledges from a quorum log and keeps history in a bucket.
 #[derive(Parser)]
-#[command(name = "weir", version, after_help = "Example:\n  weir dev")]
+#[command(name = "weir", version = BUILD, after_help = "Example:\n  weir dev")]
 enum Command {
     /// Start a local bucket and a cluster, to try Weir or to test against it
     #[command(after_help = "Example:\n  weir dev --brokers 3 --set log.capacity=1GB")]
@@ -66,6 +69,9 @@ enum Command {
     /// Move a partition to another shard. Its history is not copied
     #[command(after_help = "Example:\n  weir move --topic scans --partition 7 --to 2")]
     Move(reshape::MoveArgs),
+    /// Move a cluster on to a new build's formats
+    #[command(subcommand, after_help = "Example:\n  weir upgrade finish")]
+    Upgrade(upgrade::Command),
     /// Offer a workload to any Kafka-compatible cluster, and check every answer
     Bench(Box<weir_load::Args>),
     /// Run a broker that answers at once and stores nothing, as the floor for benchmarks
@@ -114,7 +120,7 @@ fn run(command: Command) -> Result<()> {
             let settings = args.settings()?;
             logging::start(settings.logging.json);
             keep_freed_memory();
-            weir_broker::run(&settings)
+            weir_broker::run(&settings, BUILD)
         }
         Command::Found(args) => block_on(begin::found(args)),
         Command::Settings => {
@@ -126,6 +132,7 @@ fn run(command: Command) -> Result<()> {
         Command::Drain(args) => block_on(reshape::drain(args)),
         Command::AddShards(args) => block_on(reshape::add_shards(args)),
         Command::Move(args) => block_on(reshape::move_partition(args)),
+        Command::Upgrade(command) => block_on(upgrade::run(command)),
         Command::Bench(args) => weir_load::run(*args),
         Command::NullBroker(args) => weir_load::null_broker::run(args),
         Command::Verify(args) => block_on(verify::run(args)),

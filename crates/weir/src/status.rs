@@ -7,7 +7,7 @@ use anstream::println;
 use anyhow::Result;
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
-use weir_broker::{LogStatus, Status};
+use weir_broker::{BrokerStatus, LogStatus, Status};
 use weir_records::BrokerId;
 
 use crate::admin_client::{AdminArgs, NotAdmitted};
@@ -56,7 +56,10 @@ async fn until_well(admin: &AdminArgs) -> Result<Status> {
 
 fn print_brokers(status: &Status) {
     let width = status.brokers.iter().map(|broker| broker.kafka.len()).max().unwrap_or(0);
-    println!("{:<9}{:<11}{:<width$}  {:<12}STATUS PAGE", "BROKER", "STATE", "KAFKA", "RACK");
+    println!(
+        "{:<9}{:<11}{:<width$}  {:<12}{:<17} STATUS PAGE",
+        "BROKER", "STATE", "KAFKA", "RACK", "VERSION"
+    );
     for broker in &status.brokers {
         let state = match (broker.up, broker.ready) {
             (true, true) if broker.draining => "draining",
@@ -65,7 +68,8 @@ fn print_brokers(status: &Status) {
             (false, _) => "down",
         };
         let rack = broker.rack.as_deref().unwrap_or("-");
-        println!("{:<9}{state:<11}{:<width$}  {rack:<12}{}", broker.id, broker.kafka, broker.admin);
+        let BrokerStatus { id, kafka, version, admin, .. } = broker;
+        println!("{id:<9}{state:<11}{kafka:<width$}  {rack:<12}{version:<17} {admin}");
     }
 }
 

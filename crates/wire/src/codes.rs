@@ -251,6 +251,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::UnknownPartition(_)
         | Rejection::AlreadyMoving(_)
         | Rejection::TooManyMoves
+        | Rejection::BrokerTooOld { .. }
         | Rejection::NotLeaving(_) => Code::UnknownServerError,
     }
 }

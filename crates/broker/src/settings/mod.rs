@@ -12,7 +12,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use weir_catalog::{Address, BrokerInfo};
 use weir_node::{ExpiryRules, NodeConfig, PlanRules, SealRules, Timing};
-use weir_records::{BrokerId, Life};
+use weir_records::{BrokerId, ClusterVersion, Life};
 use weir_tier::BucketConfig;
 
 pub use overrides::Overrides;
@@ -163,6 +163,8 @@ pub struct Tuning {
     /// How often retention, deletion, index folds and the expiry of groups look for work.
     #[serde(with = "humantime_serde")]
     pub chore_interval: Duration,
+    /// Acts as a build that knows no later cluster version than this, to rehearse an upgrade.
+    pub newest_version: Option<u32>,
 }
 
 impl Default for Log {
@@ -212,6 +214,7 @@ impl Default for Tuning {
             fetch_pace: Duration::from_millis(8),
             max_producers: 500_000,
             chore_interval: Duration::from_secs(10),
+            newest_version: None,
         }
     }
 }
@@ -253,6 +256,11 @@ impl Settings {
         self.info().map(drop)
     }
 
+    pub(crate) fn newest_version(&self) -> ClusterVersion {
+        let newest = ClusterVersion::NEWEST;
+        self.tuning.newest_version.map_or(newest, |most| newest.min(ClusterVersion(most)))
+    }
+
     pub(crate) fn node(&self, life: Life) -> Result<NodeConfig> {
         Ok(NodeConfig {
             me: BrokerId(self.id),
@@ -281,6 +289,8 @@ impl Settings {
     fn info(&self) -> Result<BrokerInfo> {
         Ok(BrokerInfo {
             log_capacity: self.log.capacity.0,
+            build: String::new(),
+            knows: self.newest_version(),
             kafka: self.kafka.advertised("kafka", Self::KAFKA_PORT)?,
             peer: self.peer.advertised("peer", Self::PEER_PORT)?.to_string(),
             admin: self.admin.advertised("admin", Self::ADMIN_PORT)?.to_string(),

@@ -1,8 +1,9 @@
-//! The changes of shape that are under way, for `/v1/status`: drains, replicas and partitions.
+//! The changes of shape that are under way, for `/v1/status`: drains, replicas, partitions and upgrades.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use weir_catalog::Catalog;
 use weir_node::View;
 use weir_records::{BrokerId, ShardId};
 
@@ -37,6 +38,18 @@ pub(super) fn moves(view: &View) -> Vec<MoveStatus> {
     moves.collect()
 }
 
+fn upgrade(catalog: &Catalog) -> Option<String> {
+    let (from, brokers) = (catalog.cluster_version(), catalog.brokers());
+    let to = brokers.values().map(|info| info.knows).max().filter(|&to| to > from)?;
+    let older = brokers.iter().filter(|(_, info)| info.knows < to);
+    let older: Vec<_> = older.map(|(broker, _)| broker.to_string()).collect();
+    let next = match older.is_empty() {
+        true => "`weir upgrade finish`, after which no broker can be rolled back".into(),
+        false => format!("broker {} to run the new build", older.join(", ")),
+    };
+    Some(format!("the upgrade from cluster version {from} to {to} waits for {next}"))
+}
+
 /// All of them, in plain words.
 pub(super) fn in_words(view: &View) -> Vec<String> {
     let catalog = &view.catalog;
@@ -60,6 +73,7 @@ pub(super) fn in_words(view: &View) -> Vec<String> {
             false => format!("shard {id} moves from broker {leaving} to {coming}"),
         });
     }
+    changes.extend(upgrade(catalog));
     changes.extend(moves(view).iter().map(MoveStatus::to_string));
     changes
 }

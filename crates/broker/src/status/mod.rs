@@ -7,7 +7,9 @@ pub(crate) mod troubles;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Rejection;
 use weir_node::{Advice, LogReport, View};
-use weir_records::{BrokerId, ClusterId, Generation, Incarnation, LogId, ShardId, Term};
+use weir_records::{
+    BrokerId, ClusterId, ClusterVersion, Generation, Incarnation, LogId, ShardId, Term,
+};
 
 pub use changes::MoveStatus;
 pub use survivors::{CopyStatus, Survivors};
@@ -20,6 +22,8 @@ pub struct Status {
     pub caught_up: bool,
     pub cluster: ClusterId,
     pub generation: Generation,
+    /// It decides the formats that are written. `weir upgrade finish` raises it.
+    pub cluster_version: ClusterVersion,
     /// False after a restore, until it is resumed.
     pub writable: bool,
     pub catalog: LogStatus,
@@ -77,6 +81,10 @@ pub struct BrokerStatus {
     pub kafka: String,
     pub admin: String,
     pub rack: Option<String>,
+    /// The release and commit that it last ran.
+    pub version: String,
+    /// The newest cluster version that this can take part in.
+    pub knows_version: ClusterVersion,
 }
 
 impl Status {
@@ -103,12 +111,15 @@ impl Status {
             kafka: info.kafka.to_string(),
             admin: format!("http://{}", info.admin),
             rack: info.rack.clone(),
+            version: info.build.clone(),
+            knows_version: info.knows,
         });
         let mut status = Self {
             me,
             caught_up: view.caught_up,
             cluster: catalog.cluster(),
             generation: catalog.generation(),
+            cluster_version: catalog.cluster_version(),
             writable: catalog.is_writable(),
             catalog: LogStatus::of(view, LogId::Catalog, catalog.voters().into_iter().collect()),
             catalog_incarnation: catalog.incarnation(),

@@ -1,7 +1,7 @@
 //! Why the archive cannot be read, or may not be written.
 
 use weir_records::encoding::Undecodable;
-use weir_records::{BrokerId, ClusterId, Generation};
+use weir_records::{BrokerId, ClusterId, ClusterVersion, Generation};
 use weir_tier::BucketError;
 
 use super::SlotNumber;
@@ -38,6 +38,12 @@ pub enum ArchiveError {
          add --accept-data-loss"
     )]
     StillRunning { broker: BrokerId },
+    #[error(
+        "the bucket's cluster is at version {0}, and this build of Weir knows only up to {newest}; \
+         use a newer one",
+        newest = ClusterVersion::NEWEST
+    )]
+    TooNew(ClusterVersion),
     #[error("{key} is missing from the bucket; put it back from a copy or an older version")]
     Missing { key: String },
     #[error("{key} fails its checksum; put it back from a copy or an older version")]

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_records::encoding;
+use weir_records::{ClusterVersion, encoding};
 
 use super::{Archive, ArchiveError, Body, Slot, SlotNumber};
 use crate::apply::Accepted;
@@ -89,7 +89,7 @@ async fn starting_point(
     for &number in snapshots.iter().rev().take(2) {
         match archive.snapshot(number).await {
             Err(error @ ArchiveError::Corrupt { .. }) => damage.push(error),
-            result => return result,
+            result => return result.and_then(|it| it.check_version_is_known().map(|()| it)),
         }
     }
     if let [newest, _] = damage.as_slice() {
@@ -107,6 +107,7 @@ async fn starting_point(
         first => first?.founding,
     };
     let mut catalog = Catalog::found(founding);
+    catalog.check_version_is_known()?;
     catalog.replay(catalog.first_slot())?;
     Ok(catalog)
 }
@@ -123,6 +124,7 @@ impl Catalog {
             Body::Commands(commands) => {
                 for applied in commands {
                     self.replay_command(applied).map_err(inconsistent)?;
+                    self.check_version_is_known()?;
                 }
             }
             Body::Claim { brokers, .. } => {
@@ -137,6 +139,12 @@ impl Catalog {
         let archived = Command::Archived { slot: number, through };
         let result = self.execute(archived, self.version);
         result.map(drop).map_err(|rejection| inconsistent(rejection.to_string()))
+    }
+
+    /// A field that this build does not know would be passed over in silence.
+    fn check_version_is_known(&self) -> Result<(), ArchiveError> {
+        let version = self.cluster_version;
+        if version > ClusterVersion::NEWEST { Err(ArchiveError::TooNew(version)) } else { Ok(()) }
     }
 
     fn replay_command(&mut self, applied: Applied) -> Result<(), String> {

@@ -15,8 +15,8 @@ use weir_catalog::{
     BrokerInfo, Catalog, Command, Founding, KeeperConfig, Outcome, Rejection, Seat, keep, restore,
 };
 use weir_records::{
-    BatchBuilder, BrokerId, CatalogVersion, ClusterId, LeaderEpoch, Life, Offset, PartitionId,
-    ShardId, Timestamp, TopicId, batches, stamp,
+    BatchBuilder, BrokerId, CatalogVersion, ClusterId, ClusterVersion, LeaderEpoch, Life, Offset,
+    PartitionId, ShardId, Timestamp, TopicId, batches, stamp,
 };
 use weir_tier::{
     Attempt, Chunk, FinishedRun, Layout, MemoryBucket, RangeName, Seal, Uncached, upload,
@@ -53,7 +53,13 @@ impl Drop for RunningKeeper {
 }
 
 pub fn founding(cluster: u64, brokers: u16, shards: u16) -> Founding {
-    Founding { cluster: ClusterId(cluster), brokers, shards, replicas: 3 }
+    Founding {
+        cluster: ClusterId(cluster),
+        brokers,
+        shards,
+        replicas: 3,
+        version: ClusterVersion::NEWEST,
+    }
 }
 
 pub fn register(broker: u16, rack: Option<String>) -> Command {

@@ -8,7 +8,12 @@ use weir_records::*;
 
 use crate::Target;
 
-const CONFIG: LogConfig = LogConfig { broker: BrokerId(0), capacity: 512 << 10, life: Life(9) };
+const CONFIG: LogConfig = LogConfig {
+    broker: BrokerId(0),
+    capacity: 512 << 10,
+    life: Life(9),
+    knows: ClusterVersion::NEWEST,
+};
 const SEGMENT: &str = "segment-00000";
 const BLOCK: usize = 512;
 const HEADER: usize = 40;

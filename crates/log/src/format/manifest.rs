@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use weir_records::{Life, LogId, LogIndex, Position};
+use weir_records::{ClusterVersion, Life, LogId, LogIndex, Position};
 
 use crate::format::entry::{self, Landmark};
 use crate::format::frame::{SegmentId, StrandId, WriteNumber};
@@ -20,6 +20,8 @@ const CEILING: u64 = 1 << 62;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
+    /// Nothing on the disk is of a later one.
+    pub cluster_version: ClusterVersion,
     pub life: Life,
     pub previous: WriteName,
     /// A bit for each segment that may hold something live. Recovery reads no other.

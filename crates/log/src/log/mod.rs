@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_records::{BrokerId, Life, LogId, LogIndex};
+use weir_records::{BrokerId, ClusterVersion, Life, LogId, LogIndex};
 
 use self::relocation::Relocation;
 use crate::format::checkpoint::{PartialState, PendingCheckpoint};
@@ -34,6 +34,8 @@ pub struct LogConfig {
     /// The most that the log may take on disk.
     pub capacity: u64,
     pub life: Life,
+    /// The newest cluster version whose disks this build can read.
+    pub knows: ClusterVersion,
 }
 
 /// Its methods block, so a broker gives it a thread.
@@ -192,6 +194,7 @@ impl Log {
                 (head.own_disk, head.clean_stop) = (*own, None);
             }
             Change::Reserve(bytes) => self.asked = self.asked.max(*bytes),
+            Change::Upgrade(version) => self.writer.upgrade(*version),
             Change::Remove => {
                 self.drop_parts(log);
                 self.abandon_checkpoint(log);

@@ -12,7 +12,7 @@ use std::io;
 
 use bytes::Bytes;
 use weir_records::encoding::decode;
-use weir_records::{BrokerId, LogId};
+use weir_records::{BrokerId, ClusterVersion, LogId};
 
 use self::scan::{NewestWrite, WrittenSegment};
 use self::survey::Survey;
@@ -49,6 +49,11 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
         return Ok(Recovery { volume, resume: Resume { manifest, number, end: None }, replicas });
     };
 
+    let (found, knows) = (newest.manifest.cluster_version, config.knows);
+    if found > knows {
+        return Err(LogError::TooNew { dir: disk.location().to_owned(), found, knows });
+    }
+
     let mark = Mark::load(disk, config.broker).map_err(unreadable)?;
     let bears = |mark: &Mark| mark.bears_on(&volume.identity, newest.name, &newest.manifest);
     if let Some(mark) = mark.filter(bears) {
@@ -61,8 +66,9 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     }
 
     let mut surveys = survey(&volume, &written, &newest).map_err(unreadable)?;
+    let version = newest.manifest.cluster_version;
     newest.manifest.heads.retain(|&log, head| {
-        let Some(found) = describe(log, head, &mut surveys) else {
+        let Some(found) = describe(log, head, version, &mut surveys) else {
             return false;
         };
         replicas.insert(log, found);
@@ -188,7 +194,12 @@ fn survey(
 }
 
 /// `None` if the replica has only a vote, and no log.
-fn describe(log: LogId, head: &mut Head, surveys: &mut Surveys) -> Option<Recovered> {
+fn describe(
+    log: LogId,
+    head: &mut Head,
+    cluster_version: ClusterVersion,
+    surveys: &mut Surveys,
+) -> Option<Recovered> {
     let stretch = head.checkpoint.as_ref()?;
     // An empty state, such as a tombstone's, cannot be lost.
     let empty = (stretch.offsets.end == entry::HEADER as u64).then(Bytes::new);
@@ -214,6 +225,7 @@ fn describe(log: LogId, head: &mut Head, surveys: &mut Surveys) -> Option<Recove
     head.newest = last;
     let Head { vote, commit, dismissed_at, .. } = *head;
     Some(Recovered {
+        cluster_version,
         standing: head.standing(),
         vote,
         commit,

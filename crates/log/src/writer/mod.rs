@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use weir_records::LogId;
 use weir_records::encoding::encode;
+use weir_records::{ClusterVersion, LogId};
 
 use self::draft::{Draft, FRAME_OVERHEAD};
 use crate::error::is_out_of_space;
@@ -150,6 +150,11 @@ impl Writer {
         Ok(heads
             .filter_map(|(&log, head)| std::mem::take(&mut head.proven).then_some(log))
             .collect())
+    }
+
+    pub fn upgrade(&mut self, version: ClusterVersion) {
+        self.changed = true;
+        self.manifest.cluster_version = self.manifest.cluster_version.max(version);
     }
 
     pub fn remove_head(&mut self, log: LogId) {

@@ -16,7 +16,9 @@ use bytes::Bytes;
 use weir_log::{
     Change, Checkpoint, Entry, EntryKind, Log, LogConfig, Membership, MemoryDisk, Recovered, Vote,
 };
-use weir_records::{BrokerId, Incarnation, Life, LogId, LogIndex, Position, ShardId, Term};
+use weir_records::{
+    BrokerId, ClusterVersion, Incarnation, Life, LogId, LogIndex, Position, ShardId, Term,
+};
 
 const A: LogId = LogId::Catalog;
 const B: LogId = LogId::Shard(ShardId(1), Incarnation(0));
@@ -24,7 +26,12 @@ const CAPACITY: u64 = 1 << 20;
 
 fn config(capacity: u64) -> LogConfig {
     static LIVES: AtomicU64 = AtomicU64::new(1);
-    LogConfig { broker: BrokerId(1), capacity, life: Life(LIVES.fetch_add(1, Ordering::Relaxed)) }
+    LogConfig {
+        broker: BrokerId(1),
+        capacity,
+        life: Life(LIVES.fetch_add(1, Ordering::Relaxed)),
+        knows: ClusterVersion::NEWEST,
+    }
 }
 
 fn open(disk: &MemoryDisk) -> (Log, BTreeMap<LogId, Recovered>) {

@@ -296,6 +296,7 @@ impl Run {
             Change::Dismiss(_)
             | Change::Register(..)
             | Change::Identify(_)
+            | Change::Upgrade(_)
             | Change::Repair(_)
             | Change::Discard(_) => {
                 unreachable!("none is drawn")

@@ -14,7 +14,8 @@ use bytes::Bytes;
 use weir_catalog::{Catalog, Founding, Outcome, Rejection};
 use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote, footprint};
 use weir_records::{
-    BrokerId, ClusterId, Incarnation, LogId, LogIndex, Moment, Position, Term, encoding,
+    BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, LogIndex, Moment, Position, Term,
+    encoding,
 };
 use weir_replica::Replica;
 
@@ -68,7 +69,12 @@ pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
     let membership = Membership { voters: [me].into(), ..Membership::default() };
     let checkpoint = Checkpoint { position, membership, state: catalog.encode() };
     let vote = Vote { term: position.term, voted_for: None };
-    let changes = [Change::Reset(checkpoint), Change::Vote(vote), Change::Prove];
+    let changes = [
+        Change::Upgrade(catalog.cluster_version()),
+        Change::Reset(checkpoint),
+        Change::Vote(vote),
+        Change::Prove,
+    ];
     changes.map(|change| (LogId::Catalog, change)).into()
 }
 
@@ -78,7 +84,13 @@ impl CatalogCopy {
         let mut replica = Replica::open(replica, recovered, now);
         // Until its checkpoint says how many brokers there are.
         replica.expect_peers(usize::MAX);
-        let unknown = Founding { cluster: ClusterId(0), brokers: 0, shards: 0, replicas: 0 };
+        let unknown = Founding {
+            cluster: ClusterId(0),
+            brokers: 0,
+            shards: 0,
+            replicas: 0,
+            version: ClusterVersion::NONE,
+        };
         Self {
             replica,
             incarnation: Incarnation(0),

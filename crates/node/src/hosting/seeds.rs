@@ -14,7 +14,7 @@ use weir_catalog::{Catalog, Command, ShardInfo};
 use weir_log::{
     Change, Checkpoint, Damage, Membership, OwnDisk, Recovered, Registry, Standing, Vote,
 };
-use weir_records::{Incarnation, LogId, Moment, Position};
+use weir_records::{ClusterVersion, Incarnation, LogId, Moment, Position};
 use weir_shard::Shard;
 use weir_tier::ReadFailure;
 
@@ -164,6 +164,7 @@ impl Seeds {
         cx.out.write(log, Change::Vote(vote));
         let flush = cx.out.write(log, Change::Prove);
         let seed = Recovered {
+            cluster_version: ClusterVersion::NONE,
             standing: Standing::Unproven,
             vote,
             commit: position.index,

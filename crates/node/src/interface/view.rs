@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::Catalog;
 use weir_log::Membership;
 use weir_records::{
-    BrokerId, CatalogVersion, LeaderEpoch, LogId, LogIndex, Moment, PartitionId, ShardId, Term,
+    BrokerId, CatalogVersion, ClusterVersion, LeaderEpoch, LogId, LogIndex, Moment, PartitionId,
+    ShardId, Term,
 };
 use weir_replica::Replica;
 
@@ -23,6 +24,8 @@ pub struct View {
     pub caught_up: bool,
     /// Another disk or process has this broker's id, so even open connections get no answers (P9).
     pub superseded: bool,
+    /// The cluster is at this version, which this build does not know. The process must end.
+    pub too_old_for: Option<ClusterVersion>,
     /// Some replica is mute, and would not be if the proof of the last clean stop were claimed.
     pub awaits_clean_stop: bool,
     /// What each log's latest leader said of it.

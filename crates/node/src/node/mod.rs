@@ -5,12 +5,15 @@ mod groups;
 mod identity;
 mod news;
 mod readiness;
+mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_catalog::{Command, Outcome};
 use weir_log::Recovered;
-use weir_records::{Batch, BrokerId, Incarnation, LogId, Moment, PartitionId, Ticket};
+use weir_records::{
+    Batch, BrokerId, ClusterVersion, Incarnation, LogId, Moment, PartitionId, Ticket,
+};
 use weir_replica::Replica;
 use weir_tier::UploadWindow;
 
@@ -34,7 +37,9 @@ use crate::reads::Reads;
 use crate::reads::query::Query;
 use crate::revival::Revivals;
 use crate::scrubber::Scrubber;
-use crate::{Done, Event, LogReport, NodeConfig, Outbox, Refusal, Reply, Request, Sample};
+use crate::{
+    Done, Event, LogReport, NodeConfig, Outbox, PeerMessage, Refusal, Reply, Request, Sample,
+};
 
 pub struct Node {
     config: NodeConfig,
@@ -62,6 +67,8 @@ pub struct Node {
     duplicate: bool,
     readiness: BTreeMap<LogId, readiness::Seen>,
     clean_stop: Option<clean_stop::Claim>,
+    /// The cluster is at a version that this build does not know.
+    too_old_for: Option<ClusterVersion>,
     leaving: bool,
     chores_at: Moment,
     announce_at: Moment,
@@ -73,6 +80,7 @@ impl Node {
     /// `recovered` is what the log holds.
     pub fn new(now: Moment, config: NodeConfig, mut recovered: BTreeMap<LogId, Recovered>) -> Self {
         let mut out = Output::default();
+        out.version = recovered.values().map(|log| log.cluster_version).max().unwrap_or_default();
         let stop = recovered.values().filter_map(|log| log.clean_stop).max_by_key(|it| it.number);
         let mut node = Self {
             copy: CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog)),
@@ -96,6 +104,7 @@ impl Node {
             duplicate: false,
             readiness: BTreeMap::new(),
             clean_stop: stop.map(|stop| clean_stop::Claim::new(stop, now)),
+            too_old_for: None,
             leaving: false,
             chores_at: now,
             announce_at: now,
@@ -111,7 +120,11 @@ impl Node {
     pub fn handle(&mut self, now: Moment, event: Event) {
         match event {
             Event::Request(ticket, request) => self.request(now, ticket, request),
-            Event::Message(from, message) => self.receive(now, from, message.0),
+            Event::Message(from, PeerMessage { version, body }) => {
+                if self.hear_of_version(version) {
+                    self.receive(now, from, body);
+                }
+            }
             Event::PeerUp(peer) => {
                 self.peers.insert(peer);
                 self.copy.replica.set_contacts(self.peers.clone());
@@ -266,6 +279,7 @@ impl Node {
             }
             Body::Ends(response) => self.commits.answered(now, response),
             Body::Propose(forwarded) => self.copy.take(forwarded),
+            Body::Unread => {}
         }
     }
 
@@ -323,6 +337,7 @@ impl Node {
         for settled in self.copy.poll(now, &mut self.out) {
             self.settle(now, settled);
         }
+        self.hear_of_version(self.copy.catalog.cluster_version());
         let is_placed = !self.copy.catalog.shards().is_empty();
         // A disk that has been replaced still has its mark, and only a voter can tell it otherwise.
         if !self.caught_up

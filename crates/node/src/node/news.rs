@@ -34,6 +34,7 @@ impl Node {
             catalog: self.copy.catalog.clone(),
             caught_up: self.serves_clients(),
             superseded: self.superseded || self.duplicate,
+            too_old_for: self.too_old_for,
             awaits_clean_stop: self.awaits_clean_stop(),
             logs: self.directory.logs.clone(),
             brokers: self.directory.brokers.clone(),

@@ -1,5 +1,5 @@
 use weir_catalog::{BrokerInfo, Catalog, Founding};
-use weir_records::{ClusterId, LogId, PartitionId, ShardId, TopicId};
+use weir_records::{ClusterId, ClusterVersion, LogId, PartitionId, ShardId, TopicId};
 
 use super::*;
 use crate::{BrokerReport, LogReport, Traffic};
@@ -21,7 +21,13 @@ struct Stage {
 
 impl Stage {
     fn new(brokers: u16, racks: u16, shards: u16) -> Self {
-        let founding = Founding { cluster: ClusterId(1), brokers, shards, replicas: 3 };
+        let founding = Founding {
+            cluster: ClusterId(1),
+            brokers,
+            shards,
+            replicas: 3,
+            version: ClusterVersion::NEWEST,
+        };
         let rules = PlanRules {
             repair_after: Duration::from_secs(REPAIR_AFTER),
             balance_after: Duration::from_secs(BALANCE_AFTER),
@@ -66,6 +72,7 @@ impl Stage {
         let ready = || BrokerReport { ready: true, ..BrokerReport::default() };
         View {
             superseded: false,
+            too_old_for: None,
             awaits_clean_stop: false,
             catalog: self.catalog.clone().into(),
             caught_up: true,

@@ -32,11 +32,21 @@ pub struct Broker {
 }
 
 pub fn open(disk: &MemoryDisk, life: Life) -> (Log, BTreeMap<LogId, weir_log::Recovered>) {
-    Log::open(Arc::new(disk.clone()), LogConfig { broker: ME, capacity: CAPACITY, life }).unwrap()
+    Log::open(
+        Arc::new(disk.clone()),
+        LogConfig { broker: ME, capacity: CAPACITY, life, knows: ClusterVersion::NEWEST },
+    )
+    .unwrap()
 }
 
 pub fn founding() -> Vec<(LogId, Change)> {
-    let founding = Founding { cluster: ClusterId(1), brokers: 1, shards: 1, replicas: 1 };
+    let founding = Founding {
+        cluster: ClusterId(1),
+        brokers: 1,
+        shards: 1,
+        replicas: 1,
+        version: ClusterVersion::NEWEST,
+    };
     first_changes(ME, &Catalog::found(founding))
 }
 

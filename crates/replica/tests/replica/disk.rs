@@ -4,7 +4,7 @@ use weir_log::{
     Change, Checkpoint, CleanStop, Damage, Entry, EntryKind, OwnDisk, ReadError, Recovered,
     Registry, Standing, Vote, footprint,
 };
-use weir_records::{LogIndex, Position};
+use weir_records::{ClusterVersion, LogIndex, Position};
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -76,6 +76,7 @@ impl Disk {
             }
             Change::Identify(own) => (self.own_disk, self.clean_stop) = (own, None),
             Change::Reserve(_) | Change::CheckpointPart { .. } => {}
+            Change::Upgrade(_) => {}
             Change::Remove => *self = Self::default(),
         }
     }
@@ -116,6 +117,7 @@ impl Disk {
         term_starts.dedup_by_key(|position| position.term);
         let memberships = self.entries.iter().filter(|entry| entry.kind == EntryKind::Membership);
         Some(Recovered {
+            cluster_version: ClusterVersion::NONE,
             standing: match (self.is_whole, self.is_marked) {
                 (true, true) => Standing::Current,
                 (true, false) => Standing::Unproven,

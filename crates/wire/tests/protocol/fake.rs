@@ -59,6 +59,7 @@ impl Fake {
             brokers: 3,
             shards: 2,
             replicas: 3,
+            version: ClusterVersion::NEWEST,
         });
         let ids = [0, 1, 2].map(BrokerId);
         for broker in ids {
@@ -88,6 +89,7 @@ impl Fake {
                 catalog: Arc::new(catalog),
                 caught_up: true,
                 superseded: false,
+                too_old_for: None,
                 awaits_clean_stop: false,
                 logs,
                 brokers,

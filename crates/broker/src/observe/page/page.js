@@ -154,7 +154,7 @@ function drawBrokers({ status }) {
     const work = [`leads ${plural(leads, "shard")}`, rates && `${rate(rates.produced)} in`];
     return element("div", broker.up ? "broker" : "broker down",
       element("h3", "", `Broker ${broker.id}`, element("span", mood, `● ${state}`)),
-      element("p", "faint", [broker.kafka, broker.rack].filter(Boolean).join(" · ")),
+      element("p", "faint", [broker.kafka, broker.rack, broker.version].filter(Boolean).join(" · ")),
       element("p", "", broker.up ? work.filter(Boolean).join(" · ") : "not heard from"));
   };
   byId("brokers").replaceChildren(...status.brokers.map(card));

@@ -1,0 +1,118 @@
+"""The cluster version: it rises only when every broker knows it, and then keeps older builds out.
+
+`tuning.newest_version` makes this build act as the one before it.
+"""
+
+import hashlib
+import json
+import re
+import signal
+import subprocess
+
+import pytest
+
+from cluster import SMALL_LOG, wait_until, weir
+from traffic import Topic
+
+OLD = "--set=tuning.newest_version=0"
+NEW = "--set=tuning.newest_version=999"
+
+
+def restart(broker, *flags):
+    broker.kill(signal.SIGTERM)
+    broker.command = [part for part in broker.command if "newest_version" not in part] + [*flags]
+    broker.restart()
+    weir("status", "--wait", f"--admin={broker.admin}")
+
+
+def finish(cluster, **options):
+    return weir("upgrade", "finish", f"--admin={cluster.brokers[0].admin}", "--json", **options)
+
+
+def refusal_to_start(broker, *flags):
+    ran = subprocess.run([*broker.command, *flags], capture_output=True, text=True, timeout=120)
+    assert ran.returncode == 1
+    return ran.stderr
+
+
+def digest(folder):
+    return {file.name: hashlib.sha256(file.read_bytes()).digest() for file in folder.iterdir()}
+
+
+@pytest.fixture
+def old_cluster(start_cluster):
+    cluster = start_cluster(OLD, settings=SMALL_LOG)
+    assert cluster.status()["cluster_version"] == 0
+    return cluster
+
+
+def test_a_new_cluster_is_at_the_newest_version_and_has_nothing_to_finish(shared_cluster):
+    status = shared_cluster.status()
+    (build,) = re.fullmatch(r"weir (\d+\.\d+\.\d+ \(.+\))\n", weir("--version")).groups()
+    newest = status["cluster_version"]
+    assert newest >= 1
+    assert {(b["version"], b["knows_version"]) for b in status["brokers"]} == {(build, newest)}
+    assert build in weir("status", f"--dir={shared_cluster.dir}")
+    assert json.loads(finish(shared_cluster)) == {"from": newest, "to": newest}
+
+
+def test_an_upgrade_is_finished_only_when_every_broker_knows_the_version(old_cluster):
+    cluster, topic = old_cluster, Topic(old_cluster)
+    first, second, last = cluster.brokers
+    with topic.writing(per_second=200):
+        restart(first, NEW)
+        restart(second, NEW)
+        assert "broker 2 runs a build that knows" in finish(cluster, succeeds=False)
+        assert "waits for broker 2" in weir("status", f"--admin={first.admin}")
+
+        restart(last, NEW)
+        restart(second, OLD)
+        cluster.wait_for_all(lambda seen: seen["brokers"][1]["knows_version"] == 0, "the rollback")
+        second.kill()
+        assert "broker 1 runs a build that knows" in finish(cluster, succeeds=False)
+        second.restart()
+        restart(second, NEW)
+
+        cluster.wait_for_all(lambda seen: seen["brokers"][1]["knows_version"], "the new build")
+        assert cluster.status()["cluster_version"] == 0
+        newest = json.loads(finish(cluster))["to"]
+        cluster.wait_for_all(lambda seen: seen["cluster_version"] == newest > 0, "the new version")
+        topic.wait_for_progress()
+    topic.check()
+
+
+def test_a_build_that_is_too_old_for_its_disk_or_cluster_says_so_and_changes_nothing(start_cluster):
+    cluster = start_cluster(settings={"log.capacity": "64MiB"})
+    topic = Topic(cluster)
+    topic.write(100)
+    broker = cluster.brokers[2]
+    broker.kill()
+
+    before = digest(broker.data_dir)
+    assert "has been used in cluster version" in refusal_to_start(broker, OLD)
+    assert digest(broker.data_dir) == before
+
+    broker.wipe()
+    assert "start this broker on a newer build" in refusal_to_start(broker, OLD)
+    assert cluster.status()["brokers"][2]["knows_version"] > 0
+
+    broker.restart()
+    cluster.wait_in_sync()
+    topic.check()
+
+
+def test_a_broker_that_missed_the_upgrade_cannot_be_rolled_back_once_it_has_heard(old_cluster):
+    cluster = old_cluster
+    for broker in cluster.brokers:
+        restart(broker, NEW)
+    cluster.wait_for_all(lambda seen: all(b["knows_version"] for b in seen["brokers"]), "them all")
+    absent = cluster.brokers[2]
+    absent.kill()
+    wait_until(lambda: cluster.status()["catalog"]["leader"] in (0, 1), "the catalog's leader")
+    finish(cluster)
+
+    assert "start this broker on a newer build" in refusal_to_start(absent, OLD)
+    absent.restart()
+    cluster.wait_in_sync()
+    absent.kill()
+    assert "has been used in cluster version" in refusal_to_start(absent, OLD)
