@@ -79,6 +79,8 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [The read side](the-read-side.md): fetches on a beat, and what a replay spent its time on.
 - [Fair turns](fair-turns.md): a turnstile for floods, twice the load that brokers can take, and the first minute's balance.
 - [What nobody counted](what-nobody-counted.md): strangers, fetches whose clients had gone, and a vouch for the wrong disk.
+- [What a client can cost](what-a-client-can-cost.md): batches that inflate, long lists, and which thread pays for them.
+- [The peer port, the admin port and open files](ports.md): a handshake that could be relayed, a login for a browser, and who leaves a full broker.
 - [Security](security.md): one secret, and a login before the request loop.
 - [Observability](observability.md): latency and lag, without slowing the node.
 

@@ -3,6 +3,9 @@
 The task was to close three ports without slowing the main job. The options below were reasoned
 about and not measured, unless a number is given.
 
+Some of this was later undone. [Peers now always use TLS, and the admin port has logins](ports.md), and
+[a whole login runs off the client threads](what-a-client-can-cost.md).
+
 ## Logging in is a phase, not a state
 
 The request loop could have carried a "logged in yet?" state, with a second frame limit and a timer

@@ -37,4 +37,4 @@ to be first. We served warm partitions before cold ones whatever the order, so a
 
 A search by time inflates a batch on the node's thread, and one request could ask for 65,000 in one turn: long enough to cost
 elections (reasoned, not timed). A request may now search a partition only once, and the node finds four records in a turn. Batches that are
-made to inflate to the 64 MiB limit can still slow it.
+made to inflate to the 64 MiB limit could still slow it, and did cost elections, until [the node stopped opening batches](what-a-client-can-cost.md).

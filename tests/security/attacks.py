@@ -1,4 +1,4 @@
-"""What a stranger, or a user who has one topic and one group, can try on a broker.
+"""What a stranger, or a user who has two topics and some groups, can try on a broker.
 
 Each attack is `attack(target, stop)`. It runs until the event `stop` is set, and returns how many
 answers it got. tests/group_attacks.py has those on groups.
@@ -12,11 +12,13 @@ import os
 import socket
 import ssl
 import struct
+import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import zstandard
 
+import group_attacks
 import raw_kafka as kafka
 from cluster import wait_until
 from raw_kafka import string
@@ -24,20 +26,20 @@ from secured import connect
 
 LIST_OFFSETS, API_VERSIONS, DESCRIBE_CONFIGS, ALTER_CONFIGS = 2, 18, 32, 33
 GZIP, ZSTD = 1, 4
-PARTITIONS = 3
+WIDE = 2000
 
 
 class Target:
-    """The broker that leads a one-shard cluster, and a user who may use one topic there."""
+    """The broker that leads a one-shard cluster, and a user who may use two topics there."""
 
     def __init__(self, cluster):
-        self.cluster, self.topic = cluster, cluster.create_topic()
-        grants = [(operation, "TOPIC", self.topic) for operation in ["WRITE", "READ", "ALTER_CONFIGS"]]
+        self.cluster, self.topic, self.wide_topic = cluster, cluster.create_topic(), cluster.create_topic(WIDE)
+        operations, topics = ["WRITE", "READ", "ALTER_CONFIGS"], [self.topic, self.wide_topic]
+        grants = [(operation, "TOPIC", topic) for operation in operations for topic in topics]
         self.login = cluster.add_user(*grants, ("READ", "GROUP", "*"))
         self.broker = cluster.leader()
-        for partition in range(PARTITIONS):
-            request = kafka.produce_frame(self.topic, partition, bomb())
-            wait_until(lambda: kafka.produce_error(self.topic, self.ask(request)) == 0, "a bomb to be taken")
+        request = kafka.produce_frame(self.topic, 0, bomb())
+        wait_until(lambda: kafka.produce_error(self.topic, self.ask(request)) == 0, "a bomb to be taken")
 
     def connect(self):
         return self.cluster.logged_in(self.broker.kafka, self.login)
@@ -61,9 +63,15 @@ def array(items):
 
 
 @functools.cache
+def packed_zeros():
+    headers = 63 << 19
+    record = b"\0\0\0" + kafka.varint(-1) * 2 + kafka.varint(headers) + bytes(2 * headers)
+    return zstandard.compress(kafka.varint(len(record)) + record)
+
+
 def bomb():
-    """A valid batch of a few kilobytes, which inflates to 63 MiB."""
-    return kafka.batch(zstandard.compress(kafka.record(bytes(63 << 20))), codec=ZSTD)
+    """A valid batch of a few kilobytes, which inflates to one record with 33 million empty headers."""
+    return kafka.batch(packed_zeros(), codec=ZSTD)
 
 
 def repeat(connect, stop, request):
@@ -73,9 +81,9 @@ def repeat(connect, stop, request):
         with contextlib.suppress(OSError), connect() as link, link.makefile("rb") as stream:
             while not stop.is_set():
                 link.sendall(request)
-                answers += 1
                 if kafka.receive(stream) is None:
                     break
+                answers += 1
     return answers
 
 
@@ -93,10 +101,30 @@ def empty_blocks(target, stop):
 
 
 def searches_by_time(target, stop):
-    """Each finds a bomb."""
-    partitions = array([struct.pack(">iq", partition, 0) for partition in range(PARTITIONS)])
-    body = struct.pack(">i", -1) + array([string(target.topic) + partitions])
-    return repeat(target.connect, stop, kafka.frame(LIST_OFFSETS, 1, body))
+    """Each finds a bomb that is not yet sealed, since a new one is planted every so often."""
+    answers = 0
+    while not stop.is_set():
+        partitions = array([struct.pack(">iq", 2, int(time.time() * 1000))])
+        body = struct.pack(">i", -1) + array([string(target.topic) + partitions])
+        requests = [kafka.produce_frame(target.topic, 2, bomb()), *[kafka.frame(LIST_OFFSETS, 1, body)] * 20]
+        with contextlib.suppress(OSError), target.connect() as link, link.makefile("rb") as stream:
+            for request in itertools.takewhile(lambda _: not stop.is_set(), requests):
+                link.sendall(request)
+                answers += bool(kafka.receive(stream))
+    return answers
+
+
+def wide_fetches(target, stop):
+    """Waits for a moment on each of thousands of partitions."""
+    partitions = array([struct.pack(">iqi", partition, 0, 1 << 20) for partition in range(WIDE)])
+    body = struct.pack(">iiiib", -1, 5, 1, 1 << 20, 0) + array([string(target.wide_topic) + partitions])
+    return repeat(target.connect, stop, kafka.frame(kafka.FETCH, 4, body))
+
+
+def many_commands(target, stop):
+    """Each is small, and valid, and for every broker's node to apply."""
+    resource = b"\2" + string(target.wide_topic) + array([string("retention.ms") + string("-1")])
+    return repeat(target.connect, stop, kafka.frame(ALTER_CONFIGS, 0, array([resource] * 300) + b"\0"))
 
 
 def repeated_partitions(target, stop):
@@ -156,16 +184,15 @@ def peer_handshakes(target, stop):
     return tries
 
 
-def unread_pages(target, stop, login=None):
+def unread_pages(target, stop):
     """Keeps 200 requests to the admin port open, and reads one byte of each. Needs no login."""
-    headers = "".join(f"{name}: {value}\r\n" for name, value in (login or {}).items())
     links, answers = [], 0
     for path in itertools.cycle(["/reading/groups", "/metrics"]):
         if stop.wait(0.02):
             break
         with contextlib.suppress(OSError):
             links.append(connect(target.broker.admin.removeprefix("http://")))
-            links[-1].sendall(f"GET {path} HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n".encode())
+            links[-1].sendall(f"GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
             answers += bool(links[-1].recv(1))
         if len(links) > 200:
             links.pop(0).close()
@@ -179,6 +206,8 @@ ATTACKS = {
     bombs: 8,
     empty_blocks: 2,
     searches_by_time: 8,
+    wide_fetches: 16,
+    many_commands: 4,
     repeated_partitions: 2,
     long_metadata: 4,
     long_descriptions: 4,
@@ -188,6 +217,17 @@ ATTACKS = {
     peer_handshakes: 2,
     unread_pages: 1,
 }
+
+
+def on_a_group(attack):
+    @functools.wraps(attack)
+    def on_target(target, stop):
+        return attack(target.connect, stop, attack.__name__, target.topic)
+
+    return on_target
+
+
+ATTACKS |= {on_a_group(attack): 1 for attack in group_attacks.ATTACKS.values()}
 
 
 @contextlib.contextmanager

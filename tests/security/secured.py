@@ -83,9 +83,9 @@ class Secured(Cluster):
 
             wait_until(knows, f"broker {broker.id} to catch up")
 
-    def create_topic(self):
+    def create_topic(self, partitions=3):
         name, client = f"scans-{uuid.uuid4().hex[:8]}", self.client()
-        client.create_topics([admin.NewTopic(name, 3)])[name].result()
+        client.create_topics([admin.NewTopic(name, partitions)])[name].result()
         return name
 
     def add_user(self, *grants, salt=None):

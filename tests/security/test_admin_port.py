@@ -3,13 +3,17 @@
 import contextlib
 import json
 import socket
+import struct
 import urllib.error
 
 import pytest
 
+import raw_kafka as kafka
 from cluster import SMALL_LOG, basic_login, http, wait_until
 from secured import connect, make_secrets, read_to_end, weir
+from traffic import MB, Topic
 
+OFFSET_COMMIT = 8
 OPEN = ["/healthz", "/readyz", "/metrics"]
 GUARDED = ["/", "/page/overview", "/reading/groups", "/reading/ends", "/v1/status", "/v1/topics/a/shards"]
 
@@ -52,11 +56,10 @@ def test_weir_status_needs_the_secret_and_says_so_instead_of_waiting(cluster, tm
 
 
 def test_another_sites_page_can_neither_read_nor_change_an_open_cluster(start_cluster):
-    names = {"admin_hosts": '["weir.example.org"]', "kafka.advertise": "weir-0.example.org:9092"}
-    cluster = start_cluster(brokers=1, settings=SMALL_LOG | names)
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | {"kafka.advertise": "weir-0.example.org:9092"})
     admin = cluster.brokers[0].admin
     status, vouch = f"{admin}/v1/status", f"{admin}/v1/vouch"
-    own = ["localhost", socket.gethostname(), "Weir.Example.org.", "weir-0.example.org"]
+    own = ["localhost", socket.gethostname(), "Weir-0.Example.org."]
     # As behind port forwarding, the port is not the broker's.
     for host in [*own, "10.1.2.3", "[2001:db8::1]"]:
         assert code(status, Host=host) == code(status, Host=f"{host}:8080") == 200, host
@@ -66,6 +69,12 @@ def test_another_sites_page_can_neither_read_nor_change_an_open_cluster(start_cl
         assert code(f"{admin}/healthz", Host=host) == 200
     for origin in ["http://evil.example", "http://127.0.0.1:1", "null"]:
         assert code(vouch, "POST", Origin=origin) == 403, origin
+
+
+def test_a_name_that_the_broker_cannot_know_is_refused_until_it_is_listed(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | {"admin_hosts": '["weir.example.org"]'})
+    status = f"{cluster.brokers[0].admin}/v1/status"
+    assert (code(status, Host="weir.example.org"), code(status, Host="www.example.org")) == (200, 403)
 
 
 def test_a_request_that_is_slow_or_too_large_is_cut_off(cluster):
@@ -79,3 +88,24 @@ def test_a_request_that_is_slow_or_too_large_is_cut_off(cluster):
                 link.sendall(opening)
         for link in links:
             assert b" 200 " not in read_to_end(link)
+
+
+def test_pages_that_nobody_reads_take_bounded_memory(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1)
+    (broker,), topic, partitions = cluster.brokers, Topic(cluster, partitions=2000), 2000
+    offsets = b"".join(struct.pack(">iqh", partition, 0, 0) for partition in range(partitions))
+    offsets = struct.pack(">i", 1) + kafka.string(topic.name) + struct.pack(">i", partitions) + offsets
+    for group in range(100):
+        commit = kafka.frame(OFFSET_COMMIT, 2, kafka.string(str(group)) + struct.pack(">ihq", -1, 0, -1) + offsets)
+        wait_until(lambda: kafka.exchange(broker.kafka, commit).endswith(b"\0\0"), "a commit")
+    wait_until(lambda: len(http(f"{broker.admin}/reading/groups")) > 5 * MB, "a large page")
+
+    before, files_before = broker.peak_memory(), broker.open_files()
+    with contextlib.ExitStack() as unread:
+        for _ in range(100):
+            link = unread.enter_context(connect(broker.admin.removeprefix("http://")))
+            link.sendall(b"GET /reading/groups HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            assert link.recv(1)
+        assert broker.peak_memory() - before < 200 * MB
+        assert broker.status()["shards"] and "weir_" in http(f"{broker.admin}/metrics")
+        wait_until(lambda: broker.open_files() <= files_before + 5, "them to time out")

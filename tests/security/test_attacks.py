@@ -4,8 +4,10 @@ Nothing here is timed. What counts is which of the broker's threads used the pro
 """
 
 import contextlib
+import itertools
 import os
 import struct
+import time
 from pathlib import Path
 
 import pytest
@@ -19,6 +21,10 @@ from secured import Secured, connect
 # Unsealed records are the ones that the node searches.
 SETTINGS = {"log.capacity": "512MiB", "seal.interval": "10m"}
 MB = 1 << 20
+# Of the bounds in docs/security.md, those that one user can reach with so few connections: 128 each
+# for its batch and for a search in the bucket, 64 of unread answers and 64 of the admin port's. The rest
+# is for one decoded request, its unsealed records and its groups.
+MOST_GROWTH_MB = 640
 COSTLY = ["bombs", "empty_blocks", "searches_by_time", "repeated_partitions", "long_metadata"]
 COSTLY += ["long_descriptions", "long_commands", "pipelined_versions", "peer_handshakes"]
 
@@ -81,6 +87,30 @@ def test_a_produce_with_endless_lists_or_names_is_refused_unread(target):
     assert target.ask(produce("x", 17_000)) is None
     assert target.ask(produce("x" * 30_000, 1)) is None
     assert target.ask(tagged(b"\x80\x80\x40" + bytes(2 << 20))) is None
+
+
+def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bounded_memory(tmp_path):
+    def terms():
+        return [[log["term"] for log in [it["catalog"], *it["shards"]]] for it in cluster.statuses()]
+
+    with Secured(tmp_path, shards=1, **SETTINGS) as cluster:
+        target, ours = Target(cluster.start()), cluster.create_topic()
+        van = cluster.add_user(("WRITE", "TOPIC", ours))
+        cluster.wait_in_sync()
+        terms_before, memory_before = terms(), [broker.peak_memory() for broker in cluster.brokers]
+        with attacking(target, ATTACKS) as answers:
+            ends = time.monotonic() + 20
+            with cluster.logged_in(target.broker.kafka, van) as link, link.makefile("rb") as stream:
+                for offset in itertools.takewhile(lambda _: time.monotonic() < ends, itertools.count()):
+                    link.sendall(kafka.produce_frame(ours, 0, kafka.batch(kafka.record(b"a scan"))))
+                    assert struct.unpack_from(">hq", kafka.receive(stream), 18 + len(ours)) == (0, offset)
+                    time.sleep(0.01)
+            assert ours in cluster.client(van).list_topics(timeout=60).topics
+        growth = [(it.peak_memory() - before) // MB for it, before in zip(cluster.brokers, memory_before)]
+        print(f"{offset} acknowledged; grew by {growth} MB; {answers}")
+        assert terms() == terms_before
+        assert max(growth) < MOST_GROWTH_MB
+        assert all(answers[name] for name in ["bombs", "searches_by_time", "pipelined_versions", "unread_pages"])
 
 
 def test_strangers_put_out_only_each_other_and_a_login_the_idlest(tmp_path):

@@ -227,8 +227,9 @@ impl<'a> Broker<'a> {
 
     fn start_background(&self) {
         let background = &self.pools.background;
+        let inflating = self.pools.inflating.handle().clone();
         let chores = keeper_config(self.settings);
-        background.spawn(keeper::run(self.node.clone(), self.bucket.clone(), chores));
+        background.spawn(keeper::run(self.node.clone(), self.bucket.clone(), chores, inflating));
         background.spawn(troubles::log(self.node.clone()));
         background.spawn(watch_cold_reads(self.node.clone(), self.cold.clone(), self.config.seal));
     }

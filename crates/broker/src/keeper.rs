@@ -4,19 +4,29 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
+use tokio::runtime::Handle;
 use weir_catalog::{Catalog, Command, KeeperConfig, Outcome, Rejection, Seat, keep};
 use weir_node::{Event, Reply, Request, View};
 use weir_records::{CatalogVersion, Timestamp};
-use weir_tier::Bucket;
+use weir_tier::{Bucket, DownloadedFront, Front};
 
 use crate::clock;
 use crate::node_thread::NodeHandle;
 
-pub(crate) async fn run(node: NodeHandle, bucket: Arc<dyn Bucket>, config: KeeperConfig) {
+pub(crate) async fn run(
+    node: NodeHandle,
+    bucket: Arc<dyn Bucket>,
+    config: KeeperConfig,
+    inflating: Handle,
+) {
     let leads = |view: &View| view.is_keeper(node.me);
     loop {
         node.wait_for(leads).await;
-        let seat = Arc::new(NodeSeat { node: node.clone(), raised: Mutex::default() });
+        let seat = Arc::new(NodeSeat {
+            node: node.clone(),
+            inflating: inflating.clone().into(),
+            raised: Mutex::default(),
+        });
         let config = KeeperConfig { seed: rand::random(), ..config.clone() };
         tokio::select! {
             () = keep(bucket.clone(), seat, config) => {}
@@ -27,6 +37,8 @@ pub(crate) async fn run(node: NodeHandle, bucket: Arc<dyn Bucket>, config: Keepe
 
 struct NodeSeat {
     node: NodeHandle,
+    /// Locked for each batch, so that only one is in memory.
+    inflating: tokio::sync::Mutex<Handle>,
     raised: Mutex<BTreeSet<&'static str>>,
 }
 
@@ -45,6 +57,11 @@ impl Seat for NodeSeat {
             Reply::Catalog(outcome) => outcome.ok(),
             _ => unreachable!("a reply matches its request"),
         }
+    }
+
+    async fn open(&self, front: DownloadedFront) -> Front {
+        let inflating = self.inflating.lock().await;
+        inflating.spawn_blocking(|| front.open()).await.expect("no batch makes a decoder panic")
     }
 
     fn wall(&self) -> Timestamp {

@@ -5,6 +5,7 @@
 //!
 //! Invariant: after either step, every record that is to be kept lies at or after the start.
 
+use bytes::Bytes;
 use weir_records::{Offset, PartitionId, Timestamp, batches};
 
 use crate::{Bucket, Extent, History, IndexSource, ReadFailure, SizedStart};
@@ -71,18 +72,40 @@ impl Front {
 
     /// The second step, which moves the start within its extent.
     pub async fn exact(self, bucket: &dyn Bucket) -> Result<Self, ReadFailure> {
-        let Some(Edge { extent, since, surplus }) = self.edge else { return Ok(self) };
-        let bytes = extent.read(bucket).await?;
+        Ok(self.download(bucket).await?.open())
+    }
+
+    /// The second step's first half, for a caller that does the other on another thread.
+    pub async fn download(self, bucket: &dyn Bucket) -> Result<DownloadedFront, ReadFailure> {
+        let bytes = match self.edge {
+            Some(edge) => edge.extent.read(bucket).await?,
+            None => Bytes::new(),
+        };
+        Ok(DownloadedFront { front: self, bytes })
+    }
+}
+
+/// A front, with the extent that its start falls in.
+pub struct DownloadedFront {
+    front: Front,
+    bytes: Bytes,
+}
+
+impl DownloadedFront {
+    /// This may inflate a batch or two, of up to 64 MiB each.
+    pub fn open(self) -> Front {
+        let Self { front, bytes } = self;
+        let Some(Edge { extent, since, surplus }) = front.edge else { return front };
         let mut bytes_so_far = 0;
         let mut wanted = batches(&bytes).skip_while(|batch| {
             bytes_so_far += batch.bytes().len() as u64;
             bytes_so_far <= surplus
         });
-        let first = wanted.find_map(|batch| batch.find_time(self.start, since));
-        Ok(Self {
+        let first = wanted.find_map(|batch| batch.find_time(front.start, since));
+        Front {
             start: first.map_or(extent.end, |record| record.offset),
             oldest: first.map(|record| record.timestamp),
             edge: None,
-        })
+        }
     }
 }

@@ -49,7 +49,7 @@ pub use bucket::{
 };
 pub use extent::Extent;
 pub use fold::{FANOUT, Fold, fold};
-pub use front::{Front, Keep};
+pub use front::{DownloadedFront, Front, Keep};
 pub use history::{History, HistoryRejection};
 pub use index::{IndexSource, Page, Uncached, read_page};
 pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName};

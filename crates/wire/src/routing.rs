@@ -142,7 +142,8 @@ impl Forwarded {
 async fn in_turn<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let (fairness, user) = (&call.wire.config.fairness, call.client.user());
     let _alone = match call.frame.bytes.len() > LARGE_REQUEST {
-        true => Some(fairness.large_requests.turn(&user).await),
+        // One of each kind, or Metadata would wait for a catalog that is down.
+        true => Some(fairness.large_requests.turn(&format!("{:?} {user}", call.frame.api)).await),
         false => None,
     };
     let mut turn = Some(fairness.answering.turn(&user).await);

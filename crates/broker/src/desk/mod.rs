@@ -38,7 +38,9 @@ const KEY_BITS: u32 = 48;
 const FETCH_WEIGHT: usize = 32;
 /// A fetch whose client has hung up is in no connection's budget, but the node holds it until its
 /// wait is over. While such fetches weigh more than this, new ones wait only briefly (I5).
-const MOST_ABANDONED: usize = 1 << 19;
+const MOST_ABANDONED: usize = 1 << 17;
+/// Beyond this the node is not keeping up with them, and a fetch that waits is several times the work.
+const FAR_TOO_MANY_ABANDONED: usize = 4 * MOST_ABANDONED;
 const BRIEF_WAIT: Duration = Duration::from_millis(50);
 
 pub(crate) fn ticket(desk: usize, key: usize) -> Ticket {
@@ -160,7 +162,9 @@ impl Backend for Desk {
                 let mut weight = 0;
                 if let Request::Fetch(fetch) = &mut request {
                     weight = FETCH_WEIGHT + fetch.partitions.len();
-                    if pending.abandoned > MOST_ABANDONED {
+                    if pending.abandoned > FAR_TOO_MANY_ABANDONED {
+                        fetch.max_wait = Duration::ZERO;
+                    } else if pending.abandoned > MOST_ABANDONED {
                         fetch.max_wait = fetch.max_wait.min(BRIEF_WAIT);
                     }
                 }

@@ -150,9 +150,12 @@ impl Trimmer<'_> {
 
     /// The second step: moves some of the starts to the very record, by reading their extents.
     async fn read_some_extents(&mut self) -> Result<(), ReadFailure> {
-        let bucket = self.keeper.bucket;
+        let keeper = self.keeper;
         let read = |(partition, front): (PartitionId, Front)| async move {
-            (partition, front.exact(bucket).await)
+            match front.download(keeper.bucket).await {
+                Ok(front) => (partition, Ok(keeper.seat.open(front).await)),
+                Err(failure) => (partition, Err(failure)),
+            }
         };
         let mut found = stream::iter(self.next_to_read()).map(read).buffered(PARALLEL_READS);
         let mut result = Ok(());

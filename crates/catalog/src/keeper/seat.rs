@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use weir_records::{CatalogVersion, Timestamp};
+use weir_tier::{DownloadedFront, Front};
 
 use crate::{Catalog, Command, Outcome, Rejection};
 
@@ -18,6 +19,11 @@ pub trait Seat: Send + Sync {
     /// Returns in bounded time, and with an answer only once `catalog()` shows the command.
     /// `None`: its fate is unknown.
     async fn propose(&self, command: Command) -> Option<Result<Outcome, Rejection>>;
+
+    /// A broker does this on another thread, since archiving shares the keeper's task.
+    async fn open(&self, front: DownloadedFront) -> Front {
+        front.open()
+    }
 
     fn wall(&self) -> Timestamp;
 

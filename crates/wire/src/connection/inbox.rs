@@ -16,7 +16,7 @@ use crate::api::Api;
 use crate::frame::Frame;
 
 /// A buffer that grows is copied, and that holds up the thread. So beyond this it grows to the whole
-/// frame at once, and a megabyte that has arrived can count for a hundred.
+/// frame at once.
 const LARGEST_MOVED: usize = 4 << 20;
 
 /// Every connection of a thread reads into this, and copies out exactly what it got. Frames cut
@@ -32,7 +32,8 @@ impl Default for ReadBuffer {
 #[derive(Default)]
 pub struct Inbox {
     unread: BytesMut,
-    /// The size of the buffer of which `unread` is the end, and which it keeps alive.
+    /// The size of the buffer of which `unread` is the end, and which it keeps alive. Of a very
+    /// large one, the pages far beyond what has arrived are untouched, and do not count.
     allocated: usize,
 }
 
@@ -108,9 +109,10 @@ impl Inbox {
             let most = if 4 * needed > LARGEST_MOVED { usize::MAX } else { 4 * needed };
             let mut larger = BytesMut::with_capacity(self.front_size().clamp(needed, most));
             larger.extend_from_slice(&self.unread);
-            *self = Self { allocated: larger.capacity(), unread: larger };
+            *self = Self { allocated: 0, unread: larger };
         }
         self.unread.extend_from_slice(bytes);
+        self.allocated = self.allocated.max(self.unread.capacity().min(4 * needed));
     }
 
     /// Zero until the first frame has said.

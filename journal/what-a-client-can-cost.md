@@ -1,0 +1,92 @@
+# What a client can cost
+
+A user with Write on one topic could depose leaders. Six kilobytes of zstd inflate to 64 MiB, and a search by time inflated them on the
+node's thread. We had [known that](what-nobody-counted.md#searches-by-time), allowed four such batches in a turn, and not timed one. With
+33 million empty headers in its one record, a batch takes hundreds of milliseconds to walk.
+
+The rule since: what a client sends costs in proportion to what was sent, and holds no thread that acknowledges for more than a few
+milliseconds. [The bounds](../docs/security.md#what-a-client-can-cost) are in the guide. Alternatives were reasoned about, and not measured, unless a
+number is given.
+
+## How we knew
+
+Reading each request's path with that rule in mind found far more than the batch. A test cannot assert on time, so it asks which of
+the broker's threads used the processor during an attack. This is the share of the node's and the producers' threads:
+
+| the attack | before | now |
+|---|---|---|
+| produces batches that inflate to 63 MiB | over 90% | 3% |
+| produces gzip that is a megabyte of empty blocks | over 90% | 10% |
+| searches those batches by time | over 90% | 1% |
+| ListOffsets that names a partition 65,000 times | over 90% | 6% |
+| Metadata for 65,000 names, on a producer's connection | over 90% | 1% |
+| DescribeConfigs, likewise | over 90% | 5% |
+| AlterConfigs with one setting 50,000 times | over 90% | 8% |
+| pipelines ApiVersions, with no login | over 90% | 6% |
+
+## Batches
+
+| option | |
+|---|---|
+| refuse a batch that shrinks too well | Kafka takes them, and load generators send them. |
+| send every compressed batch to a pool | Two wake-ups for a batch that inflates in microseconds. |
+| go by the size that a frame declares | Gzip, LZ4 and streamed zstd declare none. |
+| inflate a slice in each turn | The thread still does all the work, and holds a decoder for each connection. |
+| **try with a small effort, and start again on a pool** | An ordinary batch pays a comparison. A large one wastes an effort in proportion to its size. |
+
+We first meant to bound only the inflated size. But gzip's empty blocks produce nothing, and a megabyte of them takes 50 ms. So the
+decoder's input also looks at the clock, every 8 KiB, and a small batch never does.
+
+A connection already waited while one of its produces was being checked, so its order needed nothing new.
+
+Ordinary batches did not go to the pool, which used no processor in any run: `peak` plain and with zstd, and `bulk` with gzip and with zstd in batches of
+hundreds of kilobytes. The producers' threads took as long as before, within the noise. For `peak` that was 4.1 to 6.4 s before and 4.0 to 4.8 s after,
+and with zstd 3.6 to 4.5 s and 3.3 to 4.9 s, in three runs each on a machine with no core to spare.
+
+**Searches.** A job of the node's would have kept its interface. But the node does not know users, so one user's searches would have filled the queue of all. It now
+finds the batch by the headers, whose highest timestamp validation has made true, and hands it out unopened. A second batch comes with it only if the
+partition's start cuts one in two. The search for the newest record in the bucket had a worse case: it bisected on time, inflating the batch up to 64
+times. It now walks it once. Retention opens batches too, on the task that also archives, so it now does that on the pool.
+
+## Every other request
+
+A connection that had once produced stayed on a producers' thread, and so did whatever it asked next.
+
+| option | |
+|---|---|
+| yield inside each handler | Decoding and encoding are a library's, and one step each. Every new handler would have to remember. |
+| lower the limits until all is fast | A real cluster's Metadata is megabytes. |
+| move the connection to the consumers' thread for good | Java asks for Metadata on the connection on which it produces. |
+| **forward the request, and leave the connection** | Two wake-ups for a request that is rare. A new kind of request is forwarded by default. |
+
+Admin requests got a thread of their own, since on a consumers' thread they would delay fetches. A login is over before its connection reaches any of
+these threads, which took a socket that can change threads under TLS.
+
+A pool alone only moves the queue: an honest large batch would wait behind a hundred bombs. So each kind of slow work has a semaphore for each user in
+front of it (`wire/fairness.rs`), and an honest request waits for one of each attacker's at most.
+
+Smaller things that the reading found:
+
+- A header could have 50 million tagged fields, which no limit counted.
+- A check of one topic read all of a user's 4,096 ACLs, and a request may name 65,536. They are now searched.
+- A command of 1 MB went into the catalog's log, and so to every broker's node, even to be rejected.
+- The node gave 64 fetches a turn, however many thousand partitions each had.
+- A frame of 100 MiB was copied whole as its buffer grew.
+
+## What is left
+
+We timed the node's turns and the producers' polls in processor time, under each attack, in a build with little optimisation. Most never took 2 ms. These did:
+
+| the attack | thread | the median of the steps over 2 ms | the longest |
+|---|---|---|---|
+| 16,000 batches in a produce | node | 4.6 ms | 11 ms |
+| 16,000 batches that are all refused | producers' | 3.5 ms | 21 ms |
+| frames of 99 MiB | producers' | 4.8 ms | 13 ms |
+| 90,000 records in a batch | producers' | 2.9 ms | 5 ms |
+| gzip's empty blocks | producers' | 2.7 ms | 7 ms |
+
+One fetch is still one step, at about 0.3 µs for each partition in that build. Nothing limits a user's rate, so whoever floods with ordinary requests on many
+connections gets a turn for each. Quotas would be the cure.
+
+`tests/security/bench_attacks.py` compares the others' ack p99 with and without every attack. Our only runs were on that same machine, where it was
+103 and 193 ms alone, and 86 and 105 ms attacked. That says nothing but that the machine's noise was the larger.
