@@ -18,10 +18,10 @@ const LONGEST_NAME: usize = 255;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Access {
-    version: u64,
-    users: ByUser<User>,
-    acls: ByUser<BTreeSet<Acl>>,
-    acl_count: usize,
+    pub(crate) version: u64,
+    pub(crate) users: ByUser<User>,
+    pub(crate) acls: ByUser<BTreeSet<Acl>>,
+    pub(crate) acl_count: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,7 +39,6 @@ pub struct Credential {
     pub(crate) locked_keys: Vec<u8>,
 }
 
-/// The archive keeps these for good, by their position in this list: add new ones at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     /// Sets or, with `None`, removes passwords. A user with none left is gone.
@@ -196,11 +195,15 @@ impl Access {
         if self.acl_count >= MAX_ACLS || of_user >= MAX_ACLS_PER_USER {
             return Err(BadChange::Full);
         }
+        self.insert(acl);
+        Ok(())
+    }
+
+    pub(crate) fn insert(&mut self, acl: Acl) {
         let is_new = self.acls.entry(&acl.user).insert(acl);
         if is_new {
             self.acl_count += 1;
         }
-        Ok(())
     }
 
     fn remove(&mut self, acl: &Acl) {

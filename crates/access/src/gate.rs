@@ -85,7 +85,7 @@ impl fmt::Debug for Gate {
 
 #[cfg(test)]
 mod tests {
-    use weir_records::encoding::encode;
+    use weir_records::format::encode;
 
     use super::*;
     use crate::Change;

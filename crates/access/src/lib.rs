@@ -14,6 +14,7 @@ mod access;
 mod acl;
 mod by_user;
 mod decoy;
+mod format;
 mod gate;
 mod scram;
 mod secret;

@@ -174,7 +174,7 @@ impl Coordinator {
     /// How many members or offsets a request looks at, and how many bytes. `None` if it is cheap.
     fn size(&self, groups: &Groups, request: &GroupRequest) -> Option<(usize, usize)> {
         let name = request.group().unwrap_or_default();
-        let stored = || groups.get(name).map_or((0, 0), |it| (it.offsets.len(), it.weight()));
+        let stored = || groups.get(name).map_or((0, 0), |it| (it.offsets.len(), it.weight));
         let (members, weight) = self.live.size(name);
         let (items, bytes) = (request.items(), request.bytes());
         let unless_small = |size: (usize, usize)| (size.1 > SMALL_REQUEST_BYTES).then_some(size);

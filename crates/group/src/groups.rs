@@ -21,15 +21,15 @@ use crate::{
 /// A clone shares every group with the original until one of them changes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Groups {
-    groups: BTreeMap<Arc<str>, Arc<Group>>,
+    pub(crate) groups: BTreeMap<Arc<str>, Arc<Group>>,
     /// What each owner's groups weigh, and how many they are.
-    weights: Shares,
-    counts: Shares,
-    changes: ChangeCount,
+    pub(crate) weights: Shares,
+    pub(crate) counts: Shares,
+    pub(crate) changes: ChangeCount,
     /// The sum of the ticks.
-    clock: Duration,
-    split: Split,
-    backward_commits: u64,
+    pub(crate) clock: Duration,
+    pub(crate) split: Split,
+    pub(crate) backward_commits: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,8 +40,8 @@ pub(crate) struct Group {
     /// Its last commit or roster, and the groups' clock then.
     pub last_change: ChangeCount,
     pub last_change_at: Duration,
-    stored: StoredRoster,
-    weight: usize,
+    pub stored: StoredRoster,
+    pub weight: usize,
 }
 
 impl Groups {
@@ -97,9 +97,9 @@ impl Groups {
         self.groups.keys().map(|name| &**name)
     }
 
-    /// At least the bytes that all groups take in a checkpoint.
+    /// At least the bytes that they take in a checkpoint, besides a few counters.
     pub fn weight(&self) -> usize {
-        self.weights.total()
+        self.weights.total() + self.split.weight()
     }
 
     /// For groups that were decoded: whether their sums can be trusted.
@@ -163,9 +163,23 @@ impl Groups {
     /// ones does not starve the old.
     fn percent_used(&self, user: &str, limit: usize) -> usize {
         let percent = |held: usize, most: usize| (held * 100).checked_div(most).unwrap_or(100);
-        let for_new_groups = self.weights.share(user, limit) / 3 * 2;
+        let for_new_groups = self.weights.share(user, self.left_by_split(limit)) / 3 * 2;
         let by_count = percent(self.counts.held(user), self.counts.share(user, limits::GROUPS));
         percent(self.weights.held(user), for_new_groups).max(by_count)
+    }
+
+    fn left_by_split(&self, limit: usize) -> usize {
+        limit.saturating_sub(self.split.weight())
+    }
+
+    /// Weighs a group that is not here yet, and counts it against its owner.
+    pub(crate) fn insert(&mut self, name: &str, mut group: Group) {
+        let offsets: usize = group.offsets.values().map(offset_weight).sum();
+        group.weight = bare_weight(name, &group.owner) + group.roster().weight() + offsets;
+        self.weights.replace(&group.owner, 0, group.weight);
+        self.counts.replace(&group.owner, 0, 1);
+        let earlier = self.groups.insert(name.into(), Arc::new(group));
+        assert!(earlier.is_none(), "group {name} was there already");
     }
 
     fn commit(
@@ -268,13 +282,11 @@ impl Groups {
             if !self.split.holds(name) {
                 return Err(GroupRefusal::OnAnotherShard);
             }
-            let (owner, weight) = (Arc::from(&**user), bare_weight(name, user));
-            self.weights.replace(&owner, 0, weight);
-            self.counts.replace(&owner, 0, 1);
-            self.groups.insert(name.into(), Arc::new(Group { owner, weight, ..Group::default() }));
+            self.insert(name, Group { owner: user.as_str().into(), ..Group::default() });
         }
         let group = &self.groups[name];
-        let most = limits::GROUP_BYTES.min(group.weight + self.weights.room(&group.owner, *limit));
+        let room = self.weights.room(&group.owner, self.left_by_split(*limit));
+        let most = limits::GROUP_BYTES.min(group.weight + room);
         self.changes.0 = self.changes.0.saturating_add(1);
         let now = (self.changes, self.clock);
         self.edit(name, |group| {
@@ -294,7 +306,7 @@ impl Groups {
         let before = group.weight;
         let result = edit(group);
         self.weights.replace(&group.owner, before, group.weight);
-        if group.offsets.is_empty() && group.roster().members.is_empty() {
+        if group.is_empty() {
             self.delete(name)?;
         }
         Ok(result)
@@ -306,8 +318,8 @@ impl Group {
         &self.stored.roster
     }
 
-    pub fn weight(&self) -> usize {
-        self.weight
+    pub fn is_empty(&self) -> bool {
+        self.offsets.is_empty() && self.roster().members.is_empty()
     }
 
     /// A change that takes no more room than what it replaces always fits.
@@ -321,9 +333,8 @@ impl Group {
     }
 }
 
-/// An owner's name is stored with its group, and in both lists of shares.
 fn bare_weight(name: &str, owner: &str) -> usize {
-    limits::GROUP_OVERHEAD + name.len() + 3 * owner.len()
+    limits::GROUP_OVERHEAD + name.len() + owner.len()
 }
 
 fn offset_weight(committed: &Committed) -> usize {

@@ -24,7 +24,7 @@ pub trait Topics {
 
 /// The first topic that did not yet exist when a member was given its partitions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Horizon(Option<TopicId>);
+pub(crate) struct Horizon(pub Option<TopicId>);
 
 impl Horizon {
     /// For a member that has no assignment, or none that a coordinator can read: all is within it.

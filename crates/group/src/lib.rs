@@ -18,6 +18,7 @@ mod change;
 mod commit;
 mod coordinator;
 mod expiry;
+mod format;
 mod groups;
 mod horizon;
 mod inspection;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use weir_records::encoding;
+use weir_records::format;
 
 use crate::horizon::Horizon;
 use crate::{GroupGeneration, Protocol, subscription};
@@ -27,7 +27,7 @@ pub struct Roster {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct StoredRoster {
     pub roster: Arc<Roster>,
-    encoded: Bytes,
+    pub encoded: Bytes,
 }
 
 /// What all members of one generation agree on.
@@ -61,8 +61,7 @@ impl Roster {
 
 impl From<Arc<Roster>> for StoredRoster {
     fn from(roster: Arc<Roster>) -> Self {
-        // Copied, because an encoding is built with room to spare.
-        Self { encoded: Bytes::copy_from_slice(&encoding::encode(&roster)), roster }
+        Self { encoded: format::encode(&roster), roster }
     }
 }
 
@@ -81,7 +80,7 @@ impl Serialize for StoredRoster {
 impl<'de> Deserialize<'de> for StoredRoster {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let encoded = Bytes::deserialize(deserializer)?;
-        Ok(Self { roster: encoding::decode(&encoded).map_err(de::Error::custom)?, encoded })
+        Ok(Self { roster: format::decode(&encoded).map_err(de::Error::custom)?, encoded })
     }
 }
 
@@ -113,13 +112,15 @@ impl Profile {
 }
 
 #[cfg(test)]
-mod tests {
-    use weir_records::Moment;
+pub(crate) mod tests {
+    use weir_records::{Moment, TopicId};
 
     use super::*;
+    use crate::Groups;
+    use crate::groups::Group;
     use crate::membership::Membership;
 
-    fn roster() -> Arc<Roster> {
+    pub fn roster() -> Arc<Roster> {
         let profile = Profile {
             instance: None,
             client_id: "biller".into(),
@@ -129,18 +130,26 @@ mod tests {
             protocols: vec![Protocol { name: "range".into(), metadata: "scans".into() }],
             assignment: "scans/0".into(),
         };
+        let fixed = Profile { instance: Some("depot".into()), ..profile.clone() };
         Arc::new(Roster {
-            agreement: Agreement::default(),
-            members: [("m".into(), profile.into())].into(),
-            horizons: vec![Horizon::NONE],
+            agreement: Agreement {
+                generation: GroupGeneration(4),
+                protocol_type: "consumer".into(),
+                protocol: "range".into(),
+                leader: "m".into(),
+            },
+            members: [("m".into(), profile.into()), ("n".into(), fixed.into())].into(),
+            horizons: vec![Horizon::NONE, Horizon(Some(TopicId(8)))],
         })
     }
 
     #[test]
     fn a_checkpoint_copies_a_roster_without_walking_it() {
-        let stored = StoredRoster::from(roster());
-        let hollow = StoredRoster { roster: Arc::default(), ..stored.clone() };
-        assert_eq!(encoding::decode(&encoding::encode(&hollow)), Ok(stored));
+        let hollow = StoredRoster { roster: Arc::default(), ..roster().into() };
+        let mut groups = Groups::default();
+        groups.insert("billing", Group { stored: hollow, ..Group::default() });
+        let read: Groups = format::decode(&format::encode(&groups)).unwrap();
+        assert_eq!(read.roster("billing"), Some(&*roster()));
     }
 
     #[test]

@@ -21,7 +21,7 @@ pub struct Split {
     /// It passes names on to the shards below this number.
     pub shards: u16,
     /// The hashes of the names that it keeps all the same.
-    kept: Arc<BTreeSet<u32>>,
+    pub(crate) kept: Arc<BTreeSet<u32>>,
 }
 
 impl Split {
@@ -33,6 +33,11 @@ impl Split {
         let all = Self { shard, shards, kept: Arc::default() };
         let kept = groups.map(hash).filter(|&hash| all.passes_on(hash));
         Self { kept: Arc::new(kept.collect()), ..all }
+    }
+
+    /// The hashes outlive their groups, so they take room of their own.
+    pub(crate) fn weight(&self) -> usize {
+        self.kept.len() * size_of::<u32>()
     }
 
     pub(crate) fn holds(&self, group: &str) -> bool {

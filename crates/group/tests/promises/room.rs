@@ -2,7 +2,7 @@
 
 use weir_group::GroupRefusal::*;
 use weir_group::*;
-use weir_records::encoding::encode;
+use weir_records::format::encode;
 use weir_records::{Offset, PartitionId, TopicId};
 
 use crate::stage::*;

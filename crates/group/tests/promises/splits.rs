@@ -49,6 +49,6 @@ fn a_log_that_lost_its_split_goes_by_the_catalogs() {
         stage.groups.apply(&SPLIT);
         let answer =
             if was_deleted { refused(OnAnotherShard) } else { GroupReply::Offsets(vec![]) };
-        assert_eq!((stage.ask(fetch()), stage.groups.weight()), (answer, 0));
+        assert_eq!((stage.ask(fetch()), stage.groups.names().len()), (answer, 0));
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_group::*;
-use weir_records::encoding::{decode, encode};
+use weir_records::format::{decode, encode};
 use weir_records::{Moment, Offset, PartitionId, Term, Ticket, TopicId};
 
 pub const GROUP: &str = "billing";
@@ -121,8 +121,10 @@ impl Stage {
     pub fn decide(&mut self, is_accepted: bool) {
         let Some((id, change)) = self.log.pop_front() else { return };
         let outcome = is_accepted.then(|| self.groups.apply(&decode(&encode(&change)).unwrap()));
-        // With thousands of groups, only now and then.
-        assert!(id.0 % (1 + self.groups.names().len() as u64 / 8) != 0 || self.groups.adds_up());
+        // Decoding adds up the weights afresh. With thousands of groups, only now and then.
+        if id.0 % (1 + self.groups.names().len() as u64 / 8) == 0 {
+            assert!(decode::<Groups>(&encode(&self.groups)).unwrap() == self.groups);
+        }
         let mut out = Vec::new();
         self.coordinator.applied(self.now, &self.groups, id, outcome, &mut out);
         self.perform(out);
