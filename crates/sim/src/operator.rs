@@ -48,7 +48,9 @@ pub async fn run(world: Rc<World>) {
         let is_fresh = asked.is_running() && asked.running_since.get().elapsed().as_millis() > 1600;
         let view = asked.desk.view();
         for advice in view.advice().into_iter().filter(|it| is_fresh && read.contains(it)) {
-            if advice.log == LogId::Catalog || view.catalog_leader().is_some() {
+            // The oracle needs a catalog to tell what a shard held, and news of a leader may be old.
+            let has_catalog = view.catalog_leader().is_some() && cluster.catalog().is_some();
+            if advice.log == LogId::Catalog || has_catalog {
                 follow(&world, &cluster, advice);
             }
         }
