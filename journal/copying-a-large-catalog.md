@@ -22,6 +22,12 @@ more often than a download takes would never be copied. In the simulator a part 
 Each part goes to disk as it comes, and the entry's header is written last, with a checksum that was worked out on the way. A job decodes the catalog,
 and the entries behind it wait.
 
+## Measured
+
+Once, with a debug build on a machine that was heavily overloaded: `tests/history/test_large_catalog.py` with 130 rounds of 200,000 partitions. A wiped broker was
+ready in 8.8 s, and the slowest of 303 acknowledgements meanwhile took 106 ms. Its log then owned 1,664 MiB, which means a catalog of over 550 MiB; the size was not read directly.
+Building that catalog took twelve minutes, so the suite runs four rounds, which the old code would have passed too.
+
 ## The limits and the quotas
 
 Checkpoints count against the log at their true size, and room is held back for the largest to be written again. A catalog is written afresh once its log has

@@ -26,7 +26,7 @@ but on a machine that is merely busy every broker would.
 ## A log that was once not in sync
 
 On real processes, one of nine brokers stuttered in that way, then all were killed in turn and started without their marks, and some log lacked a replica for 90 s.
-No logs were kept. The simulator now tells that story (`Act::RebootInTurn`), and has not shown it. It remains unexplained.
+No logs were kept. The simulator now tells that story (`Act::RebootInTurn`), and 80 seeds of nine brokers have not shown it. It remains unexplained.
 
 ## What "ready" means
 

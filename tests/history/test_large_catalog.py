@@ -1,7 +1,7 @@
 """A catalog of as many partitions as are allowed can be copied to a broker that lost its disk.
 
 Each round seals a record in every partition, which adds about 5 MB while nothing is folded. The
-suite runs a few. `WEIR_CATALOG_ROUNDS=130` makes it over 512 MiB, and takes minutes and 15 GB.
+suite runs a few. `WEIR_CATALOG_ROUNDS=130` makes it over 512 MiB, and takes minutes and 10 GB.
 """
 
 import contextlib
