@@ -17,6 +17,8 @@ mod reads;
 mod room;
 mod space;
 mod store;
+#[cfg(test)]
+mod tests;
 mod translation;
 mod writes;
 

@@ -104,7 +104,7 @@ impl Local {
         }
     }
 
-    fn message(&self, to: BrokerId, receiver: Option<Life>, body: Body) -> Message {
+    pub(super) fn message(&self, to: BrokerId, receiver: Option<Life>, body: Body) -> Message {
         let credentials = self.disks.credentials(to, receiver);
         Message { sender: self.lives.own(), receiver, credentials, body }
     }

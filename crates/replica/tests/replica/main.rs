@@ -7,6 +7,7 @@ mod coming_back;
 mod damage;
 mod disk;
 mod framing;
+mod late_messages;
 mod leading;
 mod ledger;
 mod members;
