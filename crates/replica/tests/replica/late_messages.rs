@@ -36,6 +36,7 @@ fn a_late_transfer_of_leadership_does_not_elect_a_log_that_has_fallen_behind() {
     cluster.cuts.clear();
     cluster.starved = Some(C);
     let (x, term) = (cluster.commit(10), cluster.replica(A).term());
+    cluster.run_until(200, |cluster| cluster.replica(C).leader().is_some());
 
     // It skips the pre-vote, so only the refusals of the vote itself stand in its way.
     deliver(&mut cluster, timeout_now);
