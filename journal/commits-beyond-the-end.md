@@ -28,6 +28,10 @@ shard is about to skip a hole, in which the consumer may truly be, so its end pa
 **The price.** When a shard has no majority, commits of *new* offsets in its partitions get code 14 after a second, even in groups on other shards.
 The consumer cannot read on from there anyway, and the other partitions of its commit are stored. We chose 14 over 15, which sends clients looking for a coordinator.
 
+**We first let every commit wait its second.** A connection's requests are answered in order, so a consumer that commits after each poll fell a second further behind with each,
+and its heartbeats with them. In the test, 300 commits on one connection were still being answered after a minute. Now a shard that has been silent for a second is not waited for. It is asked every
+50 ms until it answers, whether or not commits come, so that the first commit after an outage is not refused for an old silence.
+
 **Order matters in the coordinator.** A member's position in a deleted topic is usually beyond the end of its namesake. If "beyond the end" came
 first, the member would not be put out of the group, and could commit the same position once the new topic had grown. So the node only reports what it learned, and the
 coordinator decides.

@@ -35,4 +35,19 @@ Single steps, from a throwaway loop in an optimised build, on a machine with thr
 | a commit of 4,096 partitions, with its encoding and apply | 0.9 ms |
 | reading 200,000 offsets in one step | 13 ms, so that is now done in parts too |
 
-**Still large.** The first commit after a cut copies its group, which for 200,000 offsets should take about as long as that read. A new coordinator loads all rosters in one step. And a user can make a shard log 30 MB a second of rosters.
+## What turns did not cover
+
+We had tested each attack from one connection, and most of them read their answers. A review tried hundreds of connections, in an optimised debug build on a busy machine.
+
+| attack | before | after | cure |
+|---|---|---|---|
+| 300 connections ask for an assignment or a description of 3 MB, and never read | the broker grew by 1,036 MB | within the test's 250 MB | A user's large answers about groups share 64 MiB until they are sent. |
+| 400 connections commit 4,096 offsets each, all beyond the end | ack p99 213 ms, worst 711 | 16 ms, worst 31 | A user has 128 KiB of commits under way. The check of ends comes before the coordinator's turns, so they had not counted it. |
+| A static member returns again and again to a group of 3 MB | 10 rosters in a second | 3 at most | A roster that outweighs what was sent for it waits for its owner's turn, at 4 MB a second. |
+
+An answer that has no room is dropped for a retriable error. One that waited would hold its memory meanwhile, and a join cannot wait *before* it is asked, since it is rightly held for minutes.
+
+For rosters we first meant to log only what had changed. But a change needs a base that the log is sure to have, and an attacker can have each roster refused, or keep one in flight, so that the
+next goes whole (reasoned). Waiting needs no base, and it also helps honest groups: static members that restart together now share a roster. An ordinary rebalance never waits, since every member sends its part.
+
+**Still large.** The first commit after a cut copies its group, which for 200,000 offsets should take about as long as that read. A new coordinator loads all rosters in one step.

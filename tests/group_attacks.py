@@ -70,6 +70,21 @@ def heavy_roster(connect, stop, group, _):
     return repeat(connect, stop, itertools.cycle([returns, returns, describe]))
 
 
+def unread_answers(connect, stop, group, _):
+    """Asks for an assignment of 3 MB, and for its group's description, and reads neither."""
+    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        link = stack.enter_context(connect())
+        me = groups.joined(groups.ask(link, groups.join(group, version=5, instance="deaf")))
+        groups.ask(link, groups.sync(group, me, b"\xff" * 3_000_000))
+        requests = [groups.sync(group, me), kafka.frame(groups.DESCRIBE, 0, array([string(group)]))]
+        for request in requests * 150:
+            with contextlib.suppress(OSError):
+                stack.enter_context(connect()).sendall(request * 4)
+        stop.wait()
+        return 2
+    return 0
+
+
 def long_lists_of_offsets(connect, stop, group, topic):
     """Commits, reads and deletes one partition's offset 60,000 times in a request."""
     zeros = array([string(topic) + array([struct.pack(">i", 0)] * 60_000)])
@@ -81,6 +96,19 @@ def long_lists_of_offsets(connect, stop, group, topic):
         kafka.frame(groups.DELETE_OFFSETS, 0, string(group) + zeros),
     ]
     return repeat(connect, stop, itertools.cycle(requests))
+
+
+def many_commits_at_once(connect, stop, group, topic):
+    """On each of 200 connections, 4,096 offsets that have to be checked against their partition's end."""
+    request, answers = groups.commit(group, topic, [(0, 1 << 60, "")] * 4096), 0
+    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        links = [stack.enter_context(connect()) for _ in range(200)]
+        streams = [stack.enter_context(link.makefile("rb")) for link in links]
+        while not (answers and stop.is_set()):
+            for link in links:
+                link.sendall(request)
+            answers += sum(kafka.receive(stream) is not None for stream in streams)
+    return answers
 
 
 def long_lists_of_groups(connect, stop, group, _):
@@ -102,7 +130,9 @@ ATTACKS = {
         long_leaves,
         long_names,
         heavy_roster,
+        unread_answers,
         long_lists_of_offsets,
+        many_commits_at_once,
         long_lists_of_groups,
         many_groups,
     ]

@@ -1,6 +1,7 @@
 """A commit is checked against the end of its partition, which is mostly on another broker."""
 
 import itertools
+import time
 
 from confluent_kafka import TopicPartition
 
@@ -66,6 +67,15 @@ def test_a_partition_that_cannot_be_asked_refuses_only_new_offsets_and_only_for_
         offsets = {partition: offset, 1 - partition: 0}
         errors = commit(groups.coordinator(cluster, group), group, topic, offsets)
         assert errors == [groups.LOAD_IN_PROGRESS, 0]
+
+    # If each of these waited for that shard, a member's heartbeats behind them would take minutes.
+    requests = [groups.commit(group, topic.name, [(partition, 20, "")])] * 300
+    with kafka.connect(groups.coordinator(cluster, group).kafka) as link, link.makefile("rb") as stream:
+        link.sendall(b"".join(requests))
+        limit = time.monotonic() + 60
+        for _ in requests:
+            assert groups.commit_errors(topic.name, kafka.receive(stream)) == [groups.LOAD_IN_PROGRESS]
+            assert time.monotonic() < limit
 
     for broker in away:
         broker.resume()

@@ -213,13 +213,17 @@ impl Groups {
         charge: &Charge,
         roster: &Arc<Roster>,
     ) -> Result<GroupOutcome, GroupRefusal> {
-        // The last member's leaving needs no room, even if the group has since been deleted.
+        // The last member's leaving is never refused, or it would be proposed again for ever. The
+        // group may since have been deleted, or may never have had room for its members.
         if roster.members.is_empty() && !self.groups.contains_key(name) {
             return Ok(GroupOutcome::Done);
         }
         self.grow(name, charge, |group, most| {
-            group.reweigh(group.roster().weight(), roster.weight(), most)?;
-            group.stored = roster.clone().into();
+            match group.reweigh(group.roster().weight(), roster.weight(), most) {
+                Ok(()) => group.stored = roster.clone().into(),
+                Err(_) if roster.members.is_empty() && group.roster().members.is_empty() => {}
+                Err(refusal) => return Err(refusal),
+            }
             Ok(GroupOutcome::Done)
         })?
     }

@@ -9,8 +9,8 @@
 //! hears the outcome, and only then sends the `reply`.
 //!
 //! What groups may take is in `limits`, and `shares` divides that among users. A costly request waits
-//! in the `queue`, and `expiry` gives back what idle groups no longer need. `split` says which
-//! shard holds a group.
+//! in the `queue`, and a costly roster for its `roster_pace`. `expiry` gives back what idle groups no
+//! longer need, and `split` says which shard holds a group.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -32,6 +32,7 @@ mod queue;
 mod reply;
 mod request;
 mod roster;
+mod roster_pace;
 mod shares;
 mod split;
 mod subscription;

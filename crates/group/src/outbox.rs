@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use weir_records::Ticket;
 
+use crate::roster_pace::RosterPace;
 use crate::{ChangeId, Charge, GroupChange, GroupOutcome, GroupRefusal, GroupReply};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +24,7 @@ pub(crate) struct Outbox {
     pub limit: usize,
     /// The weight of the rosters among `effects`.
     pub roster_bytes: usize,
+    pub roster_pace: RosterPace,
     proposals: u64,
 }
 

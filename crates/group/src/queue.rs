@@ -18,7 +18,7 @@ use crate::{GroupRequest, limits};
 const COST_OF_A_REQUEST: Duration = Duration::from_micros(10);
 const COST_OF_AN_ITEM: Duration = Duration::from_nanos(800);
 const COST_OF_A_BYTE_READ: Duration = Duration::from_nanos(2);
-/// This holds rosters to 30 MB a second.
+/// This holds all users' rosters together to 30 MB a second.
 const COST_OF_A_BYTE_LOGGED: Duration = Duration::from_nanos(32);
 /// So much may be spent at once.
 const BURST: Duration = Duration::from_millis(4);

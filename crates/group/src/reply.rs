@@ -83,6 +83,14 @@ pub struct Joined {
     pub skip_assignment: bool,
 }
 
+impl Joined {
+    /// Roughly what its members take in a response.
+    pub fn bytes(&self) -> usize {
+        let instance = |it: &JoinedMember| it.instance.as_ref().map_or(0, String::len);
+        self.members.iter().map(|it| it.member.len() + instance(it) + it.metadata.len()).sum()
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct JoinedMember {
     pub member: String,

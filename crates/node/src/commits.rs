@@ -5,6 +5,10 @@
 //! For the rest it asks the partitions' leaders, with one question at a time to each shard, so that
 //! many commits share one.
 //!
+//! A connection's requests are answered in order. If each commit waited out a shard that is down, a
+//! consumer's heartbeats, and its commits in healthy partitions, would fall ever further behind. So
+//! once a shard has been silent for that long, nobody waits for it until it has answered again.
+//!
 //! Invariant (P7): only an answer to a question that was sent after a commit arrived can refuse it,
 //! and the leader that gave it was confirmed after the question arrived (I4).
 
@@ -61,6 +65,8 @@ pub(crate) struct Commits {
     in_doubt: usize,
     /// The last request to each shard that has not answered it in full, and when to ask again.
     unanswered: BTreeMap<ShardId, (u64, Moment)>,
+    /// When each shard was first asked that has said nothing since. It is asked until it does.
+    silent_since: BTreeMap<ShardId, Moment>,
     due: Moment,
 }
 
@@ -102,9 +108,19 @@ impl EndsRequest {
 
 impl Commits {
     pub fn new(life: Life) -> Self {
-        let (known, waiting, unanswered) = Default::default();
+        let (known, waiting, unanswered, silent_since) = Default::default();
         let (last_serial, prune_at, in_doubt, due) = (0, 0, 0, Moment::NEVER);
-        Self { life, last_serial, known, prune_at, waiting, in_doubt, unanswered, due }
+        Self {
+            life,
+            last_serial,
+            known,
+            prune_at,
+            waiting,
+            in_doubt,
+            unanswered,
+            silent_since,
+            due,
+        }
     }
 
     /// Gives the commit back at once if it need not wait, or cannot.
@@ -130,7 +146,7 @@ impl Commits {
         waiting.learn(&self.known, catalog, hosts);
         let count = waiting.in_doubt.len();
         if count == 0 || (count > SMALL_COMMIT && self.in_doubt + count > MOST_IN_DOUBT) {
-            waiting.give_up();
+            waiting.give_up(|_| true);
             return Some(waiting.commit);
         }
         self.waiting.push(waiting);
@@ -144,6 +160,7 @@ impl Commits {
         if life != self.life {
             return;
         }
+        self.silent_since.remove(&shard);
         for (partition, start, end) in response.bounds {
             let known = self.known.entry(partition).or_default();
             (known.start, known.end) = (known.start.max(start), known.end.max(end));
@@ -169,16 +186,20 @@ impl Commits {
         catalog: &Catalog,
         hosts: &Hosts,
     ) -> (Vec<Waiting>, Vec<EndsRequest>) {
+        let is_down = |partition| {
+            let since = catalog.shard_of(partition).and_then(|it| self.silent_since.get(&it));
+            since.is_some_and(|&since| now >= since + LONGEST_WAIT)
+        };
         let ready = self.waiting.extract_if(.., |waiting| {
             waiting.learn(&self.known, catalog, hosts);
-            if now >= waiting.deadline {
-                waiting.give_up();
-            }
+            let is_late = now >= waiting.deadline;
+            waiting.give_up(|partition| is_late || is_down(partition));
             waiting.in_doubt.is_empty()
         });
         let ready = ready.collect();
         self.in_doubt = self.waiting.iter().map(|waiting| waiting.in_doubt.len()).sum();
-        self.due = if self.waiting.is_empty() { Moment::NEVER } else { now + ASK_AGAIN_AFTER };
+        let is_idle = self.waiting.is_empty() && self.silent_since.is_empty();
+        self.due = if is_idle { Moment::NEVER } else { now + ASK_AGAIN_AFTER };
         if self.known.len() > self.prune_at {
             self.known.retain(|&partition, _| catalog.shard_of(partition).is_some());
             self.prune_at = 2 * self.known.len();
@@ -188,7 +209,8 @@ impl Commits {
 
     fn requests(&mut self, now: Moment, catalog: &Catalog) -> Vec<EndsRequest> {
         self.unanswered.retain(|_, (_, ask_again_at)| now < *ask_again_at);
-        let mut wanted = BTreeMap::<ShardId, BTreeSet<PartitionId>>::new();
+        let silent = self.silent_since.keys().filter(|it| !self.unanswered.contains_key(it));
+        let mut wanted = BTreeMap::from_iter(silent.map(|&shard| (shard, BTreeSet::new())));
         for &(partition, _) in self.waiting.iter().flat_map(|waiting| &waiting.in_doubt) {
             let shard = catalog.shard_of(partition);
             if let Some(shard) = shard.filter(|shard| !self.unanswered.contains_key(shard)) {
@@ -198,6 +220,7 @@ impl Commits {
         let request = |(shard, partitions): (ShardId, BTreeSet<_>)| {
             self.last_serial += 1;
             self.unanswered.insert(shard, (self.last_serial, now + ASK_AGAIN_AFTER));
+            self.silent_since.entry(shard).or_insert(now);
             let id = RequestId { life: self.life, serial: self.last_serial, shard };
             EndsRequest { id, partitions: Vec::from_iter(partitions) }
         };
@@ -223,7 +246,8 @@ impl Waiting {
         });
     }
 
-    fn give_up(&mut self) {
-        self.commit.ends.extend(self.in_doubt.drain(..).map(|(id, _)| (id, End::Unknown)));
+    fn give_up(&mut self, on: impl Fn(PartitionId) -> bool) {
+        let given_up = self.in_doubt.extract_if(.., |(partition, _)| on(*partition));
+        self.commit.ends.extend(given_up.map(|(partition, _)| (partition, End::Unknown)));
     }
 }

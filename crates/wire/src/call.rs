@@ -21,6 +21,7 @@ use crate::connection::Room;
 use crate::fetch::Session;
 use crate::frame::Frame;
 use crate::groups::kafkajs::Rewinds;
+use crate::groups::unsent::Unsent;
 use crate::names::NamedTopic;
 use crate::security::Pass;
 use crate::{Backend, Closed, ConnectionId, Wire};
@@ -39,6 +40,7 @@ pub struct Client {
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,
     pub rewinds: Rewinds,
+    pub unsent: Unsent,
     /// `None` where nobody logs in.
     pub pass: Option<Box<Pass>>,
     /// Until when its trivial requests have used up their share of the thread.
@@ -58,6 +60,7 @@ impl Client {
             ends_told: Cell::new(None),
             is_assigned: Cell::new(false),
             rewinds: Rewinds::default(),
+            unsent: Unsent::default(),
             pass: None,
             paced_until: Cell::new(None),
             elsewhere: Cell::new(None),
@@ -119,7 +122,7 @@ impl<B: Backend> Call<'_, B> {
     }
 
     pub fn encode(&self, body: &impl Encodable, version: i16) -> Result<Response, Closed> {
-        self.frame.encode_response(body, version)
+        Ok(self.client.unsent.pass_to(self.frame.encode_response(body, version)?))
     }
 
     /// The memory of the thread that will send the response.

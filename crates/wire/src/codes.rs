@@ -29,8 +29,12 @@ pub const COLD_SEARCH_FAILED: Code = Code::KafkaStorageError;
 /// One of this broker's shards could not list its groups.
 pub const LIST_INCOMPLETE: Code = Code::CoordinatorLoadInProgress;
 
-/// For a group that did not fit in a response about many. Admin clients ask for it again.
+/// For a group that did not fit in a response about many, or beside its user's unread ones.
+/// Clients ask for it again.
 pub const RESPONSE_FULL: Code = Code::CoordinatorLoadInProgress;
+
+/// For a large answer to a join or a sync, while its user has too many unread. Members join again.
+pub const TOO_MUCH_UNREAD: Code = Code::CoordinatorNotAvailable;
 
 /// The catalog did not answer in time. Admin clients retry this, and none of the likelier codes.
 pub const CATALOG_DOWN: Code = Code::NotController;

@@ -45,7 +45,7 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::Heartbeat => run(call, membership::heartbeat),
         Api::LeaveGroup => run(call, membership::leave),
         Api::ConsumerGroupHeartbeat => run(call, membership::refuse_the_new_protocol),
-        Api::OffsetCommit => run(call, commits::commit),
+        Api::OffsetCommit => commits::commit(call).boxed_local(),
         Api::OffsetFetch => offset_fetch::fetch(call).boxed_local(),
         Api::OffsetDelete => run(call, commits::delete),
 

@@ -30,6 +30,9 @@ pub struct Fairness {
     pub(crate) unsent_bytes: PerUser<{ 64 << 20 }>,
     /// On their way to the catalog. Every broker's node applies them, between produces.
     pub(crate) commands: PerUser<32>,
+    /// The node checks each offset against its partition's end as soon as it arrives.
+    pub(crate) commit_bytes: PerUser<{ 128 << 10 }>,
+    pub(crate) group_answers: PerUser<{ 64 << 20 }>,
 }
 
 impl Fairness {
@@ -45,6 +48,8 @@ impl Fairness {
             large_requests: PerUser::default(),
             unsent_bytes: PerUser::default(),
             commands: PerUser::default(),
+            commit_bytes: PerUser::default(),
+            group_answers: PerUser::default(),
         })
     }
 
@@ -77,6 +82,22 @@ impl<const AT_ONCE: usize> PerUser<AT_ONCE> {
     pub async fn turns(&self, user: &str, count: usize) -> OwnedSemaphorePermit {
         let turns = self.semaphore(user).acquire_many_owned(count.min(AT_ONCE) as u32);
         turns.await.expect("it is never closed")
+    }
+
+    /// Adds to `held` until it has `count` turns, or all that a user has. False if that means waiting.
+    pub fn try_hold(
+        &self,
+        user: &str,
+        held: &mut Option<OwnedSemaphorePermit>,
+        count: usize,
+    ) -> bool {
+        let lacking = count.min(AT_ONCE) - held.as_ref().map_or(0, |held| held.num_permits());
+        let Ok(mut turns) = self.semaphore(user).try_acquire_many_owned(lacking as u32) else {
+            return false;
+        };
+        held.take().into_iter().for_each(|earlier| turns.merge(earlier));
+        *held = Some(turns);
+        true
     }
 
     fn semaphore(&self, user: &str) -> Arc<Semaphore> {

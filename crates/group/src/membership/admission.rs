@@ -33,6 +33,7 @@ impl Membership {
         let id = id_for(join, ids)?;
 
         let mut profile = Profile::from(join);
+        self.received += id.len() + profile.weight();
         let old = former.as_ref().map(|former| self.members[former].profile.clone());
         let horizon = former.as_ref().map_or(Horizon::NONE, |former| self.members[former].horizon);
         if let Some(old) = &old {
@@ -54,7 +55,7 @@ impl Membership {
         if changes_nothing {
             self.insert(id.clone(), member);
             if has_restarted {
-                self.save(out);
+                self.save(now, out);
             }
             let skip_assignment = has_restarted && self.agreement.leader == id;
             out.reply(ticket, GroupReply::Joined(Joined { skip_assignment, ..self.joined(&id) }));

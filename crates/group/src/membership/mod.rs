@@ -36,6 +36,8 @@ pub(crate) struct Membership {
     holders: BTreeMap<String, String>,
     phase: Phase,
     save: Save,
+    /// The weight of the subscriptions and assignments that have arrived since the last roster.
+    received: usize,
     /// The horizon of the last member that was expelled, and when its session would have ended.
     /// aiokafka commits once more before it joins again, and then as an outsider.
     expelled: Option<(Horizon, Moment)>,
@@ -62,6 +64,8 @@ enum Phase {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Save {
     Done,
+    /// It has booked a turn, and is proposed then if the group is stable.
+    Booked(Moment),
     Proposed(ChangeId),
     RetryAt(Moment),
 }
@@ -80,7 +84,17 @@ impl Membership {
         let holder =
             |(id, member): (&String, &Member)| Some((member.profile.instance.clone()?, id.clone()));
         let holders = members.iter().filter_map(holder).collect();
-        Self { name, owner, agreement, members, holders, phase, save: Save::Done, expelled: None }
+        Self {
+            name,
+            owner,
+            agreement,
+            members,
+            holders,
+            phase,
+            save: Save::Done,
+            received: 0,
+            expelled: None,
+        }
     }
 
     pub fn heartbeat(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {

@@ -21,6 +21,9 @@ use crate::{
     JoinedMember, Roster, SyncGroup, Synced, Topics, limits, subscription,
 };
 
+/// A roster that outweighs what its members have sent by no more than this is saved at once.
+const UNPACED_BYTES: usize = 4 << 10;
+
 impl Membership {
     /// The group may weigh `room` bytes. Unless it is refused, the ticket is held.
     pub fn sync(
@@ -43,7 +46,7 @@ impl Membership {
         {
             self.assign(&sync.assignments, topics, room)?;
             self.phase = Phase::Stable;
-            self.save(out);
+            self.save(now, out);
         }
         self.identify(&sync.caller.member, None)?.hold(ticket, out);
         Ok(())
@@ -66,14 +69,19 @@ impl Membership {
         }
         let all_joined = self.held().count() == self.members.len();
         match self.phase {
-            Phase::Empty if matches!(self.save, Save::RetryAt(at) if at <= now) => self.save(out),
+            Phase::Empty if matches!(self.save, Save::RetryAt(at) if at <= now) => {
+                self.save(now, out)
+            }
             Phase::Empty => {}
-            _ if self.members.is_empty() => self.become_empty(out),
+            _ if self.members.is_empty() => self.become_empty(now, out),
             Phase::Gathering { lull, deadline } if lull.min(deadline) <= now => {
                 self.start_generation(now, out);
             }
             Phase::Joining { deadline } if all_joined || deadline <= now => {
                 self.start_generation(now, out);
+            }
+            Phase::Stable if matches!(self.save, Save::Booked(at) if at <= now) => {
+                self.save(now, out)
             }
             Phase::Stable if self.save == Save::Done => self.hand_out_assignments(now, out),
             _ => {}
@@ -85,7 +93,7 @@ impl Membership {
         let due = match (self.phase, self.save) {
             (Phase::Gathering { lull, deadline }, _) => lull.min(deadline),
             (Phase::Joining { deadline } | Phase::Syncing { deadline }, _) => deadline,
-            (Phase::Empty, Save::RetryAt(at)) => at,
+            (Phase::Empty, Save::RetryAt(at)) | (Phase::Stable, Save::Booked(at)) => at,
             (Phase::Empty | Phase::Stable, _) => Moment::NEVER,
         };
         let expelled = self.expelled.map(|(_, until)| until);
@@ -116,7 +124,17 @@ impl Membership {
         }
     }
 
-    pub(super) fn save(&mut self, out: &mut Outbox) {
+    pub(super) fn save(&mut self, now: Moment, out: &mut Outbox) {
+        let at = match (self.weight().saturating_sub(self.received), self.save) {
+            (..=UNPACED_BYTES, _) => now,
+            (_, Save::Booked(at)) => at,
+            (excess, _) => out.roster_pace.book(now, &self.owner, excess),
+        };
+        if now < at {
+            self.save = Save::Booked(at);
+            return;
+        }
+        self.received = 0;
         let members = self.members.iter().map(|(id, member)| (id.clone(), member.profile.clone()));
         let roster = Arc::new(Roster {
             agreement: self.agreement.clone(),
@@ -215,6 +233,7 @@ impl Membership {
         let new: usize =
             assignments.values().map(|assignment| subscription::weight(assignment)).sum();
         self.check_growth(new.saturating_sub(old.sum()), room)?;
+        self.received += new;
         for (id, member) in &mut self.members {
             let assigned = assignments.get(id).copied().unwrap_or_default();
             member.horizon = match &*self.agreement.protocol_type {
@@ -240,12 +259,12 @@ impl Membership {
     }
 
     /// Saved too, or the next coordinator would wait out the sessions of members long gone.
-    fn become_empty(&mut self, out: &mut Outbox) {
+    fn become_empty(&mut self, now: Moment, out: &mut Outbox) {
         self.phase = Phase::Empty;
         self.agreement.generation = next(self.agreement.generation);
         self.agreement.protocol.clear();
         self.agreement.leader.clear();
-        self.save(out);
+        self.save(now, out);
     }
 
     fn refuse_held(&mut self, now: Moment, refusal: &GroupRefusal, out: &mut Outbox) {

@@ -63,11 +63,14 @@ fn a_subscription_of_nothing_but_empty_names_weighs_what_it_takes_to_read() {
     assert_eq!(Stage::new().ask(join), refused(Full));
 }
 
-#[test]
-fn small_requests_cannot_put_a_large_roster_in_the_log_at_will_nor_keep_others_waiting() {
+fn theirs(join: Join) -> Join {
+    Join { group: "hog".into(), user: "mallory".into(), ..join }
+}
+
+/// A stable group of 3 MiB, with a static member that weighs next to nothing.
+fn with_a_heavy_group() -> Stage {
     let mut stage = Stage::new();
     let protocols = vec![Protocol { name: "range".into(), metadata: vec![0; 3 << 20].into() }];
-    let theirs = |join| Join { group: "hog".into(), user: "mallory".into(), ..join };
     let first = [Join { protocols, ..newcomer() }, instance("restless")].map(theirs);
     let tickets = first.map(|join| stage.send(GroupRequest::Join(join)));
     stage.wait(LULL * 2);
@@ -76,7 +79,12 @@ fn small_requests_cannot_put_a_large_roster_in_the_log_at_will_nor_keep_others_w
         stage.send(GroupRequest::Sync(SyncGroup { group: "hog".into(), ..sync }));
     }
     stage.wait(LULL);
+    stage
+}
 
+#[test]
+fn small_requests_cannot_put_a_large_roster_in_the_log_at_will_nor_keep_others_waiting() {
+    let mut stage = with_a_heavy_group();
     // Each return of a static member saves the roster.
     stage.is_slow = true;
     for _ in 0..1000 {
@@ -84,9 +92,28 @@ fn small_requests_cannot_put_a_large_roster_in_the_log_at_will_nor_keep_others_w
     }
     let alice = stage.send(GroupRequest::Join(Join { user: "alice".into(), ..newcomer() }));
     stage.wait(Duration::from_secs(1));
-    assert!((5..=11).contains(&stage.log.len()), "{} rosters", stage.log.len());
+    assert!((1..=3).contains(&stage.log.len()), "{} rosters", stage.log.len());
     stage.joined(alice);
 
     stage.fail_over();
     assert_eq!(stage.replies.len() as u64, stage.tickets);
+}
+
+#[test]
+fn static_members_that_return_in_a_rush_share_a_roster_and_are_assigned_only_once_it_is_saved() {
+    let mut stage = with_a_heavy_group();
+    let returns =
+        (0..100).map(|_| stage.ask_in_turn(GroupRequest::Join(theirs(instance("restless")))));
+    let Some(GroupReply::Joined(last)) = returns.last() else { panic!("it was not let in") };
+    let GroupRequest::Sync(sync) = sync(&last) else { unreachable!() };
+    let synced = stage.send(GroupRequest::Sync(SyncGroup { group: "hog".into(), ..sync }));
+    stage.is_slow = true;
+    stage.wait(Duration::from_secs(3));
+    assert_eq!((stage.log.len(), stage.replies.get(&synced)), (1, None));
+    stage.decide(true);
+    assert!(matches!(stage.replies[&synced], GroupReply::Synced(_)));
+
+    stage.fail_over();
+    let beat = Heartbeat { group: "hog".into(), caller: caller(&last) };
+    assert_eq!(stage.ask(GroupRequest::Heartbeat(beat)), GroupReply::Done);
 }

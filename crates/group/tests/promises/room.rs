@@ -3,7 +3,7 @@
 use weir_group::GroupRefusal::*;
 use weir_group::*;
 use weir_records::format::encode;
-use weir_records::{Offset, PartitionId, TopicId};
+use weir_records::{Offset, PartitionId, ShardId, TopicId};
 
 use crate::stage::*;
 
@@ -11,7 +11,7 @@ use crate::stage::*;
 fn commits(stage: &mut Stage, user: &str, group: &str, partitions: u32, metadata: usize) -> bool {
     let (offset, leader_epoch) = (Offset(u64::MAX), Some(i32::MAX));
     let committed = Committed { offset, leader_epoch, metadata: "x".repeat(metadata) };
-    let partition = |index| PartitionId::new(TopicId(u32::MAX), u32::MAX - index);
+    let partition = |index| PartitionId::new(TopicId(u32::MAX), u32::MAX - 2 * index);
     let offsets = (0..partitions).map(|index| (partition(index), committed.clone())).collect();
     let commit = Commit { group: group.into(), user: user.into(), offsets, ..Commit::default() };
     let reply = stage.ask_in_turn(GroupRequest::Commit(commit));
@@ -91,4 +91,27 @@ fn many_groups_are_listed_a_page_at_a_time() {
     };
     assert_eq!(page(None), (limits::LISTED_AT_ONCE, "1022".into()));
     assert_eq!(page(Some("1022")), (477, "1499".into()));
+}
+
+#[test]
+fn a_group_that_was_refused_its_members_does_not_go_on_saving_that_it_has_none() {
+    let mut stage = Stage::new();
+    stage.ask(commit(None, &[(SCANS, 1)]));
+    stage.coordinator.set_quota(0);
+    stage.settle([newcomer()]);
+    stage.wait(SESSION * 2);
+    stage.is_slow = true;
+    stage.wait(SESSION);
+    assert_eq!((stage.log.len(), stage.committed(SCANS)), (0, Some(1)));
+}
+
+#[test]
+fn the_names_that_a_split_keeps_take_room_even_when_their_groups_have_gone() {
+    let mut stage = Stage::new();
+    assert!((0..1000).all(|number| commits(&mut stage, "", &number.to_string(), 1, 0)));
+    stage.groups.apply(&GroupChange::Split { shard: ShardId(0), shards: 1024 });
+    for number in 1..1000 {
+        stage.groups.apply(&GroupChange::Delete { group: number.to_string() });
+    }
+    assert!(encode(&stage.groups).len() <= stage.groups.weight());
 }

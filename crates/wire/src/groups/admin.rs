@@ -13,7 +13,7 @@ use weir_access::{Operation, Resource};
 use weir_group::{Description, GroupReply, GroupRequest, Listing, limits};
 use weir_records::ShardId;
 
-use super::{ResponseSize, ask, each_group};
+use super::{ResponseSize, ask, each_group, make_room};
 use crate::Backend;
 use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
@@ -61,13 +61,15 @@ async fn list_shard<B: Backend>(call: &Call<'_, B>, shard: ShardId) -> Result<Ve
     let may_see = |it: &Listing| call.may(Operation::Describe, Resource::Group(&it.group)).is_ok();
     let (mut listings, mut after) = (Vec::new(), None);
     loop {
-        let Ok(GroupReply::Listed(page)) =
+        let Ok(GroupReply::Listed(mut page)) =
             call.ask_shard(shard, GroupRequest::List { after }).await
         else {
             return Err(codes::LIST_INCOMPLETE);
         };
         after = page.get(limits::LISTED_AT_ONCE - 1).map(|last| last.group.clone());
-        listings.extend(page.into_iter().filter(|listing| may_see_all || may_see(listing)));
+        page.retain(|listing| may_see_all || may_see(listing));
+        make_room(call, page.iter().map(|it| 64 + it.group.len() + it.protocol_type.len()).sum())?;
+        listings.extend(page);
         if after.is_none() {
             return Ok(listings);
         }
@@ -83,7 +85,8 @@ pub async fn describe<B: Backend>(
         size.check()?;
         match ask(call, GroupRequest::Describe { group: group.to_owned() }).await? {
             GroupReply::Described(description) => {
-                size.add(description.bytes()).map(|()| description)
+                size.add(description.bytes())?;
+                make_room(call, description.bytes()).map(|()| description)
             }
             other => mismatched(other),
         }

@@ -18,9 +18,9 @@ use weir_records::{Offset, PartitionId};
 
 use super::membership::caller;
 use super::{ask_each, kafkajs};
-use crate::Backend;
-use crate::call::Call;
+use crate::call::{Call, Response};
 use crate::codes::{self, Code};
+use crate::{Backend, Closed};
 
 const METADATA_AT_ONCE: usize = 256 << 10;
 
@@ -32,7 +32,14 @@ struct Part {
     metadata_bytes: usize,
 }
 
-pub async fn commit<B: Backend>(
+pub async fn commit<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    // Before it is decoded, when it takes ten times as much memory.
+    let (turns, user) = (&call.wire.config.fairness.commit_bytes, call.client.user());
+    let _turn = turns.turns(&user, call.frame.bytes.len()).await;
+    call.encode(&commit_each(call, call.decode()?).await, call.version())
+}
+
+async fn commit_each<B: Backend>(
     call: &Call<'_, B>,
     request: OffsetCommitRequest,
 ) -> OffsetCommitResponse {

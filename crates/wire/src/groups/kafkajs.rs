@@ -46,8 +46,8 @@ impl Rewinds {
         self.0.take();
     }
 
-    pub fn include(&self, group: &str, partitions: &[PartitionId]) -> bool {
+    pub fn include(&self, group: &str, mut partitions: impl Iterator<Item = PartitionId>) -> bool {
         let (rewinds, group) = (self.0.borrow(), FxBuildHasher.hash_one(group));
-        !rewinds.is_empty() && partitions.iter().any(|&it| rewinds.contains(&(group, it)))
+        !rewinds.is_empty() && partitions.any(|it| rewinds.contains(&(group, it)))
     }
 }

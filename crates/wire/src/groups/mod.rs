@@ -8,6 +8,7 @@ pub mod hang_ups;
 pub mod kafkajs;
 pub mod membership;
 pub mod offset_fetch;
+pub mod unsent;
 
 use std::cell::Cell;
 
@@ -36,6 +37,10 @@ impl ResponseSize {
     fn add(&self, bytes: usize) -> Result<(), Code> {
         self.check().map(|()| self.0.set(self.0.get() + bytes))
     }
+}
+
+fn make_room<B: Backend>(call: &Call<B>, bytes: usize) -> Result<(), Code> {
+    if unsent::has_room_for(call, bytes) { Ok(()) } else { Err(codes::RESPONSE_FULL) }
 }
 
 /// Answers each of the groups that a request names, and lets the thread's other clients in between.

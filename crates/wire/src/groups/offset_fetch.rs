@@ -16,7 +16,7 @@ use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest, limits};
 use weir_node::View;
 use weir_records::PartitionId;
 
-use super::{ResponseSize, authorize, each_group};
+use super::{ResponseSize, authorize, each_group, make_room};
 use crate::call::{Call, Response, distinct, mismatched, text};
 use crate::codes::{self, Code};
 use crate::names::locate;
@@ -106,10 +106,10 @@ async fn read<B: Backend>(
     asked: &Asked,
     size: &ResponseSize,
 ) -> Result<(BTreeMap<PartitionId, Committed>, Arc<View>), Code> {
-    let mut partitions = ids(&call.view(), asked);
-    if partitions.as_ref().is_some_and(|asked| call.client.rewinds.include(group, asked)) {
+    if call.client.rewinds.include(group, each_id(&call.view(), asked).flatten()) {
         return Err(codes::group(&GroupRefusal::Backward));
     }
+    let mut partitions = ids(&call.view(), asked);
     partitions.take_if(|asked| asked.len() > limits::PARTITIONS_AT_ONCE);
     loop {
         size.check()?;
@@ -118,7 +118,7 @@ async fn read<B: Backend>(
         if partitions.is_none() || partitions == ids(&view, asked) {
             let committed = offsets.into_iter().filter_map(|(id, offset)| Some((id, offset?)));
             let committed = BTreeMap::from_iter(committed);
-            size.add(committed.values().map(|it| 20 + it.metadata.len()).sum())?;
+            size.add(bytes_of(committed.values()))?;
             return Ok((committed, view));
         }
         // A name has come to mean another topic. Asking for everything depends on no name.
@@ -145,6 +145,7 @@ async fn ask_for_offsets<B: Backend>(
             GroupReply::Refused(refusal) => return Err(codes::group(&refusal)),
             other => mismatched(other),
         };
+        make_room(call, bytes_of(page.iter().flat_map(|(_, committed)| committed)))?;
         let last_of_a_full_page = page.get(limits::PARTITIONS_AT_ONCE - 1).map(|(id, _)| *id);
         offsets.extend(page);
         let Some(after) = last_of_a_full_page.filter(|_| reads_all) else { return Ok(offsets) };
@@ -152,13 +153,20 @@ async fn ask_for_offsets<B: Backend>(
     }
 }
 
+fn bytes_of<'a>(offsets: impl Iterator<Item = &'a Committed>) -> usize {
+    offsets.map(|committed| 20 + committed.metadata.len()).sum()
+}
+
 /// `None` unless this view knows every one.
 fn ids(view: &View, asked: &Asked) -> Option<Vec<PartitionId>> {
-    let each = asked.as_ref()?.iter().flat_map(|(name, indexes)| {
+    asked.as_ref().and_then(|_| each_id(view, asked).collect())
+}
+
+fn each_id(view: &View, asked: &Asked) -> impl Iterator<Item = Option<PartitionId>> {
+    asked.iter().flatten().flat_map(|(name, indexes)| {
         let known = view.catalog.topic(name);
         indexes.iter().map(move |&index| Some(locate(known, index)?.0))
-    });
-    each.collect()
+    })
 }
 
 /// Takes sorted partitions, and leaves out those of deleted topics.

@@ -217,3 +217,42 @@ async fn a_long_commit_reaches_the_node_in_parts() {
     let codes = Vec::from_iter(response.topics[0].partitions.iter().map(|it| it.error_code));
     assert_eq!(codes, [vec![0; 4096], vec![1; 904]].concat());
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn one_users_large_commits_reach_the_node_a_few_at_a_time() {
+    let fake = Fake::by_hand();
+    let wire = Wire::new(fake.clone(), WireConfig::default());
+    let mut clients = Vec::from_iter((0..10).map(|_| Client::on(&wire)));
+    for client in &mut clients {
+        client.send(&commit(&[(0, 1); 4096]), 2).await;
+    }
+    for left in (1..=10).rev() {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        assert_eq!(fake.asked.borrow().len(), left.min(2));
+        fake.answer(Reply::Group(Ok(GroupReply::Each(vec![Ok(()); 4096])))).await;
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_user_who_leaves_large_answers_unread_gets_no_more_until_it_reads_them() {
+    let fake = Fake::by_hand();
+    let wire = Wire::new(fake.clone(), WireConfig::default());
+    let noted = Committed { metadata: "x".repeat(4096), ..Default::default() };
+    let partitions = (0..3000).map(|index| (fake.partition("scans", index), Some(noted.clone())));
+    let offsets = GroupReply::Offsets(partitions.collect());
+    let ask = async || {
+        let mut client = Client::on(&wire);
+        client.send(&offset_fetch("scans").with_topics(None), 7).await;
+        fake.answer(Reply::Group(Ok(offsets.clone()))).await;
+        client
+    };
+    let code = async |mut client: Client| client.receive::<OffsetFetchResponse>().await.error_code;
+
+    let mut unread = Vec::new();
+    for _ in 0..5 {
+        unread.push(ask().await);
+    }
+    assert_eq!(code(ask().await).await, 14);
+    assert_eq!(unread[0].receive::<OffsetFetchResponse>().await.error_code, 0);
+    assert_eq!(code(ask().await).await, 0);
+}

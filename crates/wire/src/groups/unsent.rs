@@ -1,0 +1,62 @@
+//! Bounds what one user's large answers about groups hold before they are sent.
+//!
+//! Fifty bytes can ask for an assignment, a description or offsets of megabytes, on each of a
+//! thousand connections that never read. An answer that waited for room would hold its memory
+//! meanwhile, so it is dropped, and the client is told to try again.
+
+use std::cell::{Cell, RefCell};
+
+use bytes::Bytes;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::Backend;
+use crate::call::{Call, Response};
+
+/// A connection may leave this much unsent anyway.
+const UNCOUNTED_BYTES: usize = 64 << 10;
+
+/// What the response that a connection is building has taken of its user's room.
+#[derive(Default)]
+pub struct Unsent {
+    bytes: Cell<usize>,
+    room: RefCell<Option<OwnedSemaphorePermit>>,
+}
+
+/// Whether the response may grow by so much.
+pub(super) fn has_room_for<B: Backend>(call: &Call<B>, more: usize) -> bool {
+    let Unsent { bytes, room } = &call.client.unsent;
+    let total = bytes.get() + more;
+    let fits = total <= UNCOUNTED_BYTES
+        || call.wire.config.fairness.group_answers.try_hold(
+            &call.client.user(),
+            &mut room.borrow_mut(),
+            total,
+        );
+    if fits {
+        bytes.set(total);
+    }
+    fits
+}
+
+impl Unsent {
+    /// The room is given back when the response's last byte has been sent.
+    pub fn pass_to(&self, mut response: Response) -> Response {
+        self.bytes.set(0);
+        if let Some(_room) = self.room.take() {
+            let bytes = response.pop().expect("a response has a header");
+            response.push(Bytes::from_owner(LastPiece { bytes, _room }));
+        }
+        response
+    }
+}
+
+struct LastPiece {
+    bytes: Bytes,
+    _room: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for LastPiece {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
