@@ -119,12 +119,10 @@ impl Wanted {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum NoCopy {
     DamagedThrough(LogIndex),
-    /// Its log has gone on to a later term without it, so it was never committed.
-    Overwritten,
-    /// Its log does not hold it, and has lost nothing.
-    NeverHeld,
-    /// Its log does not hold it, but may have.
-    NotHeld,
+    /// Its log does not hold it, and has lost no write. So it did not help to commit it.
+    NotInLog,
+    /// Its log does not hold it, but has lost writes.
+    MaybeLost,
 }
 
 /// How many lives of the challenged peer the challenger has adopted so far.

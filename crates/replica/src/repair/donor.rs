@@ -1,7 +1,7 @@
 //! The other side of a repair. Every replica gives copies, in any role, and even if it is damaged
 //! elsewhere itself.
 //!
-//! Invariant: it says that it never held an entry only if it knows of no write that it has lost.
+//! Invariant: it denies having helped to commit an entry only if it knows of no write that it has lost.
 
 use std::collections::BTreeMap;
 
@@ -32,9 +32,8 @@ impl Donor {
         }
         if !store.exists() || !store.holds(start) {
             let why = match local.standing {
-                _ if store.last.term > start.term => NoCopy::Overwritten,
-                Standing::Incomplete => NoCopy::NotHeld,
-                Standing::Current | Standing::Unproven => NoCopy::NeverHeld,
+                Standing::Incomplete => NoCopy::MaybeLost,
+                Standing::Current | Standing::Unproven => NoCopy::NotInLog,
             };
             return local.send_or_keep(from, Body::NoCopy(wanted, why));
         }

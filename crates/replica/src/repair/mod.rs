@@ -140,7 +140,7 @@ impl Repair {
 
     /// Whether the entry that it is stuck at was never committed, as far as the voters know.
     pub fn is_uncommitted(&self, local: &Local) -> bool {
-        self.failed.as_ref().is_some_and(|(search, _)| search.shows_it_uncommitted(local.store()))
+        self.failed.as_ref().is_some_and(|(search, _)| search.shows_it_uncommitted(local))
     }
 
     pub fn trouble(&self, local: &Local) -> Option<Trouble> {
@@ -148,7 +148,7 @@ impl Repair {
         let first = wanted_from(store, LogIndex(0))?;
         let failed = self.failed.as_ref().filter(|(it, _)| is_damaged(store, it.wanted));
         Some(match failed {
-            Some((search, since)) => search.trouble(store, has_waited(local, *since)),
+            Some((search, since)) => search.trouble(local, has_waited(local, *since)),
             None => Trouble::Damaged { part: first.into(), silent: Vec::new() },
         })
     }

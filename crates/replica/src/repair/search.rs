@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use weir_records::{BrokerId, Moment};
 
-use crate::local::{Local, Store};
+use crate::local::Local;
 use crate::message::{Body, NoCopy, Wanted};
 use crate::{DamagedPart, Trouble};
 
@@ -30,7 +30,10 @@ impl Search {
     ) -> Self {
         let members = local.store().membership();
         let first = [Some(local.config.me), likely, local.library.leader()].into_iter().flatten();
-        let rest = members.voters.iter().chain(others).chain(&members.learners).copied();
+        // One that has been removed since may have the only good copy.
+        let voters_then = &local.store().membership_at(wanted.start().index).voters;
+        let voters = members.voters.iter().chain(voters_then).chain(others);
+        let rest = voters.chain(&members.learners).copied();
         let mut seen = BTreeSet::new();
         let to_ask = first.chain(rest).filter(|&broker| seen.insert(broker)).collect();
         Self { wanted, to_ask, awaited: None, answers: BTreeMap::new() }
@@ -65,22 +68,33 @@ impl Search {
         self.awaited.is_some_and(|(_, until)| now < until)
     }
 
-    /// So many voters never had the entry that no majority can have had it. A voter that has lost
-    /// writes cannot say that.
-    pub fn shows_it_uncommitted(&self, store: &Store) -> bool {
+    /// Whoever helps to commit an entry keeps it, so one that most voters lack was not committed.
+    ///
+    /// Half of them are not enough. The other half may have committed it as a majority of the next
+    /// membership, which only the leader need have known of.
+    pub fn shows_it_uncommitted(&self, local: &Local) -> bool {
         let Wanted::Entries { first, .. } = self.wanted else { return false };
+        let store = local.store();
         let voters = &store.membership_at(first.index).voters;
-        let may_have_had = |voter: &&_| self.answers.get(voter) != Some(&Some(NoCopy::NeverHeld));
-        first.index > store.commit && voters.iter().filter(may_have_had).count() <= voters.len() / 2
+        let lacks_it = |voter: &&_| self.answers.get(voter) == Some(&Some(NoCopy::NotInLog));
+        let lacking = voters.iter().filter(lacks_it).count();
+        // Of two, that leader would have been this replica.
+        let is_other_of_two = (voters.len(), lacking) == (2, 1)
+            && voters.contains(&local.config.me)
+            && store.pending_membership().is_none_or(|at| at <= first.index);
+        first.index > store.settled_through() && (lacking > voters.len() / 2 || is_other_of_two)
     }
 
     /// Unless it `has_waited`, a peer that is damaged too may be about to be repaired.
-    pub fn trouble(&self, store: &Store, has_waited: bool) -> Trouble {
+    pub fn trouble(&self, local: &Local, has_waited: bool) -> Trouble {
+        let store = local.store();
         let silent = self.answers.iter().filter(|(_, answer)| answer.is_none());
-        let silent: Vec<_> = silent.map(|(&broker, _)| broker).collect();
+        // A voter that was removed may never answer, and has most likely dropped its log.
+        let (then, now) = (store.membership_at(self.wanted.start().index), store.membership());
+        let is_removed = |broker| then.voters.contains(&broker) && !now.includes(broker);
+        let silent = Vec::from_iter(silent.map(|(&it, _)| it).filter(|&it| !is_removed(it)));
         let mut part = DamagedPart::from(self.wanted);
-        let is_overwritten = self.answers.values().any(|it| *it == Some(NoCopy::Overwritten));
-        if !silent.is_empty() || !has_waited || is_overwritten || self.shows_it_uncommitted(store) {
+        if !silent.is_empty() || !has_waited || self.shows_it_uncommitted(local) {
             return Trouble::Damaged { part, silent };
         }
         let mut end = store.base();

@@ -1,10 +1,11 @@
 //! I14: damage is repaired as long as each entry has a good copy, and is never skipped if not.
 
-use weir_log::Damage;
-use weir_records::{LogIndex, Position};
+use bytes::Bytes;
+use weir_log::{Change, Damage, Entry, EntryKind, Vote};
+use weir_records::{LogIndex, Position, Term};
 use weir_replica::{DamagedPart, Trouble};
 
-use crate::cluster::{A, B, C, Cluster, id};
+use crate::cluster::{A, B, C, Cluster, D, id, membership};
 use crate::disk::Disk;
 
 const ALL: [usize; 3] = [A, B, C];
@@ -131,7 +132,7 @@ fn an_entry_with_no_good_copy_is_named_and_never_skipped() {
 fn a_log_that_is_known_to_lack_writes_cannot_be_vouched_for() {
     let mut cluster = Cluster::of_three();
     let mut short = cluster.brokers[B].disk.image();
-    short.change(weir_log::Change::Doubt);
+    short.change(Change::Doubt);
     cluster.isolate(C);
     let x = cluster.commit(10);
     cluster.kill(A);
@@ -167,6 +168,60 @@ fn a_damaged_entry_that_no_majority_had_does_not_stop_the_log() {
         assert_recovers(&mut cluster, &ALL, committed);
         assert!(!cluster.brokers[A].disk.holds(alone));
     }
+}
+
+#[test]
+fn nor_does_one_that_outlived_another_leaders_entry_in_its_place() {
+    for loses_power in [false, true] {
+        let (mut cluster, committed, alone) = with_a_sole_damaged_copy();
+        // As in Raft's figure 8: B led one term and A the next, and neither reached anybody.
+        let term = |later| Term(alone.term.0 + later);
+        for (broker, term, index) in [(B, term(1), alone.index), (A, term(2), alone.index.next())] {
+            let position = Position { term, index };
+            let first = Entry { position, kind: EntryKind::Command, data: Bytes::new() };
+            let vote = Change::Vote(Vote { term, voted_for: Some(id(broker)) });
+            cluster.brokers[C].disk.change(vote.clone());
+            cluster.brokers[broker].disk.change(vote);
+            cluster.brokers[broker].disk.change(Change::Append(vec![first]));
+        }
+        restart_all(&mut cluster, loses_power);
+        assert_recovers(&mut cluster, &ALL, committed);
+    }
+}
+
+#[test]
+fn half_of_the_voters_cannot_say_that_an_entry_was_never_committed() {
+    let mut cluster = Cluster::new(1, 4, &[A, B, C, D]);
+    cluster.commit(10);
+    cluster.run(5);
+    [C, D].into_iter().for_each(|broker| cluster.isolate(broker));
+    let x = cluster.propose(A, 10).unwrap();
+    // Once D is being removed, two are a majority.
+    cluster.want(membership(&ALL, &[]));
+    cluster.run_until(100, |cluster| cluster.has_applied(A, x));
+    [A, B, C, D].into_iter().for_each(|broker| cluster.cut_power(broker));
+    let whole = cluster.brokers[B].disk.image();
+    [A, B].into_iter().for_each(|broker| cluster.brokers[broker].disk.spoil(x.index));
+    cluster.cuts.clear();
+    [A, B, C, D].into_iter().for_each(|broker| cluster.start(broker));
+    cluster.run(10_000);
+    assert!([A, B].iter().all(|&broker| cluster.brokers[broker].disk.holds(x)));
+    cluster.restart_with(B, whole);
+    assert_recovers(&mut cluster, &ALL, x);
+}
+
+#[test]
+fn of_two_voters_one_can_say_that_it_never_had_the_others_entry() {
+    let mut cluster = Cluster::new(1, 2, &[A, B]);
+    let committed = cluster.commit(10);
+    cluster.isolate(A);
+    let alone = cluster.propose(A, 10).unwrap();
+    cluster.run(10);
+    [A, B].into_iter().for_each(|broker| cluster.kill(broker));
+    cluster.brokers[A].disk.spoil(alone.index);
+    cluster.cuts.clear();
+    [A, B].into_iter().for_each(|broker| cluster.start(broker));
+    assert_recovers(&mut cluster, &[A, B], committed);
 }
 
 #[test]
