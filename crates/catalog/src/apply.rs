@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use weir_records::{CatalogVersion, encoding};
+use weir_records::{CatalogVersion, format};
 
 use crate::backlog::{Applied, Reveals};
 use crate::catalog::Writes;
@@ -34,7 +34,7 @@ impl Catalog {
         if self.is_superseded {
             return Err(Rejection::Superseded);
         }
-        let encoded = encoding::encode(&command);
+        let encoded = format::encode(&command);
         let is_kept = !matches!(
             command,
             Command::Archived { .. } | Command::Fence { .. } | Command::Supersede { .. }

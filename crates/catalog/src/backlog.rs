@@ -99,11 +99,15 @@ impl Backlog {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Applied> {
-        self.pieces.iter().flat_map(|piece| piece.iter()).map(|(applied, _)| applied)
+        self.entries().map(|(applied, _)| applied)
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &(Applied, Reveals)> {
+        self.pieces.iter().flat_map(|piece| piece.iter())
     }
 
     pub fn changed_topics(&self) -> impl Iterator<Item = TopicId> {
-        self.pieces.iter().flat_map(|piece| piece.iter()).filter_map(|(_, reveals)| match reveals {
+        self.entries().filter_map(|(_, reveals)| match reveals {
             Reveals::Topic(id) => Some(*id),
             _ => None,
         })

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_access::Access;
 use weir_group::Split;
-use weir_records::encoding::{self, Undecodable};
+use weir_records::format::{self, Decoded};
 use weir_records::{
     BrokerId, CatalogVersion, ClusterId, ClusterVersion, Generation, Incarnation, LogIndex, Offset,
     PartitionId, ProducerId, ShardId, Timestamp, TopicId,
@@ -125,11 +125,11 @@ impl Catalog {
     }
 
     pub fn encode(&self) -> Bytes {
-        encoding::encode(self)
+        format::encode(self)
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, Undecodable> {
-        encoding::decode(bytes)
+    pub fn decode(bytes: &[u8]) -> Decoded<Self> {
+        format::decode(bytes)
     }
 
     /// Rises with every command that changes something.

@@ -18,7 +18,7 @@ use crate::{
     BadSetting, BrokerInfo, HandOver, MAX_MOVES, MoveId, Salvage, SlotNumber, TopicOutline,
 };
 
-/// The archive keeps these for good, by their position in this list: add new ones at the end.
+/// The archive keeps these for good, so what one does may change only with the cluster version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Adds a broker, or changes its addresses. The last of the founding brokers places the shards.

@@ -13,6 +13,7 @@
 //! | topics and partitions | `topic_commands`, `topics`, `settings`, `numbering`, `moves` |
 //! | what is sealed | `history_commands` |
 //! | what a shard is told | `brief` |
+//! | what is stored and sent | `format` |
 //! | the way to the bucket | `backlog`, `keeper`, `archive` |
 //! | the way back | `restore`, `roll_call`, `disaster`, `survivor`, `revival`, `verify` |
 //!
@@ -29,6 +30,7 @@ mod catalog;
 mod command;
 mod deleted_names;
 mod disaster;
+mod format;
 mod group_splits;
 mod history_commands;
 mod keeper;
@@ -53,6 +55,7 @@ pub use broker::{Address, BrokerInfo};
 pub use catalog::{Catalog, Founding};
 pub use command::{Command, Outcome, Rejection};
 pub use disaster::Salvage;
+pub use format::{pack_unarchived_topics, unpack_unarchived_topics};
 pub use keeper::{KeeperConfig, Seat, keep};
 pub use moves::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, Tenure};
 pub use restore::{

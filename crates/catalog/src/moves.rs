@@ -56,7 +56,7 @@ pub struct Tenure {
 /// Makes a partition's leader epoch of its shard's term, so that it rises across a move to a shard
 /// whose term is lower.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct EpochShift(i64);
+pub struct EpochShift(pub(crate) i64);
 
 impl EpochShift {
     #[inline]

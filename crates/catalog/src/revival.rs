@@ -35,12 +35,12 @@ const VERSIONS_SKIPPED: u64 = 1 << 32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Revival {
     /// These differ if the catalog was revived again meanwhile.
-    earliest: CatalogVersion,
+    pub earliest: CatalogVersion,
     pub latest: CatalogVersion,
     /// A lost command may have created this topic, or any later one.
-    first_lost: TopicId,
+    pub first_lost: TopicId,
     /// Those of them that are known to be deleted, and that a late shard must not bring back.
-    deleted: BTreeSet<TopicId>,
+    pub deleted: BTreeSet<TopicId>,
 }
 
 /// The topics that were created, grown or deleted (`None`) by commands that are not yet archived.
@@ -49,10 +49,10 @@ pub type UnarchivedTopics = BTreeMap<TopicId, Option<TopicOutline>>;
 /// Enough to create a topic again, around the records that its shards hold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicOutline {
-    name: String,
-    settings: TopicSettings,
+    pub(crate) name: String,
+    pub(crate) settings: TopicSettings,
     /// Each partition's shard and first offset.
-    partitions: Vec<(ShardId, Offset)>,
+    pub(crate) partitions: Vec<(ShardId, Offset)>,
 }
 
 impl Catalog {

@@ -15,9 +15,9 @@ use crate::{BrokerInfo, Catalog, Rejection, placement};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Roles {
     pub voters: BTreeSet<BrokerId>,
-    draining: BTreeSet<BrokerId>,
+    pub draining: BTreeSet<BrokerId>,
     /// Their addresses are kept, so that a drain can be undone even now.
-    retired: BTreeMap<BrokerId, BrokerInfo>,
+    pub retired: BTreeMap<BrokerId, BrokerInfo>,
 }
 
 impl Catalog {

@@ -2,12 +2,15 @@
 //!
 //! Invariant: nothing is accepted and ignored. A setting is one that Weir honours, or a statement
 //! that is true of Weir anyway, or it is refused with the reason.
+//!
+//! Only what the operator gave is stored, so a new setting is one more [`Rule`] and no new field.
+//! Every build must accept the same ones, and so each rule names the cluster version that brings it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_records::{BatchRules, crc32c};
+use weir_records::{BatchRules, ClusterVersion, crc32c};
 
 /// The most that `max.message.bytes` may be. A batch is never split between log entries.
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -63,13 +66,18 @@ pub enum BadSetting {
     Unsupported { name: String },
     #[error("Weir would not honour {name}={value}; it must be {allowed}")]
     Value { name: String, value: String, allowed: String },
+    #[error("the topic setting {name} needs cluster version {since}; run `weir upgrade finish`")]
+    NeedsUpgrade { name: String, since: ClusterVersion },
 }
 
 const HONOURED: &str = "retention.ms, retention.bytes, max.message.bytes, message.timestamp.type, \
     message.timestamp.before.max.ms and message.timestamp.after.max.ms";
 
+/// Once released, a rule never changes. To allow a setting more values, add a second rule of its
+/// name after the first, with the same default.
 struct Rule {
     name: &'static str,
+    since: ClusterVersion,
     default: &'static str,
     kind: SettingKind,
     allowed: &'static str,
@@ -77,9 +85,11 @@ struct Rule {
     set: fn(&mut TopicSettings, &str) -> Option<()>,
 }
 
+/// By name, and then by version.
 const RULES: &[Rule] = &[
     Rule {
         name: "cleanup.policy",
+        since: ClusterVersion::FIRST,
         default: "delete",
         kind: SettingKind::List,
         allowed: "delete: compacted topics are not supported",
@@ -87,6 +97,7 @@ const RULES: &[Rule] = &[
     },
     Rule {
         name: "compression.type",
+        since: ClusterVersion::FIRST,
         default: "producer",
         kind: SettingKind::String,
         allowed: "producer: batches are stored as they were sent",
@@ -94,6 +105,7 @@ const RULES: &[Rule] = &[
     },
     Rule {
         name: "max.message.bytes",
+        since: ClusterVersion::FIRST,
         default: "1048588",
         kind: SettingKind::Int,
         allowed: "from 0 to 8388608 (8 MiB)",
@@ -104,6 +116,7 @@ const RULES: &[Rule] = &[
     },
     Rule {
         name: "message.timestamp.after.max.ms",
+        since: ClusterVersion::FIRST,
         default: "3600000",
         kind: SettingKind::Long,
         allowed: "a number of milliseconds, or 9223372036854775807 for no limit",
@@ -114,6 +127,7 @@ const RULES: &[Rule] = &[
     },
     Rule {
         name: "message.timestamp.before.max.ms",
+        since: ClusterVersion::FIRST,
         default: "9223372036854775807",
         kind: SettingKind::Long,
         allowed: "a number of milliseconds, or 9223372036854775807 for no limit",
@@ -124,6 +138,7 @@ const RULES: &[Rule] = &[
     },
     Rule {
         name: "message.timestamp.type",
+        since: ClusterVersion::FIRST,
         default: "CreateTime",
         kind: SettingKind::String,
         allowed: "CreateTime or LogAppendTime",
@@ -138,6 +153,7 @@ const RULES: &[Rule] = &[
     },
     Rule {
         name: "min.insync.replicas",
+        since: ClusterVersion::FIRST,
         default: "2",
         kind: SettingKind::Int,
         allowed: "1 or 2: every record is acknowledged by a majority, never by all",
@@ -145,6 +161,7 @@ const RULES: &[Rule] = &[
     },
     Rule {
         name: "retention.bytes",
+        since: ClusterVersion::FIRST,
         default: "-1",
         kind: SettingKind::Long,
         allowed: "a number of bytes for each partition, or -1 for no limit",
@@ -155,6 +172,7 @@ const RULES: &[Rule] = &[
     },
     Rule {
         name: "retention.ms",
+        since: ClusterVersion::FIRST,
         default: "7776000000",
         kind: SettingKind::Long,
         allowed: "a number of milliseconds, or -1 for ever",
@@ -165,6 +183,7 @@ const RULES: &[Rule] = &[
     },
     Rule {
         name: "unclean.leader.election.enable",
+        since: ClusterVersion::FIRST,
         default: "false",
         kind: SettingKind::Boolean,
         allowed: "false: a replica that lacks acknowledged records never leads",
@@ -181,14 +200,15 @@ fn limit(value: &str) -> Option<Option<u64>> {
 }
 
 impl TopicSettings {
-    /// The defaults, overridden by `given`.
+    /// The defaults, overridden by `given`, in a cluster of that version.
     pub fn parse<'a>(
         given: impl IntoIterator<Item = (&'a str, &'a str)>,
+        version: ClusterVersion,
     ) -> Result<Self, BadSetting> {
         let mut settings = Self::default();
         for (name, value) in given {
             let value = value.trim();
-            let rule = rule(name)?;
+            let rule = rule(name, version)?;
             if value.len() > MAX_VALUE_LENGTH || (rule.set)(&mut settings, value).is_none() {
                 return Err(BadSetting::Value {
                     name: name.to_owned(),
@@ -202,22 +222,30 @@ impl TopicSettings {
     }
 
     /// These settings with some changed. `None` puts one back to its default.
-    pub fn altered(&self, changes: &[(String, Option<String>)]) -> Result<Self, BadSetting> {
+    pub fn altered(
+        &self,
+        changes: &[(String, Option<String>)],
+        version: ClusterVersion,
+    ) -> Result<Self, BadSetting> {
         let mut given: BTreeMap<&str, &str> =
             self.given.iter().map(|(name, value)| (name.as_str(), value.as_str())).collect();
         for (name, value) in changes {
-            rule(name)?;
+            rule(name, version)?;
             match value {
                 Some(value) => given.insert(name, value),
                 None => given.remove(name.as_str()),
             };
         }
-        Self::parse(given)
+        Self::parse(given, version)
     }
 
-    /// Every setting that Weir knows, by name.
-    pub fn describe(&self) -> impl Iterator<Item = Setting<'_>> {
-        RULES.iter().map(|rule| {
+    pub(crate) fn given(&self) -> &BTreeMap<String, String> {
+        &self.given
+    }
+
+    /// Every setting that a cluster of that version has, by name.
+    pub fn describe(&self, version: ClusterVersion) -> impl Iterator<Item = Setting<'_>> {
+        rules(version).map(|rule| {
             let given = self.given.get(rule.name);
             Setting {
                 name: rule.name,
@@ -267,7 +295,18 @@ impl Default for TopicSettings {
     }
 }
 
-fn rule(name: &str) -> Result<&'static Rule, BadSetting> {
-    let found = RULES.iter().find(|rule| rule.name == name);
-    found.ok_or_else(|| BadSetting::Unsupported { name: name.to_owned() })
+/// Those in force: of each name, the last that is old enough.
+fn rules(version: ClusterVersion) -> impl Iterator<Item = &'static Rule> {
+    let by_name = RULES.chunk_by(|a, b| a.name == b.name);
+    by_name.filter_map(move |rules| rules.iter().rfind(|rule| rule.since <= version))
+}
+
+fn rule(name: &str, version: ClusterVersion) -> Result<&'static Rule, BadSetting> {
+    rules(version).find(|rule| rule.name == name).ok_or_else(|| {
+        let (later, name) = (RULES.iter().find(|rule| rule.name == name), name.to_owned());
+        match later {
+            Some(rule) => BadSetting::NeedsUpgrade { name, since: rule.since },
+            None => BadSetting::Unsupported { name },
+        }
+    })
 }

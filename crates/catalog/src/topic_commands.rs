@@ -19,7 +19,7 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         self.topics.check_new(name, partitions)?;
         let given = settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
-        let settings = TopicSettings::parse(given)?;
+        let settings = TopicSettings::parse(given, self.cluster_version)?;
         self.check_placed()?;
         self.check_name_is_free(name)?;
         if validate_only {
@@ -77,7 +77,7 @@ impl Catalog {
         let topic = self.topics.existing(name)?;
         let id = topic.id;
         let base = if replace { &TopicSettings::default() } else { &topic.settings };
-        let settings = base.altered(changes)?;
+        let settings = base.altered(changes, self.cluster_version)?;
         if validate_only || settings == topic.settings {
             return Ok(Accepted::Unchanged);
         }

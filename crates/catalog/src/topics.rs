@@ -184,7 +184,7 @@ impl Topics {
         }
     }
 
-    fn insert(&mut self, topic: Arc<Topic>) {
+    pub fn insert(&mut self, topic: Arc<Topic>) {
         for &shard in &topic.shards {
             *self.partitions_on.entry(shard).or_default() += 1;
         }

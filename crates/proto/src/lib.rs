@@ -6,6 +6,7 @@
 //! Invariant: a field's number and type never change, and a number is never used again.
 
 #![allow(clippy::large_enum_variant, reason = "a message lives only while it is converted")]
+#![allow(clippy::module_inception, reason = "a message may have the name of its package")]
 
 include!(concat!(env!("OUT_DIR"), "/all.rs"));
 

@@ -49,6 +49,7 @@ pub use bucket::{
 };
 pub use extent::Extent;
 pub use fold::{FANOUT, Fold, fold};
+pub use format::columns::{pack_partitions, rows_in, unpack_partitions};
 pub use front::{DownloadedFront, Front, Keep};
 pub use history::{History, HistoryRejection};
 pub use index::{IndexSource, Page, Uncached, read_page};

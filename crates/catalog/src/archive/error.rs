@@ -71,3 +71,8 @@ pub enum ArchiveError {
     #[error("slot {slot} of the archive does not follow from the ones before it: {why}")]
     Inconsistent { slot: SlotNumber, why: String },
 }
+
+/// A field that this build does not know would be passed over in silence.
+pub(super) fn check_is_known(version: ClusterVersion) -> Result<(), ArchiveError> {
+    if version > ClusterVersion::NEWEST { Err(ArchiveError::TooNew(version)) } else { Ok(()) }
+}

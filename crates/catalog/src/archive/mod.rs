@@ -23,6 +23,7 @@ mod slot;
 mod store;
 
 pub use error::ArchiveError;
+use error::check_is_known;
 pub use ownership::check_holds_archive;
 pub(crate) use replay::{catch_up, read_catalog, try_read_catalog};
 pub use slot::SlotNumber;

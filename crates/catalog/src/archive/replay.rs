@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_records::{ClusterVersion, encoding};
+use weir_records::format;
 
-use super::{Archive, ArchiveError, Body, Slot, SlotNumber};
+use super::{Archive, ArchiveError, Body, Slot, SlotNumber, check_is_known};
 use crate::apply::Accepted;
 use crate::backlog::Applied;
 use crate::{Catalog, Command};
@@ -89,7 +89,7 @@ async fn starting_point(
     for &number in snapshots.iter().rev().take(2) {
         match archive.snapshot(number).await {
             Err(error @ ArchiveError::Corrupt { .. }) => damage.push(error),
-            result => return result.and_then(|it| it.check_version_is_known().map(|()| it)),
+            result => return result,
         }
     }
     if let [newest, _] = damage.as_slice() {
@@ -107,7 +107,7 @@ async fn starting_point(
         first => first?.founding,
     };
     let mut catalog = Catalog::found(founding);
-    catalog.check_version_is_known()?;
+    check_is_known(founding.version)?;
     catalog.replay(catalog.first_slot())?;
     Ok(catalog)
 }
@@ -124,7 +124,7 @@ impl Catalog {
             Body::Commands(commands) => {
                 for applied in commands {
                     self.replay_command(applied).map_err(inconsistent)?;
-                    self.check_version_is_known()?;
+                    check_is_known(self.cluster_version)?;
                 }
             }
             Body::Claim { brokers, .. } => {
@@ -141,17 +141,11 @@ impl Catalog {
         result.map(drop).map_err(|rejection| inconsistent(rejection.to_string()))
     }
 
-    /// A field that this build does not know would be passed over in silence.
-    fn check_version_is_known(&self) -> Result<(), ArchiveError> {
-        let version = self.cluster_version;
-        if version > ClusterVersion::NEWEST { Err(ArchiveError::TooNew(version)) } else { Ok(()) }
-    }
-
     fn replay_command(&mut self, applied: Applied) -> Result<(), String> {
         if applied.version <= self.version {
             return Ok(()); // The snapshot was taken while this waited to be archived.
         }
-        let command = encoding::decode(&applied.command).map_err(|error| error.to_string())?;
+        let command = format::decode(&applied.command).map_err(|error| error.to_string())?;
         let accepted = self.execute(command, applied.version).map_err(|why| why.to_string())?;
         let Accepted::Changed(_, reveals) = accepted else {
             return Err(format!("command {} changes nothing", applied.version));

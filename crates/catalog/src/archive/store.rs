@@ -1,13 +1,14 @@
 //! The archive's objects: their keys, and a checksum on each.
 
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use weir_records::{crc32c, encoding};
+use prost::Message;
+use weir_records::format::{Format, decode_versioned, encode_versioned};
+use weir_records::{ClusterVersion, Medium, crc32c};
 use weir_tier::{Bucket, BucketError, KEYS_PER_DELETE, LISTING_PAGE, retry};
 
 use super::{ArchiveError, Slot, SlotNumber};
 use crate::Catalog;
+use crate::format::{CatalogHeader, Notice};
 
 const SLOTS: &str = "archive/slots/";
 const SNAPSHOTS: &str = "archive/snapshots/";
@@ -31,7 +32,8 @@ impl Archive<'_> {
     }
 
     pub async fn slot(self, number: SlotNumber) -> Result<Option<Slot>, ArchiveError> {
-        self.read(key(SLOTS, number)).await
+        let key = key(SLOTS, number);
+        self.read(&key).await?.map(|body| decode(&key, &body)).transpose()
     }
 
     pub async fn existing_slot(self, number: SlotNumber) -> Result<Slot, ArchiveError> {
@@ -54,7 +56,10 @@ impl Archive<'_> {
 
     pub async fn snapshot(self, number: SlotNumber) -> Result<Catalog, ArchiveError> {
         let key = key(SNAPSHOTS, number);
-        self.read(key.clone()).await?.ok_or(ArchiveError::Missing { key })
+        let Some(body) = self.read(&key).await? else { return Err(ArchiveError::Missing { key }) };
+        let CatalogHeader(version) = decode(&key, &body)?;
+        super::check_is_known(version)?;
+        decode(&key, &body)
     }
 
     /// In order.
@@ -68,7 +73,7 @@ impl Archive<'_> {
 
     /// Asks the generation that filled this slot to leave a later one free for a restore's claim.
     pub async fn give_notice(self, filled: SlotNumber) -> Result<(), ArchiveError> {
-        self.create_if_absent(&key(NOTICES, filled), &filled).await
+        self.create_if_absent(&key(NOTICES, filled), &Notice(filled)).await
     }
 
     /// Whether the generation that began with this claim has been given notice.
@@ -82,33 +87,41 @@ impl Archive<'_> {
         if beyond.is_empty() { Ok(()) } else { Err(ArchiveError::Overtaken { slot }) }
     }
 
-    async fn create(self, key: &str, value: &impl Serialize) -> Result<(), BucketError> {
-        let body = encoding::encode(value);
+    async fn create(
+        self,
+        key: &str,
+        value: &impl Format<Proto: Message>,
+    ) -> Result<(), BucketError> {
+        let body = encode_versioned(ClusterVersion::FIRST.format_of(Medium::Bucket), value);
         let checksum = Bytes::copy_from_slice(&crc32c(&body).to_be_bytes());
         retry(|| self.0.create(key, vec![body.clone(), checksum.clone()])).await
     }
 
-    async fn create_if_absent(self, key: &str, value: &impl Serialize) -> Result<(), ArchiveError> {
+    async fn create_if_absent(
+        self,
+        key: &str,
+        value: &impl Format<Proto: Message>,
+    ) -> Result<(), ArchiveError> {
         match self.create(key, value).await {
             Ok(()) | Err(BucketError::AlreadyExists) => Ok(()),
             Err(error) => Err(error.into()),
         }
     }
 
-    async fn read<T: DeserializeOwned>(self, key: String) -> Result<Option<T>, ArchiveError> {
+    /// The object without its checksum.
+    async fn read(self, key: &str) -> Result<Option<Bytes>, ArchiveError> {
         for _ in 0..READS_BEFORE_CORRUPT {
-            let bytes = match retry(|| self.0.get(&key, None)).await {
+            let bytes = match retry(|| self.0.get(key, None)).await {
                 Err(BucketError::NotFound) => return Ok(None),
                 bytes => bytes?,
             };
             if let Some((body, checksum)) = bytes.split_last_chunk()
                 && crc32c(body) == u32::from_be_bytes(*checksum)
             {
-                let value = encoding::decode(body);
-                return value.map(Some).map_err(|why| ArchiveError::Unreadable { key, why });
+                return Ok(Some(bytes.slice_ref(body)));
             }
         }
-        Err(ArchiveError::Corrupt { key })
+        Err(ArchiveError::Corrupt { key: key.to_owned() })
     }
 
     async fn list(self, prefix: &str, first: SlotNumber) -> Result<Vec<SlotNumber>, ArchiveError> {
@@ -131,6 +144,11 @@ impl Archive<'_> {
         }
         Ok(())
     }
+}
+
+fn decode<T: Format<Proto: Message + Default>>(key: &str, body: &[u8]) -> Result<T, ArchiveError> {
+    let value = decode_versioned(Medium::Bucket, body);
+    value.map_err(|why| ArchiveError::Unreadable { key: key.to_owned(), why })
 }
 
 /// Padded, so that a listing is in order.

@@ -1,16 +1,11 @@
-use weir_catalog::{Catalog, restore};
-use weir_records::encoding::Undecodable;
+use weir_catalog::restore;
 use weir_records::{Life, crc32c};
 
 use crate::disaster::sealed;
 
 #[tokio::test(start_paused = true)]
-async fn a_checkpoint_or_an_archive_in_a_newer_format_is_refused_by_name_and_never_passed_over() {
+async fn an_archive_in_a_newer_format_is_refused_by_name_and_never_passed_over() {
     let (cluster, _) = sealed(2).await;
-    let mut checkpoint = cluster.now().encode().to_vec();
-    checkpoint[0] = 200;
-    assert_eq!(Catalog::decode(&checkpoint).err(), Some(Undecodable::OtherFormat(200)));
-
     let newest = cluster.keys("archive/").pop().unwrap();
     let stored = cluster.bucket.peek(&newest).unwrap();
     let body = [&[200], &stored[1..stored.len() - 4]].concat();

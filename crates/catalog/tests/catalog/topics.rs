@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use weir_catalog::{Catalog, Command, Outcome, Rejection, TimestampType, TopicSettings};
-use weir_records::{LogId, Offset, PartitionId, ShardId, TopicId};
+use weir_records::{ClusterVersion, LogId, Offset, PartitionId, ShardId, TopicId};
 
 use crate::cluster::{SHARD, create, grow};
 use crate::placement::{placed, unevenness};
@@ -108,10 +108,15 @@ fn a_setting_that_weir_would_not_honour_is_refused_by_name() {
         ("retention.ms", "-2"),
         ("segment.ms", "1000"),
     ] {
-        let message = TopicSettings::parse([(name, value)]).unwrap_err().to_string();
+        let message =
+            TopicSettings::parse([(name, value)], ClusterVersion::NEWEST).unwrap_err().to_string();
         assert!(message.contains(name) && message.contains("would not honour"), "{message}");
     }
-    TopicSettings::parse([("cleanup.policy", "delete"), ("min.insync.replicas", "1")]).unwrap();
+    TopicSettings::parse(
+        [("cleanup.policy", "delete"), ("min.insync.replicas", "1")],
+        ClusterVersion::NEWEST,
+    )
+    .unwrap();
 }
 
 #[test]
@@ -132,6 +137,7 @@ fn settings_are_altered_one_by_one_or_replaced_and_described_with_their_defaults
 
     let settings = alter("message.timestamp.type", Some("LogAppendTime"), true);
     assert_eq!(settings.timestamp_type, TimestampType::LogAppendTime);
-    let set: Vec<_> = settings.describe().filter(|setting| !setting.is_default).collect();
+    let set: Vec<_> =
+        settings.describe(ClusterVersion::NEWEST).filter(|setting| !setting.is_default).collect();
     assert_eq!((set.len(), set[0].value, set[0].default), (1, "LogAppendTime", "CreateTime"));
 }

@@ -1,7 +1,7 @@
 //! The catalog's commands and checkpoints. The result is then read, and changed further.
 
 use weir_catalog::{Catalog, Command};
-use weir_records::encoding::{decode, encode};
+use weir_records::format::{decode, encode};
 use weir_records::{Incarnation, Offset};
 
 use crate::Target;

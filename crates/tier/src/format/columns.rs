@@ -74,14 +74,14 @@ pub(super) fn unpack_places(table: Option<proto::Places>) -> Decoded<Vec<Place>>
     Ok(rows.map(place).collect())
 }
 
-pub(super) fn pack_partitions(ids: impl Iterator<Item = PartitionId> + Clone) -> proto::Partitions {
+pub fn pack_partitions(ids: impl Iterator<Item = PartitionId> + Clone) -> proto::Partitions {
     proto::Partitions {
         topic_delta: deltas(ids.clone().map(|id| id.topic.0.into())),
         index_delta: deltas(ids.map(|id| id.index.into())),
     }
 }
 
-pub(super) fn unpack_partitions(table: Option<proto::Partitions>) -> Decoded<Vec<PartitionId>> {
+pub fn unpack_partitions(table: Option<proto::Partitions>) -> Decoded<Vec<PartitionId>> {
     let table = table.ok_or(Malformed)?;
     let (topic, index) = (sums(table.topic_delta), sums(table.index_delta));
     let narrow = |number: i64| u32::try_from(number).map_err(|_| Malformed);
@@ -90,7 +90,7 @@ pub(super) fn unpack_partitions(table: Option<proto::Partitions>) -> Decoded<Vec
 }
 
 /// The numbers of the rows in a table whose columns have these lengths.
-pub(super) fn rows_in(lengths: &[usize]) -> Decoded<std::ops::Range<usize>> {
+pub fn rows_in(lengths: &[usize]) -> Decoded<std::ops::Range<usize>> {
     lengths.iter().all(|&length| length == lengths[0]).then_some(0..lengths[0]).ok_or(Malformed)
 }
 

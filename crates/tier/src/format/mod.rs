@@ -6,7 +6,7 @@
 //! | `history` | what the catalog holds, and is told |
 //! | `columns` | large tables |
 
-mod columns;
+pub(crate) mod columns;
 mod history;
 #[cfg(test)]
 mod samples;

@@ -13,6 +13,7 @@ use kafka_protocol::protocol::StrBytes;
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Rejection, Setting, SettingKind, TopicSettings};
+use weir_records::ClusterVersion;
 
 use super::{Failure, USUAL_WAIT, authorize, each, submit, verdict};
 use crate::Backend;
@@ -71,7 +72,8 @@ fn describe_one<B: Backend>(
                 let rejection = Rejection::UnknownTopic(name.to_owned());
                 Failure::new(codes::catalog(&rejection), rejection)
             })?;
-            Ok(topic.settings.describe().map(|setting| of_topic(setting, documented)).collect())
+            let settings = topic.settings.describe(view.catalog.cluster_version());
+            Ok(settings.map(|setting| of_topic(setting, documented)).collect())
         }
         // The defaults that are set across all brokers while they run, of which Weir has none.
         BROKER if name.is_empty() => Ok(Vec::new()),
@@ -212,7 +214,7 @@ impl Alteration {
         let changes = changes.collect::<Result<Vec<_>, _>>()?;
         // The catalog checks these too, but only if it is up.
         TopicSettings::default()
-            .altered(&changes)
+            .altered(&changes, ClusterVersion::NEWEST)
             .map_err(|bad| Failure::new(Code::InvalidConfig, bad))?;
         let Self { replace, validate_only, deadline } = self;
         let command =

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome};
 use weir_node::Refusal;
-use weir_records::encoding::encode;
+use weir_records::format::encode;
 
 use crate::call::{Call, millis, side_by_side, text};
 use crate::codes::{self, Code};

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, TopicSettings};
+use weir_records::ClusterVersion;
 
 use super::configs::{source, value_of};
 use super::{Failure, authorize, deadline, each, submit, verdict};
@@ -74,7 +75,8 @@ async fn create_one<B: Backend>(
         settings.push((config.name.to_string(), value_of(&config.name, &config.value)?));
     }
     // The catalog checks these too, but only if it is up.
-    let parsed = TopicSettings::parse(settings.iter().map(|(name, value)| (&**name, &**value)));
+    let given = settings.iter().map(|(name, value)| (&**name, &**value));
+    let parsed = TopicSettings::parse(given, ClusterVersion::NEWEST);
     let parsed = parsed.map_err(|bad| Failure::new(Code::InvalidConfig, bad))?;
 
     let name = topic.name.to_string();
@@ -83,7 +85,7 @@ async fn create_one<B: Backend>(
     if let Outcome::Created(id) = submit(call, command, deadline).await? {
         created.topic_id = topic_uuid(&call.view(), id);
     }
-    let configs = parsed.describe().map(|setting| {
+    let configs = parsed.describe(call.view().catalog.cluster_version()).map(|setting| {
         CreatableTopicConfigs::default()
             .with_name(setting.name.into())
             .with_value(Some(text(setting.value)))

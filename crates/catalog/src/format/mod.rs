@@ -1,0 +1,47 @@
+//! Converts the catalog, its commands, briefs and the archive's slots to and from their messages in
+//! `catalog.proto`.
+//!
+//! Invariant: one value has one encoding, in every build. The backlog is bounded by the size of its
+//! commands, so brokers that encoded them differently would not reject the same ones.
+
+mod archive;
+mod brief;
+mod catalog;
+mod command;
+#[cfg(test)]
+mod samples;
+mod topics;
+
+use std::collections::BTreeMap;
+
+use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::{Decoded, Format, live};
+use weir_records::format_as_inner;
+
+pub(crate) use self::archive::{CatalogHeader, Notice};
+pub use self::brief::{pack_unarchived_topics, unpack_unarchived_topics};
+use crate::{EpochShift, MoveId, SlotNumber};
+
+format_as_inner!(SlotNumber(u64), EpochShift(i64), MoveId(weir_records::CatalogVersion));
+
+fn require(holds: bool) -> Decoded<()> {
+    if holds { Ok(()) } else { Err(Malformed) }
+}
+
+fn map_to_proto<K: Format<Proto: Ord>, V: Format>(
+    map: &BTreeMap<K, V>,
+) -> BTreeMap<K::Proto, V::Proto> {
+    map.iter().map(|(key, value)| (key.to_proto(), value.to_proto())).collect()
+}
+
+fn live_map<K: Format + Ord, V: Format>(
+    map: BTreeMap<K::Proto, V::Proto>,
+) -> Decoded<BTreeMap<K, V>> {
+    map.into_iter().map(|(key, value)| Ok((live(key)?, live(value)?))).collect()
+}
+
+/// The rows of a table of two columns.
+fn rows<A, B>(left: Vec<A>, right: Vec<B>) -> Decoded<Vec<(A, B)>> {
+    require(left.len() == right.len())?;
+    Ok(left.into_iter().zip(right).collect())
+}
