@@ -80,5 +80,17 @@ Ordinary plans found nothing in 600 seeds. With the catalog lost in every run (`
 Seven bugs were then planted (`scripts/plant.toml`), and `--survivors --reshaping` caught each. Four of them fail only 1 seed in 100: a topic that is not
 given back, a hand-over shown too early, old voters that are heard, and last entries that keep their offsets. The first has a story of its own, and the second a test in the catalog.
 
-**Still lost:** a survivor that is behind the last seal by its own commit index, and whose log ends in an earlier term than the leader that sealed it, gives up
-the entries after that seal. Nothing proves that they belong to the same log. That is at most what was in flight at one change of leader.
+## Whether a survivor's log leads up to the last seal
+
+The cure in the second row above guessed from the term in the seal's object key. That is the term of whoever *uploaded* the range. So a survivor still lost its
+acknowledged entries if a leader that it never heard of had sealed an earlier range, or if a replica had sealed without a leader. This was first written down as a limit,
+and the oracle was taught to forgive it. That was wrong: the survivor had the records.
+
+| option | against |
+|---|---|
+| Apply the survivor's later entries to the bucket's checkpoint, and put them beyond the hole | If its log had been replaced, an old leader's briefs and deletions of offsets would meet a newer ledger. |
+| Compare the survivor's own checkpoint at that entry with the bucket's | Two builds need not encode a ledger alike. |
+| **Record the term of each range's last entry**, as a Raft snapshot does | A few bytes a seal. |
+
+By Raft's log matching the answer is now exact. A log that has that entry is committed up to it, and one that has another there holds nothing later that was ever
+acknowledged. The same position lets a replica take the bucket's checkpoint in place of a damaged entry that is sealed, which used to cost a survivor all that followed.

@@ -33,7 +33,7 @@ pub enum Certainty {
 }
 
 pub struct Salvaged {
-    pub to: LogIndex,
+    pub to: Position,
     pub end: RangeEnd,
     pub contents: Contents,
     /// The checkpoint at `to`.
@@ -90,7 +90,7 @@ impl Salvage {
             shard.skip_a_hole(firsts.into_iter());
         }
         let (after, unarchived) = (shard.checkpoint(), shard.unarchived_topics().clone());
-        Ok(Salvaged { to: last.index, end, contents: contents.finish(), after, unarchived })
+        Ok(Salvaged { to: last, end, contents: contents.finish(), after, unarchived })
     }
 }
 

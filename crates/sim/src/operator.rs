@@ -11,9 +11,8 @@ use std::sync::Arc;
 
 use weir_log::{Log, LogConfig, MemoryDisk};
 use weir_node::{Advice, Event, Remedy};
-use weir_records::{BrokerId, ClusterVersion, Life, LogId, Stripped};
+use weir_records::{BrokerId, ClusterVersion, Life, LogId, Position, Stripped};
 use weir_shard::{Shard, Verdict};
-use weir_tier::ObjectKey;
 
 use crate::cluster::Cluster;
 use crate::machine::Machine;
@@ -89,18 +88,19 @@ fn follow(world: &World, cluster: &Cluster, advice: Advice) {
 }
 
 fn forgive(world: &World, cluster: &Cluster, log: LogId) {
-    let (LogId::Shard(shard, _), Some(catalog)) = (log, cluster.catalog()) else { return };
+    let LogId::Shard(shard, _) = log else { return };
+    let catalog = cluster.catalog().expect("no shard is revived before a broker serves");
     let survivors = cluster.machines.iter().filter(|machine| {
         let is_rotten = cluster.victim.get().and_then(|it| it.rotten()) == Some(machine.id);
         !is_rotten && !cluster.losses.gone.borrow().contains(&machine.id)
     });
-    let sealed = catalog.history().checkpoint(shard).map(|object| object.key);
+    let sealed = catalog.history().last_recorded(shard);
     let held = Vec::from_iter(survivors.flat_map(|machine| held_by(world, machine, log, sealed)));
     world.oracle.borrow_mut().lose_shard(&catalog, shard, &held);
 }
 
 /// The batches in one log on one disk, found without the broker's help.
-fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<ObjectKey>) -> Vec<Held> {
+fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<Position>) -> Vec<Held> {
     let (disk, mut held) = (MemoryDisk::new(0), Vec::new());
     disk.roll_back(&machine.disk.image());
     let capacity = world.plan.log_capacity_of(machine.id);
@@ -108,12 +108,6 @@ fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<ObjectKe
         LogConfig { broker: machine.id, capacity, life: Life(0), knows: ClusterVersion::NEWEST };
     let (opened, mut found) = Log::open(Arc::new(disk), config).expect("a sound disk opens");
     let Some(found) = found.remove(&log) else { return held };
-    // If a leader that it never heard of has sealed past it, the rest of its log may be any attempts.
-    let is_passed =
-        |key: ObjectKey| key.range.to > found.commit && key.attempt.0 >> 32 > found.last.term.0;
-    if sealed.is_some_and(is_passed) {
-        return held;
-    }
     let mut at = found.checkpoint.position.index;
     // A tombstone has no state.
     let Ok(mut shard) = Shard::restore(at, found.checkpoint.state) else { return held };
@@ -121,6 +115,14 @@ fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<ObjectKe
         for entry in opened.reader().read(log, at.next(), found.last.index, 1 << 20).expect("sound")
         {
             at = entry.position.index;
+            // This log was replaced from here on, or sooner, so nothing later in it was acknowledged.
+            if sealed.is_some_and(|sealed| sealed.index == at && sealed != entry.position) {
+                assert!(
+                    at > found.commit,
+                    "{sealed:?} was sealed, and {log} committed another entry"
+                );
+                return Vec::new();
+            }
             let keep = |partition, batch: &Stripped, verdict| {
                 if let Verdict::Appended(appended, _) = verdict {
                     held.push(Held::new(partition, batch, appended.base, at <= found.commit));

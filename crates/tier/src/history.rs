@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_records::{LogIndex, Offset, PartitionId, ShardId};
+use weir_records::{LogIndex, Offset, PartitionId, Position, ShardId, Term};
 
 use crate::table::Table;
 use crate::{Attempt, Extent, Fold, ObjectKey, ObjectRef, RangeName, Seal, Swept};
@@ -31,6 +31,8 @@ pub struct History {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ShardHistory {
     pub checkpoint: Option<ObjectRef>,
+    /// Of the entry at which that was taken.
+    pub last_term: Term,
     /// Earlier checkpoints that no sweep has deleted yet, oldest first.
     pub superseded: VecDeque<ObjectKey>,
     pub roots: Vec<Root>,
@@ -85,6 +87,12 @@ impl History {
         self.checkpoint(shard).map_or(LogIndex(0), |checkpoint| checkpoint.key.range.to)
     }
 
+    /// The entry at the recorded end. It is committed, and so is all before it in a log that has it.
+    pub fn last_recorded(&self, shard: ShardId) -> Option<Position> {
+        let history = self.shards.get(&shard)?;
+        Some(Position { term: history.last_term, index: history.checkpoint?.key.range.to })
+    }
+
     /// The shard's state at its recorded end.
     pub fn checkpoint(&self, shard: ShardId) -> Option<ObjectRef> {
         self.shards.get(&shard)?.checkpoint
@@ -128,6 +136,7 @@ impl History {
         self.extend_holdings(holdings);
 
         let shard = Arc::make_mut(self.shards.entry(range.shard).or_default());
+        shard.last_term = seal.last_term;
         if let Some(old) = shard.checkpoint.replace(seal.checkpoint) {
             shard.superseded.push_back(old.key);
         }

@@ -35,11 +35,6 @@ impl Attempt {
     pub fn of_leader(term: Term, count: u64) -> Self {
         Self(term.0 << 32 | count)
     }
-
-    /// Of a range. A survivor's upload has one that no log ever reaches.
-    pub fn term(self) -> Term {
-        Term(self.0 >> 32)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

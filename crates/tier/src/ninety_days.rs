@@ -62,7 +62,13 @@ fn next_seal(history: &History, shard: ShardId, partitions: u32, ranges: u64) ->
     });
     let objects = (0..45).map(|number| object(Kind::Data(number))).collect();
     let table = Arc::new(Table::new(objects, extents.collect()).unwrap());
-    Seal { cut_at: None, range, checkpoint: object(Kind::Checkpoint), table }
+    Seal {
+        cut_at: None,
+        range,
+        last_term: Default::default(),
+        checkpoint: object(Kind::Checkpoint),
+        table,
+    }
 }
 
 /// Every range of the 90 days, for one partition. Others would only add pages that it never reads.

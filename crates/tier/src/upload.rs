@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
-use weir_records::{BatchView, Timestamp};
+use weir_records::{BatchView, Term, Timestamp};
 
 use crate::bucket::{Backoff, Rank};
 use crate::object::{Closed, Draft, Parts};
@@ -31,6 +31,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
     pub range: RangeName,
+    /// Of the range's last entry.
+    pub last_term: Term,
     pub checkpoint: ObjectRef,
     /// All that the shard had acknowledged by this time is in this range or an earlier one. Only
     /// the leader that proposed the cut knows it.
@@ -55,13 +57,14 @@ impl Seal {
 #[derive(Clone, Debug)]
 pub struct Upload {
     pub range: RangeName,
+    last_term: Term,
     attempt: Attempt,
     window: UploadWindow,
     rank: Rank,
     landed: Arc<Mutex<BTreeSet<Kind>>>,
 }
 
-/// An [`Upload`] that is run once, and shares its window with no other.
+/// An [`Upload`] that is run once, shares its window with no other, and comes from no log.
 pub async fn upload(
     bucket: &dyn Bucket,
     range: RangeName,
@@ -69,13 +72,14 @@ pub async fn upload(
     layout: Layout,
     checkpoint: Bytes,
 ) -> Result<Seal, BucketError> {
-    Upload::new(range, attempt, &UploadWindow::default()).run(bucket, layout, checkpoint).await
+    let upload = Upload::new(range, Term::default(), attempt, &UploadWindow::default());
+    upload.run(bucket, layout, checkpoint).await
 }
 
 impl Upload {
-    pub fn new(range: RangeName, attempt: Attempt, window: &UploadWindow) -> Self {
+    pub fn new(range: RangeName, last_term: Term, attempt: Attempt, window: &UploadWindow) -> Self {
         let (window, rank) = (window.clone(), window.next_rank());
-        Self { range, attempt, window, rank, landed: Arc::default() }
+        Self { range, last_term, attempt, window, rank, landed: Arc::default() }
     }
 
     /// Every run must be given the same layout and checkpoint. After `AlreadyExists` a key holds
@@ -97,7 +101,8 @@ impl Upload {
         data.sort_by_key(|(object, _)| object.key);
         let (objects, extents): (Vec<_>, Vec<_>) = data.into_iter().unzip();
         let table = Table::new(objects, extents.concat()).expect("every chunk holds a record");
-        Ok(Seal { range: self.range, checkpoint: checkpoint?, cut_at: None, table: table.into() })
+        let Self { range, last_term, .. } = *self;
+        Ok(Seal { range, last_term, checkpoint: checkpoint?, cut_at: None, table: table.into() })
     }
 
     /// Each of `runs` becomes one extent.

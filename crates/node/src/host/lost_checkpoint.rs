@@ -1,5 +1,5 @@
-//! Replaces a shard's damaged checkpoint from the bucket. The replica asks its peers meanwhile, but
-//! theirs may be damaged too.
+//! Takes a shard's checkpoint from the bucket, in place of a damaged one, or of damaged entries that
+//! are sealed. The replica asks its peers meanwhile, but theirs may be damaged or gone.
 //!
 //! Invariant (I6): it takes only a checkpoint that is sealed, at an entry that the replica is
 //! sure to hold. So the log drops nothing that a brief would not have it drop.
@@ -7,9 +7,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_records::{LogIndex, Moment, Term};
+use weir_catalog::Catalog;
+use weir_records::{Moment, Position};
 use weir_shard::Shard;
-use weir_tier::ReadFailure;
+use weir_tier::{ObjectRef, ReadFailure};
 
 use super::Host;
 use crate::context::Context;
@@ -23,36 +24,24 @@ pub(super) struct CheckpointDownload {
     pub failure: Option<ReadFailure>,
 }
 
-/// Which checkpoint it is: that as of entry `through`, from the leader of `term`.
+/// Which checkpoint it is.
 #[derive(Clone, Copy)]
 pub(crate) struct Source {
-    through: LogIndex,
-    term: Term,
+    at: Position,
     /// It is an earlier incarnation's, from which this one began.
     pub is_seed: bool,
 }
 
 impl Host {
     pub(super) fn download_checkpoint_if_damaged(&mut self, cx: &mut Context) {
-        if !self.replica.damage().checkpoint || cx.now < self.download.due {
+        if self.replica.damage().is_empty() || cx.now < self.download.due {
             return;
         }
         self.download.due = cx.now + TRY_AGAIN_AFTER;
-        let info = cx.catalog.shards().get(&self.id);
-        let Some(info) = info.filter(|info| info.incarnation == self.incarnation) else { return };
-        let newest = cx.catalog.history().checkpoint(self.id);
-        let (source, checkpoint) = match newest.filter(|it| it.key.range.to > info.seed.index) {
-            Some(it) if cx.catalog.brief(self.id).sealed < it.key.range.to => return,
-            Some(it) => {
-                let (through, term) = (it.key.range.to, it.key.attempt.term());
-                (Source { through, term, is_seed: false }, newest)
-            }
-            None => {
-                let (through, term) = (info.seed.index, self.incarnation.first_term());
-                (Source { through, term, is_seed: true }, info.seed.checkpoint)
-            }
-        };
-        if !self.replica.may_replace_checkpoint(source.through, source.term) {
+        let Some((source, checkpoint)) = self.checkpoint_in_the_bucket(cx.catalog) else { return };
+        let is_archived =
+            cx.catalog.sealed_through(self.id, self.incarnation) >= Some(source.at.index);
+        if !source.is_seed && !is_archived {
             return;
         }
         let Some(checkpoint) = checkpoint else {
@@ -60,6 +49,26 @@ impl Host {
         };
         self.download.due = Moment::NEVER;
         cx.out.transfer(Transfer::DownloadCheckpoint { log: self.log(), checkpoint, source });
+    }
+
+    /// The newest, if it would mend some damage. The first seed of all has no object.
+    pub fn checkpoint_in_the_bucket(
+        &self,
+        catalog: &Catalog,
+    ) -> Option<(Source, Option<ObjectRef>)> {
+        let info =
+            catalog.shards().get(&self.id).filter(|it| it.incarnation == self.incarnation)?;
+        let history = catalog.history();
+        let (source, object) = match history.last_recorded(self.id) {
+            Some(at) if at.index > info.seed.index => {
+                (Source { at, is_seed: false }, history.checkpoint(self.id))
+            }
+            _ => {
+                let at = Position { term: self.incarnation.first_term(), index: info.seed.index };
+                (Source { at, is_seed: true }, info.seed.checkpoint)
+            }
+        };
+        self.replica.may_replace_checkpoint(source.at).then_some((source, object))
     }
 
     pub fn checkpoint_downloaded(
@@ -70,7 +79,7 @@ impl Host {
     ) {
         self.download = CheckpointDownload { due: now + TRY_AGAIN_AFTER, failure: None };
         match state {
-            Ok(state) => self.replica.replace_checkpoint(source.through, source.term, state),
+            Ok(state) => self.replica.replace_checkpoint(source.at, state),
             Err(failure) => self.download.failure = Some(failure),
         }
     }

@@ -76,7 +76,7 @@ impl Sealing {
                     let name = range_name(cx.catalog, id, incarnation, range.from, to);
                     cx.out.transfer(Transfer::Upload {
                         term: self.term,
-                        upload: self.upload_of(name, cx.upload_window),
+                        upload: self.upload_of(name, range.to.term, cx.upload_window),
                         runs,
                         age: range.age,
                         since_cut: self.sealer.cut_at(to).map(|cut| cx.now - cut),
@@ -111,9 +111,9 @@ impl Sealing {
     }
 
     /// An upload that failed goes on under the same names, so that what has landed counts.
-    fn upload_of(&mut self, range: RangeName, window: &UploadWindow) -> Upload {
+    fn upload_of(&mut self, range: RangeName, last_term: Term, window: &UploadWindow) -> Upload {
         if !self.unfinished.contains_key(&range.to) {
-            let upload = Upload::new(range, self.next_attempt(), window);
+            let upload = Upload::new(range, last_term, self.next_attempt(), window);
             self.unfinished.insert(range.to, upload);
         }
         self.unfinished[&range.to].clone()
@@ -124,11 +124,6 @@ impl Sealing {
         self.uploads += 1;
         Attempt::of_leader(self.term, self.uploads)
     }
-}
-
-/// The term of the leader that made the attempt.
-pub(crate) fn term_of(attempt: Attempt) -> Term {
-    Term(attempt.0 >> 32)
 }
 
 pub(crate) fn range_name(

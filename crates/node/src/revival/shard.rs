@@ -15,14 +15,18 @@ use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
 use crate::host::Host;
 use crate::interface::job::{ReadBackError, Transfer, Work};
-use crate::lead::sealing::{range_name, term_of};
+use crate::lead::sealing::range_name;
 
 /// No leader's term comes near this, so no leader's upload has the name of a survivor's.
 const SURVIVORS_ATTEMPT: u64 = 1 << 63;
+const WAITS_FOR_A_CHECKPOINT: &str =
+    "its log is damaged, and it waits for the shard's last checkpoint from the bucket";
 
 #[derive(Default)]
 pub(super) struct ShardRevival {
     step: Step,
+    /// What it set out from: every entry up to here is recorded, or known to be committed.
+    known: LogIndex,
     seals: FinalSeals,
     /// As of the last brief that has been read.
     unarchived: UnarchivedTopics,
@@ -62,6 +66,13 @@ impl ShardRevival {
     pub fn poll(&mut self, cx: &mut Context, log: LogId, host: Option<&Host>, name: u64) {
         let LogId::Shard(id, incarnation) = log else { return };
         let recorded = cx.catalog.recorded_end(id);
+        // A lost leader's seal may arrive at any time. It replaces what has been uploaded for the
+        // `Revive`, and may prove more of the log to be committed.
+        let first = self.seals.committed.as_ref().or(self.seals.uncertain.as_ref());
+        let is_outdated = recorded > first.map_or(self.known, |seal| seal.range.from);
+        if is_outdated && !self.is_busy() {
+            *self = Self { known: recorded, ..Self::default() };
+        }
         if let Step::Record(_, seal) = &self.step
             && recorded >= seal.range.to
         {
@@ -74,14 +85,25 @@ impl ShardRevival {
             return self.propose(cx, log, lost);
         }
         self.step = match std::mem::take(&mut self.step) {
-            Step::Begin => host.and_then(|host| rest_of(cx, host)).map_or(Step::Revive, Step::Read),
-            // What has not been sealed is beyond what this replica knows to be committed.
+            // The entries after the damage can be kept, once that has been downloaded.
+            Step::Begin
+                if host.is_some_and(|it| it.checkpoint_in_the_bucket(cx.catalog).is_some()) =>
+            {
+                self.failure = Some(WAITS_FOR_A_CHECKPOINT.into());
+                Step::Begin
+            }
+            Step::Begin => {
+                let rest = host.and_then(|host| rest_of(cx, host));
+                self.known = rest.as_ref().map_or(recorded, |rest| rest.committed.max(recorded));
+                rest.map_or(Step::Revive, Step::Read)
+            }
+            // A log that lacks the last recorded entry is behind it, or was replaced from there on.
             Step::Read(rest) if rest.from >= rest.last || recorded > rest.committed => Step::Revive,
             Step::Read(rest) => {
                 cx.out.start(Work::Salvage { log, range: rest.next_range(incarnation) });
                 Step::Reading(rest)
             }
-            Step::Upload(rest, range) if range.to <= recorded.max(rest.from) => {
+            Step::Upload(rest, range) if range.to.index <= recorded.max(rest.from) => {
                 Step::Read(rest.after(&range))
             }
             // The other brokers could not read what this one put into another bucket (I13).
@@ -90,11 +112,11 @@ impl ShardRevival {
                 waiting
             }
             Step::Upload(rest, range) => {
-                let of = range_name(cx.catalog, id, incarnation, rest.from, range.to);
+                let of = range_name(cx.catalog, id, incarnation, rest.from, range.to.index);
                 self.unfinished.take_if(|(upload, _)| upload.range != of);
                 let begin = || {
-                    let upload =
-                        Upload::new(of, Attempt(name | SURVIVORS_ATTEMPT), cx.upload_window);
+                    let attempt = Attempt(name | SURVIVORS_ATTEMPT);
+                    let upload = Upload::new(of, range.to.term, attempt, cx.upload_window);
                     (upload, range.contents.runs(|topic| cx.catalog.retention_class(topic)))
                 };
                 let (upload, runs) = self.unfinished.get_or_insert_with(begin).clone();
@@ -147,7 +169,7 @@ impl ShardRevival {
             }
             Ok(seal) if range.end == RangeEnd::Cut => Step::Record(rest.after(&range), seal),
             Ok(seal) => {
-                match range.to <= rest.committed {
+                match range.to.index <= rest.committed {
                     true => self.seals.committed = Some(seal),
                     false => self.seals.uncertain = Some(seal),
                 }
@@ -157,11 +179,6 @@ impl ShardRevival {
     }
 
     fn revive(&mut self, cx: &mut Context, shard: ShardId, incarnation: Incarnation) {
-        // The lost leader's last seal may have reached the catalog since, and it holds more.
-        let first = self.seals.committed.as_ref().or(self.seals.uncertain.as_ref());
-        if first.is_some_and(|seal| seal.range.from < cx.catalog.recorded_end(shard)) {
-            self.seals = FinalSeals::default();
-        }
         let brokers = cx.catalog.brokers().keys().copied();
         let is_fit = |&it: &_| cx.directory.is_ready(it) && !cx.catalog.is_draining(it);
         let (among, salvage) = (brokers.filter(is_fit).collect(), Box::new(self.seals.clone()));
@@ -190,8 +207,8 @@ impl Rest {
     }
 
     fn after(self, range: &Salvaged) -> Self {
-        let last = if range.end == RangeEnd::Damage { range.to } else { self.last };
-        Self { from: range.to, before: range.after.clone(), last, ..self }
+        let last = if range.end == RangeEnd::Damage { range.to.index } else { self.last };
+        Self { from: range.to.index, before: range.after.clone(), last, ..self }
     }
 }
 
@@ -201,16 +218,14 @@ fn rest_of(cx: &Context, host: &Host) -> Option<Rest> {
     let (checkpoint, own) = (replica.checkpoint()?, replica.remains());
     let last = own.last?;
     let holdings = cx.directory.brokers.values().filter_map(|report| report.holdings.get(&log));
-    let by_replicas = holdings.map(|it| it.remains.committed).filter(|&it| replica.holds(it));
+    let recorded = cx.catalog.history().last_recorded(host.id);
+    let commits = holdings.map(|it| it.remains.committed).chain(recorded);
+    let held = commits.filter(|&it| replica.holds(it)).map(|it| it.index);
 
     // A log that ends in a leader's term, or a later one, agrees with all that the leader had
-    // committed (Raft §5.4): what it reported as applied, and what it sealed.
-    let reported = cx.directory.logs.get(&log).map(|report| (report.term, report.applied));
-    let sealed = cx.catalog.history().checkpoint(host.id).map(|object| object.key);
-    let sealed = sealed.map(|key| (term_of(key.attempt), key.range.to));
-    let by_leaders = reported.into_iter().chain(sealed).filter(|&(term, _)| term <= last.term);
-
-    let proven = by_replicas.map(|it| it.index).chain(by_leaders.map(|(_, index)| index));
+    // committed (Raft §5.4).
+    let report = cx.directory.logs.get(&log).filter(|report| report.term <= last.term);
+    let proven = held.chain(report.map(|report| report.applied));
     let committed = proven.fold(own.committed.index, Ord::max).min(last.index);
     let before = Checkpoint::encoded(checkpoint.state.clone());
     Some(Rest { from: checkpoint.position.index, before, committed, last: last.index })

@@ -145,11 +145,22 @@ impl Broker {
         self.node.handle(self.now, Event::Done(job.run(&bucket, Timestamp(0)).await));
     }
 
+    /// The oldest that is held.
+    pub async fn finish_an_upload(&mut self) {
+        let job = self.held_uploads.as_mut().and_then(VecDeque::pop_front).expect("one is held");
+        self.upload(job).await;
+        self.run().await;
+    }
+
+    pub async fn revive(&mut self, log: LogId) {
+        self.node.handle(self.now, Event::Revive(log));
+        self.run().await;
+    }
+
     /// The bucket comes back, and so slowly that each range is archived before the next is recorded.
     pub async fn seal_one_by_one(&mut self) {
-        while let Some(job) = self.held_uploads.as_mut().and_then(VecDeque::pop_front) {
-            self.upload(job).await;
-            self.run().await;
+        while self.held_uploads.as_ref().is_some_and(|held| !held.is_empty()) {
+            self.finish_an_upload().await;
             self.archive().await;
         }
     }

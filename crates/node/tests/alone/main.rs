@@ -7,3 +7,4 @@ mod producers;
 mod reading;
 mod room;
 mod stale_catalog;
+mod survivor;

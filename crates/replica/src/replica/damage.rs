@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use weir_log::{Checkpoint, Damage, Standing};
-use weir_records::{LogIndex, Moment, Position, Term};
+use weir_records::{LogIndex, Moment, Position};
 
 use super::{Replica, Role};
 use crate::RaftEvent;
@@ -57,23 +57,20 @@ impl Replica {
         through.filter(|_| store.exists() && !store.damage.checkpoint)
     }
 
-    /// Whether its checkpoint is damaged, and a state that has been found elsewhere would do in its
-    /// place: that as of entry `through`, which the leader of `term` knew to be committed.
-    ///
-    /// A log that has reached that term has the same entry there (Raft §5.4), whatever it knows of
-    /// commits.
-    pub fn may_replace_checkpoint(&self, through: LogIndex, term: Term) -> bool {
+    /// Whether a state that has been found elsewhere, as of this committed entry, would take the
+    /// place of something damaged: its checkpoint, or an entry up to there.
+    pub fn may_replace_checkpoint(&self, position: Position) -> bool {
         let store = self.local.store();
-        let known = if store.last.term >= term { store.last.index } else { store.commit };
-        store.damage.checkpoint && (store.base()..=known).contains(&through)
+        let covers_an_entry = store.damage.first_entry().is_some_and(|it| it <= position.index);
+        // A leader's state machine must not be replaced under it.
+        let is_free = self.as_leader().is_none() || position.index <= self.applied();
+        (store.damage.checkpoint || (covers_an_entry && is_free)) && store.holds(position)
     }
 
     /// Nothing happens if a peer was quicker.
-    pub fn replace_checkpoint(&mut self, through: LogIndex, term: Term, state: Bytes) {
-        if self.may_replace_checkpoint(through, term) {
-            let store = self.local.store();
-            let position = store.position_at(through).expect("it is within the log");
-            let membership = store.membership_at(through).clone();
+    pub fn replace_checkpoint(&mut self, position: Position, state: Bytes) {
+        if self.may_replace_checkpoint(position) {
+            let membership = self.local.store().membership_at(position.index).clone();
             self.local.take_checkpoint(Checkpoint { position, membership, state });
             self.is_stirred = true;
         }

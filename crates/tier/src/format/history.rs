@@ -56,9 +56,10 @@ impl Format for ShardHistory {
     type Proto = proto::ShardHistory;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { checkpoint, superseded, roots } = self;
+        let Self { checkpoint, last_term, superseded, roots } = self;
         proto::ShardHistory {
             checkpoint: checkpoint.to_proto(),
+            last_term: last_term.to_proto(),
             superseded_checkpoints: superseded.to_proto(),
             roots: roots.to_proto(),
         }
@@ -67,6 +68,7 @@ impl Format for ShardHistory {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         Ok(Self {
             checkpoint: live(proto.checkpoint)?,
+            last_term: live(proto.last_term)?,
             superseded: live(proto.superseded_checkpoints)?,
             roots: live(proto.roots)?,
         })
@@ -118,10 +120,11 @@ impl Format for Seal {
     type Proto = proto::Seal;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { range, checkpoint, cut_at, table } = self;
+        let Self { range, last_term, checkpoint, cut_at, table } = self;
         proto::Seal {
             range: Some(range.to_proto()),
             checkpoint: Some(checkpoint.to_proto()),
+            last_term: last_term.to_proto(),
             cut_at: cut_at.to_proto(),
             table: Some(table.to_proto()),
         }
@@ -131,6 +134,7 @@ impl Format for Seal {
         Ok(Self {
             range: required(proto.range)?,
             checkpoint: required(proto.checkpoint)?,
+            last_term: live(proto.last_term)?,
             cut_at: live(proto.cut_at)?,
             table: required(proto.table)?,
         })

@@ -60,6 +60,7 @@ const INDEX: [Kind; 2] = [Kind::Index(2); 2];
 fn history() -> History {
     let shard = ShardHistory {
         checkpoint: Some(object(Kind::Checkpoint)),
+        last_term: Term(9),
         superseded: [object(Kind::Checkpoint).key].into(),
         roots: vec![root(INDEX), root(DATA)],
     };
@@ -79,7 +80,8 @@ fn history() -> History {
 fn what_the_catalog_holds_and_is_told_keeps_its_encoding() {
     check_sample("tier/history", &history());
     let (checkpoint, cut_at) = (object(Kind::Checkpoint), Some(Timestamp(1_800_000_010_000)));
-    check_sample("tier/seal", &Seal { range: RANGE, checkpoint, cut_at, table: root(DATA).table });
+    let (last_term, table) = (Term(9), root(DATA).table);
+    check_sample("tier/seal", &Seal { range: RANGE, last_term, checkpoint, cut_at, table });
     let inputs: Vec<RootName> = vec![object(Kind::Index(1)).key.into()];
     check_sample("tier/fold", &Fold { inputs: inputs.clone(), root: root(INDEX) });
     let swept = Swept {

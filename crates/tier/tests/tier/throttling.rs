@@ -33,7 +33,7 @@ async fn seal(bucket: &MemoryBucket, window: &UploadWindow, shard: u16, number: 
         FinishedRun { partition, retention_class: 0, chunks: vec![chunk(partition, Offset(0), 0)] }
     };
     let range = World::new(0).next_range(ShardId(shard));
-    let upload = Upload::new(range, Attempt(number), window);
+    let upload = Upload::new(range, Default::default(), Attempt(number), window);
     loop {
         let layout = Layout::new((0..TOPICS).map(run).collect(), None);
         match upload.run(bucket, layout, Bytes::new()).await {
