@@ -3,17 +3,17 @@
 mod chores;
 mod groups;
 mod identity;
+mod jobs;
 mod news;
 mod readiness;
+mod requests;
 mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_catalog::{Command, Outcome};
+use weir_catalog::Outcome;
 use weir_log::Recovered;
-use weir_records::{
-    Batch, BrokerId, ClusterVersion, Incarnation, LogId, Moment, PartitionId, Ticket,
-};
+use weir_records::{BrokerId, ClusterVersion, Incarnation, LogId, Moment};
 use weir_replica::Replica;
 use weir_tier::UploadWindow;
 
@@ -27,19 +27,15 @@ use crate::context::Context;
 use crate::directory::Directory;
 use crate::hosting::Hosting;
 use crate::hosting::seeds::Claim;
-use crate::interface::job::Finished;
 use crate::interface::message::Body;
 use crate::output::Output;
 use crate::planner::Planner;
 use crate::produces::Produces;
 use crate::quotas::Quotas;
 use crate::reads::Reads;
-use crate::reads::query::Query;
 use crate::revival::Revivals;
 use crate::scrubber::Scrubber;
-use crate::{
-    Done, Event, LogReport, NodeConfig, Outbox, PeerMessage, Refusal, Reply, Request, Sample,
-};
+use crate::{Event, LogReport, NodeConfig, Outbox, PeerMessage, Reply, Sample};
 
 pub struct Node {
     config: NodeConfig,
@@ -211,52 +207,6 @@ impl Node {
         )
     }
 
-    fn request(&mut self, now: Moment, ticket: Ticket, request: Request) {
-        match request {
-            Request::Produce(batches) => self.produce(now, ticket, batches),
-            Request::Fetch(fetch) => self.read(now, ticket, Query::Fetch(fetch)),
-            Request::Lookup(lookups) => self.read(now, ticket, Query::lookup(lookups)),
-            Request::Group(shard, request) => self.group(now, ticket, shard, request),
-            Request::Catalog(_) if self.copy.proposals.is_full() => {
-                self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
-            }
-            Request::Catalog(Command::CreateTopic { .. } | Command::GrowTopic { .. })
-                if self.quotas.is_crowded_by_checkpoints() =>
-            {
-                self.out.reply(ticket, Reply::Catalog(Err(Refusal::LogFull)));
-            }
-            Request::Catalog(command) => {
-                self.copy.proposals.propose(now, command, Purpose::Client(ticket));
-            }
-            Request::ProducerId => self.producer_ids.ask(ticket, &mut self.out),
-        }
-    }
-
-    fn read(&mut self, now: Moment, ticket: Ticket, query: Query) {
-        self.reads.arrive(now, ticket, query, &self.copy.catalog, &mut self.hosting.hosts);
-    }
-
-    /// Puts each batch in the intake of its shard. The reply goes out when the last is settled.
-    fn produce(&mut self, now: Moment, ticket: Ticket, batches: Vec<(PartitionId, Batch)>) {
-        if batches.is_empty() {
-            return self.out.reply(ticket, Reply::Produced(Vec::new()));
-        }
-        let askers = self.produces.open(ticket, batches.len());
-        for (asker, (partition, batch)) in askers.zip(batches) {
-            let Some(shard) = self.copy.catalog.shard_of(partition) else {
-                self.produces.settle(asker, Err(Refusal::UnknownPartition), &mut self.out);
-                continue;
-            };
-            let Some(host) = self.hosting.hosts.get_mut(&shard) else {
-                self.produces.settle(asker, Err(Refusal::NotLeader), &mut self.out);
-                continue;
-            };
-            if let Err(asker) = host.produce(now, partition, batch, asker) {
-                self.produces.settle(asker, Err(Refusal::QueueFull), &mut self.out);
-            }
-        }
-    }
-
     fn receive(&mut self, now: Moment, from: BrokerId, body: Body) {
         match body {
             Body::Replica(LogId::Catalog, incarnation, message) => {
@@ -287,49 +237,6 @@ impl Node {
         if heard_of > self.copy.incarnation() {
             self.copy.follow(now, &self.config, heard_of, &mut self.out);
             self.copy.replica.set_contacts(self.peers.clone());
-        }
-    }
-
-    fn finished(&mut self, now: Moment, Done(log, finished): Done) {
-        match finished {
-            Finished::CheckpointEncoded | Finished::Freed => {}
-            Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state, &mut self.out),
-            Finished::CatalogDecoded(at, catalog) => self.copy.decoded(at, catalog),
-            Finished::CleanStopClaimed(claimed) => self.clean_stop_claimed(now, claimed),
-            Finished::SeedDownloaded(state) => self.hosting.seeds.downloaded(now, log, state),
-            Finished::Checked(checked) => {
-                self.bucket_check.finished(now, checked, &self.copy.catalog, &self.directory);
-            }
-            Finished::Entries(id, entries) => {
-                if let Some(replica) = self.replica(log) {
-                    replica.read_done(now, id, entries);
-                }
-            }
-            Finished::Scrubbed(step) => {
-                self.scrubber.finished(now, log, &step, &mut self.out);
-                if let Some(replica) = self.replica(log).filter(|_| !step.damage.is_empty()) {
-                    replica.report_damage(now, step.damage);
-                }
-            }
-            Finished::CheckpointDownloaded(source, state) => {
-                if let Some(host) = self.hosting.host_of(log) {
-                    host.checkpoint_downloaded(now, source, state);
-                }
-            }
-            Finished::ForRevival(finished) => {
-                self.chores_at = now;
-                if let Some(revived) = self.revivals.finished(now, log, finished)
-                    && revived.incarnation() > self.copy.incarnation()
-                {
-                    self.copy.begin(now, &self.config, &revived, &mut self.out);
-                    self.copy.replica.set_contacts(self.peers.clone());
-                }
-            }
-            Finished::ForLead(term, finished) => {
-                if let Some(host) = self.hosting.host_of(log) {
-                    host.finished(now, term, finished);
-                }
-            }
         }
     }
 
