@@ -106,9 +106,10 @@ pub async fn endure(world: &Rc<World>, illness: Illness) {
     demand_progress(world).await;
     // One that stutters is never silent for a timeout, so it may go on leading the catalog. Seals
     // then take 200 ms each, and a full log slows its producers to that rate without emptying.
-    if illness != Illness::Stuttering {
-        storm::catch_up(world).await;
-    }
+    // It must still empty once they hold off.
+    world.clients_hold_off.set(illness == Illness::Stuttering);
+    storm::catch_up(world).await;
+    world.clients_hold_off.set(false);
     world.counts.borrow_mut().illnesses_endured += 1;
     faults::calm(world);
 }

@@ -35,6 +35,8 @@ pub struct World {
     pub drains: Rc<RefCell<Drains>>,
     /// Clients finish what they are doing, and start nothing new.
     pub is_closing: Cell<bool>,
+    /// Likewise, but only for now.
+    pub clients_hold_off: Cell<bool>,
     /// How often all faults have been called off. A fault that ends later undoes nothing.
     calms: Cell<u64>,
     hash: RefCell<FxHasher>,
@@ -89,6 +91,7 @@ impl World {
             counts: RefCell::default(),
             drains: Rc::default(),
             is_closing: Cell::new(false),
+            clients_hold_off: Cell::new(false),
             calms: Cell::new(0),
             hash: RefCell::default(),
             is_traced,

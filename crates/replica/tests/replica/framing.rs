@@ -13,8 +13,9 @@ use crate::cluster::{A, B, C, Cluster, D, membership};
 use crate::disk::Disk;
 
 /// A cluster that has just said every kind of thing, and what it said.
-fn talkative(seed: u64) -> (Cluster, Vec<(usize, usize, Bytes)>) {
+fn talkative(seed: u64, padding: u32) -> (Cluster, Vec<(usize, usize, Bytes)>) {
     let mut cluster = Cluster::new(seed, 4, &[A, B, C]);
+    cluster.ledger.padding = padding;
     cluster.tapped = Some(Vec::new());
     cluster.want(membership(&[A, B, C], &[D]));
     cluster.isolate(B);
@@ -49,10 +50,19 @@ fn mutate(rng: &mut StdRng, frame: &Bytes) -> Bytes {
 
 #[test]
 fn no_frame_makes_a_replica_panic() {
+    feed_changed_frames(0);
+}
+
+#[test]
+fn no_frame_makes_a_replica_panic_while_snapshots_travel_in_parts() {
+    feed_changed_frames(2000);
+}
+
+fn feed_changed_frames(padding: u32) {
     let scale = std::env::var("WEIR_FUZZ").map_or(1, |scale| scale.parse().unwrap());
     let mut accepted = 0;
     for seed in 0..500 * scale {
-        let (mut cluster, said) = talkative(seed);
+        let (mut cluster, said) = talkative(seed, padding);
         // Lies can make replicas disagree, so from here their effects are not carried out.
         let mut effects = Vec::new();
         for _ in 0..400 {

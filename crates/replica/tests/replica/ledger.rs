@@ -17,6 +17,8 @@ pub struct Machine {
 pub struct Ledger {
     states: BTreeMap<LogIndex, Machine>,
     leaders: BTreeMap<Term, BrokerId>,
+    /// A digest is followed by so many more words, no two alike. Set it before the first proposal.
+    pub padding: u32,
 }
 
 impl Ledger {
@@ -26,8 +28,11 @@ impl Ledger {
 
     pub fn apply(&mut self, machine: &Machine, entry: &Entry) -> Machine {
         assert_eq!(entry.position.index, machine.position.index.next(), "applied out of order");
-        let digest = crc32c(&[&machine.digest[..], &entry.data].concat()).to_le_bytes();
-        self.check(Machine { position: entry.position, digest: digest.to_vec().into() })
+        let digest = crc32c(&[&machine.digest[..], &entry.data].concat());
+        // A log's first entry is applied before any test can set it.
+        let padding = if machine.digest.is_empty() { 0 } else { self.padding };
+        let digest = (0..=padding).flat_map(|word| (digest ^ word).to_le_bytes()).collect();
+        self.check(Machine { position: entry.position, digest })
     }
 
     pub fn note_leader(&mut self, term: Term, broker: BrokerId) {

@@ -2,7 +2,8 @@
 
 use weir_replica::{Quota, Trouble};
 
-use crate::cluster::{A, B, C, Cluster, D, QUOTA, id, membership};
+use crate::cluster::{A, B, C, Cluster, D, QUOTA, Weather, id, membership};
+use crate::disk::Disk;
 
 #[test]
 fn a_leader_refuses_entries_rather_than_exceed_its_quota_and_can_still_be_replaced() {
@@ -110,4 +111,32 @@ fn a_leader_that_was_elected_with_a_full_log_hands_over_to_one_with_room() {
     cluster.run_until(100, |cluster| cluster.leader() == Some(B));
     cluster.run_until(100, |cluster| cluster.leader() == Some(C));
     cluster.commit(1000);
+}
+
+#[test]
+fn a_snapshot_in_parts_arrives_whole_though_parts_are_lost_and_the_log_moves_on() {
+    for seed in 0..40 {
+        let mut cluster = Cluster::new(seed, 3, &[A, B, C]);
+        cluster.ledger.padding = 4000;
+        cluster.kill(C);
+        let missed = cluster.commit(10);
+        cluster.run(100);
+        [A, B].into_iter().for_each(|broker| cluster.truncate(broker));
+        cluster.weather = Weather { drop: 0.05, duplicate: 0.2, delay: 0.1 };
+        // A leader offers it to a follower, and any voter to one that has lost its disk.
+        if seed % 2 == 0 {
+            cluster.start(C)
+        } else {
+            cluster.restart_with(C, Disk::default())
+        }
+        for round in 0.. {
+            assert!(round < 3000, "seed {seed}: the download never ends");
+            if cluster.has_applied(C, missed) {
+                break;
+            }
+            cluster.leader().and_then(|leader| cluster.propose(leader, 10));
+            cluster.run(10);
+            [A, B].into_iter().for_each(|broker| cluster.truncate(broker));
+        }
+    }
 }
