@@ -41,8 +41,10 @@ pub enum Change {
     Register(BrokerId, Registration),
     /// The replica's disk takes a new id, as it does in every rejoin.
     Identify(OwnDisk),
-    /// A hint that the log should own room for so many more bytes, if the disk has them.
+    /// A hint that the log should soon own room for so many more bytes, if the disk has them.
     Reserve(u64),
+    /// Likewise, but for as long as the process runs, and with the entries that it holds counted in.
+    KeepRoom(u64),
     /// Later changes to any replica may be of this cluster version. No older build opens the disk.
     Upgrade(ClusterVersion),
     /// This broker no longer holds the replica.
@@ -51,7 +53,7 @@ pub enum Change {
 
 impl Change {
     pub(crate) fn is_hint(&self) -> bool {
-        matches!(self, Self::Commit(_) | Self::Reserve(_))
+        matches!(self, Self::Commit(_) | Self::Reserve(_) | Self::KeepRoom(_))
     }
 }
 

@@ -11,6 +11,8 @@
 //!
 //! Invariant: the room that the replicas are given adds up to no more than the log has.
 
+use std::collections::BTreeMap;
+
 use weir_catalog::Catalog;
 use weir_log::{Space, footprint, quota_pool};
 use weir_records::BrokerId;
@@ -37,11 +39,15 @@ pub(crate) fn for_shard(log_capacity: u64, replicas: usize) -> u64 {
     shards_share(quota_pool(log_capacity)) / replicas.max(1) as u64
 }
 
-/// What each of the broker's shard replicas has, as far as the catalog can tell.
-pub(crate) fn for_shard_on(catalog: &Catalog, broker: BrokerId) -> Option<u64> {
-    let capacity = catalog.brokers().get(&broker)?.log_capacity;
-    let replicas = catalog.shards().values().filter(|info| info.replicas.contains(&broker));
-    (capacity > 0).then(|| for_shard(capacity, replicas.count()))
+/// What each broker gives one of its shard replicas, as far as the catalog can tell.
+pub(crate) fn for_shard_by_broker(catalog: &Catalog) -> BTreeMap<BrokerId, u64> {
+    let mut replicas = BTreeMap::new();
+    for broker in catalog.shards().values().flat_map(|info| &info.replicas) {
+        *replicas.entry(broker).or_insert(0) += 1;
+    }
+    let known = catalog.brokers().iter().filter(|(_, info)| info.log_capacity > 0);
+    let count = |id| replicas.get(id).copied().unwrap_or(0);
+    known.map(|(id, info)| (*id, for_shard(info.log_capacity, count(id)))).collect()
 }
 
 fn catalogs_share(pool: u64) -> u64 {
@@ -56,6 +62,8 @@ pub(crate) struct Quotas {
     log_capacity: u64,
     /// What the log last said. Until it has, there is no room.
     pub space: Space,
+    /// What the log was last told to own at all times.
+    room_kept: u64,
 }
 
 /// What the shards' replicas add up to, against an even share each.
@@ -68,7 +76,8 @@ struct Totals {
 
 impl Quotas {
     pub fn new(log_capacity: u64) -> Self {
-        Self { log_capacity, space: Space { pool: quota_pool(log_capacity), ..Space::default() } }
+        let space = Space { pool: quota_pool(log_capacity), ..Space::default() };
+        Self { log_capacity, space, room_kept: 0 }
     }
 
     /// Call when the log reports, and when a replica starts. `shares` counts those about to start too.
@@ -87,29 +96,37 @@ impl Quotas {
             space.room_for_checkpoint.saturating_sub(space.largest_checkpoint + unwritten) / 2;
         let catalogs_room = room.max(last_resort).min(catalogs).min(space.usable / 16);
         let configured = for_catalog(self.log_capacity);
-        self.grant(catalog, configured, catalogs, catalogs_room);
+        let quota = Quota { configured, available: catalogs, ..Quota::default() };
+        self.grant(catalog, quota, catalogs_room);
 
         let (room, configured) =
             (room.saturating_sub(catalogs_room), for_shard(self.log_capacity, shares as usize));
         // What some hold beyond their shares, the others must do without until it is sealed.
         let left = (pool - catalogs).saturating_sub(totals.used) as f64;
         let scale = (left / totals.unspent.max(1) as f64).min(1.0);
+        let left_to_others = catalogs.min(space.usable / 32);
+        let quota = Quota { configured, left_to_others, ..Quota::default() };
         for replica in shards.values_mut().map(|host| &mut host.replica) {
             let used = replica.usage().used;
             let available = used.min(even) + (even.saturating_sub(used) as f64 * scale) as u64;
             // One that is over its share may go on, as its majority may need it. It leaves the last
             // of the room to the catalog, and to those that are not.
-            let left_to_others = catalogs.min(space.usable / 3);
-            let room = if used > even { room.saturating_sub(left_to_others) } else { room };
-            self.grant(replica, configured, available.max(even / 4), room / shares);
+            let last_of_it = catalogs.min(space.usable / 3);
+            let room = if used > even { room.saturating_sub(last_of_it) } else { room };
+            self.grant(
+                replica,
+                Quota { available: available.max(even / 4), ..quota },
+                room / shares,
+            );
         }
     }
 
-    fn grant(&self, replica: &mut Replica, configured: u64, available: u64, room: u64) {
+    /// The replica may take `room` beyond what it holds.
+    fn grant(&self, replica: &mut Replica, quota: Quota, room: u64) {
         let largest_checkpoint = self.space.room_for_checkpoint;
         let least = (ROOM_FOR_ELECTIONS * footprint(0)).min(largest_checkpoint);
         let limit = replica.usage().used + room.max(least);
-        replica.set_quota(Quota { configured, available, limit, largest_checkpoint });
+        replica.set_quota(Quota { limit, largest_checkpoint, ..quota });
     }
 
     /// The room to ask of the log, so that a replica's share of it would cover what that `lacks`.
@@ -117,14 +134,13 @@ impl Quotas {
         (lacks > 0).then(|| lacks * shares.max(1) as u64 + self.space.usable / 8)
     }
 
-    /// What the log should own at all times, if it does not yet. With that, a broker whose disk is
-    /// taken still holds a range of each shard and the catalog's entries, and so can go on sealing.
-    pub fn room_to_drain(&self, seal: SealRules, shares: usize) -> Option<u64> {
-        let (Space { usable, checkpoints, largest_checkpoint, .. }, pool) =
-            (self.space, self.pool());
-        let ranges = (shards_share(pool) / 16).min(seal.size * shares as u64);
+    /// What the log should own at all times, if it has not been told so yet. With that, a broker whose
+    /// disk is taken still holds a range of each shard and the catalog's entries, and can go on sealing.
+    pub fn take_room_to_keep(&mut self, seal: SealRules, shares: usize) -> Option<u64> {
+        let pool = self.pool();
+        let ranges = (shards_share(pool) / 16).min(seal.size.saturating_mul(shares as u64));
         let needed = ranges + ranges / 4 + catalogs_share(pool).min(CATALOG_IN_AN_OUTAGE) * 3 / 2;
-        (usable.saturating_sub(checkpoints + largest_checkpoint) < needed).then_some(needed)
+        (std::mem::replace(&mut self.room_kept, needed) != needed).then_some(needed)
     }
 
     /// It shrinks with the disk more slowly than the others.

@@ -19,7 +19,7 @@ pub struct ReplicaConfig {
 /// How much a replica's entries may take, as `weir_log::footprint` counts (I11).
 ///
 /// The first two are soft: a leader holds producers back by them, but a follower takes what it is
-/// sent. The other two are hard, since the disk has no more.
+/// sent. The others are hard, since the disk has no more.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Quota {
     /// Its share of `log.capacity`.
@@ -29,12 +29,20 @@ pub struct Quota {
     /// What its entries may come to until the node says otherwise.
     pub limit: u64,
     pub largest_checkpoint: u64,
+    /// What a checkpoint that has grown must leave free, beside the room for its successor.
+    pub left_to_others: u64,
 }
 
 impl Quota {
     /// For a replica that has a disk of this size to itself.
     pub fn of(bytes: u64) -> Self {
-        Self { configured: bytes, available: bytes, limit: bytes, largest_checkpoint: u64::MAX }
+        Self {
+            configured: bytes,
+            available: bytes,
+            limit: bytes,
+            largest_checkpoint: u64::MAX,
+            left_to_others: 0,
+        }
     }
 }
 

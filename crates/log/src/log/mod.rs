@@ -51,6 +51,8 @@ pub struct Log {
     growing: BTreeMap<LogId, GrowingStrand>,
     /// The room that a `Reserve` has asked for.
     asked: u64,
+    /// As the last `KeepRoom` said.
+    kept_room: u64,
     failed: bool,
 }
 
@@ -75,6 +77,7 @@ impl Log {
             parts: BTreeMap::new(),
             growing: BTreeMap::new(),
             asked: 0,
+            kept_room: 0,
             failed: false,
         };
         log.claim_first_segments()?;
@@ -194,6 +197,7 @@ impl Log {
                 (head.own_disk, head.clean_stop) = (*own, None);
             }
             Change::Reserve(bytes) => self.asked = self.asked.max(*bytes),
+            Change::KeepRoom(bytes) => self.kept_room = *bytes,
             Change::Upgrade(version) => self.writer.upgrade(*version),
             Change::Remove => {
                 self.drop_parts(log);

@@ -20,8 +20,9 @@ impl Log {
 
     /// Makes one segment if the log should own more, and says whether it did.
     pub(super) fn resize(&mut self) -> Result<bool, LogError> {
-        let segments = self.writer.segments();
-        let wanted = segments.wanted(self.live(), self.asked);
+        let (segments, live) = (self.writer.segments(), self.live());
+        let asked = self.asked.max(self.kept_room.saturating_sub(live.entries));
+        let wanted = segments.wanted(live, asked);
         self.writer.segments_kept = segments.kept(wanted);
         self.writer.has_spread = segments.owned > 3 * wanted;
         Ok(segments.owned < wanted && self.writer.grow()?)

@@ -270,7 +270,7 @@ impl Run {
             self.history.push(self.model.clone());
         };
         match change {
-            Change::Reserve(_) | Change::CheckpointPart { .. } => {}
+            Change::Reserve(_) | Change::KeepRoom(_) | Change::CheckpointPart { .. } => {}
             Change::Append(entries) => {
                 for entry in Held::all(id, entries) {
                     let index = entry.position.index;

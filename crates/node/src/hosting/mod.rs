@@ -74,9 +74,7 @@ impl Hosting {
         self.seeds.drop_replaced(cx.catalog, cx.out);
         self.tombstones.drop_replaced(cx.catalog, cx.out);
         self.count_shares(cx);
-        let brokers = cx.catalog.brokers().keys();
-        self.configured_quotas =
-            brokers.filter_map(|&id| Some((id, quotas::for_shard_on(cx.catalog, id)?))).collect();
+        self.configured_quotas = quotas::for_shard_by_broker(cx.catalog);
         for (&id, info) in cx.catalog.shards() {
             self.drop_if_dismissed(cx, id, info);
             let log = LogId::Shard(id, info.incarnation);

@@ -91,12 +91,15 @@ impl Node {
     /// The log grows ahead of its entries by itself, but cannot foresee a large one, a checkpoint,
     /// or what it takes to drain.
     fn ask_for_room(&mut self) {
-        let (quotas, shares) = (&self.quotas, self.hosting.shares());
+        let (quotas, shares) = (&mut self.quotas, self.hosting.shares());
+        if let Some(bytes) = quotas.take_room_to_keep(self.config.seal, shares) {
+            self.out.write(LogId::Catalog, Change::KeepRoom(bytes));
+        }
         let shards = self.hosting.hosts.values().map(|host| (&host.replica, shares));
         let replicas = shards.chain([(&self.copy.replica, 1)]);
         let lacked =
             replicas.filter_map(|(it, shares)| quotas.room_to_ask(it.usage().lacks, shares));
-        if let Some(bytes) = lacked.chain(quotas.room_to_drain(self.config.seal, shares)).max() {
+        if let Some(bytes) = lacked.max() {
             self.out.write(LogId::Catalog, Change::Reserve(bytes));
             self.replicas().for_each(|(_, replica)| replica.forget_lack());
         }

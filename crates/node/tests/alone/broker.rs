@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use weir_catalog::{Catalog, Command, Founding, Rejection, SlotNumber};
 use weir_group::{Commit, Committed, GroupReply, GroupRequest};
-use weir_log::{Change, Log, LogConfig, MemoryDisk};
+use weir_log::{Change, Log, LogConfig, MemoryDisk, Space};
 use weir_node::*;
 use weir_records::*;
 use weir_tier::{Faults, MemoryBucket};
 
 pub const ME: BrokerId = BrokerId(0);
-const CAPACITY: u64 = 1 << 20;
+pub const CAPACITY: u64 = 1 << 20;
 pub const SHARD: ShardId = ShardId(0);
 pub const SCANS: PartitionId = PartitionId::new(TopicId(0), 0);
 
@@ -27,6 +27,8 @@ pub struct Broker {
     /// No upload ends, and no read of the log.
     pub jobs_hang: bool,
     has_archived: bool,
+    /// What the node is told in place of the log's own word.
+    pub pretended_space: Option<Space>,
     /// While this is `Some`, the bucket is down, and uploads wait here.
     pub held_uploads: Option<VecDeque<BucketJob>>,
 }
@@ -101,6 +103,7 @@ impl Broker {
             replies: BTreeMap::new(),
             jobs_hang: false,
             has_archived: false,
+            pretended_space: None,
             held_uploads: None,
         }
     }
@@ -122,8 +125,11 @@ impl Broker {
             self.written.extend(flush.changes);
             self.node.handle(self.now, Event::Flushed(flush.id));
         }
+        if (self.now - Moment::START).as_millis().is_multiple_of(250) {
+            self.log.look_at_disk().unwrap();
+        }
         while self.log.tidy().unwrap() {}
-        self.node.handle(self.now, Event::Space(self.log.space()));
+        self.node.handle(self.now, Event::Space(self.pretended_space.unwrap_or(self.log.space())));
         if self.jobs_hang {
             return;
         }

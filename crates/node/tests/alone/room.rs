@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use weir_catalog::Command;
+use weir_log::Space;
 use weir_node::*;
 use weir_records::*;
 
@@ -11,8 +13,12 @@ const WIDE: TopicId = TopicId(1);
 
 /// The bucket is down, and each brief takes between 5% and 6% of the shard's quota.
 async fn with_large_briefs_and_no_bucket() -> Broker {
+    with_no_bucket(5000).await
+}
+
+async fn with_no_bucket(partitions: u32) -> Broker {
     let mut broker = Broker::found().await;
-    broker.create("wide", 5000).await;
+    broker.create("wide", partitions).await;
     broker.held_uploads = Some(VecDeque::new());
     broker
 }
@@ -46,7 +52,18 @@ async fn topics_that_are_created_while_the_bucket_is_down_do_not_fill_the_log_fo
 
 #[tokio::test(start_paused = true)]
 async fn briefs_that_free_less_than_they_take_do_not_fill_the_log_for_good() {
-    let mut broker = with_large_briefs_and_no_bucket().await;
+    fill_behind_small_ranges_and_drain(with_large_briefs_and_no_bucket().await).await;
+}
+
+/// At some size, the first truncation leaves room for the next checkpoint and for nothing else.
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_that_has_grown_leaves_the_catalog_room_to_record_the_next_seal() {
+    for partitions in (4000..=5000).step_by(200) {
+        fill_behind_small_ranges_and_drain(with_no_bucket(partitions).await).await;
+    }
+}
+
+async fn fill_behind_small_ranges_and_drain(mut broker: Broker) {
     // Each new leader cuts a small range.
     for life in 3..8 {
         broker.produce().await.unwrap();
@@ -85,4 +102,39 @@ async fn a_batch_that_could_never_fit_in_the_log_is_refused_for_good_and_holds_u
         panic!("a produce got another kind of reply")
     };
     assert!(matches!(results[..], [Err(Refusal::TooLarge), Ok(_)]), "{results:?}");
+}
+
+/// Each segment that is removed or made costs the log's thread a sync or two, while producers wait.
+#[tokio::test(start_paused = true)]
+async fn an_idle_broker_on_a_short_disk_neither_gives_up_segments_nor_makes_them_again() {
+    let disk = founded_disk();
+    disk.set_size(CAPACITY);
+    let mut broker = Broker::start(disk, Life(2)).await;
+    assert!(broker.log.space().short_at.is_some());
+    let settled = broker.log.space();
+    for _ in 0..1000 {
+        broker.turn().await;
+        assert_eq!(broker.log.space(), settled);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_partition_is_added_while_checkpoints_crowd_the_log() {
+    let mut broker = Broker::found().await;
+    let space = broker.log.space();
+    let grow = Command::GrowTopic { name: "scans".into(), partitions: 2, validate_only: false };
+    let Request::Catalog(create) = creation("more", 1) else { unreachable!() };
+    for command in [create, grow] {
+        broker.pretended_space = Some(Space { checkpoints: CAPACITY / 3, ..space });
+        broker.run().await;
+        let reply = broker.ask(Request::Catalog(command.clone())).await;
+        assert!(matches!(reply, Reply::Catalog(Err(Refusal::LogFull))), "{reply:?}");
+        let troubles = &broker.view.as_ref().unwrap().brokers[&ME].troubles;
+        assert!(troubles.iter().any(|it| it.starts_with("disk: checkpoints take")), "{troubles:?}");
+        assert!(broker.produce().await.is_ok());
+
+        broker.pretended_space = None;
+        broker.run().await;
+        assert!(matches!(broker.ask(Request::Catalog(command)).await, Reply::Catalog(Ok(Ok(_)))));
+    }
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use weir_log::{Change, Checkpoint, Entry};
 use weir_records::Position;
 
-use super::{Fit, Local};
+use super::{Fit, Local, Store};
 use crate::Quota;
 
 impl Local {
@@ -24,13 +24,15 @@ impl Local {
         self.parts == Some((checkpoint.position, size)) || self.has_room_for_state(size)
     }
 
-    /// A truncation that frees less than its checkpoint adds must leave room for the next one, which
-    /// may be the one that empties the log.
+    /// A checkpoint that has grown must leave room for the next one, which may be the one that empties
+    /// the log, and for the catalog to record the seals on the way there. Otherwise it waits for a
+    /// truncation that frees more.
     pub fn has_room_to_truncate(&mut self, checkpoint: &Checkpoint) -> bool {
-        let (store, size) = (self.store(), checkpoint.state.len() as u64);
-        let freed =
-            store.checkpoint.state.len() as u64 + store.space.through(checkpoint.position.index);
-        self.has_room_for_state(size + size.saturating_sub(freed))
+        let Store { checkpoint: last, space, .. } = self.store();
+        let (size, last_size) = (checkpoint.state.len() as u64, last.state.len() as u64);
+        let freed = last_size + space.through(checkpoint.position.index);
+        let needed_after = if size > last_size { size + space.quota.left_to_others } else { 0 };
+        self.has_room_for_state(size + needed_after.saturating_sub(freed))
     }
 
     pub fn has_room_for_state(&mut self, bytes: u64) -> bool {
@@ -49,7 +51,7 @@ impl Local {
         }
     }
 
-    /// See [`Store::fit`](super::Store::fit).
+    /// See [`Store::fit`].
     pub fn fit(&mut self, entries: &[Entry], spare: u64) -> Fit {
         let fit = self.store().fit(entries, spare);
         self.is_full = fit.fitting < entries.len();

@@ -75,7 +75,7 @@ impl Disk {
                 self.registry.raise(broker, registration);
             }
             Change::Identify(own) => (self.own_disk, self.clean_stop) = (own, None),
-            Change::Reserve(_) | Change::CheckpointPart { .. } => {}
+            Change::Reserve(_) | Change::KeepRoom(_) | Change::CheckpointPart { .. } => {}
             Change::Upgrade(_) => {}
             Change::Remove => *self = Self::default(),
         }
