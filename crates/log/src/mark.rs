@@ -10,8 +10,6 @@
 use std::io;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use weir_records::encoding::{decode, encode};
 use weir_records::{BrokerId, Life, LogId, Position};
 
 use crate::format::envelope;
@@ -20,7 +18,7 @@ use crate::format::manifest::{Head, Manifest, WriteName};
 use crate::{Disk, LogError, Registration, Vote};
 
 /// Names a proof, kept in the bucket, that takes the mark's place after a clean stop.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct CleanStop {
     /// Counts the broker's clean stops.
     pub number: u64,
@@ -28,52 +26,68 @@ pub struct CleanStop {
     pub life: Life,
 }
 
-/// With more, the mark would not fit in one page, and a signal could tear it.
-const LARGEST_MANIFEST: usize = 2560;
+/// A signal could tear a mark that is larger than one page.
+const PAGE: usize = 4096;
 
-#[derive(Serialize, Deserialize)]
 pub struct Mark {
     /// The secret of the disk's identity.
-    disk: u64,
+    pub disk: u64,
     pub write: WriteName,
     /// The replicas whose logs were complete at that write.
-    complete: Vec<Marked>,
+    pub complete: Vec<Marked>,
     /// That write's manifest, encoded, in case it is damaged on the disk. Empty if it is too large.
-    manifest: Bytes,
+    pub manifest: Bytes,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Marked {
-    log: LogId,
-    proven: bool,
-    vote: Vote,
-    newest: Position,
-    since: Registration,
+pub struct Marked {
+    pub log: LogId,
+    pub proven: bool,
+    pub vote: Vote,
+    pub last: Position,
+    pub since: Registration,
+}
+
+/// Makes the mark name this write, whose manifest was written as `encoded`.
+pub fn advance(
+    disk: &dyn Disk,
+    identity: &Identity,
+    write: WriteName,
+    manifest: &Manifest,
+    encoded: Bytes,
+) -> Result<(), LogError> {
+    let marked = |(&log, head): (&LogId, &Head)| {
+        let Head { proven, vote, own_disk, .. } = *head;
+        head.complete.then(|| Marked {
+            log,
+            proven,
+            vote,
+            last: head.last(),
+            since: own_disk.since,
+        })
+    };
+    let complete = manifest.heads.iter().filter_map(marked).collect();
+    let mut mark = Mark { disk: identity.secret, write, complete, manifest: encoded };
+    let wrap = |mark: &Mark| envelope::wrap(manifest.cluster_version, mark);
+    let whole = (mark.manifest.len() < PAGE).then(|| wrap(&mark)).filter(|it| it.len() <= PAGE);
+    let bytes = whole.unwrap_or_else(|| {
+        mark.manifest.clear();
+        wrap(&mark)
+    });
+    disk.store_mark(identity.broker, &bytes).map_err(|source| LogError::Io {
+        action: "store the mark of the log",
+        dir: disk.location().to_owned(),
+        source,
+    })
 }
 
 impl Mark {
-    pub fn of(identity: &Identity, write: WriteName, manifest: &Manifest) -> Self {
-        let marked = |(&log, head): (&LogId, &Head)| {
-            let Head { proven, vote, newest, .. } = *head;
-            head.complete.then_some(Marked {
-                log,
-                proven,
-                vote,
-                newest,
-                since: head.own_disk.since,
-            })
-        };
-        let complete = manifest.heads.iter().filter_map(marked).collect();
-        let manifest = Some(encode(manifest)).filter(|it| it.len() <= LARGEST_MANIFEST);
-        Self { disk: identity.secret, write, complete, manifest: manifest.unwrap_or_default() }
-    }
-
     pub fn manifest(&self) -> Option<Manifest> {
-        decode(&self.manifest).ok()
+        Manifest::decode(&self.manifest).ok()
     }
 
-    pub fn load(disk: &dyn Disk, broker: BrokerId) -> io::Result<Option<Self>> {
-        Ok(envelope::unwrap(&disk.load_mark(broker)?).ok())
+    pub fn load(disk: &dyn Disk, broker: BrokerId) -> Result<Option<Self>, LogError> {
+        let failed = |source| LogError::io("read the mark of the log", disk.location(), source);
+        envelope::intact(disk, envelope::unwrap(&disk.load_mark(broker).map_err(failed)?))
     }
 
     /// Whether it says anything about a disk whose newest write is this one.
@@ -87,22 +101,14 @@ impl Mark {
         self.disk == identity.secret && (self.write == manifest.previous || !is_older)
     }
 
-    pub fn store(&self, disk: &dyn Disk, broker: BrokerId) -> Result<(), LogError> {
-        disk.store_mark(broker, &envelope::wrap(self)).map_err(|source| LogError::Io {
-            action: "store the mark of the log",
-            dir: disk.location().to_owned(),
-            source,
-        })
-    }
-
     pub fn proves(&self, log: LogId) -> bool {
         self.complete.iter().any(|marked| marked.log == log && marked.proven)
     }
 
     /// On a disk that is behind the mark: did the writes that it lacks leave this replica alone?
     pub fn agrees_with(&self, log: LogId, head: &Head) -> bool {
-        let found = (log, head.vote, head.newest);
-        self.complete.iter().any(|marked| (marked.log, marked.vote, marked.newest) == found)
+        let found = (log, head.vote, head.last());
+        self.complete.iter().any(|marked| (marked.log, marked.vote, marked.last) == found)
     }
 }
 

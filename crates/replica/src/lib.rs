@@ -28,6 +28,7 @@ mod dice;
 mod effect;
 mod election;
 mod following;
+mod format;
 mod leader;
 mod local;
 mod message;

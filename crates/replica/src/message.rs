@@ -1,24 +1,13 @@
-//! What replicas say to each other, and how it is framed.
-//!
-//! A frame is the length of a header, the header (versioned `postcard`), and then the entries' data
-//! or the checkpoint's state, which are never copied. The transport adds the checksum.
-//!
-//! Invariant: a message that `decode` returns is well formed in itself. Whether it fits the
-//! receiver's log is checked where it is handled.
+//! What replicas say to each other. `format` turns it into bytes.
 
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-use serde::{Deserialize, Serialize};
-use weir_log::{Checkpoint, DiskId, Entry, EntryKind, Membership, Registry};
-use weir_records::encoding::{self, Undecodable};
+use bytes::Bytes;
+use weir_log::{Checkpoint, DiskId, Entry, Membership, Registry};
 use weir_records::{Life, LogIndex, Position, Term};
 
 use crate::Round;
 use crate::rejoin::Testimony;
-
-/// No real term or index comes near this, so arithmetic on one from the network cannot overflow.
-const CEILING: u64 = 1 << 62;
 
 #[derive(Clone, Debug)]
 pub struct Message {
@@ -30,7 +19,7 @@ pub struct Message {
 }
 
 /// Which disk speaks, and which disks it takes the voters to have.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Credentials {
     pub disk: DiskId,
     /// Of the sender's registry.
@@ -48,7 +37,7 @@ pub enum Lane {
     Bulk,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) enum Body {
     /// Which life are you?
     Challenge(Challenge),
@@ -97,7 +86,7 @@ pub(crate) enum Body {
     NoCopy(Wanted, NoCopy),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Wanted {
     /// This one, or any later one.
     Checkpoint(Position),
@@ -116,7 +105,7 @@ impl Wanted {
 }
 
 /// Why a replica has no good copy of the start of what was wanted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum NoCopy {
     DamagedThrough(LogIndex),
     /// Its log does not hold it, and has lost no write. So it did not help to commit it.
@@ -126,11 +115,11 @@ pub(crate) enum NoCopy {
 }
 
 /// How many lives of the challenged peer the challenger has adopted so far.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Challenge(pub u64);
 
 /// A candidate's request for a vote.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Canvass {
     pub term: Term,
     pub ballot: Ballot,
@@ -138,14 +127,14 @@ pub(crate) struct Canvass {
 }
 
 /// The answer to a canvass.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Choice {
     pub term: Term,
     pub ballot: Ballot,
     pub granted: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ballot {
     /// A pre-vote, which changes nothing.
     Trial,
@@ -154,7 +143,7 @@ pub(crate) enum Ballot {
     HandOver,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Append {
     pub term: Term,
     /// The index of the leader's checkpoint.
@@ -162,19 +151,18 @@ pub(crate) struct Append {
     pub commit: LogIndex,
     pub piece: Piece,
     /// It goes to a follower that is far behind. Only the sender needs to know.
-    #[serde(skip)]
     pub is_late: bool,
 }
 
 /// The follower's log does not hold the entry that an append came `after`. It may hold `guess`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Mismatch {
     pub term: Term,
     pub after: LogIndex,
     pub guess: Position,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Heartbeat {
     pub term: Term,
     /// As much of what is committed as this follower is known to hold.
@@ -185,7 +173,7 @@ pub(crate) struct Heartbeat {
 }
 
 /// The answer to a heartbeat.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Alive {
     pub term: Term,
     pub round: Round,
@@ -193,7 +181,7 @@ pub(crate) struct Alive {
 }
 
 /// What a follower tells its leader about itself.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Report {
     /// Its share of `log.capacity`.
     pub quota: u64,
@@ -217,11 +205,11 @@ pub(crate) struct Report {
 
 /// Names one round of asking within one life. Answers are addressed to the life, so together the
 /// two are never used twice.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Nonce(pub u64);
 
 /// A confirmed leader's word that the asker is no voter, and so need not wait for every voter.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Ruling {
     pub term: Term,
     pub checkpoint: Position,
@@ -231,7 +219,7 @@ pub(crate) struct Ruling {
 }
 
 /// A copier's request.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct NextPiece {
     pub nonce: Nonce,
     pub target: Position,
@@ -241,36 +229,33 @@ pub(crate) struct NextPiece {
 }
 
 /// Consecutive entries, and the position of the one before them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Piece {
     pub after: Position,
-    #[serde(skip)]
     pub entries: Vec<Entry>,
 }
 
 /// A checkpoint whose state travels outside the header, or is only offered (`snapshot`).
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Parcel {
     pub position: Position,
     pub membership: Membership,
     pub offer: Option<Offer>,
-    #[serde(skip)]
     pub state: Bytes,
 }
 
 /// Names a state that is too large for one message, within the life of the replica that has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Offer {
     pub number: u64,
     pub size: u32,
 }
 
 /// Some bytes of an offered state. There are none in a request for them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Part {
     pub offer: Offer,
     pub offset: u32,
-    #[serde(skip)]
     pub bytes: Bytes,
 }
 
@@ -287,9 +272,6 @@ impl From<Parcel> for Checkpoint {
     }
 }
 
-/// What the header says of each entry: its term, its kind and the length of its data.
-type Label = (Term, EntryKind, usize);
-
 impl Message {
     pub fn lane(&self) -> Lane {
         match self.body {
@@ -304,78 +286,11 @@ impl Message {
             _ => Lane::Control,
         }
     }
-
-    /// Appends the frame's parts to `out`.
-    pub fn encode(&self, out: &mut Vec<Bytes>) {
-        let (entries, state): (&[Entry], _) = match &self.body {
-            Body::Append(Append { piece, .. })
-            | Body::CopiedEntries { piece, .. }
-            | Body::GoodEntries(piece) => (&piece.entries, None),
-            Body::Install { checkpoint, .. }
-            | Body::CopiedCheckpoint(_, checkpoint)
-            | Body::GoodCheckpoint(checkpoint) => (&[], Some(&checkpoint.state)),
-            Body::Part(part) => (&[], Some(&part.bytes)),
-            _ => (&[], None),
-        };
-        let labels: Vec<Label> = entries
-            .iter()
-            .map(|entry| (entry.position.term, entry.kind, entry.data.len()))
-            .collect();
-        let Self { sender, receiver, credentials, body } = self;
-        let header = encoding::encode(&(sender, receiver, credentials, body, labels));
-        out.push([&(header.len() as u32).to_le_bytes()[..], &header].concat().into());
-        let cargo = entries.iter().map(|entry| &entry.data).chain(state);
-        out.extend(cargo.filter(|part| !part.is_empty()).cloned());
-    }
-
-    pub fn decode(mut bytes: Bytes) -> Result<Self, Undecodable> {
-        let header_len = bytes.try_get_u32_le().map_err(|_| Undecodable::Malformed)?;
-        let header = take(&mut bytes, header_len as usize)?;
-        let (sender, receiver, credentials, mut body, labels): (_, _, _, Body, Vec<Label>) =
-            encoding::decode(&header)?;
-        match &mut body {
-            Body::Append(Append { piece, .. })
-            | Body::CopiedEntries { piece, .. }
-            | Body::GoodEntries(piece) => {
-                piece.fill(&labels, &mut bytes)?;
-            }
-            Body::Install { checkpoint, .. }
-            | Body::CopiedCheckpoint(_, checkpoint)
-            | Body::GoodCheckpoint(checkpoint) => {
-                checkpoint.state = std::mem::take(&mut bytes);
-            }
-            Body::Part(part) => part.bytes = std::mem::take(&mut bytes),
-            _ => {}
-        }
-        require(bytes.is_empty() && body.is_well_formed())?;
-        Ok(Self { sender, receiver, credentials, body })
-    }
 }
 
 impl Piece {
     pub fn last(&self) -> Position {
         self.entries.last().map_or(self.after, |entry| entry.position)
-    }
-
-    fn fill(&mut self, labels: &[Label], bytes: &mut Bytes) -> Result<(), Undecodable> {
-        require(is_plausible(self.after))?;
-        for &(term, kind, len) in labels {
-            let previous = self.last();
-            require(is_term(term) && term >= previous.term)?;
-            let data = take(bytes, len)?;
-            if kind == EntryKind::Membership {
-                require(!encoding::decode::<Membership>(&data)?.voters.is_empty())?;
-            }
-            let position = Position { term, index: previous.index.next() };
-            self.entries.push(Entry { position, kind, data });
-        }
-        Ok(())
-    }
-}
-
-impl Parcel {
-    fn is_well_formed(&self) -> bool {
-        is_plausible(self.position) && !self.membership.voters.is_empty()
     }
 }
 
@@ -396,61 +311,4 @@ impl Body {
                 | Self::Ruling(_)
         )
     }
-
-    fn is_well_formed(&self) -> bool {
-        match self {
-            Self::Canvass(Canvass { term, last, .. }) => is_term(*term) && is_plausible(*last),
-            Self::Vote(Choice { term, .. })
-            | Self::Stand { term }
-            | Self::Heartbeat(Heartbeat { term, .. })
-            | Self::Alive(Alive { term, .. })
-            | Self::Appended { term, .. } => is_term(*term),
-            Self::Append(Append { term, piece, .. }) => {
-                is_term(*term) && piece.last().term <= *term
-            }
-            Self::Mismatch(Mismatch { term, guess, .. }) => is_term(*term) && is_plausible(*guess),
-            Self::Install { term, checkpoint } => {
-                is_term(*term) && checkpoint.is_well_formed() && checkpoint.position.term <= *term
-            }
-            Self::Answer(_, testimony) => {
-                is_term(testimony.term) && testimony.last.is_none_or(is_plausible)
-            }
-            Self::Ruling(ruling) => is_term(ruling.term) && is_plausible(ruling.checkpoint),
-            Self::NextPiece(asked) => is_plausible(asked.after),
-            Self::CopiedCheckpoint(_, checkpoint) | Self::GoodCheckpoint(checkpoint) => {
-                checkpoint.is_well_formed()
-            }
-            Self::WantCopy(Wanted::Checkpoint(position)) => is_plausible(*position),
-            Self::WantCopy(Wanted::Entries { first, last }) => {
-                is_plausible(*first) && (first.index.0..CEILING).contains(&last.0)
-            }
-            Self::Challenge(_)
-            | Self::Proof(_)
-            | Self::Ask(_)
-            | Self::CopiedEntries { .. }
-            | Self::CopyGone(_)
-            | Self::GoodEntries(_)
-            | Self::WantPart(_)
-            | Self::Part(_)
-            | Self::NoCopy(..) => true,
-        }
-    }
-}
-
-/// The library takes a message of term 0 for one of its own, and checks nothing about it.
-fn is_term(term: Term) -> bool {
-    (1..CEILING).contains(&term.0)
-}
-
-fn is_plausible(position: Position) -> bool {
-    position.term.0 < CEILING && position.index.0 < CEILING
-}
-
-fn take(bytes: &mut Bytes, len: usize) -> Result<Bytes, Undecodable> {
-    require(len <= bytes.len())?;
-    Ok(bytes.split_to(len))
-}
-
-fn require(condition: bool) -> Result<(), Undecodable> {
-    condition.then_some(()).ok_or(Undecodable::Malformed)
 }

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
-use weir_records::encoding::encode;
+use weir_records::format::encode;
 use weir_records::{LogId, Position};
 
 use crate::Checkpoint;

@@ -6,7 +6,6 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
-use serde::{Deserialize, Serialize};
 
 use crate::format::envelope;
 
@@ -17,7 +16,7 @@ pub const CHECKSUM: usize = 4;
 const MAGIC: [u8; 4] = *b"Weir";
 
 /// A segment's place among the files.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SegmentId(pub u16);
 
 impl SegmentId {
@@ -37,7 +36,7 @@ impl SegmentId {
 
 /// Which start of the log made the strand, and how many that start had made by then. So it is never
 /// used twice on one disk. Zero stands for the manifest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StrandId {
     pub start: u32,
     pub count: u32,
@@ -53,7 +52,7 @@ impl StrandId {
 
 /// Orders writes. Each start counts afresh, so what a torn write left is older than all that
 /// follows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WriteNumber {
     /// How many times the log has been opened.
     pub start: u32,

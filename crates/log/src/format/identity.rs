@@ -3,9 +3,8 @@
 
 use bytes::BufMut;
 use memmap2::MmapMut;
-use serde::{Deserialize, Serialize};
-use weir_records::BrokerId;
 use weir_records::encoding::Undecodable;
+use weir_records::{BrokerId, ClusterVersion};
 
 use crate::format::envelope;
 use crate::format::frame::SegmentId;
@@ -15,7 +14,7 @@ const FILES: [&str; 2] = ["identity", "identity-copy"];
 /// It is repeated this far apart.
 const SPACING: usize = 128;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Identity {
     pub broker: BrokerId,
     pub segment_size: u32,
@@ -86,23 +85,18 @@ impl Identity {
         let mut repetitions = bytes.chunks(SPACING).map(envelope::unwrap::<Self>);
         let is_whole = repetitions.clone().all(|it| it.is_ok());
         let first = repetitions.find(|it| !matches!(it, Err(Undecodable::Malformed)));
-        match first.unwrap_or(Err(Undecodable::Malformed)) {
-            Ok(identity) => {
-                let size = u64::from(identity.segment_size);
-                let sane = (1..=space::LARGEST_SEGMENT).contains(&size) && size % block as u64 == 0;
-                Ok(sane.then_some(Found { identity, is_whole }))
-            }
-            Err(Undecodable::Malformed) => Ok(None),
-            Err(Undecodable::OtherFormat(format)) => {
-                Err(LogError::OtherFormat { dir: disk.location().to_owned(), format })
-            }
-        }
+        let identity = envelope::intact(disk, first.unwrap_or(Err(Undecodable::Malformed)))?;
+        let is_sane = |identity: &Self| {
+            let size = u64::from(identity.segment_size);
+            (1..=space::LARGEST_SEGMENT).contains(&size) && size % block as u64 == 0
+        };
+        Ok(identity.filter(is_sane).map(|identity| Found { identity, is_whole }))
     }
 
     fn write(&self, disk: &dyn Disk, name: &str) -> Result<(), LogError> {
         let failed = |source| LogError::io("write the log's identity", disk.location(), source);
         let mut block = MmapMut::map_anon(disk.block_size()).map_err(failed)?;
-        let wrapped = envelope::wrap(self);
+        let wrapped = envelope::wrap(ClusterVersion::FIRST, self);
         block.chunks_mut(SPACING).for_each(|mut place| place.put_slice(&wrapped));
         let file = disk.allocate(name, block.len() as u64).map_err(failed)?;
         file.write_at(0, &block).map_err(|source| mark::sync_failed(disk, self.broker, source))

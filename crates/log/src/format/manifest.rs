@@ -7,36 +7,35 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-use weir_records::{ClusterVersion, Life, LogId, LogIndex, Position};
+use bytes::Bytes;
+use weir_records::format::{Decoded, decode_versioned, encode_versioned};
+use weir_records::{ClusterVersion, Life, LogId, LogIndex, Medium, Position};
 
-use crate::format::entry::{self, Landmark};
+use crate::format::entry::Landmark;
 use crate::format::frame::{SegmentId, StrandId, WriteNumber};
 use crate::format::outline::Outline;
 use crate::{CleanStop, OwnDisk, Registry, Standing, Vote};
 
-/// No index or offset comes near this, so arithmetic on them cannot overflow.
-const CEILING: u64 = 1 << 62;
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Manifest {
     /// Nothing on the disk is of a later one.
     pub cluster_version: ClusterVersion,
     pub life: Life,
     pub previous: WriteName,
     /// A bit for each segment that may hold something live. Recovery reads no other.
-    pub in_use: Vec<u8>,
+    pub in_use: Bytes,
     /// Where writing goes on when this segment is full. If that file is lost, so may be writes.
     pub spare: Option<SegmentId>,
     pub heads: BTreeMap<LogId, Head>,
 }
 
 impl Manifest {
-    /// Recovery goes by what a manifest says even where it finds no bytes, so that must make sense.
-    pub fn is_plausible(&self) -> bool {
-        self.heads.values().all(|head| {
-            head.base.index.0 < CEILING && head.all_stretches().all(Stretch::is_plausible)
-        })
+    pub fn encode(&self) -> Bytes {
+        encode_versioned(self.cluster_version.format_of(Medium::Log), self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Decoded<Self> {
+        decode_versioned(Medium::Log, bytes)
     }
 
     pub fn uses(&self, segment: SegmentId) -> bool {
@@ -45,7 +44,7 @@ impl Manifest {
 }
 
 /// Tells a write from every other, also from one with the same number on a copy of the disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WriteName {
     pub life: Life,
     pub number: WriteNumber,
@@ -53,14 +52,13 @@ pub struct WriteName {
 }
 
 /// What the manifest says of one replica.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Head {
     pub vote: Vote,
     pub commit: LogIndex,
     /// It has had a `Prove`, and since then neither a `Doubt` nor a loss of whole writes.
     pub complete: bool,
     /// The mark vouches for it. A disk cannot say that of itself, so this is not stored.
-    #[serde(skip)]
     pub proven: bool,
     /// The position of the checkpoint.
     pub base: Position,
@@ -69,8 +67,6 @@ pub struct Head {
     /// The entries, in order and with no gap. Each start and each overwrite begins a new stretch.
     pub stretches: Vec<Stretch>,
     pub outline: Outline,
-    /// The position of the entry appended last. It serves only to compare the head with its mark.
-    pub newest: Position,
     /// It outlasts a `Reset`, since the log that is copied next may begin before it.
     pub dismissed_at: Position,
     /// It was proven until this stop, and has had no voice since.
@@ -114,7 +110,7 @@ impl Head {
 }
 
 /// The live part of a strand. It may begin with a few entries that the checkpoint covers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stretch {
     pub strand: StrandId,
     pub offsets: Range<u64>,
@@ -123,14 +119,6 @@ pub struct Stretch {
 }
 
 impl Stretch {
-    fn is_plausible(&self) -> bool {
-        let bytes = self.offsets.end.saturating_sub(self.offsets.start);
-        let later_entries = self.last.0.checked_sub(self.first.0);
-        later_entries.is_some_and(|later| later < bytes / entry::HEADER as u64)
-            && self.last.0 < CEILING
-            && self.offsets.end < CEILING
-    }
-
     pub fn start(&self) -> Landmark {
         Landmark { index: self.first, offset: self.offsets.start }
     }

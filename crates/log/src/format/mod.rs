@@ -1,6 +1,6 @@
 //! How things lie on disk, from the inside out: an `entry` or a `checkpoint` in its strand, a
 //! `frame` in its segment, the `manifest` that ends each write, with an `outline` of each log, and
-//! the `identity` of the whole.
+//! the `identity` of the whole. `log.proto` describes every byte, and `messages` converts to it.
 
 pub mod checkpoint;
 pub mod entry;
@@ -8,4 +8,7 @@ pub mod envelope;
 pub mod frame;
 pub mod identity;
 pub mod manifest;
+mod messages;
 pub mod outline;
+#[cfg(test)]
+mod samples;

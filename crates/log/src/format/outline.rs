@@ -4,19 +4,18 @@
 //! entry it was (Alagappan et al., "Protocol-Aware Recovery", FAST '18, §3.3).
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_records::{LogIndex, Position};
 
 use crate::{Entry, EntryKind};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Outline {
     /// The checkpoint's membership, encoded.
     pub first_membership: Bytes,
     /// The first entry of each term after the checkpoint.
     pub term_starts: Vec<Position>,
     /// The membership entries after the checkpoint.
-    memberships: Vec<(LogIndex, Bytes)>,
+    pub(super) memberships: Vec<(LogIndex, Bytes)>,
 }
 
 impl Outline {

@@ -262,7 +262,6 @@ impl Log {
             self.writer.head(log).outline.push(entry);
         }
         let head = self.writer.head(log);
-        head.newest = entry.position;
         match head.stretches.last_mut() {
             Some(stretch) if stretch.strand == strand => {
                 stretch.offsets.end = end;
@@ -328,8 +327,6 @@ impl Log {
             }
             self.writer.head(log).stretches.push(stretch);
         }
-        let head = self.writer.head(log);
-        head.newest = head.last();
         Ok(())
     }
 

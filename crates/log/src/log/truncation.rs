@@ -45,7 +45,6 @@ impl Log {
             checkpoint: Some(unwritten.stretch),
             stretches: Vec::new(),
             outline: Outline::at_checkpoint(unwritten.membership),
-            newest: checkpoint.position,
             ..old.clone()
         };
         old.all_stretches().for_each(|stretch| self.writer.discard(stretch));

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use weir_records::encoding::decode;
+use weir_records::format::decode;
 use weir_records::{BrokerId, ClusterVersion, LogId};
 
 use self::scan::{NewestWrite, WrittenSegment};
@@ -38,7 +38,7 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     let volume = Volume::new(Identity::establish(disk, config)?, disk.block_size());
     let full_size = open_segments(disk, config.broker, &volume)?;
     let written = WrittenSegment::all(&volume).map_err(unreadable)?;
-    let (newest, broken) = scan::newest(&volume, &written).map_err(unreadable)?;
+    let (newest, broken) = scan::newest(disk, &volume, &written)?;
 
     let starts = broken.iter().chain(newest.iter().map(|newest| &newest.name.number));
     let start = starts.map(|number| number.start).max().unwrap_or(0).saturating_add(1);
@@ -49,16 +49,21 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
         return Ok(Recovery { volume, resume: Resume { manifest, number, end: None }, replicas });
     };
 
-    let (found, knows) = (newest.manifest.cluster_version, config.knows);
-    if found > knows {
-        return Err(LogError::TooNew { dir: disk.location().to_owned(), found, knows });
-    }
+    let refuse_if_too_new = |manifest: &Manifest| {
+        let (found, knows) = (manifest.cluster_version, config.knows);
+        if found > knows {
+            return Err(LogError::TooNew { dir: disk.location().to_owned(), found, knows });
+        }
+        Ok(())
+    };
+    refuse_if_too_new(&newest.manifest)?;
 
-    let mark = Mark::load(disk, config.broker).map_err(unreadable)?;
+    let mark = Mark::load(disk, config.broker)?;
     let bears = |mark: &Mark| mark.bears_on(&volume.identity, newest.name, &newest.manifest);
     if let Some(mark) = mark.filter(bears) {
         let damaged = last_write::damaged(&volume, &written, &newest, &mark);
         newest = damaged.map_err(unreadable)?.unwrap_or(newest);
+        refuse_if_too_new(&newest.manifest)?;
         hold_against(&mark, &mut newest, disk, &volume.identity)?;
     } else if may_have_lost_writes(&volume, &newest, &broken, &full_size) {
         tracing::warn!(dir = disk.location(), "the end of the log is damaged");
@@ -93,7 +98,7 @@ fn hold_against(
             head.proven = mark.proves(log);
         }
         // Or one more crash could leave the disk two writes ahead of the mark.
-        Mark::of(identity, newest.name, &newest.manifest).store(disk, identity.broker)
+        mark::advance(disk, identity, newest.name, &newest.manifest, newest.manifest.encode())
     } else {
         tracing::warn!(dir = disk.location(), "the log is not as this machine last left it");
         for (&log, head) in &mut newest.manifest.heads {
@@ -222,7 +227,6 @@ fn describe(
     let last = head.last();
     head.proven &= head.complete;
     head.commit = head.commit.min(last.index).max(head.base.index);
-    head.newest = last;
     let Head { vote, commit, dismissed_at, .. } = *head;
     Some(Recovered {
         cluster_version,

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_records::crc32c;
-use weir_records::encoding::decode;
 
+use crate::format::envelope;
 use crate::format::frame::{CHECKSUM, Frame, SegmentId, StrandId, WriteNumber};
 use crate::format::manifest::{Manifest, WriteName};
 use crate::volume::Volume;
-use crate::{DiskFile, disk};
+use crate::{Disk, DiskFile, LogError, disk};
 
 /// A segment that has been written to.
 pub struct WrittenSegment {
@@ -98,23 +98,26 @@ fn checked(segment: &[u8], manifest: &Frame) -> Option<u32> {
 
 /// The newest whole write, and the numbers of the torn or damaged ones that came after it.
 pub fn newest(
+    disk: &dyn Disk,
     volume: &Volume,
     written: &[WrittenSegment],
-) -> io::Result<(Option<NewestWrite>, Vec<WriteNumber>)> {
+) -> Result<(Option<NewestWrite>, Vec<WriteNumber>), LogError> {
+    let unreadable = |source| LogError::io("read the log", disk.location(), source);
     let mut broken = Vec::new();
     for segment in written.iter().rev() {
-        let (bytes, writes) = segment.read(volume)?;
+        let (bytes, writes) = segment.read(volume).map_err(unreadable)?;
         for Write { number, whole, .. } in writes.into_iter().rev() {
-            let found = whole.and_then(|(frame, checksum)| {
-                let (encoded, _) = bytes[frame.payload()].split_last_chunk::<CHECKSUM>()?;
-                let manifest = decode(encoded).ok().filter(Manifest::is_plausible)?;
+            if let Some((frame, checksum)) = whole
+                && let Some((encoded, _)) = bytes[frame.payload()].split_last_chunk::<CHECKSUM>()
+                && let Some(manifest) = envelope::intact(disk, Manifest::decode(encoded))?
+            {
                 let name = WriteName { life: manifest.life, number, checksum };
                 let end = frame.payload().end.next_multiple_of(volume.block);
-                Some(NewestWrite { name, manifest, segment: segment.id, end })
-            });
-            if found.is_some() {
                 broken.retain(|later| *later > number);
-                return Ok((found, broken));
+                return Ok((
+                    Some(NewestWrite { name, manifest, segment: segment.id, end }),
+                    broken,
+                ));
             }
             broken.push(number);
         }

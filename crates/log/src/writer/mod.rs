@@ -11,20 +11,21 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use weir_records::encoding::encode;
 use weir_records::{ClusterVersion, LogId};
 
 use self::draft::{Draft, FRAME_OVERHEAD};
 use crate::error::is_out_of_space;
 use crate::format::frame::{CHECKSUM, SegmentId, StrandId, WriteNumber};
 use crate::format::manifest::{Head, Manifest, Stretch, WriteName};
-use crate::mark::{self, Mark};
+use crate::mark;
 use crate::volume::Volume;
 use crate::{Disk, LogError};
 
 const LARGEST_WRITE: usize = 4 << 20;
-/// No single change adds this much to the manifest, but for a membership.
-const MANIFEST_GROWTH: usize = 192;
+/// No single change adds this much to the manifest, but for the bytes of a membership.
+pub const MANIFEST_GROWTH: usize = 128;
+/// What a write itself can add to it, beside the bitmap: the names of the write before, and a spare.
+pub const WRITE_GROWTH: usize = 48;
 /// A write with less room than this for bytes is not worth its manifest.
 const SMALLEST_FRAME: usize = 64;
 
@@ -40,8 +41,11 @@ pub struct Writer {
     disk: Arc<dyn Disk>,
     pub volume: Volume,
     manifest: Manifest,
-    /// The room at the end of the draft that is kept for the manifest.
+    /// The room at the end of the draft that is kept for the manifest. It is never too little, also
+    /// when the change that is under way has ended.
     manifest_room: usize,
+    /// No change has begun since that was measured, so to measure again would gain nothing.
+    is_measured: bool,
     /// Of the largest that was written.
     manifest_bytes: usize,
     /// The heads differ from the disk in more than hints.
@@ -86,6 +90,7 @@ impl Writer {
             volume,
             manifest,
             manifest_room: 0,
+            is_measured: false,
             manifest_bytes: 0,
             changed: true,
             has_repeated: false,
@@ -99,6 +104,7 @@ impl Writer {
             is_disk_full: false,
             waits_for_space: false,
         };
+        writer.measure(writer.manifest.encode().len());
         // What recovery found must be durable before the files that show it are mended.
         writer.flush()?;
         for segment in (0..writer.segment_count()).map(|place| SegmentId(place as u16)) {
@@ -122,12 +128,13 @@ impl Writer {
 
     /// Likewise, for a change that also puts this many bytes of a membership into the head.
     pub fn prepare_for(&mut self, membership: usize) -> Result<(), LogError> {
-        let bitmap = self.segment_limit / 8;
-        let room = encode(&self.manifest).len() + bitmap + MANIFEST_GROWTH + membership;
-        if !self.draft.is_empty() && self.draft.len() + room + FRAME_OVERHEAD > self.write_limit() {
+        let growth = MANIFEST_GROWTH + membership;
+        self.measure_if_short_of(growth);
+        if !self.draft.is_empty() && self.room() < growth {
             self.flush()?;
         }
-        self.manifest_room = room;
+        self.manifest_room += growth;
+        self.is_measured = false;
         Ok(())
     }
 
@@ -183,6 +190,7 @@ impl Writer {
     /// Adds bytes to the draft, and writes it whenever it is full.
     pub fn put(&mut self, id: StrandId, mut offset: u64, mut bytes: &[u8]) -> Result<(), LogError> {
         while !bytes.is_empty() {
+            self.measure_if_short_of(bytes.len().max(SMALLEST_FRAME));
             if self.room() < SMALLEST_FRAME {
                 self.flush()?;
             }
@@ -210,7 +218,7 @@ impl Writer {
             return Ok(());
         }
         if self.draft.is_empty() {
-            self.prepare()?;
+            self.measure_if_short_of(1);
             if self.room() == 0 {
                 self.next_segment()?;
             }
@@ -223,7 +231,8 @@ impl Writer {
         let broker = self.volume.identity.broker;
         self.describe_segments(active);
         let framing = self.volume.framing(active);
-        let manifest = encode(&self.manifest);
+        let manifest = self.manifest.encode();
+        assert!(manifest.len() <= self.manifest_room, "the manifest has outgrown its room");
         self.manifest_bytes = self.manifest_bytes.max(manifest.len());
         let (blocks, checksum) = self.draft.close(framing, self.at, self.number, &manifest);
         while let Err(source) = file.write_at(self.at as u64, blocks) {
@@ -236,7 +245,8 @@ impl Writer {
         self.at += blocks.len();
 
         let name = WriteName { life: self.manifest.life, number: self.number, checksum };
-        Mark::of(&self.volume.identity, name, &self.manifest).store(&*self.disk, broker)?;
+        self.measure(manifest.len());
+        mark::advance(&*self.disk, &self.volume.identity, name, &self.manifest, manifest)?;
         self.manifest.previous = name;
         self.number = self.number.next();
         self.changed = false;
@@ -255,6 +265,23 @@ impl Writer {
         self.flush()?;
         self.has_repeated = true;
         Ok(())
+    }
+
+    /// Sets the room from the length of the manifest as it is now.
+    fn measure(&mut self, len: usize) {
+        let bitmap = self.segment_limit.max(self.segment_count()).div_ceil(8);
+        self.manifest_room = len + bitmap + WRITE_GROWTH + MANIFEST_GROWTH;
+        self.is_measured = true;
+    }
+
+    /// Each change takes room for the most that it could add, and adds next to nothing. Only toward
+    /// the end of a write is it worth encoding the manifest to get the difference back.
+    fn measure_if_short_of(&mut self, bytes: usize) {
+        if !self.is_measured && self.room() < bytes {
+            let before = self.manifest_room;
+            self.measure(self.manifest.encode().len());
+            self.manifest_room = self.manifest_room.min(before);
+        }
     }
 
     /// The most that the next write may be.

@@ -83,10 +83,11 @@ impl Writer {
         self.manifest.spare.take_if(|spare| spare.place() >= self.segments_kept);
         self.choose_spare();
         let atlas = self.volume.atlas();
-        self.manifest.in_use = vec![0; atlas.segment_count().div_ceil(8)];
+        let mut in_use = vec![0; atlas.segment_count().div_ceil(8)];
         for (id, _) in atlas.segments().filter(|(id, segment)| segment.live > 0 || *id == active) {
-            self.manifest.in_use[id.place() / 8] |= 1 << (id.0 % 8);
+            in_use[id.place() / 8] |= 1 << (id.0 % 8);
         }
+        self.manifest.in_use = in_use.into();
     }
 
     /// The lowest, so that the same few segments go round, and the highest can be given up.

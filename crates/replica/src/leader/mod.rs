@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_log::{EntryKind, Membership, Standing, footprint};
-use weir_records::{BrokerId, LogIndex, Moment, Position, encoding};
+use weir_records::{BrokerId, LogIndex, Moment, Position, format};
 
 use self::followers::{Followers, is_quorum};
 use self::hand_over::HandOver;
@@ -157,7 +157,7 @@ impl Leader {
                     self.replication.start_over_with(local, promoted);
                 }
                 // If this is refused, a later poll tries again.
-                let _ = self.propose(local, EntryKind::Membership, encoding::encode(&next));
+                let _ = self.propose(local, EntryKind::Membership, format::encode(&next));
             }
             _ => {}
         }

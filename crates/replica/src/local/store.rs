@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use weir_log::{Checkpoint, Damage, Entry, EntryKind, Membership, Recovered};
-use weir_records::{BrokerId, LogIndex, Position, Term, encoding};
+use weir_records::{BrokerId, LogIndex, Position, Term, format};
 
 use super::cache::Cache;
 use super::space::Space;
@@ -223,7 +223,7 @@ impl Store {
 pub(super) fn membership_in(entry: &Entry) -> Option<Membership> {
     match entry.kind {
         EntryKind::Membership => {
-            Some(encoding::decode(&entry.data).expect("it was checked on its way into the log"))
+            Some(format::decode(&entry.data).expect("it was checked on its way into the log"))
         }
         EntryKind::Command => None,
     }

@@ -26,7 +26,7 @@ fn members(voters: &[u16]) -> Membership {
 }
 
 fn change(term: u64, index: u64, voters: &[u16]) -> Entry {
-    let data = weir_records::encoding::encode(&members(voters));
+    let data = weir_records::format::encode(&members(voters));
     Entry { position: at(term, index), kind: EntryKind::Membership, data }
 }
 

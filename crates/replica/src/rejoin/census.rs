@@ -6,30 +6,29 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, LogIndex, Position, Term};
 
 use crate::local::Store;
 
 /// One replica's account of its disk.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Testimony {
     pub term: Term,
     /// `None` if it has no log.
     pub last: Option<Position>,
     /// It knows of nothing that it has lost.
-    is_complete: bool,
+    pub is_complete: bool,
     /// The voters of its newest membership that is certainly committed, and of any later one.
-    settled: Electorate,
-    pending: Option<Electorate>,
+    pub settled: Electorate,
+    pub pending: Option<Electorate>,
     /// A committed entry, which this replica was told of when it was dismissed.
-    dismissed_at: Position,
+    pub dismissed_at: Position,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Electorate {
-    as_of: LogIndex,
-    voters: BTreeSet<BrokerId>,
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Electorate {
+    pub as_of: LogIndex,
+    pub voters: BTreeSet<BrokerId>,
 }
 
 impl Testimony {

@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 use weir_log::{DiskId, Standing, Vote};
 use weir_records::{BrokerId, LogIndex, Moment, Term};
 
-pub(crate) use self::census::Testimony;
+pub(crate) use self::census::{Electorate, Testimony};
 pub(crate) use self::copiers::Copiers;
 
 use self::census::Census;
