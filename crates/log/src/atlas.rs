@@ -98,7 +98,8 @@ impl Fragment {
         } else {
             gap <= SMALL_GAP && span <= SMALL_SPAN
         };
-        let absorbs = close && self.segment == next.segment;
+        // A read takes whole frames, so the bytes that `next` skips would displace some of these.
+        let absorbs = close && self.segment == next.segment && next.skipped == 0;
         if absorbs {
             *self = Self { several_frames: true, span, len: self.len + next.len, ..*self };
         }
@@ -292,6 +293,18 @@ impl Atlas {
 mod tests {
     use super::*;
     use crate::format::frame::WriteNumber;
+
+    #[test]
+    fn a_frame_of_a_damaged_write_is_read_only_where_there_is_no_other_copy() {
+        let (mut atlas, strand) = (Atlas::default(), StrandId { start: 1, count: 1 });
+        atlas.add_strand(strand, 0..u64::MAX);
+        atlas.add_segment(None);
+        let frame = |at, len| Frame { at, write: WriteNumber::default(), strand, offset: 0, len };
+        atlas.place(SegmentId(0), &frame(0, 100));
+        atlas.place_where_missing(SegmentId(0), &frame(512, 300));
+        let places: Vec<_> = atlas.fragments(strand, 0..300).map(|(_, it)| it.payload()).collect();
+        assert_eq!(places, [HEADER..HEADER + 100, 512 + HEADER + 100..512 + HEADER + 300]);
+    }
 
     #[test]
     fn a_full_log_of_small_frames_far_apart_needs_few_rows() {
