@@ -76,7 +76,10 @@ impl Groups {
     /// Forgets the offsets of deleted topics.
     pub fn retain_topics(&mut self, keep: impl Fn(TopicId) -> bool) {
         let gone = self.groups.iter().filter_map(|(name, group)| {
-            let gone = Vec::from_iter(group.offsets.keys().copied().filter(|it| !keep(it.topic)));
+            let gone = group.topics().filter(|&topic| !keep(topic)).flat_map(|topic| {
+                group.offsets.range(PartitionId::new(topic, 0)..=PartitionId::new(topic, u32::MAX))
+            });
+            let gone = Vec::from_iter(gone.map(|(partition, _)| *partition));
             (!gone.is_empty()).then(|| (name.clone(), gone))
         });
         for (name, partitions) in Vec::from_iter(gone) {
@@ -324,6 +327,15 @@ impl Group {
 
     pub fn is_empty(&self) -> bool {
         self.offsets.is_empty() && self.roster().members.is_empty()
+    }
+
+    /// Leaps from one to the next, as a shard's groups may have a million offsets in a few topics.
+    fn topics(&self) -> impl Iterator<Item = TopicId> {
+        let first = self.offsets.keys().next().map(|partition| partition.topic);
+        std::iter::successors(first, |&topic| {
+            let after = Bound::Excluded(PartitionId::new(topic, u32::MAX));
+            self.offsets.range((after, Bound::Unbounded)).next().map(|(next, _)| next.topic)
+        })
     }
 
     /// A change that takes no more room than what it replaces always fits.

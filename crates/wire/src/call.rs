@@ -29,6 +29,20 @@ use crate::{Backend, Closed, ConnectionId, Wire};
 /// A whole frame, in pieces so that records need not be copied.
 pub type Response = Vec<Bytes>;
 
+/// `held` is dropped with the response's last piece.
+pub fn hold_until_sent(response: &mut Response, held: impl Send + 'static) {
+    struct LastPiece<T>(Bytes, T);
+
+    impl<T> AsRef<[u8]> for LastPiece<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+
+    let last = response.pop().expect("a response has a header");
+    response.push(Bytes::from_owner(LastPiece(last, held)));
+}
+
 /// What is known of the other end of a connection, for as long as it lasts.
 pub struct Client {
     pub connection: ConnectionId,

@@ -20,7 +20,7 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::api::Api;
-use crate::call::{Call, Client, Response};
+use crate::call::{Call, Client, Response, hold_until_sent};
 use crate::dispatch::start;
 use crate::frame::Frame;
 use crate::{Backend, Closed, Wire, metadata};
@@ -161,9 +161,8 @@ async fn in_turn<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let size = response.iter().map(Bytes::len).sum();
     if size > LARGE_RESPONSE {
         let room = fairness.unsent_bytes.turns(&user, size).await;
-        let (on_drop, sent) = oneshot::channel();
-        let last = response.pop().expect("it has bytes");
-        response.push(Bytes::from_owner(Unsent { bytes: last, _on_drop: on_drop }));
+        let (on_drop, sent) = oneshot::channel::<()>();
+        hold_until_sent(&mut response, on_drop);
         spawn_local(async move {
             let _ = timeout(UNSENT_COUNTS_FOR, sent).await;
             drop(room);
@@ -171,15 +170,4 @@ async fn in_turn<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     }
     drop(turn);
     Ok(response)
-}
-
-struct Unsent {
-    bytes: Bytes,
-    _on_drop: oneshot::Sender<()>,
-}
-
-impl AsRef<[u8]> for Unsent {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
 }

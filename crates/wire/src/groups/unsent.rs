@@ -6,11 +6,10 @@
 
 use std::cell::{Cell, RefCell};
 
-use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::Backend;
-use crate::call::{Call, Response};
+use crate::call::{Call, Response, hold_until_sent};
 
 /// A connection may leave this much unsent anyway.
 const UNCOUNTED_BYTES: usize = 64 << 10;
@@ -42,21 +41,9 @@ impl Unsent {
     /// The room is given back when the response's last byte has been sent.
     pub fn pass_to(&self, mut response: Response) -> Response {
         self.bytes.set(0);
-        if let Some(_room) = self.room.take() {
-            let bytes = response.pop().expect("a response has a header");
-            response.push(Bytes::from_owner(LastPiece { bytes, _room }));
+        if let Some(room) = self.room.take() {
+            hold_until_sent(&mut response, room);
         }
         response
-    }
-}
-
-struct LastPiece {
-    bytes: Bytes,
-    _room: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for LastPiece {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
     }
 }
