@@ -49,6 +49,10 @@ Each was found by reading the design again, before a test met it.
   confirmed any bucket. Now nobody is confirmed until then, so `weir found` writes the first slot itself.
 - That a confirmed broker would always answer. One that is heard but does not hear would have kept the others from sealing for good.
 
+The simulator found one more. A revived catalog may have a single voter, which confirmed its own copy of the bucket. To ask the brokers that are up
+instead was not enough: a process that has just started has heard none. So it needs a majority of all brokers, and only after 5 s one of those that are up.
+To insist on a second broker would keep a lone survivor from ever sealing.
+
 ## The first slot
 
 The 32 bytes of `archive/slots/0` were the only proof of ownership, so their loss stopped all sealing. Now every slot repeats the founding,

@@ -1,28 +1,32 @@
 # Restoring over a running cluster
 
 **Problem.** `weir restore` with the wrong configuration file ended a healthy cluster for good, without a question. The victim's status then advised
-`weir resume`. A restore must refuse that, and yet restore a cluster that died a second ago, with no flag, because scripts do just that.
-
-So "lately was running" cannot be a reason to refuse. It can only be a reason to wait and see.
+`weir resume`. A restore must refuse that. It must also refuse a cluster that has only just stopped, as in a power cut: its disks are whole, and hold
+more than the bucket. Yet `weir dev --restore` must restore a cluster that died a second ago, with no flag, because scripts do just that.
 
 ## Options
 
-All were reasoned about. Only the last was built.
+All were reasoned about. The last two were built.
 
 | option | misses | costs |
 |---|---|---|
 | The age of the archive's last slot | an idle cluster, which writes nothing | It refuses a cluster that has just died, and it trusts two clocks. |
 | Call the brokers at their archived addresses | brokers behind a firewall | It refuses a *copy* of a running cluster's bucket, which is how a restore is practised. |
 | The keeper writes a heartbeat | a cluster whose catalog has no majority, which is when operators reach for a restore | a PUT and a DELETE every few seconds, for ever |
-| Every broker writes one | brokers that are cut off from the bucket | nine times that; and a read-only cluster would delete |
-| **A roll call: the restore leaves a question, and any broker answers** | the same | a GET every 4 s from each broker; 15 s for each restore of a dead cluster |
+| **Every broker writes one, once a minute** | brokers that are cut off from the bucket; a clock that is 15 minutes behind | a PUT, a listing and a DELETE a minute from each broker. It refuses a fresh copy of the bucket too. |
+| **A roll call: the restore leaves a question, and any broker answers** | brokers that are cut off, stopped or paused | a GET every 4 s from each broker; 15 s for each restore of a dead cluster |
 
-The first version stopped there, and wrote down what it missed as a limit. But a cluster whose credentials have expired is the very one that has most
+The first version had only the roll call, and wrote down what it missed as a limit. But a cluster whose credentials have expired is the very one that has most
 unsealed, and that an operator wants to restore. So after a silent roll call the restore also calls the admin ports, and refuses if a broker says that
 it cannot reach its bucket. One that can, and did not answer, has another bucket, so a copy can still be restored from.
 
-The roll call only spares a mistake. What makes a restore safe is still its claim. `weir dev --restore` skips the wait when the bucket is its own,
-since it has only just started that. `--dry-run` writes nothing, so it cannot call the roll, and says so.
+That still ended a cluster whose brokers were all rebooting. We had reasoned that scripts need a dead cluster to be restored at once, so that "lately"
+could be no reason to refuse. But only `weir dev` needs that, and it has seen for itself that the disks are gone. So `weir restore` looks for heartbeats first.
+The times of the last seals would not do in their place: a cluster that was idle until a minute ago has no recent seal, and has records to lose.
+A read-only cluster leaves no heartbeat, since it has nothing to lose and must delete nothing. So a restore that went wrong can be repeated at once.
+
+All this only spares a mistake. What makes a restore safe is still its claim. `weir dev --restore` skips the roll call when the bucket is its own,
+since it has only just started that. `--dry-run` writes nothing, so it cannot call the roll. It reads the heartbeats, and asks the admin ports how much is unsealed.
 
 ## Until when
 

@@ -7,7 +7,10 @@ times, the range was given up, and all 41 went again under new names. So the all
 ## What changed
 
 - **An upload goes on where it was.** It keeps its keys and a set of what has landed. One failure no longer drops the other PUTs, because nobody
-  would know whether those had landed. Only a PUT whose answer was lost is sent again.
+  would know whether those had landed.
+- **A PUT that got no answer is looked for before it is sent again.** At first it was simply repeated, up to 32 MiB to hear "that exists". A GET for each
+  object would, by arithmetic, spend 984 of the 2,220 requests that the test in virtual time has to spare. A range's keys begin alike, so one listing
+  serves them all. It also means that no body is sent to a bucket that is down. A new leader still uploads under new keys, since it cannot know the old one's.
 - **A window** limits a broker's PUTs, oldest range first. Without that order a tight throttle leaves every range nearly done and none sealed.
 - **Pauses have jitter**, and a PUT keeps its place in the window while it pauses. A store that refuses in a millisecond would
   otherwise be asked hundreds of times a second through a window of one.
@@ -42,4 +45,4 @@ About 8 MiB are unsealed at any time. The old code landed *more* objects and sea
 at best, and this would have taken about 175. The need left out deletions and GETs that find nothing, so there was less to spare than that.
 Two requests in five were refused, not one, presumably because no window narrows below one.
 
-`crates/tier/tests/tier/throttling.rs` holds the same in virtual time. There, 45 ranges became 0, 7 and 15 in two minutes, at 1, 50 and 500 ms a request.
+`crates/tier/tests/tier/throttling.rs` holds the same in virtual time. There, 45 ranges became 0, 7 and 10 in two minutes, at 1, 50 and 500 ms a request.

@@ -176,7 +176,8 @@ class Stage(contextlib.AbstractContextManager):
         brokers = self.brokers[:count]
         if not self.bucket.child:
             self.start_bucket()
-        done = self.weir(how, f"--config={brokers[0].config}", f"--brokers={len(brokers)}")
+        flags = [f"--config={brokers[0].config}", f"--brokers={len(brokers)}"]
+        done = self.weir(how, *flags, *(["--accept-data-loss"] if how == "restore" else []))
         assert done.returncode == 0, f"weir {how} failed: {done.stderr}"
         for broker in brokers:
             broker.start()

@@ -4,9 +4,12 @@ import json
 import shutil
 import time
 
+import pytest
+
 import raw_kafka
 from cluster import Cluster, wait_until, weir
 from relay import Relay
+from test_wrong_buckets import keys, s3
 from traffic import MB, Topic
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "300ms", "tuning.chore_interval": "200ms"}
@@ -140,13 +143,42 @@ def restore(cluster, data_dir, *flags, **options):
     return weir("restore", *config, *flags, **options)
 
 
+def heartbeats(cluster):
+    return keys(cluster, "heartbeats/")
+
+
+def forget_heartbeats(cluster):
+    """As if the last were long ago."""
+    client, name = s3(cluster)
+    for key in heartbeats(cluster):
+        client.delete_object(Bucket=name, Key=key)
+
+
+@pytest.mark.parametrize("stop", ["kill", "pause"])
+def test_a_cluster_that_stopped_lately_is_not_restored_over(start_cluster, tmp_path, stop):
+    cluster = start_cluster(settings=QUICK | {"seal.interval": "1h"})
+    topic = Topic(cluster)
+    topic.write(400)
+    wait_until(lambda: heartbeats(cluster), "a heartbeat")
+    for broker in cluster.brokers:
+        getattr(broker, stop)()
+
+    refusal = restore(cluster, tmp_path / "new", succeeds=False)
+    assert "lately was running" in refusal and "--accept-data-loss" in refusal
+    assert "needs --accept-data-loss" in restore(cluster, tmp_path / "new", "--dry-run")
+    for broker in cluster.brokers:
+        broker.restart() if stop == "kill" else broker.resume()
+    topic.write(400)
+    topic.check()
+    assert cluster.verify()["generation"] == 0
+
+
 def test_a_running_cluster_is_restored_over_only_by_accepting_the_loss(start_cluster, tmp_path):
     cluster = start_cluster(settings=QUICK)
     topic = Topic(cluster)
     topic.write(400)
     cluster.wait_sealed()
 
-    # It is idle, so only an answer can show that it runs.
     assert "--accept-data-loss" in restore(cluster, tmp_path / "new", succeeds=False)
     with Cluster(tmp_path / "dev", settings=QUICK | {"bucket.endpoint": cluster.bucket.url}) as dev:
         dev.marks.mkdir(parents=True)
@@ -158,6 +190,7 @@ def test_a_running_cluster_is_restored_over_only_by_accepting_the_loss(start_clu
     # One broker is enough, though it has no majority: it may have what nobody else has.
     for broker in cluster.brokers[:2]:
         broker.kill()
+    forget_heartbeats(cluster)
     assert "broker 2 answered" in restore(cluster, tmp_path / "new", succeeds=False)
     assert "generation 1" in restore(cluster, tmp_path / "new", "--accept-data-loss")
 
@@ -171,7 +204,11 @@ def test_a_running_cluster_that_is_cut_off_from_its_bucket_is_found_too(start_cl
         cluster.wait_sealed()
         relay.cut()
         topic.write(400)
-        assert "--accept-data-loss" in restore(cluster, tmp_path / "new", succeeds=False)
+        forget_heartbeats(cluster)
+        refusal = restore(cluster, tmp_path / "new", succeeds=False)
+        assert "answered" in refusal and "--accept-data-loss" in refusal
+        rehearsal = json.loads(restore(cluster, tmp_path / "new", "--dry-run", "--json"))
+        assert rehearsal["unsealed_bytes"] >= 400 * topic.record_size
         relay.mend()
         cluster.wait_sealed()
         assert cluster.verify()["records"] == 800
@@ -196,9 +233,11 @@ def test_a_restore_is_rehearsed_and_says_until_when_each_shard_is_whole(start_cl
     assert all(began_ms <= shard["complete_until_ms"] <= sealed_ms for shard in [first, second])
     assert first["complete_until"] in restore(cluster, tmp_path / "new", "--dry-run")
 
-    # The cluster died a moment ago, and that needs no flag.
+    # A cluster that died long ago needs no flag.
+    assert rehearsal["lately_running"]
+    forget_heartbeats(cluster)
     report = json.loads(restore(cluster, tmp_path / "new", "--json"))
-    assert report == rehearsal | {"dry_run": False}
+    assert report == rehearsal | {"dry_run": False, "lately_running": False}
 
 
 def test_a_restored_cluster_deletes_nothing_until_it_is_resumed(start_cluster):

@@ -33,6 +33,8 @@ pub async fn found(settings: &Settings, brokers: u16, shards: u16) -> Result<Cat
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum IfRunning {
     Refuse,
+    /// Also if it has stopped, but only lately.
+    RefuseIfItLatelyWas,
     EndIt,
 }
 
@@ -41,7 +43,10 @@ pub async fn restore(settings: &Settings, brokers: u16, if_running: IfRunning) -
     ensure!(brokers > 0, "a cluster needs at least one broker");
     let log = open_empty_log(settings)?;
     let bucket = S3Bucket::new(&settings.bucket)?;
-    if if_running == IfRunning::Refuse {
+    if if_running == IfRunning::RefuseIfItLatelyWas {
+        still_running::check_none_lately_was(&bucket).await?;
+    }
+    if if_running != IfRunning::EndIt {
         still_running::check_none_is(settings, &bucket).await?;
     }
     begin(settings, log, weir_catalog::restore(&bucket, brokers, Life(rand::random())).await?)

@@ -42,7 +42,7 @@ mod security;
 mod settings;
 mod socket;
 mod status;
-mod still_running;
+pub mod still_running;
 mod stopping;
 mod threads;
 

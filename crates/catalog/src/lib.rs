@@ -15,7 +15,7 @@
 //! | what a shard is told | `brief` |
 //! | what is stored and sent | `format` |
 //! | the way to the bucket | `backlog`, `keeper`, `archive` |
-//! | the way back | `restore`, `roll_call`, `disaster`, `survivor`, `revival`, `verify` |
+//! | the way back | `restore`, `roll_call`, `heartbeat`, `disaster`, `survivor`, `revival`, `verify` |
 //!
 //! Invariant: whatever lets data be dropped, or an offset be skipped, waits for the archive.
 
@@ -32,6 +32,7 @@ mod deleted_names;
 mod disaster;
 mod format;
 mod group_splits;
+mod heartbeat;
 mod history_commands;
 mod keeper;
 mod moves;
@@ -56,10 +57,12 @@ pub use catalog::{Catalog, Founding};
 pub use command::{Command, Outcome, Rejection};
 pub use disaster::Salvage;
 pub use format::{pack_unarchived_topics, unpack_unarchived_topics};
+pub use heartbeat::{HEARTBEAT_EVERY, Heartbeat, LATELY};
 pub use keeper::{KeeperConfig, Seat, keep};
 pub use moves::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, Tenure};
 pub use restore::{
-    archived_catalog, check_not_running, check_unused, claim_unused, rehearse_restore, restore,
+    archived_catalog, check_not_lately_running, check_not_running, check_unused, claim_unused,
+    rehearse_restore, restore,
 };
 pub use revival::{TopicOutline, UnarchivedTopics};
 pub use roll_call::{ANSWER_ROLL_CALL_EVERY, ROLL_CALL_LASTS, RollCall};

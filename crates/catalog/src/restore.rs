@@ -1,10 +1,12 @@
 //! The two ways in which a cluster comes to own a bucket: it finds it unused, or restores from it.
 
-use weir_records::Life;
+use std::time::Duration;
+
+use weir_records::{Life, Timestamp};
 use weir_tier::{Bucket, OBJECTS, probe, retry};
 
 use crate::archive::{Archive, Body, catch_up, read_catalog, try_read_catalog};
-use crate::{ArchiveError, Catalog, RollCall, SlotNumber};
+use crate::{ArchiveError, Catalog, Heartbeat, RollCall};
 
 /// Fails if a cluster has used the bucket, so that empty disks never found a new one over it.
 pub async fn check_unused(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
@@ -27,11 +29,25 @@ pub async fn claim_unused(bucket: &dyn Bucket, catalog: &Catalog) -> Result<(), 
 /// Fails if any broker of the archive's present generation is running and can reach the bucket.
 /// To find that none is takes [`ROLL_CALL_LASTS`](crate::ROLL_CALL_LASTS).
 pub async fn check_not_running(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
-    let archive = Archive(bucket);
-    let newest = archive.slots(SlotNumber::FIRST).await?.pop().ok_or(ArchiveError::Empty)?;
-    let newest = archive.existing_slot(newest).await?;
+    let newest = Archive(bucket).newest_slot().await?.ok_or(ArchiveError::Empty)?;
     let running = RollCall(newest.founding.cluster, newest.generation).call(bucket).await?;
     running.first().map_or(Ok(()), |&broker| Err(ArchiveError::StillRunning { broker }))
+}
+
+/// Fails if any broker of the archive's present generation left a heartbeat
+/// [`LATELY`](crate::LATELY). It only reads.
+pub async fn check_not_lately_running(
+    bucket: &dyn Bucket,
+    now: Timestamp,
+) -> Result<(), ArchiveError> {
+    let newest = Archive(bucket).newest_slot().await?.ok_or(ArchiveError::Empty)?;
+    match Heartbeat::recent(bucket, newest.founding.cluster, newest.generation, now).await? {
+        Some(Heartbeat { broker, at, .. }) => {
+            let ago = Duration::from_millis(now.0.saturating_sub(at.0).try_into().unwrap_or(0));
+            Err(ArchiveError::LatelyRunning { broker, ago })
+        }
+        None => Ok(()),
+    }
 }
 
 /// The present generation's catalog, as far as the archive has it.

@@ -1,8 +1,8 @@
 //! How a restore finds out whether the cluster that it would end is still running.
 //!
 //! It leaves a question in the bucket, which every broker looks for and answers. So it needs no way
-//! to the brokers, a copy of the bucket is never taken for a running cluster's, and an idle cluster
-//! writes nothing. This only spares an operator a mistake: what fences a survivor is the claim.
+//! to the brokers and no clock, and a copy of the bucket is never taken for a running cluster's.
+//! This only spares an operator a mistake: what fences a survivor is the claim.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

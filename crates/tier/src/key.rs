@@ -85,14 +85,19 @@ impl ObjectKey {
         };
         Some(Self { range, attempt, kind }).filter(|key| key.to_string() == text)
     }
+
+    /// How the key of every object of the same upload begins.
+    pub(crate) fn upload_prefix(&self) -> String {
+        let RangeName { cluster, generation, shard, incarnation, from, to } = self.range;
+        let (attempt, spread) = (self.attempt.0, crc32c(&self.attempt.0.to_le_bytes()) % SPREAD);
+        let log = format_args!("c{cluster}-g{generation}-s{shard}-i{incarnation}");
+        format!("{OBJECTS}{spread:x}/{log}/{from:014}-{to:014}-{attempt:016x}.")
+    }
 }
 
 impl fmt::Display for ObjectKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let RangeName { cluster, generation, shard, incarnation, from, to } = self.range;
-        let spread = crc32c(&self.attempt.0.to_le_bytes()) % SPREAD;
-        write!(f, "{OBJECTS}{spread:x}/c{cluster}-g{generation}-s{shard}-i{incarnation}/")?;
-        write!(f, "{from:014}-{to:014}-{:016x}.", self.attempt.0)?;
+        f.write_str(&self.upload_prefix())?;
         match self.kind {
             Kind::Data(number) => write!(f, "data-{number}"),
             Kind::Checkpoint => write!(f, "checkpoint"),

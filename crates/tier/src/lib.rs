@@ -7,7 +7,7 @@
 //! | subject | modules |
 //! |---|---|
 //! | what is in the bucket | `key`, `object`, `extent`, `read`, `format` |
-//! | writing a range | `layout`, `upload` |
+//! | writing a range | `layout`, `upload`, `landings` |
 //! | the index | `table`, `history`, `fold`, `index`, `lookup` |
 //! | letting go | `front`, `sweep`, `listing`, `orphan` |
 //! | checking it all | `audit` |
@@ -30,6 +30,7 @@ mod front;
 mod history;
 mod index;
 mod key;
+mod landings;
 mod layout;
 mod listing;
 mod lookup;

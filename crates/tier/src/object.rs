@@ -124,8 +124,21 @@ pub(crate) struct Closed {
 impl Closed {
     /// One try. `AlreadyExists` means that the key holds something else.
     pub async fn store(&self, bucket: &dyn Bucket) -> Result<(), BucketError> {
+        self.confirm(bucket, self.send(bucket).await).await
+    }
+
+    pub async fn send(&self, bucket: &dyn Bucket) -> Result<(), BucketError> {
+        bucket.create(&self.object.key.to_string(), self.pieces.clone()).await
+    }
+
+    /// Turns what became of [`send`](Self::send) into whether the bucket holds just these bytes.
+    pub async fn confirm(
+        &self,
+        bucket: &dyn Bucket,
+        sent: Result<(), BucketError>,
+    ) -> Result<(), BucketError> {
         let (object, key) = (self.object, self.object.key.to_string());
-        match bucket.create(&key, self.pieces.clone()).await {
+        match sent {
             // Very likely our own write, whose reply was lost. But the log is truncated on the
             // strength of this answer, so look.
             Err(BucketError::AlreadyExists) => {

@@ -1,10 +1,9 @@
 //! Uploads a range: its records as data objects, and its checkpoint as one more.
 //!
 //! Invariant: a [`Seal`] exists only once every object that it names is in the bucket. An object
-//! that is known to have landed is not sent again.
+//! that has landed is not sent again.
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use weir_records::{BatchView, Term, Timestamp};
 
 use crate::bucket::{Backoff, Rank};
+use crate::landings::Landings;
 use crate::object::{Closed, Draft, Parts};
 use crate::table::Table;
 use crate::{
@@ -61,7 +61,7 @@ pub struct Upload {
     attempt: Attempt,
     window: UploadWindow,
     rank: Rank,
-    landed: Arc<Mutex<BTreeSet<Kind>>>,
+    landings: Arc<Landings>,
 }
 
 /// An [`Upload`] that is run once, shares its window with no other, and comes from no log.
@@ -79,10 +79,10 @@ pub async fn upload(
 impl Upload {
     pub fn new(range: RangeName, last_term: Term, attempt: Attempt, window: &UploadWindow) -> Self {
         let (window, rank) = (window.clone(), window.next_rank());
-        Self { range, last_term, attempt, window, rank, landed: Arc::default() }
+        Self { range, last_term, attempt, window, rank, landings: Arc::default() }
     }
 
-    /// Every run must be given the same layout and checkpoint. After `AlreadyExists` a key holds
+    /// Every run should be given the same layout and checkpoint. After `AlreadyExists` a key holds
     /// something else, and only a new attempt can succeed.
     pub async fn run(
         &self,
@@ -133,16 +133,16 @@ impl Upload {
     async fn put(&self, bucket: &dyn Bucket, closed: Closed) -> Result<ObjectRef, BucketError> {
         let key = closed.object.key;
         let (deadline, mut backoff) = (Instant::now() + PATIENCE, Backoff::new(&key.to_string()));
-        while !self.landed().contains(&key.kind) {
+        while !self.landings.has_landed(closed.object) {
             let permit = tokio::select! {
                 biased;
                 permit = self.window.enter(self.rank) => permit,
                 () = self.throttled_past(deadline) => return Err(BucketError::Throttled),
             };
-            let outcome = closed.store(bucket).await;
+            let outcome = self.landings.store(bucket, &closed).await;
             permit.report(&outcome);
             match outcome {
-                Ok(()) => drop(self.landed().insert(key.kind)),
+                Ok(()) => {}
                 // It keeps its permit meanwhile. A bucket that refuses at once would otherwise be
                 // asked hundreds of times a second even through a window of one.
                 Err(error) if error.is_transient() && Instant::now() < deadline => {
@@ -164,10 +164,6 @@ impl Upload {
 
     fn key(&self, kind: Kind) -> ObjectKey {
         ObjectKey { range: self.range, attempt: self.attempt, kind }
-    }
-
-    fn landed(&self) -> MutexGuard<'_, BTreeSet<Kind>> {
-        self.landed.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -4,10 +4,11 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anstream::println;
 use anyhow::Result;
+use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde_json::json;
-use weir_broker::{IfRunning, Settings};
-use weir_catalog::{Catalog, ROLL_CALL_LASTS, rehearse_restore};
+use weir_broker::{IfRunning, Settings, still_running};
+use weir_catalog::{ArchiveError, Catalog, ROLL_CALL_LASTS, rehearse_restore};
 use weir_records::{ShardId, Timestamp};
 use weir_tier::S3Bucket;
 
@@ -38,7 +39,7 @@ pub struct RestoreArgs {
     /// Only say what would come back. It writes nothing, to the bucket or to the disk
     #[arg(long)]
     dry_run: bool,
-    /// Restore even if the bucket's cluster is running. That ends it, and loses what it has not sealed
+    /// Restore even if the bucket's cluster is, or lately was, running. That ends it, and loses what it has not sealed
     #[arg(long)]
     accept_data_loss: bool,
     #[arg(long)]
@@ -56,11 +57,16 @@ pub async fn found(FoundArgs { config, brokers, shards }: FoundArgs) -> Result<(
 pub async fn restore(args: RestoreArgs) -> Result<()> {
     let RestoreArgs { config, brokers, dry_run, accept_data_loss, json } = args;
     let settings = config.settings()?;
-    let catalog = if dry_run {
+    let (catalog, old) = if dry_run {
         let _progress = spinner("reading the archive".into());
-        rehearse_restore(&S3Bucket::new(&settings.bucket)?, brokers).await?
+        let bucket = S3Bucket::new(&settings.bucket)?;
+        (rehearse_restore(&bucket, brokers).await?, OldCluster::find(&settings).await?)
+    } else if accept_data_loss {
+        let old = OldCluster::find(&settings).await?;
+        (restore_with_progress(&settings, brokers, IfRunning::EndIt).await?, old)
     } else {
-        restore_with_progress(&settings, brokers, accept_data_loss).await?
+        let catalog = restore_with_progress(&settings, brokers, IfRunning::RefuseIfItLatelyWas);
+        (catalog.await?, OldCluster::default())
     };
 
     let (cluster, generation, topics) =
@@ -70,6 +76,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         let shards = Vec::from_iter(catalog.recorded_until().map(shard));
         let report = json!({
             "cluster": cluster, "generation": generation, "topics": topics, "shards": shards,
+            "lately_running": old.ran_lately, "unsealed_bytes": old.unsealed_bytes,
             "dry_run": dry_run,
         });
         println!("{report}");
@@ -78,8 +85,15 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let verb = if dry_run { "Would restore" } else { "Restored" };
     println!("{verb} cluster {cluster} as generation {generation}, with {topics} topics.");
     print_shards(&catalog);
+    if let Some(bytes) = old.unsealed_bytes {
+        let size = ByteSize(bytes).display().si();
+        println!("The old cluster still answers, and says that it has {size} which is not sealed.");
+    }
     if dry_run {
-        println!("Nothing was changed, and no broker was asked whether that cluster is running.");
+        if old.ran_lately {
+            println!("It is or lately was running, so this needs --accept-data-loss.");
+        }
+        println!("Nothing was changed.");
     } else {
         println!("If any old broker still has its disk, keep that: it holds the later records.");
         println!("Run `weir broker` on all {brokers} brokers, and `weir resume` to allow writes.");
@@ -87,19 +101,37 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     Ok(())
 }
 
-/// Unless it may end a running cluster, it first makes sure that there is none.
+/// What can be learned of the cluster that is restored, without writing to the bucket.
+#[derive(Default)]
+struct OldCluster {
+    ran_lately: bool,
+    /// If any of its brokers answers.
+    unsealed_bytes: Option<u64>,
+}
+
+impl OldCluster {
+    async fn find(settings: &Settings) -> Result<Self> {
+        let bucket = S3Bucket::new(&settings.bucket)?;
+        let ran_lately = match still_running::check_none_lately_was(&bucket).await {
+            Err(ArchiveError::LatelyRunning { .. }) => true,
+            outcome => outcome.map(|()| false)?,
+        };
+        let unsealed_bytes = still_running::unsealed_bytes(settings, &bucket).await?;
+        Ok(Self { ran_lately, unsealed_bytes })
+    }
+}
+
 pub async fn restore_with_progress(
     settings: &Settings,
     brokers: u16,
-    may_end_a_cluster: bool,
+    if_running: IfRunning,
 ) -> Result<Catalog> {
     let seconds = ROLL_CALL_LASTS.as_secs();
-    let (if_running, doing) = match may_end_a_cluster {
-        true => (IfRunning::EndIt, "reading the archive".into()),
-        false => (
-            IfRunning::Refuse,
-            format!("giving old brokers {seconds} s to answer, then reading the archive"),
-        ),
+    let doing = match if_running {
+        IfRunning::EndIt => "reading the archive".into(),
+        IfRunning::Refuse | IfRunning::RefuseIfItLatelyWas => {
+            format!("giving old brokers {seconds} s to answer, then reading the archive")
+        }
     };
     let _progress = spinner(doing);
     weir_broker::restore(settings, brokers, if_running).await

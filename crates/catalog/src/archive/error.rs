@@ -1,5 +1,7 @@
 //! Why the archive cannot be read, or may not be written.
 
+use std::time::Duration;
+
 use weir_records::encoding::Undecodable;
 use weir_records::{BrokerId, ClusterId, ClusterVersion, Generation};
 use weir_tier::BucketError;
@@ -34,8 +36,8 @@ pub enum ArchiveError {
     GivingWay,
     #[error(
         "the bucket's cluster is still running (broker {broker} answered), and a restore would end \
-         it for good, with all that it has not sealed; mend that cluster or stop its brokers, or \
-         add --accept-data-loss"
+         it for good, with all that it has not sealed; mend that cluster, or see how much that is \
+         with --dry-run and then add --accept-data-loss"
     )]
     StillRunning { broker: BrokerId },
     #[error(
@@ -44,6 +46,14 @@ pub enum ArchiveError {
         newest = ClusterVersion::NEWEST
     )]
     TooNew(ClusterVersion),
+    #[error(
+        "the bucket's cluster is or lately was running (broker {broker} was, {} s ago), and a \
+         restore would end it for good, with all that it has not sealed; if any of its disks is \
+         left, start that broker instead, and if none is, add --accept-data-loss (--dry-run shows \
+         what would come back)",
+        ago.as_secs()
+    )]
+    LatelyRunning { broker: BrokerId, ago: Duration },
     #[error("{key} is missing from the bucket; put it back from a copy or an older version")]
     Missing { key: String },
     #[error("{key} fails its checksum; put it back from a copy or an older version")]

@@ -6,7 +6,7 @@
 
 use weir_tier::Bucket;
 
-use super::{Archive, ArchiveError, SlotNumber};
+use super::{Archive, ArchiveError};
 use crate::Catalog;
 
 /// Fails unless the bucket holds all that `catalog` knows to be archived. It may hold more.
@@ -17,9 +17,9 @@ pub async fn check_holds_archive(
     let (archive, last) = (Archive(bucket), catalog.archive.next_slot.previous());
     let found = match archive.slot(last.unwrap_or_default()).await? {
         Some(slot) => slot,
-        // A catalog that lags may name a slot that has been pruned since. The newest never is.
-        None => match archive.slots(SlotNumber::FIRST).await?.pop() {
-            Some(newest) => archive.existing_slot(newest).await?,
+        // A catalog that lags may name a slot that has been pruned since.
+        None => match archive.newest_slot().await? {
+            Some(newest) => newest,
             None => return last.map_or(Ok(()), |_| Err(ArchiveError::Empty)),
         },
     };

@@ -40,6 +40,14 @@ impl Archive<'_> {
         self.slot(number).await?.ok_or_else(|| ArchiveError::Missing { key: key(SLOTS, number) })
     }
 
+    /// It is never pruned.
+    pub async fn newest_slot(self) -> Result<Option<Slot>, ArchiveError> {
+        match self.slots(SlotNumber::FIRST).await?.pop() {
+            Some(newest) => self.existing_slot(newest).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
     /// The slots from `first` on, in order.
     pub async fn slots(self, first: SlotNumber) -> Result<Vec<SlotNumber>, ArchiveError> {
         self.list(SLOTS, first).await

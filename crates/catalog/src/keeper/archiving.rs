@@ -1,7 +1,7 @@
 //! Writes the backlog to the archive's next slot, and tells the catalog how far that got.
 //!
 //! No timer is involved: a command is archived as soon as the PUT before it has ended, together
-//! with whatever else arrived meanwhile. An idle cluster writes nothing.
+//! with whatever else arrived meanwhile. An idle cluster writes no slot.
 
 use std::time::Duration;
 

@@ -38,6 +38,8 @@ async fn search(keeper: &Keeper<'_>) -> Result<(), Trouble> {
                 continue;
             }
         }
+        // A pass takes hours, and the alarm must neither wait nor last for that long.
+        keeper.seat.alarm("orphans", result.as_ref().err().map(Trouble::to_string));
         let position = listing.position().cloned();
         let is_over = position.is_none();
         if position != saved() && (is_over || saved_at.elapsed() >= SAVE_POSITION_EVERY) {

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use weir_catalog::{
-    ANSWER_ROLL_CALL_EVERY, ArchiveError, Catalog, Command, check_holds_archive, check_not_running,
-    claim_unused, rehearse_restore, verify,
+    ANSWER_ROLL_CALL_EVERY, ArchiveError, Catalog, Command, HEARTBEAT_EVERY, Heartbeat, LATELY,
+    check_holds_archive, check_not_lately_running, check_not_running, claim_unused,
+    rehearse_restore, verify,
 };
-use weir_records::{BrokerId, ClusterId, LogIndex, ShardId, Timestamp};
+use weir_records::{BrokerId, ClusterId, Generation, LogIndex, ShardId, Timestamp};
 use weir_tier::{Attempt, Faults, Kind, MemoryBucket, ObjectKey, RangeName, Seal};
 
 use crate::cluster::{Cluster, SHARD, founding, settle};
@@ -117,6 +118,31 @@ async fn a_roll_call_finds_a_running_broker_but_not_a_dead_one_and_leaves_nothin
     }
     assert_eq!(check_not_running(bucket).await, Ok(()));
     assert_eq!(bucket.keys(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn heartbeats_show_that_a_generation_ran_lately_and_do_not_pile_up() {
+    let (cluster, _) = sealed(2).await;
+    let (bucket, broker) = (&cluster.bucket, BrokerId(2));
+    let after = |time: Duration| Timestamp(1_800_000_000_000 + time.as_millis() as i64);
+    assert_eq!(check_not_lately_running(bucket, after(Duration::ZERO)).await, Ok(()));
+    for beat in 0..=100 {
+        let at = after(beat * HEARTBEAT_EVERY);
+        let heartbeat = Heartbeat { cluster: ClusterId(1), generation: Generation(0), broker, at };
+        heartbeat.write(bucket).await.unwrap();
+        heartbeat.delete_expired(bucket).await.unwrap();
+    }
+    assert_eq!(cluster.keys("heartbeats/").len(), 16);
+
+    let (last, second) = (100 * HEARTBEAT_EVERY, Duration::from_secs(1));
+    let check = |time| check_not_lately_running(bucket, after(time));
+    let lately = |ago| Err(ArchiveError::LatelyRunning { broker, ago });
+    assert_eq!(check(last + LATELY - second).await, lately(LATELY - second));
+    assert_eq!(check(last + LATELY + second).await, Ok(()));
+    assert_eq!(check(Duration::ZERO).await, lately(Duration::ZERO), "the restore's clock is slow");
+    // They say nothing of the next generation, which has taken no write yet.
+    cluster.restored().await;
+    assert_eq!(check(last).await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]

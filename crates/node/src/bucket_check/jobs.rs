@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use weir_catalog::{ArchiveError, Catalog, RollCall, check_holds_archive};
-use weir_records::BrokerId;
+use weir_catalog::{ArchiveError, Catalog, Heartbeat, RollCall, check_holds_archive};
+use weir_records::{BrokerId, Timestamp};
 use weir_tier::Bucket;
 
 use super::Question;
@@ -16,6 +16,11 @@ pub(crate) enum CheckJob {
     Peer(Question),
     DeleteEarlierMarkers(Marker),
     AnswerRollCall(RollCall, BrokerId),
+    Heartbeat {
+        of: RollCall,
+        me: BrokerId,
+        may_delete: bool,
+    },
 }
 
 pub(crate) enum Checked {
@@ -26,10 +31,13 @@ pub(crate) enum Checked {
     RollCall {
         is_in_reach: bool,
     },
+    Heartbeat {
+        is_written: bool,
+    },
 }
 
 impl CheckJob {
-    pub async fn run(self, bucket: &dyn Bucket) -> Checked {
+    pub async fn run(self, bucket: &dyn Bucket, wall: Timestamp) -> Checked {
         match self {
             Self::Own(catalog, marker) => Checked::Own(check_own(bucket, &catalog, marker).await),
             Self::Peer(question) => {
@@ -42,6 +50,15 @@ impl CheckJob {
             }
             Self::AnswerRollCall(roll_call, me) => {
                 Checked::RollCall { is_in_reach: roll_call.answer(bucket, me).await.is_ok() }
+            }
+            Self::Heartbeat { of: RollCall(cluster, generation), me, may_delete } => {
+                let heartbeat = Heartbeat { cluster, generation, broker: me, at: wall };
+                let is_written = heartbeat.write(bucket).await.is_ok();
+                if is_written && may_delete {
+                    // The next heartbeat tries again.
+                    let _ = heartbeat.delete_expired(bucket).await;
+                }
+                Checked::Heartbeat { is_written }
             }
         }
     }

@@ -11,18 +11,22 @@
 mod answering;
 pub(crate) mod jobs;
 mod marker;
+mod signs_of_life;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::{ANSWER_ROLL_CALL_EVERY, ArchiveError, Catalog};
+use weir_catalog::{ArchiveError, Catalog};
 use weir_records::{BrokerId, ClusterId, Incarnation, Life, LogId, Moment};
 use weir_tier::BucketError;
 
 use self::answering::Answering;
 use self::jobs::{CheckJob, Checked};
 use self::marker::Marker;
+use self::signs_of_life::SignsOfLife;
 use crate::directory::Directory;
 use crate::interface::job::Transfer;
 use crate::output::Output;
@@ -35,8 +39,6 @@ const RETRY_WRONG_AFTER: Duration = Duration::from_secs(3);
 const RECHECK_EVERY: Duration = Duration::from_secs(30);
 /// How long the others may take to answer before that is a trouble.
 const ANSWERS_TAKE: Duration = Duration::from_secs(5);
-/// Less than a roll call lasts, so a broker that was cut off all through one says so at its end.
-const IN_REACH_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BucketStanding {
@@ -87,8 +89,7 @@ pub(crate) struct BucketCheck {
     /// The archive's end was in the bucket at the last look, so this broker's answers are of use.
     has_archive: bool,
     answering: Answering,
-    answer_roll_call_at: Moment,
-    in_reach_until: Moment,
+    signs_of_life: SignsOfLife,
     /// The report has changed, and should be announced at once.
     pub has_news: bool,
 }
@@ -116,8 +117,7 @@ impl BucketCheck {
             began: None,
             has_archive: false,
             answering: Answering::default(),
-            answer_roll_call_at: Moment::START,
-            in_reach_until: Moment::START,
+            signs_of_life: SignsOfLife::default(),
             has_news: false,
         }
     }
@@ -154,7 +154,7 @@ impl BucketCheck {
     }
 
     pub fn report(&self, now: Moment) -> BucketReport {
-        let is_in_reach = now < self.in_reach_until && !self.is(BucketStanding::Wrong);
+        let is_in_reach = self.signs_of_life.is_in_reach(now) && !self.is(BucketStanding::Wrong);
         BucketReport { is_in_reach, answers: self.answering.answers(), ..self.report.clone() }
     }
 
@@ -217,9 +217,10 @@ impl BucketCheck {
         let others = directory.brokers.iter().filter(|&(&id, _)| id != self.me && self.has_archive);
         let questions = others.filter_map(|(_, report)| report.bucket.question);
         self.answering.poll(now, questions, |question| start(CheckJob::Peer(question)));
-        if now >= self.answer_roll_call_at {
-            self.answer_roll_call_at = Moment::NEVER;
-            start(CheckJob::AnswerRollCall(catalog.roll_call(), self.me));
+        self.signs_of_life.answer_roll_call(now, catalog, self.me, &mut start);
+        if self.has_archive && !self.is(BucketStanding::Wrong) {
+            let may_delete = self.is(BucketStanding::Confirmed);
+            self.signs_of_life.heartbeat(now, catalog, self.me, may_delete, start);
         }
     }
 
@@ -239,12 +240,8 @@ impl BucketCheck {
                 self.has_news = true;
             }
             Checked::MarkersDeleted => {}
-            Checked::RollCall { is_in_reach } => {
-                self.answer_roll_call_at = now + ANSWER_ROLL_CALL_EVERY;
-                if is_in_reach {
-                    self.in_reach_until = now + IN_REACH_FOR;
-                }
-            }
+            Checked::RollCall { is_in_reach } => self.signs_of_life.answered(now, is_in_reach),
+            Checked::Heartbeat { is_written } => self.signs_of_life.wrote(now, is_written),
         }
     }
 
@@ -312,7 +309,11 @@ impl BucketCheck {
         // one wrong bucket, or have died before they could be given their votes.
         let up = voters.iter().filter(|id| directory.brokers.contains_key(id)).count();
         if catalog.incarnation() > Incarnation(0) && up <= (voters.len() / 2).max(1) {
-            voters = directory.brokers.keys().copied().collect();
+            // A process that has just started has heard nobody yet, and would decide alone.
+            voters = match self.is_overdue(now) {
+                true => directory.brokers.keys().copied().collect(),
+                false => catalog.brokers().keys().copied().collect(),
+            };
         }
         voters.insert(directory.leader(LogId::Catalog)?.broker);
         let answer_of = |id: &BrokerId| if *id == self.me { Some(true) } else { answer_of(id) };

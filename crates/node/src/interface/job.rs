@@ -204,7 +204,9 @@ impl BucketJob {
                 let revived = weir_catalog::revive(bucket, &survivor, up, by).await.map(Box::new);
                 Done(LogId::Catalog, Finished::ForRevival(ForRevival::Catalog(revived)))
             }
-            Transfer::Check(job) => Done(LogId::Catalog, Finished::Checked(job.run(bucket).await)),
+            Transfer::Check(job) => {
+                Done(LogId::Catalog, Finished::Checked(job.run(bucket, wall).await))
+            }
             Transfer::ClaimCleanStop { proofs, stop, life } => {
                 let claimed = proofs.claim(bucket, stop, life).await;
                 Done(LogId::Catalog, Finished::CleanStopClaimed(claimed))

@@ -1,8 +1,10 @@
 //! Uploads under a bucket that limits requests, in virtual time.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -26,8 +28,31 @@ fn taking(millis: u64, requests_per_s: Option<u32>) -> Faults {
     Faults { latency_p50, latency_p99: latency_p50 * 4, requests_per_s, ..Faults::default() }
 }
 
+/// Fails the test if an object is sent that is there already.
+struct NoRepeats(MemoryBucket);
+
+#[async_trait]
+impl Bucket for NoRepeats {
+    async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+        assert!(self.0.peek(key).is_none(), "{key} is sent again");
+        self.0.create(key, parts).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.0.get(key, range).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError> {
+        self.0.list(prefix, after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        self.0.delete(keys).await
+    }
+}
+
 /// Runs the upload again after each failure, as a shard's leader does.
-async fn seal(bucket: &MemoryBucket, window: &UploadWindow, shard: u16, number: u64) -> Seal {
+async fn seal(bucket: &dyn Bucket, window: &UploadWindow, shard: u16, number: u64) -> Seal {
     let run = |topic| {
         let partition = PartitionId::new(TopicId(topic), 0);
         FinishedRun { partition, retention_class: 0, chunks: vec![chunk(partition, Offset(0), 0)] }
@@ -103,9 +128,26 @@ async fn what_landed_before_an_outage_is_not_sent_again_after_it() {
         sleep(Duration::from_secs(60)).await;
         bucket.set_faults(Faults::default());
     };
-    futures::join!(seal(&bucket, &window, 0, 0), outage);
-    let BucketCounts { puts, gets, errors, .. } = bucket.counts();
-    assert_eq!((puts - errors, gets, bucket.keys().len()), (41, 0, 41));
+    let watched = NoRepeats(bucket.clone());
+    futures::join!(seal(&watched, &window, 0, 0), outage);
+    assert_eq!((bucket.counts().gets, bucket.keys().len()), (0, 41));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_that_landed_is_not_sent_again_though_the_answer_was_lost() {
+    let faults = Faults { lost_reply_rate: 0.5, error_rate: 0.2, ..taking(50, None) };
+    let (bucket, window) = (NoRepeats(bucket(faults)), UploadWindow::default());
+    join_all((0..8).map(|number| seal(&bucket, &window, 0, number))).await;
+    assert_eq!(bucket.0.keys().len(), 8 * 41);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_is_run_again_with_other_bytes_is_not_taken_for_done() {
+    let (bucket, range) = (bucket(Faults::default()), World::new(0).next_range(SHARD));
+    let upload = Upload::new(range, Term(1), Attempt(1), &UploadWindow::default());
+    let run = |state| upload.run(&bucket, Layout::new(Vec::new(), None), Bytes::from(state));
+    assert!(run("one").await.is_ok());
+    assert_eq!(run("two").await, Err(BucketError::AlreadyExists));
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail};
 use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
-use weir_broker::{Settings, Status};
+use weir_broker::{IfRunning, Settings, Status};
 
 pub use self::cluster_file::ClusterFile;
 pub use self::layout::Layout;
@@ -140,9 +140,11 @@ async fn begin(args: &Args, layout: &Layout, settings: &[Settings]) -> Result<()
         (None, true) => {
             // Its own bucket was not running a moment ago, so no other cluster can be using it.
             let is_own = settings[0].bucket.endpoint == Some(layout.bucket_url());
-            let ends_it = is_own || args.accept_data_loss;
+            // That it ran lately is no reason to refuse: its disks are known to be gone.
+            let if_running =
+                if is_own || args.accept_data_loss { IfRunning::EndIt } else { IfRunning::Refuse };
             let catalog =
-                begin::restore_with_progress(&settings[0], layout.brokers, ends_it).await?;
+                begin::restore_with_progress(&settings[0], layout.brokers, if_running).await?;
             begin::print_shards(&catalog);
         }
         (None, false) => {
