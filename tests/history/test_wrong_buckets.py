@@ -97,6 +97,9 @@ def test_a_broker_with_the_wrong_bucket_says_so_leads_nothing_and_loses_nothing(
     restart(cluster.brokers[0], mistake(cluster, start_cluster))
     with topic.writing(per_second=500):
         wait_until_it_stands_aside(cluster)
+        # Other bucket settings cost it its mark, so it has no vote until it has rejoined.
+        cluster.wait_in_sync()
+        cluster.wait_for_all(lambda status: 0 in status["catalog"]["in_sync"], "its vote")
         # With its vote, the one right broker that is left leads everything, and seals.
         cluster.brokers[1].kill()
         topic.wait_for_progress()
