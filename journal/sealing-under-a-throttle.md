@@ -45,4 +45,7 @@ About 8 MiB are unsealed at any time. The old code landed *more* objects and sea
 at best, and this would have taken about 175. The need left out deletions and GETs that find nothing, so there was less to spare than that.
 Two requests in five were refused, not one, presumably because no window narrows below one.
 
-`crates/tier/tests/tier/throttling.rs` holds the same in virtual time. There, 45 ranges became 0, 7 and 10 in two minutes, at 1, 50 and 500 ms a request.
+It was run again with the listings in place, and with a need of 23.7 a second, measured afresh. 67 MiB became 52, 31, 7 and 7. With no added latency,
+68 became 49, 30, 9 and 5. The allowance was a sixth higher than before, so the two runs do not show that the listings made it faster.
+
+`tests/history/test_throttling.py` holds this at half the scale. `crates/tier/tests/tier/throttling.rs` holds the same in virtual time. There, 45 ranges became 0, 7 and 10 in two minutes, at 1, 50 and 500 ms a request.
