@@ -105,6 +105,12 @@ impl Timing {
         self.election_max * 4
     }
 
+    /// A leader that can commit nothing for so long gives up, so that its clients get an answer.
+    /// Where room is short, they may have waited for it already.
+    pub(crate) fn commit_patience(&self, is_a_voter_full: bool) -> Duration {
+        self.stall * if is_a_voter_full { 10 } else { 15 }
+    }
+
     /// Ample for a write to a healthy disk.
     pub(crate) fn quick_write(&self) -> Duration {
         self.stall / 8

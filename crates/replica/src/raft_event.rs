@@ -55,6 +55,7 @@ pub enum VoteRefusal {
 pub enum StepDownReason {
     HigherTerm(BrokerId),
     LostQuorum { silent: Vec<BrokerId> },
+    CommitStalled,
     Superseded,
     Damage,
 }
@@ -183,6 +184,7 @@ impl Display for StepDownReason {
             Self::LostQuorum { silent } => {
                 write!(f, "it has lost its quorum, as broker {} went silent", list(silent))
             }
+            Self::CommitStalled => f.write_str("a majority answers, but stores no more entries"),
             Self::Superseded => f.write_str("its disk has been superseded"),
             Self::Damage => f.write_str("its log is damaged"),
         }

@@ -143,6 +143,11 @@ impl World {
         });
     }
 
+    /// How many times faults have been called off.
+    pub fn calms(&self) -> u64 {
+        self.calms.get()
+    }
+
     pub fn call_off_faults(&self) {
         self.calms.update(|calms| calms + 1);
     }

@@ -39,9 +39,13 @@ impl Strike<'_> {
         let Self { world, cluster, machine, lasts } = self;
         let mistake =
             world.dice.pick(&[Empty, AnotherClusters, Copy, Copy, RestoredCopy, Unreachable]);
-        let world = world.clone();
+        let (world, calms) = (world.clone(), world.calms());
         spawn_local(async move {
             let bucket = make(&world, mistake).await;
+            // That takes a while, and faults may have been called off meanwhile.
+            if world.calms() != calms {
+                return;
+            }
             world.after(Duration::ZERO, move |world| {
                 // What is promised is that one broker's settings do no harm.
                 if cluster.machines.iter().any(|it| it.wrong_bucket.borrow().is_some()) {

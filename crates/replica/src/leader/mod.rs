@@ -34,6 +34,8 @@ pub(crate) struct Leader {
     since: Moment,
     heartbeat_at: Moment,
     commit_notice: CommitNotice,
+    /// The commit index at which entries have been waiting, and since when.
+    waiting_at: Option<(LogIndex, Moment)>,
     hand_over: Option<HandOver>,
     petitions: Petitions,
 }
@@ -51,6 +53,7 @@ impl Leader {
             since: now,
             heartbeat_at: now,
             commit_notice: CommitNotice { last: first, grew_at: Moment::START, due: now },
+            waiting_at: None,
             hand_over: None,
             petitions: Petitions::default(),
         }
@@ -106,6 +109,20 @@ impl Leader {
         let grace = (self.since + local.config.timing.election_max).max(patient_until);
         local.now >= self.heartbeat_at.max(grace)
             && !is_quorum(local, self.followers().live_voters(local).count())
+    }
+
+    /// Voters whose disks are full or stalled still answer heartbeats. Whoever waits for an entry,
+    /// or to read behind it, would hang (P8). Nobody waits for a term's first entry.
+    pub fn is_stalled(&mut self, local: &Local) -> bool {
+        if local.now < self.heartbeat_at {
+            return false;
+        }
+        let (commit, last) = (local.store().commit, local.store().last.index);
+        let is_waiting = (self.replication.first..last).contains(&commit);
+        let since = self.waiting_at.filter(|&(at, _)| at == commit).map_or(local.now, |it| it.1);
+        self.waiting_at = is_waiting.then_some((commit, since));
+        let is_full = self.followers().voters(local).any(|(_, it)| it.report.full_since.is_some());
+        local.now - since >= local.config.timing.commit_patience(is_full) && is_waiting
     }
 
     pub fn silent_voters(&self, local: &Local) -> Vec<BrokerId> {

@@ -16,7 +16,7 @@ use crate::{Lane, RaftEvent};
 pub(crate) struct Replication {
     followers: Followers,
     /// The index of this term's first entry.
-    first: LogIndex,
+    pub first: LogIndex,
     /// What was committed at the last heartbeat.
     recent_commit: LogIndex,
 }

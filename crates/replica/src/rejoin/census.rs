@@ -86,12 +86,16 @@ impl Census {
     }
 
     /// The empty and damaged voters, if they are enough to have committed something by themselves.
+    ///
+    /// Two of four are. They are a majority of the three that remain once another is removed, and
+    /// nobody else need have heard of that.
     pub fn lost_majority(&self) -> Option<Vec<BrokerId>> {
         self.electorates().find_map(|voters| {
             let is_lost =
                 |voter: &_| self.answers.get(voter).is_some_and(|answer| !answer.is_complete);
             let lost: Vec<_> = voters.iter().copied().filter(is_lost).collect();
-            (lost.len() > voters.len() / 2).then_some(lost)
+            let fewest = if voters.len() > 2 { voters.len() - 1 } else { voters.len() };
+            (lost.len() > fewest / 2).then_some(lost)
         })
     }
 

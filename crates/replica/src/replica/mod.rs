@@ -217,6 +217,10 @@ impl Replica {
             self.step_down(StepDownReason::LostQuorum { silent });
             return self.local.now;
         }
+        if leader.is_stalled(&self.local) {
+            self.step_down(StepDownReason::CommitStalled);
+            return self.local.now;
+        }
         leader.run(&mut self.local)
     }
 

@@ -2,6 +2,8 @@
 
 use weir_replica::{Lane, TransferReason};
 
+use weir_replica::Trouble;
+
 use crate::cluster::{A, B, C, Cluster, D, id, membership};
 use crate::disk::Disk;
 
@@ -111,6 +113,24 @@ fn a_removed_voter_helps_elect_nobody(meanwhile: fn(&mut Cluster), bring_back: f
 
     cluster.start(D);
     cluster.run_until(2000, |cluster| [A, B, D].iter().all(|&b| cluster.has_applied(b, x)));
+}
+
+#[test]
+fn two_of_four_voters_that_lose_their_disks_may_have_been_a_majority_of_the_next_three() {
+    let mut cluster = Cluster::new(1, 4, &[A, B, C]);
+    cluster.want(membership(&[A, B, C, D], &[]));
+    cluster.run(1000);
+    [B, C].into_iter().for_each(|broker| cluster.isolate(broker));
+    cluster.want(membership(&[A, B, D], &[]));
+    cluster.run(20);
+    cluster.commit(10);
+
+    [A, D].into_iter().for_each(|broker| cluster.kill(broker));
+    [A, D].into_iter().for_each(|broker| cluster.restart_with(broker, Disk::default()));
+    cluster.cuts.clear();
+    cluster.run(5000);
+    assert_eq!(cluster.leader(), None);
+    assert_eq!(cluster.replica(A).trouble(), Some(Trouble::MajorityLost(vec![id(A), id(D)])));
 }
 
 #[test]

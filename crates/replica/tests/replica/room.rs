@@ -36,6 +36,24 @@ fn a_full_follower_is_freed_by_the_leaders_checkpoint() {
 }
 
 #[test]
+fn a_leader_whose_followers_answer_but_store_nothing_steps_down() {
+    let mut cluster = Cluster::of_three();
+    (0..10).for_each(|_| _ = cluster.commit(1000));
+    let term = cluster.replica(A).leading();
+    cluster.run(10_000);
+    assert_eq!(cluster.replica(A).leading(), term, "an idle leader has nothing to commit");
+
+    // Their disks fill before the leader has heard of it.
+    let full = Quota { limit: 0, ..Quota::of(QUOTA) };
+    [B, C].into_iter().for_each(|broker| cluster.replica(broker).set_quota(full));
+    cluster.propose(A, 1000).unwrap();
+    cluster.run_until(5000, |cluster| cluster.replica(A).leading() != term);
+
+    [B, C].into_iter().for_each(|broker| cluster.replica(broker).set_quota(Quota::of(QUOTA)));
+    cluster.commit(10);
+}
+
+#[test]
 fn a_log_caught_above_a_lowered_quota_can_still_take_the_entry_that_frees_it() {
     let mut cluster = Cluster::of_three();
     (0..30).for_each(|_| _ = cluster.commit(1000));
