@@ -22,15 +22,14 @@ fn main() {
             began.elapsed() / (producers * PARTITIONS)
         };
         let steady = (0..30).map(|_| per_batch(&mut shard)).min().expect("there are 30");
+        let usual = checkpoint(&mut shard);
         apply(&mut shard, Bytes::new());
         let first = per_batch(&mut shard);
         let later = (0..30).map(|_| per_batch(&mut shard)).min().expect("there are 30");
-        apply(&mut shard, Command::Cut { age: Duration::ZERO }.encode());
-        let checkpoint = shard.unsealed().back().expect("it was just cut").after.bytes().len();
+        println!("{:6} pairs: {steady:?} a batch; {usual}", producers * PARTITIONS);
         println!(
-            "{:6} pairs: {steady:?} a batch; under a new leader {first:?}, then {later:?}, \
-             with a checkpoint of {checkpoint} bytes",
-            producers * PARTITIONS
+            "        under a new leader {first:?}, then {later:?}; {}",
+            checkpoint(&mut shard)
         );
         let (most, began) = (shard.producer_rows().known - 1, Instant::now());
         let eviction = Command::EvictProducers(shard.plan_eviction(most));
@@ -38,6 +37,20 @@ fn main() {
         let evicted = most + 1 - shard.producer_rows().known;
         println!("        one eviction, of {evicted} pairs: {:.1?}", began.elapsed());
     }
+}
+
+fn checkpoint(shard: &mut Shard) -> String {
+    let (mut size, mut encoding, mut decoding) = (0, Duration::MAX, Duration::MAX);
+    for _ in 0..10 {
+        apply(shard, Command::Cut { age: Duration::ZERO }.encode());
+        let began = Instant::now();
+        let bytes = shard.unsealed().back().expect("it was just cut").after.bytes();
+        (size, encoding) = (bytes.len(), encoding.min(began.elapsed()));
+        let began = Instant::now();
+        let _restored = Shard::restore(LogIndex(0), bytes).expect("it was just encoded");
+        decoding = decoding.min(began.elapsed());
+    }
+    format!("a checkpoint of {size} bytes takes {encoding:.1?} to encode, {decoding:.1?} to decode")
 }
 
 fn with_partitions() -> Shard {

@@ -131,7 +131,7 @@ impl Ledger {
 
     pub fn leader_changed(&mut self) {
         for partition in self.partitions.values_mut() {
-            partition.producers.leader_changed(partition.open.end, self.uptime);
+            partition.producers.leader_changed(partition.open.end);
         }
         self.count_producers();
     }
@@ -217,7 +217,7 @@ impl Ledger {
         for (id, from) in moved {
             if let Some(partition) = self.partitions.get_mut(&id) {
                 partition.open = Span::empty(partition.open.end + UNSEALED_OFFSET_LIMIT);
-                partition.producers.records_moved(from, partition.open.end, self.uptime);
+                partition.producers.records_moved(from, partition.open.end);
             }
         }
         self.count_producers();
@@ -246,7 +246,7 @@ impl Ledger {
             // A hole: a log that was lost may have used the offsets up to the floor.
             if told.floor > partition.open.end {
                 partition.open = Span::empty(told.floor);
-                partition.producers.records_lost(told.floor, self.uptime);
+                partition.producers.records_lost(told.floor);
             }
             partition.start = partition.start.max(told.start.min(partition.open.end));
         }

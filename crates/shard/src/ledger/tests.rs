@@ -109,6 +109,15 @@ fn duplicate_of(ledger: &mut Ledger, first: i32) -> Option<Offset> {
     }
 }
 
+fn moved(source: &Ledger, mut target: Ledger) -> Ledger {
+    let (from, producers) = source.to_hand_over(SCANS).unwrap();
+    let tenure = Tenure { moves: 1, from, ..Tenure::default() };
+    let partitions = vec![PartitionBrief { id: SCANS, start: Offset(0), floor: Offset(0), tenure }];
+    let passages = [(SCANS, Passage::Arriving(producers))].into();
+    target.adopt(Brief { writable: true, partitions, passages, ..brief(1, &[0]) });
+    target
+}
+
 #[test]
 fn the_batches_that_old_leaders_took_last_are_known_after_a_checkpoint_and_a_move() {
     let mut source = with_scans();
@@ -120,12 +129,7 @@ fn the_batches_that_old_leaders_took_last_are_known_after_a_checkpoint_and_a_mov
     let source = Ledger::decode(&encoding::encode(&source)).unwrap();
     assert_eq!(source.producer_rows, Rows { known: 1, temporary: 1 });
 
-    let (from, producers) = source.to_hand_over(SCANS).unwrap();
-    let tenure = Tenure { moves: 1, from, ..Tenure::default() };
-    let partitions = vec![PartitionBrief { id: SCANS, start: Offset(0), floor: Offset(0), tenure }];
-    let passages = [(SCANS, Passage::Arriving(producers))].into();
-    let mut target = Ledger { uptime: Uptime(1_000_000), ..Ledger::default() };
-    target.adopt(Brief { writable: true, partitions, passages, ..brief(1, &[0]) });
+    let mut target = moved(&source, Ledger { uptime: Uptime(1_000_000), ..Ledger::default() });
     assert!((20..30).all(|first| takes(&mut target, 7, first)));
     target.cut(LogIndex(1), Duration::from_secs(60));
 
@@ -162,4 +166,22 @@ fn evicting_one_kind_of_row_spares_those_of_the_other_that_came_since_it_was_pla
     ledger.evict_producers(&plan);
     assert_eq!(ledger.producer_rows, Rows { known: 15, temporary: 1 });
     assert_eq!(duplicate_of(&mut ledger, 0), Some(Offset(6)));
+}
+
+/// The clock moves only at a cut, so behind a long `seal.interval` or an outage of the bucket it leaps.
+#[test]
+fn a_long_range_does_not_make_a_batch_at_its_end_too_old_to_be_retried() {
+    let long = Duration::from_secs(1800);
+    let mut ledger = with_scans();
+    assert!(takes(&mut ledger, 7, 0));
+    ledger.cut(LogIndex(1), long);
+    ledger.leader_changed();
+    assert!((1..=5).all(|first| takes(&mut ledger, 7, first)));
+    assert_eq!(duplicate_of(&mut ledger, 0), Some(Offset(0)));
+
+    // A partition can arrive at the end of such a range.
+    let mut target = moved(&ledger, Ledger::default());
+    assert!((6..=10).all(|first| takes(&mut target, 7, first)));
+    target.cut(LogIndex(1), long);
+    assert_eq!(duplicate_of(&mut target, 5), Some(Offset(5)));
 }

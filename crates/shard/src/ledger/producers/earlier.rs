@@ -4,7 +4,7 @@
 //! leader's answers it goes on at the new one, so a batch that it retries when that wait ends can
 //! lie any distance back. But it is always among the last five that its leader took.
 //!
-//! Invariant: a producer's row is copied here before the first batch under a new leader changes it.
+//! Invariant: a producer's row is copied here before a batch under a new leader is added to it.
 
 use std::sync::Arc;
 
@@ -23,7 +23,8 @@ pub(super) struct EarlierLeaders(Vec<Change>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Change {
-    at: Uptime,
+    /// The uptime at the first cut after it. An earlier one could be a whole range too early.
+    at: Option<Uptime>,
     /// The producers that have written since, as they were then.
     before: Table<Producer>,
     /// For each revival since, the offset from which it moved their batches past its hole.
@@ -41,9 +42,9 @@ impl Change {
 
 impl EarlierLeaders {
     /// `before` has the rows that are to be kept whether or not their producers write again.
-    pub fn leader_changed(&mut self, at: Uptime, before: Table<Producer>) {
+    pub fn leader_changed(&mut self, before: Table<Producer>) {
         self.0.retain(|change| !change.before.is_empty());
-        self.0.push(Change { at, before, moved_from: Vec::new() });
+        self.0.push(Change { at: None, before, moved_from: Vec::new() });
         self.0.drain(..self.0.len().saturating_sub(MOST_LEADERS));
     }
 
@@ -55,7 +56,7 @@ impl EarlierLeaders {
     /// The producer is about to write its first batch under the present leader.
     #[cold]
     pub fn keep(&mut self, id: ProducerId, producer: &Producer, now: Uptime) {
-        if let Some(change) = self.0.last_mut().filter(|_| producer.last_seen.is_recent(now)) {
+        if let Some(change) = self.0.last_mut().filter(|_| producer.last_seen.may_be_recent(now)) {
             Arc::make_mut(&mut change.before).insert(id, producer.clone());
         }
     }
@@ -81,10 +82,10 @@ impl EarlierLeaders {
     }
 
     pub fn expire(&mut self, now: Uptime) {
-        self.0.retain(|change| change.at.is_recent(now));
+        self.0.retain_mut(|change| change.at.get_or_insert(now).is_recent(now));
     }
 
-    pub fn restart_clocks(&mut self, now: Uptime) {
-        self.0.iter_mut().for_each(|change| change.at = now);
+    pub fn restart_clocks(&mut self) {
+        self.0.iter_mut().for_each(|change| change.at = None);
     }
 }

@@ -25,6 +25,7 @@ use self::earlier::EarlierLeaders;
 use self::gaps::Gaps;
 pub(crate) use self::producer::precedes;
 use self::producer::{Producer, Table, newest_to_evict, retain};
+use super::LONGEST_AGE;
 use super::eviction::Rows;
 use crate::Refusal;
 
@@ -47,6 +48,11 @@ pub(crate) struct Uptime(pub u32);
 impl Uptime {
     fn is_recent(self, now: Self) -> bool {
         now.0.saturating_sub(self.0) <= RETRIES_LAST
+    }
+
+    /// A batch is given the uptime at which its range began, though it may have come at the very end.
+    fn may_be_recent(self, now: Self) -> bool {
+        Self(self.0.saturating_add(LONGEST_AGE.as_secs() as u32)).is_recent(now)
     }
 }
 
@@ -172,34 +178,34 @@ impl Producers {
         std::hint::black_box((self.known.get(&id).map(both_ends), self.leader_began));
     }
 
-    pub fn leader_changed(&mut self, end: Offset, now: Uptime) {
-        self.begin_again(end, now, Table::default());
+    pub fn leader_changed(&mut self, end: Offset) {
+        self.begin_again(end, Table::default());
     }
 
     /// Each shard has an uptime of its own, so producers that come from another start afresh.
     pub fn arrived(&mut self, end: Offset, now: Uptime) {
         Arc::make_mut(&mut self.known).values_mut().for_each(|producer| producer.last_seen = now);
         self.all_seen_since = now;
-        self.earlier.restart_clocks(now);
-        self.leader_changed(end, now);
+        self.earlier.restart_clocks();
+        self.leader_changed(end);
     }
 
     /// After unsealed records were lost, any producer may have written batches that we never saw.
     /// So none is known any more, though a retry of a batch that was sealed is still a duplicate.
-    pub fn records_lost(&mut self, end: Offset, now: Uptime) {
+    pub fn records_lost(&mut self, end: Offset) {
         let sealed = std::mem::take(&mut self.known);
-        self.begin_again(end, now, sealed);
+        self.begin_again(end, sealed);
     }
 
     /// Likewise, but the records at `from` and later were saved, and lie after the hole.
-    pub fn records_moved(&mut self, from: Offset, end: Offset, now: Uptime) {
-        self.records_lost(end, now);
+    pub fn records_moved(&mut self, from: Offset, end: Offset) {
+        self.records_lost(end);
         self.earlier.records_moved(from);
     }
 
-    fn begin_again(&mut self, end: Offset, now: Uptime, before: Table<Producer>) {
+    fn begin_again(&mut self, end: Offset, before: Table<Producer>) {
         self.leader_began = Some(end);
-        self.earlier.leader_changed(now, before);
+        self.earlier.leader_changed(before);
         self.gaps.clear();
     }
 

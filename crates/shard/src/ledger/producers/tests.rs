@@ -36,7 +36,8 @@ impl Partition {
     }
 
     fn change_leader(&mut self) {
-        self.producers.leader_changed(self.end, self.now);
+        self.producers.leader_changed(self.end);
+        self.wait(0);
     }
 
     fn wait(&mut self, seconds: u32) {
@@ -173,7 +174,7 @@ fn after_a_disaster_a_sealed_batch_is_still_a_duplicate_and_a_later_one_goes_on(
     let mut partition = Partition::default();
     partition.write(0..1);
     partition.end = Offset(1 << 32);
-    partition.producers.records_lost(partition.end, partition.now);
+    partition.producers.records_lost(partition.end);
     assert_eq!(partition.hears([0, 5, 5, 5]), [Duplicate(Offset(0)), UNKNOWN, UNKNOWN, New]);
 }
 
@@ -182,7 +183,7 @@ fn a_batch_that_a_revival_saved_beyond_the_hole_is_a_duplicate_there() {
     let mut partition = Partition::default();
     partition.write(0..3);
     partition.end = partition.end + (1 << 32);
-    partition.producers.records_moved(Offset(1), partition.end, partition.now);
+    partition.producers.records_moved(Offset(1), partition.end);
     partition.change_leader();
     let first_copies = [0, (1 << 32) + 1, (1 << 32) + 2].map(|at| Duplicate(Offset(at)));
     assert_eq!(partition.hears([0, 1, 2]), first_copies);
