@@ -7,7 +7,7 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use weir_records::encoding;
+use weir_records::format;
 
 use crate::ledger::Ledger;
 
@@ -23,7 +23,7 @@ impl Checkpoint {
     }
 
     pub(crate) fn of(ledger: Ledger) -> Self {
-        Self::made_by(Box::new(move || encoding::encode(&ledger)))
+        Self::made_by(Box::new(move || format::encode(&ledger)))
     }
 
     pub fn encoded(bytes: Bytes) -> Self {

@@ -5,11 +5,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_catalog::Brief;
 use weir_group::GroupChange;
-use weir_records::PartitionId;
-use weir_records::encoding::{self, Undecodable};
+use weir_records::encoding::Undecodable;
+use weir_records::{PartitionId, format};
 
 use crate::Rows;
 
@@ -18,7 +17,7 @@ const COMMAND: u8 = 1;
 pub(crate) const BATCHES: u8 = 2;
 
 /// Everything that a shard's leader proposes, other than batches.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub enum Command {
     /// Ends the open range, which has been open for `age`.
     Cut {
@@ -37,7 +36,7 @@ pub enum Command {
 
 impl Command {
     pub fn encode(&self) -> Bytes {
-        [&[COMMAND][..], &encoding::encode(self)].concat().into()
+        [&[COMMAND][..], &format::encode(self)].concat().into()
     }
 }
 
@@ -51,7 +50,7 @@ pub(crate) fn decode(data: &[u8]) -> Result<Decoded<'_>, Undecodable> {
     match data.split_first() {
         None => Ok(Decoded::NewLeader),
         Some((&BATCHES, body)) => Ok(Decoded::Batches(body)),
-        Some((&COMMAND, body)) => encoding::decode(body).map(Decoded::Command),
+        Some((&COMMAND, body)) => format::decode(body).map(Decoded::Command),
         Some((0, _)) => Err(Undecodable::Malformed),
         Some((&tag, _)) => Err(Undecodable::OtherFormat(tag)),
     }

@@ -10,6 +10,7 @@
 //! |---|---|
 //! | making an entry | `intake`, `refused`, `packing`, `command`, `room` |
 //! | applying it, on every replica | `shard`, `ledger`, `checkpoint` |
+//! | commands and checkpoints as bytes | `format` |
 //! | what a client is told | `answer` |
 //! | the leader's records in memory | `tail` |
 //! | the way to the bucket | `sealer` |
@@ -19,6 +20,7 @@
 mod answer;
 mod checkpoint;
 mod command;
+mod format;
 mod intake;
 mod ledger;
 mod packing;

@@ -11,8 +11,8 @@ use rustc_hash::FxHashMap;
 use weir_catalog::{Brief, Tenure, UnarchivedTopics};
 use weir_group::{GroupOutcome, Groups};
 use weir_log::{Entry, EntryKind, footprint};
-use weir_records::encoding::{self, Undecodable};
-use weir_records::{CatalogVersion, LogIndex, Offset, PartitionId, Position, Stripped};
+use weir_records::encoding::Undecodable;
+use weir_records::{CatalogVersion, LogIndex, Offset, PartitionId, Position, Stripped, format};
 
 use crate::command::{self, Decoded};
 use crate::ledger::partition::Span;
@@ -73,19 +73,19 @@ pub enum Applied {
 impl Shard {
     /// The checkpoint of a shard that has never held anything.
     pub fn first_checkpoint() -> Bytes {
-        encoding::encode(&Ledger::default())
+        format::encode(&Ledger::default())
     }
 
     /// The first checkpoint of a log that continues from a sealed one. It takes no record before
     /// its own first brief, which says how many offsets to skip.
     pub fn first_checkpoint_after(sealed: &[u8]) -> Result<Bytes, Undecodable> {
-        let mut ledger = Ledger::decode(sealed)?;
+        let mut ledger: Ledger = format::decode(sealed)?;
         ledger.writable = false;
-        Ok(encoding::encode(&ledger))
+        Ok(format::encode(&ledger))
     }
 
     pub fn restore(at: LogIndex, checkpoint: Bytes) -> Result<Self, Undecodable> {
-        let ledger = Ledger::decode(&checkpoint)?;
+        let ledger = format::decode(&checkpoint)?;
         let open = OpenRange::after(at, Checkpoint::encoded(checkpoint));
         Ok(Self { ledger, unsealed: VecDeque::new(), open })
     }

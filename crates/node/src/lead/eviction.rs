@@ -9,7 +9,7 @@ use weir_shard::{Command, Shard};
 use crate::NodeConfig;
 
 const LEAST_PRODUCERS: u64 = 10_000;
-/// A checkpoint takes 20 to 40 bytes for each, and twice that just after a change of leader. The log
+/// A checkpoint takes 10 to 40 bytes for each, and twice that just after a change of leader. The log
 /// has room for a 24th of the quota.
 const QUOTA_PER_PRODUCER: u64 = 2048;
 

@@ -13,7 +13,7 @@ const WIDE: TopicId = TopicId(1);
 
 /// The bucket is down, and each brief takes between 5% and 6% of the shard's quota.
 async fn with_large_briefs_and_no_bucket() -> Broker {
-    with_no_bucket(5000).await
+    with_no_bucket(10_000).await
 }
 
 async fn with_no_bucket(partitions: u32) -> Broker {
@@ -88,9 +88,10 @@ async fn one_large_commit_does_not_fill_the_log_for_good() {
 #[tokio::test(start_paused = true)]
 async fn a_brief_that_does_not_fit_in_the_log_stops_nothing_else() {
     let mut broker = Broker::found().await;
-    for topic in 0..8 {
+    for topic in 0..16 {
         broker.create(&format!("wide-{topic}"), 10_000).await;
     }
+    assert!(!broker.commit(&[PartitionId::new(WIDE + 15, 0)], 0).await, "its brief has fitted");
     assert_eq!(broker.produce().await, Ok(Offset(0)));
 }
 

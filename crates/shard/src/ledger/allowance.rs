@@ -6,15 +6,14 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{LogIndex, UNSEALED_OFFSET_LIMIT};
 
 /// How many records the shard had taken: by now, by its sealed end, and by each later cut.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Allowance {
-    taken: u64,
-    sealed: u64,
-    at_cuts: VecDeque<(LogIndex, u64)>,
+#[derive(Clone, Default)]
+pub(crate) struct Allowance {
+    pub taken: u64,
+    pub sealed: u64,
+    pub at_cuts: VecDeque<(LogIndex, u64)>,
 }
 
 impl Allowance {
@@ -36,11 +35,5 @@ impl Allowance {
         while let Some((_, taken)) = self.at_cuts.pop_front_if(|(cut, _)| *cut <= through) {
             self.sealed = taken;
         }
-    }
-
-    /// For one that was decoded: its counts must only rise, and leave room to go on rising.
-    pub fn adds_up(&self) -> bool {
-        let at_cuts = self.at_cuts.iter().map(|&(_, taken)| taken);
-        [self.sealed].into_iter().chain(at_cuts).chain([self.taken, u64::MAX / 2]).is_sorted()
     }
 }

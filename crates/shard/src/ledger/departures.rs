@@ -12,14 +12,13 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use weir_catalog::{MoveId, Passage};
 use weir_records::{LogIndex, PartitionId};
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Departures(BTreeMap<PartitionId, (MoveId, Departure)>);
+#[derive(Clone, Default)]
+pub struct Departures(pub(crate) BTreeMap<PartitionId, (MoveId, Departure)>);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Departure {
     /// It is to leave, but still takes records.
     Open,

@@ -7,19 +7,18 @@ use std::cmp::Reverse;
 use std::iter::Sum;
 use std::ops::{AddAssign, SubAssign};
 
-use serde::{Deserialize, Serialize};
 use weir_records::PartitionId;
 
 /// Every replica stops to look at each row of the partitions that one entry names. So an entry names
 /// no more once they have this many, and the rest wait for the next.
 const ROWS_AT_ONCE: usize = 1 << 14;
 const PARTITIONS_AT_ONCE: usize = 256;
-const NO_LIMIT: usize = u32::MAX as usize;
+pub(crate) const NO_LIMIT: usize = u32::MAX as usize;
 
 /// A count of rows about producers. A producer has them in each partition that it writes to.
 ///
 /// The two kinds are bounded apart, or a change of leader would evict the producers that are retrying.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Rows {
     /// Each has a producer's last five batches.
     pub known: usize,

@@ -3,22 +3,20 @@
 //! Invariant (I1): the ledger is a pure function of the committed log. So every replica, and a
 //! read-back days later, gives each batch the same offset.
 
-mod allowance;
+pub(crate) mod allowance;
 pub(crate) mod departures;
 pub(crate) mod eviction;
 pub(crate) mod partition;
-mod producers;
+pub(crate) mod producers;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use weir_catalog::{Brief, Tenure, UnarchivedTopics};
 use weir_group::Groups;
-use weir_records::encoding::{self, Undecodable};
 use weir_records::{
-    CatalogVersion, LogIndex, Offset, PartitionId, Stripped, TopicId, UNSEALED_OFFSET_LIMIT,
+    CatalogVersion, LogIndex, Offset, PartitionId, Stripped, TopicId, UNSEALED_OFFSET_LIMIT, format,
 };
 
 use self::allowance::Allowance;
@@ -35,36 +33,27 @@ const PRODUCERS_MOVED: Rows = Rows { known: 8192, temporary: 8192 };
 /// How many batches [`Ledger::warm_up`] takes at a time.
 pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Ledger {
     /// The version of the last brief.
     pub adopted: CatalogVersion,
     pub writable: bool,
     pub groups: Groups,
     /// Summed over the partitions.
-    #[serde(skip)]
     pub producer_rows: Rows,
     pub departures: Departures,
     /// The whole cluster's, sorted.
     pub topics: Vec<TopicId>,
     /// As of the last brief.
     pub unarchived: UnarchivedTopics,
-    partitions: FxHashMap<PartitionId, Partition>,
-    uptime: Uptime,
+    pub partitions: FxHashMap<PartitionId, Partition>,
+    pub uptime: Uptime,
     /// What the ranges' ages have come to beyond whole seconds.
-    odd_millis: u16,
-    allowance: Allowance,
+    pub odd_millis: u16,
+    pub allowance: Allowance,
 }
 
 impl Ledger {
-    /// Refuses a checkpoint whose counts disagree with what they count.
-    pub fn decode(checkpoint: &[u8]) -> Result<Self, Undecodable> {
-        let mut ledger: Self = encoding::decode(checkpoint)?;
-        ledger.count_producers();
-        let is_sound = ledger.allowance.adds_up() && ledger.groups.adds_up();
-        if is_sound { Ok(ledger) } else { Err(Undecodable::Malformed) }
-    }
-
     pub fn bounds(&self, id: PartitionId) -> Option<Bounds> {
         let partition = self.partitions.get(&id)?;
         Some(Bounds { start: partition.start, end: partition.open.end })
@@ -154,7 +143,7 @@ impl Ledger {
         let partition = self.partitions.get(&id)?;
         let mut producers = partition.producers.clone();
         producers.keep_only(PRODUCERS_MOVED);
-        Some((partition.open.end, encoding::encode(&producers)))
+        Some((partition.open.end, format::encode(&producers)))
     }
 
     pub fn freeze(&mut self, cut: LogIndex) {
@@ -193,7 +182,7 @@ impl Ledger {
         self.count_producers();
     }
 
-    fn count_producers(&mut self) {
+    pub fn count_producers(&mut self) {
         self.producer_rows = self.partitions.values().map(|p| p.producers.rows()).sum();
     }
 

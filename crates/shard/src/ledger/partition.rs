@@ -1,12 +1,11 @@
 //! What the ledger keeps of one partition.
 
-use serde::{Deserialize, Serialize};
 use weir_catalog::{PartitionBrief, Passage, Tenure};
-use weir_records::{Offset, Timestamp, encoding};
+use weir_records::{Offset, Timestamp, format};
 
 use super::producers::{Producers, Uptime};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Partition {
     pub start: Offset,
     /// Its share of the open range. That ends at its next offset.
@@ -14,7 +13,6 @@ pub(crate) struct Partition {
     pub producers: Producers,
     pub tenure: Tenure,
     /// Since this replica last read a checkpoint. It only ever tells the planner a rate.
-    #[serde(skip)]
     pub bytes_taken: u64,
 }
 
@@ -22,7 +20,7 @@ impl Partition {
     /// A partition that is new, or has just moved here.
     pub fn new(told: &PartitionBrief, passage: Option<&Passage>, now: Uptime) -> Self {
         let handed_over = match passage {
-            Some(Passage::Arriving(producers)) => encoding::decode(producers).ok(),
+            Some(Passage::Arriving(producers)) => format::decode(producers).ok(),
             Some(Passage::Leaving(_)) | None => None,
         };
         // There are none if the log that it first arrived in was lost.
@@ -37,7 +35,7 @@ impl Partition {
 }
 
 /// What one range holds of one partition.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Span {
     pub base: Offset,
     pub end: Offset,

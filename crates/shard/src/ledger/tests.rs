@@ -40,6 +40,10 @@ fn with_scans() -> Ledger {
     ledger
 }
 
+fn read_back(ledger: &Ledger) -> Ledger {
+    format::decode(&format::encode(ledger)).unwrap()
+}
+
 fn takes(ledger: &mut Ledger, producer: u64, first: i32) -> bool {
     let sequence = Sequence { producer: ProducerId(producer), epoch: 0, first };
     let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
@@ -53,7 +57,7 @@ fn a_checkpoint_that_is_encoded_late_holds_the_producers_as_they_were_at_its_cut
     let checkpoint = crate::Checkpoint::of(ledger.clone());
     assert!(takes(&mut ledger, 7, 1) && takes(&mut ledger, 8, 0));
 
-    let mut at_the_cut = Ledger::decode(&checkpoint.bytes()).unwrap();
+    let mut at_the_cut: Ledger = format::decode(&checkpoint.bytes()).unwrap();
     assert_eq!(at_the_cut.producer_rows.known, 1);
     assert!(takes(&mut at_the_cut, 7, 1));
 }
@@ -124,9 +128,9 @@ fn the_batches_that_old_leaders_took_last_are_known_after_a_checkpoint_and_a_mov
     assert!((0..10).all(|first| takes(&mut source, 7, first)));
     source.leader_changed();
     // The checkpoint is from before the producer's first batch under the new leader.
-    let mut source = Ledger::decode(&encoding::encode(&source)).unwrap();
+    let mut source = read_back(&source);
     assert!((10..20).all(|first| takes(&mut source, 7, first)));
-    let source = Ledger::decode(&encoding::encode(&source)).unwrap();
+    let source = read_back(&source);
     assert_eq!(source.producer_rows, Rows { known: 1, temporary: 1 });
 
     let mut target = moved(&source, Ledger { uptime: Uptime(1_000_000), ..Ledger::default() });
@@ -142,7 +146,7 @@ fn the_batches_that_old_leaders_took_last_are_known_after_a_checkpoint_and_a_mov
 fn attempts_at_a_batch_are_counted_across_a_checkpoint() {
     let mut ledger = with_scans();
     assert!(!takes(&mut ledger, 7, 5));
-    assert!(takes(&mut Ledger::decode(&encoding::encode(&ledger)).unwrap(), 7, 5));
+    assert!(takes(&mut read_back(&ledger), 7, 5));
 }
 
 #[test]

@@ -8,7 +8,6 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{Offset, ProducerId, Sequence, UNSEALED_OFFSET_LIMIT};
 
 use super::Uptime;
@@ -18,17 +17,17 @@ use super::producer::{Producer, Table, newest_to_evict, retain};
 const MOST_LEADERS: usize = 32;
 
 /// One for each recent change of leader, oldest first.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct EarlierLeaders(Vec<Change>);
+#[derive(Clone, Debug, Default)]
+pub(crate) struct EarlierLeaders(pub Vec<Change>);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Change {
+#[derive(Clone, Debug)]
+pub(crate) struct Change {
     /// The uptime at the first cut after it. An earlier one could be a whole range too early.
-    at: Option<Uptime>,
+    pub at: Option<Uptime>,
     /// The producers that have written since, as they were then.
-    before: Table<Producer>,
+    pub before: Table<Producer>,
     /// For each revival since, the offset from which it moved their batches past its hole.
-    moved_from: Vec<Offset>,
+    pub moved_from: Vec<Offset>,
 }
 
 impl Change {

@@ -9,26 +9,25 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{Offset, ProducerId, Sequence};
 
 use super::Uptime;
 use super::producer::{Age, Table, precedes, retain};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Gaps(Table<Gap>);
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Gaps(pub Table<Gap>);
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Gap {
-    epoch: i16,
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Gap {
+    pub epoch: i16,
     /// The lowest sequence number since the producer last went back, and the attempts at that.
-    lowest: i32,
-    attempts: u8,
+    pub lowest: i32,
+    pub attempts: u8,
     /// The sequence number of its latest batch.
-    latest: i32,
+    pub latest: i32,
     /// Where the partition ended when the gap was found, and when that was.
-    end: Offset,
-    found: Uptime,
+    pub end: Offset,
+    pub found: Uptime,
 }
 
 impl Gaps {

@@ -10,15 +10,14 @@
 //! | `earlier` | those that it had written when the leader changed |
 //! | `gaps` | its attempts at a batch that seems to skip ahead |
 
-mod earlier;
-mod gaps;
-mod producer;
+pub(crate) mod earlier;
+pub(crate) mod gaps;
+pub(crate) mod producer;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{Offset, ProducerId, Sequence};
 
 use self::earlier::EarlierLeaders;
@@ -42,7 +41,7 @@ const ATTEMPTS_AT_A_NEW_LEADER: u8 = 3;
 
 /// The seconds for which a shard has been taking writes, summed from its cuts. Unlike a wall
 /// clock it cannot jump, and so cannot make a shard forget a producer that is still retrying.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Uptime(pub u32);
 
 impl Uptime {
@@ -56,16 +55,15 @@ impl Uptime {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Producers {
-    known: Table<Producer>,
+    pub known: Table<Producer>,
     /// None of them was last seen before this. It spares most cuts a look at every producer.
-    #[serde(skip)]
-    all_seen_since: Uptime,
+    pub all_seen_since: Uptime,
     /// The partition's end when its present leader took over, unless that is its first.
-    leader_began: Option<Offset>,
-    earlier: EarlierLeaders,
-    gaps: Gaps,
+    pub leader_began: Option<Offset>,
+    pub earlier: EarlierLeaders,
+    pub gaps: Gaps,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

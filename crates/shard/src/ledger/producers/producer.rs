@@ -3,16 +3,15 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use weir_records::{Offset, ProducerId, Sequence};
 
 use super::Uptime;
 
 /// As many batches as a Kafka producer may have in flight on one connection.
-const REMEMBERED: usize = 5;
+pub(crate) const REMEMBERED: usize = 5;
 
 /// Shared with a checkpoint until that is encoded. A write before then copies the table.
-pub(super) type Table<T> = Arc<FxHashMap<ProducerId, T>>;
+pub(crate) type Table<T> = Arc<FxHashMap<ProducerId, T>>;
 
 /// Orders a partition's rows by their last use, the same way on every replica.
 pub(super) type Age = (Offset, ProducerId);
@@ -37,18 +36,18 @@ pub(super) fn retain<T: Clone>(table: &mut Table<T>, keeps: impl Fn(ProducerId, 
 }
 
 /// With its id it takes 64 bytes, for there may be half a million.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Producer {
+#[derive(Clone, Debug)]
+pub(crate) struct Producer {
     pub epoch: i16,
     pub last_seen: Uptime,
     /// The sequence number at which its next batch must begin.
     pub next: i32,
     /// How many records each of its last batches had, newest first. Unused places have zero.
-    counts: [u32; REMEMBERED],
+    pub counts: [u32; REMEMBERED],
     /// Where the newest went.
     pub base: Offset,
     /// How far each of the others lies before the one after it.
-    steps_back: [u32; REMEMBERED - 1],
+    pub steps_back: [u32; REMEMBERED - 1],
 }
 
 #[derive(Clone, Copy, Debug)]
