@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{PartitionId, ShardId};
 
 use crate::{Committed, GroupRefusal, Roster, Split};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupChange {
     Commit {
         group: String,
@@ -47,7 +46,7 @@ pub enum GroupChange {
 
 /// Who pays for a change that may take room, and how much there is. The leader puts the limit in
 /// the log, so that replicas with unlike disks refuse the same changes (I1).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Charge {
     /// Becomes the group's owner, if the group is new.
     pub user: String,
@@ -56,8 +55,7 @@ pub struct Charge {
 }
 
 /// How many commits and rosters a shard's groups had taken at some point of its log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(transparent)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ChangeCount(pub(crate) u64);
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -9,7 +9,6 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{PartitionId, TopicId};
 
 use crate::roster::StoredRoster;
@@ -19,7 +18,7 @@ use crate::{
 };
 
 /// A clone shares every group with the original until one of them changes it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Groups {
     pub(crate) groups: BTreeMap<Arc<str>, Arc<Group>>,
     /// What each owner's groups weigh, and how many they are.
@@ -32,7 +31,7 @@ pub struct Groups {
     pub(crate) backward_commits: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Group {
     /// The user who first used it. Empty where nobody logs in.
     pub owner: Arc<str>,
@@ -103,21 +102,6 @@ impl Groups {
     /// At least the bytes that they take in a checkpoint, besides a few counters.
     pub fn weight(&self) -> usize {
         self.weights.total() + self.split.weight()
-    }
-
-    /// For groups that were decoded: whether their sums can be trusted.
-    pub fn adds_up(&self) -> bool {
-        let (mut weights, mut counts) = (Shares::default(), Shares::default());
-        for (name, group) in &self.groups {
-            let offsets: usize = group.offsets.values().map(offset_weight).sum();
-            let weight = bare_weight(name, &group.owner) + group.roster().weight() + offsets;
-            if weight != group.weight {
-                return false;
-            }
-            weights.replace(&group.owner, 0, weight);
-            counts.replace(&group.owner, 0, 1);
-        }
-        weights == self.weights && counts == self.counts
     }
 
     /// How many times a member has committed below a partition's stored offset.

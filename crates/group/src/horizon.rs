@@ -6,7 +6,6 @@
 //! Invariant: a member has no position that it reached in the namesake of a topic that is within its
 //! horizon.
 
-use serde::{Deserialize, Serialize};
 use weir_records::{Offset, PartitionId, TopicId};
 
 use crate::subscription;
@@ -23,7 +22,7 @@ pub trait Topics {
 }
 
 /// The first topic that did not yet exist when a member was given its partitions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Horizon(pub Option<TopicId>);
 
 impl Horizon {

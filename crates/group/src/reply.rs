@@ -1,7 +1,6 @@
 //! What a coordinator answers. Kafka's error codes are chosen at the wire, not here.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_records::PartitionId;
 
 use crate::{Committed, GroupGeneration};
@@ -23,7 +22,7 @@ pub enum GroupReply {
     Listed(Vec<Listing>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GroupRefusal {
     #[error("the group id is empty or too long")]
     InvalidGroupId,

@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_records::{Offset, PartitionId};
 
 use crate::{Commit, GroupRefusal, limits};
@@ -171,8 +170,7 @@ impl GroupRequest {
 }
 
 /// Counts a group's rebalances.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(transparent)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct GroupGeneration(pub i32);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -197,7 +195,7 @@ pub struct Join {
 }
 
 /// An assignor that a member offers, with the member's subscription in that assignor's terms.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Protocol {
     pub name: String,
     pub metadata: Bytes,
@@ -241,7 +239,7 @@ pub struct Leaver {
 }
 
 /// Where a group will resume in one partition.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Committed {
     pub offset: Offset,
     /// The client's own note of the last record's leader epoch, handed back as it came.

@@ -8,13 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use weir_records::format;
 
 use crate::horizon::Horizon;
 use crate::{GroupGeneration, Protocol, subscription};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Roster {
     pub(crate) agreement: Agreement,
     pub(crate) members: BTreeMap<String, Arc<Profile>>,
@@ -22,8 +21,8 @@ pub struct Roster {
     pub(crate) horizons: Vec<Horizon>,
 }
 
-/// A roster with its encoding. Every cut puts all rosters in a checkpoint while acknowledgements
-/// wait, and few have changed since the last, so each is encoded once and from then on only copied.
+/// A roster with its encoding. Every cut puts all rosters in a checkpoint, and few have changed since
+/// the last, so each is encoded once and from then on only copied.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct StoredRoster {
     pub roster: Arc<Roster>,
@@ -31,7 +30,7 @@ pub(crate) struct StoredRoster {
 }
 
 /// What all members of one generation agree on.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Agreement {
     pub generation: GroupGeneration,
     pub protocol_type: String,
@@ -40,7 +39,7 @@ pub(crate) struct Agreement {
 }
 
 /// The part of a member that outlives a coordinator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Profile {
     pub instance: Option<String>,
     pub client_id: String,
@@ -68,19 +67,6 @@ impl From<Arc<Roster>> for StoredRoster {
 impl Default for StoredRoster {
     fn default() -> Self {
         Arc::<Roster>::default().into()
-    }
-}
-
-impl Serialize for StoredRoster {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.encoded.serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for StoredRoster {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let encoded = Bytes::deserialize(deserializer)?;
-        Ok(Self { roster: format::decode(&encoded).map_err(de::Error::custom)?, encoded })
     }
 }
 
