@@ -38,6 +38,7 @@ On a short disk the log gives back what is over twice its need, but not when the
 | A leader beyond its quota should hand over. | 1 of 300 seeds: it was the preferred leader, and got the shard back every 4 s. | Only one with no room does, and only to one that has some. |
 | The node can ask for that room whenever it is missing, and the request can fade. | A review, and then the files' dates. On a disk smaller than `log.capacity` an idle broker removed four segments and made them again every 2 s, on the thread that syncs. | The room to drain is a standing order (`Change::KeepRoom`). Only a passing need fades. |
 | A truncation need only leave room for the next checkpoint. | A test's driver was made to look at the disk as the broker's does. One truncation left 871 bytes beside that room, so the catalog could record no more seals, and the log stayed full. | A checkpoint that has grown also leaves a thirty-second of the log to the catalog. |
+| A voter that the majority needs is fit to lead, however short its disk. | 1 of 150 seeds with a lasting fault. The two others could not reach each other. Each needed it and handed to it, and it needed neither and handed back, every 3 s. | A preferred leader must also have two thirds of the leader's own disk. A voter that is out of touch with the catalog is handed nothing. |
 
 ## Testing it
 

@@ -3,9 +3,11 @@
 
 use std::rc::Rc;
 
+use weir_records::ShardId;
 use weir_tier::Faults;
 
 use crate::bucket::healthy;
+use crate::faults::Strike;
 use crate::world::World;
 use crate::{faults, lasting};
 
@@ -37,6 +39,20 @@ pub async fn need_a_full_voter(world: &Rc<World>) {
     }
     world.rest(0..=3000).await;
     world.bucket.heal();
+    lasting::demand_progress(world).await;
+    faults::calm(world);
+}
+
+/// A shard's preferred leader has a full disk, and is the only one that both the other voters reach.
+pub async fn link_voters_by_a_full_one(world: &Rc<World>) {
+    let (cluster, machine) = (world.cluster(), lasting::choose_a_minority(world).await);
+    let catalog = world.eventually("a broker serves", async || cluster.catalog()).await;
+    let (preferred, others) = catalog.shards()[&ShardId(0)].replicas.split_first().expect("three");
+    cluster.machine(*preferred).disk.set_full(true);
+    let strike = Strike { world, cluster, machine, lasts: lasting::FOR_GOOD };
+    strike.sever(|from, to| others.contains(&from) && others.contains(&to));
+    world.rest(3000..=3000).await;
+    lasting::wait_for_leaders_to_rest(world, *preferred).await;
     lasting::demand_progress(world).await;
     faults::calm(world);
 }

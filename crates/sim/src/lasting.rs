@@ -21,7 +21,7 @@ use crate::machine::Machine;
 use crate::world::World;
 use crate::{Fault, audit, faults, reshaping, storm, wrong_bucket};
 
-const FOR_GOOD: Duration = Duration::from_secs(24 * 3600);
+pub const FOR_GOOD: Duration = Duration::from_secs(24 * 3600);
 /// By then every broker has been heard in its present life, so "in sync" is no old news.
 const SETTLES_IN_MS: u64 = 1000;
 /// Longer than a stand-in leads before it hands back, so that a slow flap is no rest.
@@ -165,7 +165,7 @@ async fn write_read_and_seal(world: &Rc<World>, id: PartitionId) {
 }
 
 /// Progress between elections that never end would pass every other check.
-async fn wait_for_leaders_to_rest(world: &World, ill: BrokerId) {
+pub async fn wait_for_leaders_to_rest(world: &World, ill: BrokerId) {
     let cluster = world.cluster();
     let terms = || -> Option<Vec<Term>> {
         let catalog = cluster.catalog()?;
@@ -197,7 +197,7 @@ pub async fn reboot_in_turn(world: &Rc<World>) {
 
 impl Strike<'_> {
     /// Nothing is delivered when it ends: no socket keeps messages for so long.
-    fn sever(&self, is_cut: impl Fn(BrokerId, BrokerId) -> bool) {
+    pub fn sever(&self, is_cut: impl Fn(BrokerId, BrokerId) -> bool) {
         self.cut(is_cut);
         let mut cuts = self.cluster.network.cuts.borrow_mut();
         cuts.values_mut().for_each(|cut| cut.holds_messages = false);

@@ -75,6 +75,8 @@ pub enum Act {
     DrainOnFullDisks,
     /// A broker dies for good, just when one whose disk is full has fallen behind.
     NeedAFullVoter,
+    /// Two voters cannot reach each other, and the third has a full disk.
+    LinkVotersByAFullOne,
     /// Every broker is killed, one after the other, and started without its mark.
     RebootInTurn,
     /// Several disks are damaged at once, and all of it must be repaired at no loss.

@@ -41,6 +41,7 @@ pub async fn play(world: Rc<World>) {
             Act::FillTheDisks => full_disks::fill_all(&world),
             Act::DrainOnFullDisks => full_disks::drain(&world).await,
             Act::NeedAFullVoter => full_disks::need_a_full_voter(&world).await,
+            Act::LinkVotersByAFullOne => full_disks::link_voters_by_a_full_one(&world).await,
             Act::RebootInTurn => lasting::reboot_in_turn(&world).await,
             Act::Rot => rot::spread(&world).await,
             Act::CatchUp => catch_up(&world).await,

@@ -125,3 +125,15 @@ fn a_leader_that_is_cut_off_from_the_catalog_alone_hands_over() {
     let acts = [Act::Endure(Illness::HalfCutOff)];
     passes(12, |seed| Plan { brokers: 3, shards: 3, partitions: 6, ..quiet(seed, &[], &acts) });
 }
+
+/// Each of the others needed it, and so handed to it. It needed neither, and so handed back.
+#[test]
+fn a_preferred_leader_with_a_full_disk_is_not_handed_its_shard_again_and_again() {
+    let (acts, log_capacity) = ([Act::LinkVotersByAFullOne], 8 << 20);
+    passes(6, |seed| Plan {
+        shards: 1,
+        log_capacity,
+        disk_percent: 200,
+        ..quiet(seed, &[], &acts)
+    });
+}

@@ -238,7 +238,8 @@ fn ready_preferred_leader(cx: &Context, host: &Host) -> Option<BrokerId> {
         && cx.directory.is_ready(preferred)
         && (cx.directory.reaches_catalog(preferred) || !cx.directory.reaches_catalog(cx.config.me))
         && cx.directory.bucket_standing(preferred) != BucketStanding::Checking
-        && host.replica.is_fit_to_lead(preferred, cx.now);
+        && host.replica.is_fit_to_lead(preferred, cx.now)
+        && !host.replica.has_a_shorter_disk(preferred);
     is_ready.then_some(preferred)
 }
 

@@ -29,7 +29,8 @@ impl Node {
         self.revive(now);
         self.ask_for_room();
         self.plan(now);
-        self.check_bucket(now);
+        self.bucket_check.poll(now, &self.copy.catalog, &self.directory, &mut self.out);
+        self.avoid_leading_if_it_cannot_seal(now);
         self.hand_over_if_unfit(now);
         self.scrub(now);
     }
@@ -121,16 +122,18 @@ impl Node {
         }
     }
 
-    /// A broker with the wrong bucket could neither seal nor serve history. If all have the wrong
-    /// one they go on leading, as they would if it were down.
-    fn check_bucket(&mut self, now: Moment) {
-        self.bucket_check.poll(now, &self.copy.catalog, &self.directory, &mut self.out);
-        let is_better = |&id| self.directory.bucket_standing(id) != BucketStanding::Wrong;
-        let avoids_leading = self.bucket_check.is(BucketStanding::Wrong)
-            && self.directory.brokers.keys().any(is_better);
-        for (_, replica) in self.replicas() {
-            replica.avoid_leading(avoids_leading);
-            if avoids_leading {
+    /// A broker with the wrong bucket could neither seal nor serve history, and one that is out of
+    /// touch with the catalog could record no seal. If all are so they go on leading, as they would
+    /// if the bucket or the catalog were down.
+    fn avoid_leading_if_it_cannot_seal(&mut self, now: Moment) {
+        let reports = || self.directory.brokers.values();
+        let has_wrong_bucket = self.bucket_check.is(BucketStanding::Wrong)
+            && reports().any(|it| it.bucket.standing != BucketStanding::Wrong);
+        let lacks_catalog =
+            self.copy.contact.is_lost(now) && reports().any(|it| it.reaches_catalog);
+        for (log, replica) in self.replicas() {
+            replica.avoid_leading(has_wrong_bucket || (lacks_catalog && log != LogId::Catalog));
+            if has_wrong_bucket {
                 replica.hand_over(None, TransferReason::WrongBucket);
             }
         }

@@ -91,3 +91,11 @@ pub(super) fn heir_if_short_of_disk(local: &Local, followers: &Followers) -> Opt
     let fit = followers.heirs(local).filter(|&(heir, _)| is_fit(local, followers, heir, local.now));
     Some(fit.map(|(heir, it)| (it.report.available, heir)).max()?.1)
 }
+
+/// Whether this voter might hand over again for a short disk. That the majority needs it here says
+/// nothing, as it may reach voters that this leader cannot.
+pub(super) fn has_a_shorter_disk(local: &Local, followers: &Followers, voter: BrokerId) -> bool {
+    let configured = quota::smallest_configured(local, followers, local.store().voters());
+    let own = local.store().space.quota.available.min(configured);
+    followers.get(voter).is_some_and(|it| it.report.available < own / 3 * 2)
+}

@@ -224,6 +224,10 @@ impl Leader {
         hand_over::is_fit(local, self.followers(), voter, now)
     }
 
+    pub fn has_a_shorter_disk(&self, local: &Local, voter: BrokerId) -> bool {
+        hand_over::has_a_shorter_disk(local, self.followers(), voter)
+    }
+
     pub fn quota_for_the_log(&self, local: &Local) -> u64 {
         quota::for_the_log(local, self.followers())
     }

@@ -38,6 +38,11 @@ impl Replica {
         self.as_leader().is_some_and(|leader| leader.is_fit_to_lead(&self.local, voter, now))
     }
 
+    /// On a leader, whether this voter has so much less disk that it should lead only if it must.
+    pub fn has_a_shorter_disk(&self, voter: BrokerId) -> bool {
+        self.as_leader().is_some_and(|leader| leader.has_a_shorter_disk(&self.local, voter))
+    }
+
     pub fn applied(&self) -> LogIndex {
         self.local.applied()
     }
