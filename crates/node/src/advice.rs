@@ -32,7 +32,7 @@ pub enum Remedy {
 }
 
 /// What one broker holds of one log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Holding {
     pub remains: Remains,
     /// Of the records that it knows to be committed.

@@ -16,7 +16,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use weir_catalog::Catalog;
 use weir_group::{Commit, End, limits};
 use weir_records::{Life, Moment, Offset, PartitionId, ShardId, Ticket};
@@ -32,26 +31,26 @@ const MOST_IN_DOUBT: usize = 8 * limits::PARTITIONS_AT_ONCE;
 const SMALL_COMMIT: usize = 16;
 
 /// Asks a shard's leader where these partitions start and end.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct EndsRequest {
     pub id: RequestId,
     pub partitions: Vec<PartitionId>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct EndsResponse {
-    id: RequestId,
+    pub id: RequestId,
     /// Starts and ends. It lacks the partitions that are not on this shard just now.
-    bounds: Vec<(PartitionId, Offset, Offset)>,
-    is_complete: bool,
-    is_read_only: bool,
+    pub bounds: Vec<(PartitionId, Offset, Offset)>,
+    pub is_complete: bool,
+    pub is_read_only: bool,
 }
 
 /// With the asker's life, so that an answer to an earlier process passes for no answer to this one.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct RequestId {
-    life: Life,
-    serial: u64,
+    pub life: Life,
+    pub serial: u64,
     pub shard: ShardId,
 }
 

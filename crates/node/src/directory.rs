@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, Incarnation, LogId, Moment};
 
 use crate::{BrokerReport, BucketStanding, Leader, LogReport};
@@ -16,7 +15,7 @@ const DOWN_AFTER: Duration = Duration::from_millis(1500);
 /// As long as Kafka takes to fence a dead broker, which is what clients are used to.
 const LINGERS_FOR: Duration = Duration::from_secs(9);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Announcement {
     pub broker: BrokerReport,
     /// Of the catalog's log.

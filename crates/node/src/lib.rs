@@ -12,6 +12,7 @@
 //! | `interface` | what goes in and out |
 //! | `node` | the whole, and `context` the part of it that a shard's code may touch |
 //! | `output` | the outbox as the parts fill it |
+//! | `format` | what it sends and proposes, as bytes |
 //! | `produces`, `reads`, `commits` | the clients' requests that are waiting |
 //! | `host` | one shard's replica, and the batches on their way through it |
 //! | `lead` | what only a shard's leader does |
@@ -34,6 +35,7 @@ mod commits;
 mod context;
 mod directory;
 mod figures;
+mod format;
 mod host;
 mod hosting;
 mod interface;

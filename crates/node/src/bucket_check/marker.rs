@@ -1,11 +1,10 @@
 //! The small object by which one process shows the others which bucket it writes to.
 
-use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, ClusterId, Life};
 use weir_tier::{Bucket, BucketError, retry};
 
 /// Its key is new with each process, so no copy of a bucket has it unless that process put it there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Marker {
     pub cluster: ClusterId,
     pub broker: BrokerId,

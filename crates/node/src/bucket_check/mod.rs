@@ -10,7 +10,7 @@
 
 mod answering;
 pub(crate) mod jobs;
-mod marker;
+pub(crate) mod marker;
 mod signs_of_life;
 #[cfg(test)]
 mod tests;
@@ -18,7 +18,6 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir_catalog::{ArchiveError, Catalog};
 use weir_records::{BrokerId, ClusterId, Incarnation, Life, LogId, Moment};
 use weir_tier::BucketError;
@@ -40,7 +39,7 @@ const RECHECK_EVERY: Duration = Duration::from_secs(30);
 /// How long the others may take to answer before that is a trouble.
 const ANSWERS_TAKE: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum BucketStanding {
     /// The process has only just started.
     Checking,
@@ -53,14 +52,14 @@ pub enum BucketStanding {
 }
 
 /// What a broker announces of its check, and of the others'.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct BucketReport {
     pub standing: BucketStanding,
     /// It would have heard a roll call.
     pub is_in_reach: bool,
-    question: Option<Question>,
+    pub(crate) question: Option<Question>,
     /// Whether this broker found each marker that is asked about.
-    answers: Vec<(Question, bool)>,
+    pub(crate) answers: Vec<(Question, bool)>,
 }
 
 impl BucketReport {
@@ -70,11 +69,11 @@ impl BucketReport {
 }
 
 /// Is this marker in your bucket? It is asked only after the try to write it has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Question {
-    marker: Marker,
+    pub marker: Marker,
     /// Counts the tries, so that an answer about an earlier one is not taken for this one's.
-    round: u32,
+    pub round: u32,
 }
 
 pub(crate) struct BucketCheck {

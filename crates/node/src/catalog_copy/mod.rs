@@ -15,7 +15,7 @@ use weir_catalog::{Catalog, Founding, Outcome, Rejection};
 use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote, footprint};
 use weir_records::{
     BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, LogIndex, Moment, Position, Term,
-    encoding,
+    format,
 };
 use weir_replica::Replica;
 
@@ -111,7 +111,7 @@ impl CatalogCopy {
 
     /// Applies what is committed, and returns the fates of this broker's own proposals.
     pub fn poll(&mut self, now: Moment, out: &mut Output) -> Vec<Settled> {
-        let mut settled = Vec::new();
+        let (mut settled, applied_before) = (Vec::new(), self.applied);
         let at_once = match std::mem::take(&mut self.starts_its_log) {
             true => usize::MAX,
             false => (self.replica.smallest_wanted_quota() / 64).min(DECODES_AT_ONCE) as usize,
@@ -129,7 +129,8 @@ impl CatalogCopy {
             }
         }
         for (purpose, why) in self.proposals.expire(now) {
-            self.contact.is_unanswered = true;
+            // A checkpoint also ends proposals, and that is no silence.
+            self.contact.is_unanswered = self.applied == applied_before;
             settled.push((purpose, Err(why)));
         }
 
@@ -182,7 +183,7 @@ impl CatalogCopy {
         let Forwarded { term, id, entry, .. } = forwarded;
         let leads = self.leading == Some(term) && self.replica.leading() == Some(term);
         // An entry that could not be decoded would stop every broker, again at each restart.
-        let is_sound = || encoding::decode::<Proposal>(&entry).is_ok();
+        let is_sound = || format::decode::<Proposal>(&entry).is_ok();
         let has_room = self.replica.fullness() < TAKES_COMMANDS_BELOW;
         if leads
             && has_room
@@ -240,7 +241,7 @@ impl CatalogCopy {
             self.since_checkpoint += self.checkpoint_every() / MOST_TERMS_AND_MEMBERSHIPS;
             return None;
         }
-        let Proposal { id, command } = encoding::decode(&entry.data)
+        let Proposal { id, command } = format::decode(&entry.data)
             .unwrap_or_else(|error| panic!("catalog entry {} is {error}", entry.position.index));
         let outcome = Arc::make_mut(&mut self.catalog).apply(command);
         self.has_news = true;

@@ -8,9 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_catalog::Command;
-use weir_records::{Life, LogId, LogIndex, Moment, Position, Term, Ticket, encoding};
+use weir_records::{Life, LogId, LogIndex, Moment, Position, Term, Ticket, format};
 
 use crate::Refusal;
 
@@ -18,21 +17,20 @@ const RESEND_AFTER: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(3);
 const MOST_PENDING: usize = 1024;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ProposalId {
-    origin: Life,
-    number: u64,
+    pub origin: Life,
+    pub number: u64,
 }
 
 /// An entry of the catalog's log. Every broker applies it, so its origin sees the outcome there,
 /// and from then on reads its own write.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Proposal {
     pub id: ProposalId,
     pub command: Command,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Forwarded {
     pub term: Term,
     pub id: ProposalId,
@@ -90,7 +88,7 @@ impl Proposals {
     pub fn propose(&mut self, now: Moment, command: Command, purpose: Purpose) {
         self.last_number += 1;
         let id = ProposalId { origin: self.life, number: self.last_number };
-        let entry = encoding::encode(&Proposal { id, command });
+        let entry = format::encode(&Proposal { id, command });
         // A seed is granted only once, so its claim must not be given up while it may yet succeed.
         let deadline =
             if matches!(purpose, Purpose::Seed(_)) { Moment::NEVER } else { now + PATIENCE };

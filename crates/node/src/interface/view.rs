@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_catalog::Catalog;
 use weir_log::Membership;
 use weir_records::{
@@ -45,7 +44,7 @@ pub struct Leader {
     pub term: Term,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct LogReport {
     /// `None` once the leader of `term` has stepped down or fallen silent.
     pub leader: Option<BrokerId>,
@@ -65,7 +64,7 @@ pub struct LogReport {
     pub traffic: Option<Traffic>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct BrokerReport {
     /// It has caught up with the catalog, and is not shutting down.
     pub ready: bool,

@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use weir_records::{Moment, PartitionId};
 use weir_shard::Shard;
 
@@ -14,7 +13,7 @@ pub(crate) const WINDOW: Duration = Duration::from_secs(3);
 const BUSIEST: usize = 24;
 
 /// In bytes a second, over the last window.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Traffic {
     pub rate: u64,
     pub busiest: Vec<(PartitionId, u64)>,
