@@ -239,7 +239,7 @@ impl Disk for FileDisk {
     }
 
     fn store_mark(&self, broker: BrokerId, mark: &[u8]) -> io::Result<()> {
-        // A signal does not interrupt the copy into one page, which holds over 100 replicas. A
+        // A signal does not interrupt the copy into one page, which holds about 100 replicas. A
         // longer mark that is torn fails its checksum, and the start that follows is a rejoin.
         self.mark_file(broker).map_or(Ok(()), |file| file.write_all_at(mark, 0))
     }

@@ -78,14 +78,25 @@ impl Format for Registry {
     type Proto = proto::Registry;
 
     fn to_proto(&self) -> Self::Proto {
-        let brokers = self.iter().map(|(broker, it)| (broker.to_proto(), it.to_proto()));
-        proto::Registry { brokers: brokers.collect() }
+        let mut proto = proto::Registry::default();
+        for (broker, Registration { term, count, disk }) in self.iter() {
+            proto.broker.push(broker.to_proto());
+            proto.term.push(term.to_proto());
+            proto.count.push(count);
+            proto.disk_id.push(disk.to_proto());
+        }
+        proto
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let proto::Registry { broker, term, count, disk_id } = proto;
+        if [term.len(), count.len(), disk_id.len()] != [broker.len(); 3] {
+            return Err(Malformed);
+        }
         let mut registry = Self::default();
-        for (broker, registration) in proto.brokers {
-            registry.raise(live(broker)?, live(registration)?);
+        for (row, broker) in broker.into_iter().enumerate() {
+            let (term, count, disk) = (live(term[row])?, count[row], live(disk_id[row])?);
+            registry.raise(live(broker)?, Registration { term, count, disk });
         }
         Ok(registry)
     }

@@ -184,6 +184,7 @@ impl Log {
                 let head = self.writer.head(log);
                 head.complete = false;
                 head.proven = false;
+                head.clean_stop = None;
             }
             Change::Dismiss(position) => {
                 let head = self.writer.head(log);

@@ -2,6 +2,7 @@
 
 mod damage;
 mod files;
+mod formats;
 mod model;
 mod replica;
 mod space;

@@ -160,3 +160,12 @@ fn what_a_restart_found_in_the_page_cache_survives_a_power_loss() {
         assert_eq!((found[&A].last, found[&A].standing), (last, Unproven));
     }
 }
+
+#[test]
+fn a_doubted_replica_has_no_clean_stop_to_claim() {
+    let (disk, log) = seeded();
+    log.close(CleanStop { number: 1, life: weir_records::Life(7) }).unwrap();
+    open(&disk).0.write(&[(B, Change::Doubt)]).unwrap();
+    let found = open(&disk).1;
+    assert_eq!([A, B].map(|log| found[&log].clean_stop.is_some()), [true, false]);
+}
