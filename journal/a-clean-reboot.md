@@ -17,10 +17,6 @@ is unknown costs nothing, and a stop without the bucket is just a crash.
 **Numbers make deletion safe.** With tokens, a retried PUT that landed after the clean-up would bring a spent proof back. With numbers the highest keys always stay,
 and a claim counts only if a listing afterwards shows nothing higher. A broker has four keys at most.
 
-**The mark has to go.** The first idea was that a start with its mark, and without the bucket, could spoil the proof by taking a new [disk id](fencing-a-replaced-disk.md).
-It cannot: it tells only the majority that it meets, and a copy then claims the proof and meets the rest. So a stop that leaves a proof
-gives up its mark, and without that the model finds two leaders in 8 steps. That is one case which is worse than before: the bucket fails between the stop and the start, while a voter is down as well.
-
 **The claim runs beside the rejoin,** and is retried, so no start depends on the bucket. Two things came of that:
 - A claim must not count once the rejoin has registered a new id, which might outrank that of a copy that has finished (13 steps).
 - So a voter with a stalled disk, which answers the first round and never the second, would cost the broker its proof. The rejoin holds back for up to 2 s.
@@ -34,6 +30,22 @@ Measured with a debug build on a busy machine, five reboots each, with one of th
 |---|---|---|
 | none | 0.39 to 0.55 s | 0.40 to 0.55 s |
 | 50 ms | 0.38 to 0.59 s | 0.74 to 1.02 s |
+
+## Why the mark has to go
+
+The first idea was that a start with its mark, and without the bucket, could spoil the proof by taking a new [disk id](fencing-a-replaced-disk.md).
+It cannot: it tells only the majority that it meets, and a copy then claims the proof and meets the rest. The model finds two leaders in 8 steps.
+So a stop that leaves a proof gives up its mark. That makes one case worse than before: the bucket fails between the stop and the start, while a voter is down as well.
+
+No other rule cures that. Take broker 1, whose peers are 0 and 2, and two things that may follow its clean stop:
+
+| | what happens | a start on another machine, with only broker 2 and the bucket |
+|---|---|---|
+| 1 | Nothing. | must serve |
+| 2 | It starts on its mark while broker 2 and the bucket are down, and commits with broker 0. | must not serve, if its disk is a copy from the stop |
+
+The copy, broker 2 and the bucket are the same in both rows, so one of the two has to be ruled out at the stop. A proof that names one peer, which both kinds of
+start must reach, would allow the second. But it would make a reboot wait whenever that peer is the one that is down, which is far more common than a bucket that fails just then.
 
 ## Marks that are left behind
 

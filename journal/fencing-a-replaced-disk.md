@@ -33,6 +33,10 @@ A registry keeps an entry of 9 bytes for every broker that has ever voted in tha
 - *Register as soon as everyone has answered.* Two brokers that start with their volumes unmounted would then supersede their real disks, and a slip would become a
   lost majority. A replica registers only if it could finish.
 
+**What ids cannot do.** Two voters can be started on copies of their disks at once, while the originals are paused. Each copy stores the other's new id, and neither
+original hears of any, so those two are still a majority. To wait for a majority of *proven* voters would stop that, but then no cluster could start after a power cut.
+It is the [limit](../docs/promises.md) on two disks that are rolled back at once.
+
 ## Two live processes
 
 Each would hear that it is superseded, rejoin, and supersede the other. Stopping the loser for good would need an operator in the common case, an old disk whose

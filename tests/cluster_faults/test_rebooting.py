@@ -50,6 +50,7 @@ def test_a_clean_reboot_waits_for_the_bucket_and_then_goes_on(start_cluster):
     assert_waits(cluster, probed)
     # Nor does stopping it meanwhile cost it the proof.
     reboot_cleanly(cluster, rebooted)
+    assert "the next start can still claim" in rebooted.log.read_text()
     rebooted.restart()
     cluster.bucket.set_faults()
     topic.write(200)
@@ -132,4 +133,18 @@ def test_disks_that_return_to_their_earlier_machines_are_not_taken_for_damaged(s
     move(f"--set=log.mark_dir={elsewhere}")
     topic.write(200)
     move(f"--set=log.mark_dir={cluster.marks}")
+    topic.check()
+
+
+@pytest.mark.parametrize("brokers", [3, 7])
+def test_a_cluster_that_was_stopped_cleanly_starts_without_one_of_its_brokers(start_cluster, brokers):
+    cluster = start_cluster(brokers=brokers, shards=3, settings=LOGS_ALONE)
+    topic = Topic(cluster)
+    topic.write(200)
+    cluster.wait_in_sync()
+    for broker in cluster.brokers:
+        reboot_cleanly(cluster, broker)
+    for broker in cluster.brokers[1:]:
+        broker.restart()
+    topic.write(200)
     topic.check()

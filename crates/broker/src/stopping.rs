@@ -41,14 +41,13 @@ pub(crate) async fn stop_when_told(
     let (_, published) =
         tokio::join!(hand_over(node), timeout(PUBLISH_WITHIN, publish(node, bucket, life)));
     let stopped = match published.unwrap_or_else(|late| Err(late.into())) {
-        Ok(None) => return Ok(()),
-        Ok(Some(stop)) => timeout(CLOSE_WITHIN, close(node, log, stop)).await,
+        Ok(stop) => timeout(CLOSE_WITHIN, close(node, log, stop)).await,
         Err(why) => Ok(Err(why)),
     };
     match stopped.unwrap_or_else(|late| Err(late.into())) {
         Ok(()) => tracing::info!("stopped cleanly: the next start needs only a majority"),
         Err(why) => tracing::warn!(
-            "left no proof of a clean stop, so after a reboot it waits for every voter: {why}"
+            "left no new proof of a clean stop, so after a reboot it may wait for every voter: {why}"
         ),
     }
     Ok(())
@@ -62,16 +61,15 @@ async fn hand_over(node: &NodeHandle) {
     sleep(REDIRECT_FOR).await;
 }
 
-async fn publish(node: &NodeHandle, bucket: &dyn Bucket, life: Life) -> Result<Option<CleanStop>> {
-    let view = node.view();
-    let Some(proofs) = Proofs::for_stop(&view, node.me) else { return Ok(None) };
+async fn publish(node: &NodeHandle, bucket: &dyn Bucket, life: Life) -> Result<CleanStop> {
+    let proofs = Proofs::for_stop(&node.view(), node.me)?;
     for _ in 1..TRIES {
         if let Ok(stop) = proofs.publish(bucket, life).await {
-            return Ok(Some(stop));
+            return Ok(stop);
         }
         sleep(REDIRECT_FOR / TRIES).await;
     }
-    Ok(Some(proofs.publish(bucket, life).await?))
+    Ok(proofs.publish(bucket, life).await?)
 }
 
 /// The node must say nothing more, since a copy of the disk may speak for it from now on.

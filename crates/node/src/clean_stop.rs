@@ -32,6 +32,19 @@ pub struct Proofs {
     may_delete: bool,
 }
 
+/// Why a broker that is stopping does not try to leave a proof.
+#[derive(Debug, thiserror::Error)]
+pub enum NoProof {
+    #[error("it has not joined a cluster yet")]
+    NoCluster,
+    #[error("another disk or process has its id")]
+    Superseded,
+    #[error("the next start can still claim that of the stop before")]
+    Unclaimed,
+    #[error("its bucket is not the cluster's")]
+    WrongBucket,
+}
+
 impl Proofs {
     /// `None` for a broker that belongs to no cluster yet.
     pub(crate) fn of(catalog: &Catalog, broker: BrokerId) -> Option<Self> {
@@ -40,14 +53,17 @@ impl Proofs {
         (cluster != ClusterId(0)).then_some(Self { prefix, may_delete: false })
     }
 
-    /// For a broker that is stopping. `None` if a new proof would void one that is still needed: by
-    /// this disk, or by the one that has taken its place.
-    pub fn for_stop(view: &View, broker: BrokerId) -> Option<Self> {
-        let standing = view.brokers.get(&broker)?.bucket.standing;
-        let is_of_use = standing != BucketStanding::Wrong;
-        let proofs = Self::of(&view.catalog, broker)?;
-        (is_of_use && !view.awaits_clean_stop && !view.superseded)
-            .then_some(Self { may_delete: standing == BucketStanding::Confirmed, ..proofs })
+    /// For a broker that is stopping. A new proof voids the one before, so there is none while this
+    /// disk still needs that, or the one that has taken its place may.
+    pub fn for_stop(view: &View, broker: BrokerId) -> Result<Self, NoProof> {
+        let standing = view.brokers.get(&broker).ok_or(NoProof::NoCluster)?.bucket.standing;
+        let proofs = Self::of(&view.catalog, broker).ok_or(NoProof::NoCluster)?;
+        match standing {
+            _ if view.superseded => Err(NoProof::Superseded),
+            _ if view.awaits_clean_stop => Err(NoProof::Unclaimed),
+            BucketStanding::Wrong => Err(NoProof::WrongBucket),
+            _ => Ok(Self { may_delete: standing == BucketStanding::Confirmed, ..proofs }),
+        }
     }
 
     /// The proof means nothing until `Log::close` names it, so an attempt may be given up at any

@@ -52,7 +52,7 @@ mod scrubber;
 pub use advice::{Advice, Holding, Remedy};
 pub use bucket_check::{BucketReport, BucketStanding};
 pub use catalog_copy::first_changes;
-pub use clean_stop::Proofs;
+pub use clean_stop::{NoProof, Proofs};
 pub use figures::meters::{Histogram, Meters};
 pub use figures::sample::{LedShard, Sample};
 pub use interface::config::NodeConfig;

@@ -205,7 +205,7 @@ impl Strike<'_> {
 }
 
 async fn publish(world: &World, machine: &Machine, process: &Process) -> Option<CleanStop> {
-    let proofs = Proofs::for_stop(&process.desk.view(), process.id)?;
+    let proofs = Proofs::for_stop(&process.desk.view(), process.id).ok()?;
     let life = Life(world.dice.number());
     let bucket = machine.bucket(world);
     timeout(PUBLISH_WITHIN, proofs.publish(&*bucket, life)).await.ok()?.ok()
