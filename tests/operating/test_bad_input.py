@@ -9,6 +9,7 @@ import zlib
 
 import raw_kafka as kafka
 from raw_kafka import batch, frame, record, sized, string
+from raw_peers import greeting_of_an_empty_broker
 from traffic import MB, Topic
 
 SMALL = {"log.capacity": "64MiB"}
@@ -102,9 +103,7 @@ def test_a_bad_batch_is_refused_for_good(start_cluster):
 def test_bad_input_on_the_peer_port_closes_its_connection(start_cluster):
     cluster = start_cluster(settings=SMALL)
     address = tomllib.loads((cluster.dir / "broker-0.toml").read_text())["peer"]["listen"]
-    # A broker with an empty disk, which the cluster has yet to meet: format 3, no cluster, id 77,
-    # life 1, its address, not ready, no others and no incumbents.
-    greeting = b"WEIR" + sized(b"\3\0\x4d\1\x0b127.0.0.1:9\0\0\0")
+    greeting = greeting_of_an_empty_broker(77)
 
     def message(body):
         return struct.pack("<II", len(body), kafka.crc32c(body)) + body

@@ -10,10 +10,10 @@ import pytest
 
 import raw_kafka as kafka
 from cluster import http, weir
+from raw_peers import greeting_of_an_empty_broker, is_a_greeting_without_a_lineage
 from traffic import Topic
 
 SMALL = {"log.capacity": "64MiB", "seal.interval": "1s"}
-FORMAT = b"\3"
 
 
 def peer_address(cluster, broker):
@@ -79,10 +79,8 @@ def test_two_empty_brokers_keep_no_connection_that_could_come_to_join_two_cluste
     broker.wipe()
     broker.restart()
     cluster.wait_for_trouble("has not caught up")
-    # No lineage, broker 7, life 1, its address, not ready, no others and no incumbents.
-    greeting = FORMAT + b"\0\7\1\x0b127.0.0.1:9\0\0\0"
     with kafka.connect(peer_address(cluster, broker)) as connection:
-        connection.sendall(b"WEIR" + kafka.sized(greeting))
+        connection.sendall(greeting_of_an_empty_broker(7))
         connection.settimeout(10)
         heard = connection.makefile("rb").read()
-    assert heard[8:10] == FORMAT + b"\0"
+    assert is_a_greeting_without_a_lineage(heard)

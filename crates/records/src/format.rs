@@ -3,7 +3,7 @@
 //! Most such bytes carry neither a version nor a checksum. Whatever holds them, an object, a log or
 //! a connection, has both.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -151,6 +151,18 @@ macro_rules! sequences {
 
 sequences!(Vec, VecDeque, BTreeSet: Ord);
 
+impl<K: Format<Proto: Ord> + Ord, V: Format> Format for BTreeMap<K, V> {
+    type Proto = BTreeMap<K::Proto, V::Proto>;
+
+    fn to_proto(&self) -> Self::Proto {
+        self.iter().map(|(key, value)| (key.to_proto(), value.to_proto())).collect()
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        proto.into_iter().map(|(key, value)| Ok((live(key)?, live(value)?))).collect()
+    }
+}
+
 impl<T: Format> Format for Option<T> {
     type Proto = Option<T::Proto>;
 
@@ -172,6 +184,18 @@ impl<T: Format> Format for Arc<T> {
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         T::from_proto(proto).map(Arc::new)
+    }
+}
+
+impl Format for String {
+    type Proto = Self;
+
+    fn to_proto(&self) -> Self {
+        self.clone()
+    }
+
+    fn from_proto(proto: Self) -> Decoded<Self> {
+        Ok(proto)
     }
 }
 

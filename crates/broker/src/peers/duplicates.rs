@@ -12,7 +12,6 @@ use std::io;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_node::Event;
@@ -35,7 +34,7 @@ enum Whose {
 }
 
 /// One process that runs under a broker's id.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(super) struct Process {
     pub life: Life,
     pub address: String,

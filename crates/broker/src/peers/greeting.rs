@@ -5,12 +5,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
-use weir_records::{BrokerId, encoding};
+use weir_records::BrokerId;
 
 use super::Socket;
 use super::duplicates::Process;
@@ -27,13 +26,12 @@ const PATIENCE_FOR_AN_ANSWER: Duration = Duration::from_secs(10);
 /// TCP backs off for minutes across a partition. A fresh connection is back as soon as it heals.
 const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(3);
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Greeting {
     /// `None` from a broker with an empty disk that has met nobody yet.
     pub lineage: Option<Lineage>,
     pub broker: BrokerId,
     pub process: Process,
-    pub others: Vec<(BrokerId, String)>,
+    pub others: BTreeMap<BrokerId, String>,
     /// The process that it hears under each other id. From these both ends can tell a duplicate.
     pub incumbents: BTreeMap<BrokerId, Process>,
 }
@@ -78,7 +76,7 @@ pub(super) async fn exchange(
     side: Side,
     ours: &Greeting,
 ) -> io::Result<Greeting> {
-    let body = encoding::encode(ours);
+    let body = ours.encode();
     stream.write_all(&[&MAGIC[..], &(body.len() as u32).to_be_bytes(), &body].concat()).await?;
     stream.flush().await?;
     in_time(side, read(stream)).await
@@ -91,9 +89,8 @@ async fn read(stream: &mut Socket) -> io::Result<Greeting> {
     }
     let mut body = vec![0; size as usize];
     stream.read_exact(&mut body).await?;
-    let greeting = encoding::decode(&body);
     let peer = super::tcp(stream).stream()?.peer_addr()?;
-    greeting
+    Greeting::decode(&body)
         .inspect_err(|why| tracing::warn!(%peer, "a greeting is {why}"))
         .map_err(io::Error::other)
 }
@@ -127,7 +124,7 @@ mod tests {
             lineage: None,
             broker: BrokerId(id),
             process: Process { life: Default::default(), address: String::new(), is_ready: true },
-            others: Vec::new(),
+            others: BTreeMap::new(),
             incumbents: BTreeMap::new(),
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -4,14 +4,13 @@
 //! to Raft a survivor of the old generation looks like a member with a better log, and if it were
 //! let in it would replace the restored catalog with its own.
 
-use serde::{Deserialize, Serialize};
 use weir_catalog::Catalog;
 use weir_records::{ClusterId, Generation};
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Lineage {
-    cluster: ClusterId,
-    generation: Generation,
+    pub cluster: ClusterId,
+    pub generation: Generation,
 }
 
 impl Lineage {

@@ -9,6 +9,7 @@
 
 mod duplicates;
 mod encryption;
+mod format;
 mod frame;
 mod greeting;
 mod lineage;

@@ -9,8 +9,8 @@ use weir_proto::catalog::shard::Placement;
 use weir_records::ShardId;
 use weir_records::format::{Decoded, Format, live, required};
 
+use super::require;
 use super::topics::{pack_move, unpack_move, unpack_topics};
-use super::{live_map, map_to_proto, require};
 use crate::catalog::Writes;
 use crate::revival::Revival;
 use crate::roles::Roles;
@@ -53,7 +53,6 @@ impl Format for Catalog {
             .map(ShardId)
             .zip(progress.iter())
             .map(|(id, progress)| pack_shard(progress, shards.get(&id), group_splits.get(&id)));
-        let deleted_names = deleted_names.iter().map(|(name, at)| (name.clone(), at.to_proto()));
         proto::Catalog {
             cluster_version: cluster_version.to_proto(),
             founding: Some(first_founding.to_proto()),
@@ -66,13 +65,13 @@ impl Format for Catalog {
             revival: revival.to_proto(),
             archive_end: Some(archive.to_proto()),
             backlog: backlog.to_proto(),
-            brokers: map_to_proto(brokers),
+            brokers: brokers.to_proto(),
             roles: Some(roles.to_proto()),
             shards: shards.collect(),
             assignments_version: all_briefed.to_proto(),
             topics: topics.iter().map(Format::to_proto).collect(),
             next_topic_id: topics.next_id.to_proto(),
-            deleted_topic_names: deleted_names.collect(),
+            deleted_topic_names: deleted_names.to_proto(),
             moves: moves.iter().map(pack_move).collect(),
             next_producer_id: next_producer.to_proto(),
             access: Some(access.to_proto()),
@@ -84,8 +83,6 @@ impl Format for Catalog {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let first_founding = required(proto.founding)?;
         let Shards { progress, placed, splits } = unpack_shards(proto.shards)?;
-        let deleted_names = proto.deleted_topic_names.into_iter();
-        let deleted_names = deleted_names.map(|(name, at)| Ok((name, live(at)?)));
         Ok(Self {
             founding: Founding { brokers: live(proto.generation_broker_count)?, ..first_founding },
             first_founding,
@@ -95,12 +92,12 @@ impl Format for Catalog {
             is_superseded: proto.is_superseded,
             revival: live(proto.revival)?,
             version: live(proto.version)?,
-            brokers: Arc::new(live_map(proto.brokers)?),
+            brokers: live(proto.brokers)?,
             roles: required(proto.roles)?,
             shards: Arc::new(placed),
             progress: Arc::new(progress),
             topics: Arc::new(unpack_topics(proto.topics, live(proto.next_topic_id)?)?),
-            deleted_names: Arc::new(deleted_names.collect::<Decoded<_>>()?),
+            deleted_names: live(proto.deleted_topic_names)?,
             moves: Arc::new(proto.moves.into_iter().map(unpack_move).collect::<Decoded<_>>()?),
             group_splits: Arc::new(splits),
             history: required(proto.history)?,
@@ -234,12 +231,12 @@ impl Format for Roles {
     fn to_proto(&self) -> Self::Proto {
         let Self { voters, draining, retired } = self;
         let (voters, draining) = (voters.to_proto(), draining.to_proto());
-        proto::Roles { voters, draining, retired: map_to_proto(retired) }
+        proto::Roles { voters, draining, retired: retired.to_proto() }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let (voters, draining) = (live(proto.voters)?, live(proto.draining)?);
-        Ok(Self { voters, draining, retired: live_map(proto.retired)? })
+        Ok(Self { voters, draining, retired: live(proto.retired)? })
     }
 }
 

@@ -12,10 +12,8 @@ mod command;
 mod samples;
 mod topics;
 
-use std::collections::BTreeMap;
-
 use weir_records::encoding::Undecodable::Malformed;
-use weir_records::format::{Decoded, Format, live};
+use weir_records::format::Decoded;
 use weir_records::format_as_inner;
 
 pub(crate) use self::archive::{CatalogHeader, Notice};
@@ -26,18 +24,6 @@ format_as_inner!(SlotNumber(u64), EpochShift(i64), MoveId(weir_records::CatalogV
 
 fn require(holds: bool) -> Decoded<()> {
     if holds { Ok(()) } else { Err(Malformed) }
-}
-
-fn map_to_proto<K: Format<Proto: Ord>, V: Format>(
-    map: &BTreeMap<K, V>,
-) -> BTreeMap<K::Proto, V::Proto> {
-    map.iter().map(|(key, value)| (key.to_proto(), value.to_proto())).collect()
-}
-
-fn live_map<K: Format + Ord, V: Format>(
-    map: BTreeMap<K::Proto, V::Proto>,
-) -> Decoded<BTreeMap<K, V>> {
-    map.into_iter().map(|(key, value)| Ok((live(key)?, live(value)?))).collect()
 }
 
 /// The rows of a table of two columns.

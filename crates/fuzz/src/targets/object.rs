@@ -63,9 +63,12 @@ impl Forgery {
     fn in_history(&self, history: &mut proto::History) {
         for shard in history.shards.values_mut() {
             shard.checkpoint.iter_mut().for_each(|object| self.in_place(&mut object.contents));
-            for table in shard.roots.iter_mut().flat_map(|root| &mut root.table) {
+            for stored in &mut shard.roots {
+                let mut root = proto::Root::decode(&stored[..]).expect("Weir wrote it");
+                let table = root.table.as_mut().expect("Weir wrote it");
                 table.objects.iter_mut().for_each(|object| self.in_place(&mut object.contents));
                 table.extents.iter_mut().for_each(|extents| self.in_places(&mut extents.places));
+                *stored = root.encode_to_vec().into();
             }
         }
     }

@@ -6,7 +6,7 @@ use weir_proto::records::Unit;
 use weir_proto::tier as proto;
 use weir_records::Offset;
 use weir_records::encoding::Undecodable::Malformed;
-use weir_records::format::{Decoded, Format, live, required};
+use weir_records::format::{Decoded, Format, decode, encode, live, required};
 
 use super::columns::{pack_partitions, pack_rows, rows_in, unpack_partitions, unpack_rows};
 use crate::history::{Holding, Root, RootName, ShardHistory};
@@ -61,7 +61,7 @@ impl Format for ShardHistory {
             checkpoint: checkpoint.to_proto(),
             last_term: last_term.to_proto(),
             superseded_checkpoints: superseded.to_proto(),
-            roots: roots.to_proto(),
+            roots: roots.iter().map(encode).collect(),
         }
     }
 
@@ -70,7 +70,7 @@ impl Format for ShardHistory {
             checkpoint: live(proto.checkpoint)?,
             last_term: live(proto.last_term)?,
             superseded: live(proto.superseded_checkpoints)?,
-            roots: live(proto.roots)?,
+            roots: proto.roots.into_iter().map(|root| decode(&root)).collect::<Decoded<_>>()?,
         })
     }
 }
