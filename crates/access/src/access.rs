@@ -3,8 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use serde::{Deserialize, Serialize};
-
 use crate::acl::EVERY;
 use crate::by_user::ByUser;
 use crate::{
@@ -16,7 +14,7 @@ const MAX_ACLS: usize = 400_000;
 const MAX_ACLS_PER_USER: usize = 4096;
 const LONGEST_NAME: usize = 255;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Access {
     pub(crate) version: u64,
     pub(crate) users: ByUser<User>,
@@ -24,7 +22,7 @@ pub struct Access {
     pub(crate) acl_count: usize,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct User {
     /// Tells this user from an earlier one of the same name.
     pub since: u64,
@@ -32,14 +30,14 @@ pub struct User {
 }
 
 /// A [`crate::Verifier`] whose keys only the cluster's secret opens.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Credential {
     pub iterations: u32,
     pub(crate) salt: Vec<u8>,
     pub(crate) locked_keys: Vec<u8>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Change {
     /// Sets or, with `None`, removes passwords. A user with none left is gone.
     Passwords {
@@ -50,7 +48,7 @@ pub enum Change {
     RemoveAcls(Filter),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadChange {
     #[error("the name of a user or a resource has 1 to {LONGEST_NAME} bytes")]
     BadName,

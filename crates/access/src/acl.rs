@@ -2,12 +2,10 @@
 
 use std::net::IpAddr;
 
-use serde::{Deserialize, Serialize};
-
 /// As a user or as a literal name: all of them.
 pub(crate) const EVERY: &str = "*";
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Acl {
     pub kind: Kind,
     pub pattern: Pattern,
@@ -19,26 +17,26 @@ pub struct Acl {
     pub permission: Permission,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Topic,
     Group,
     Cluster,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pattern {
     Literal,
     Prefixed,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Permission {
     Deny,
     Allow,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Operation {
     All,
     Read,
@@ -64,7 +62,7 @@ pub enum Resource<'a> {
 pub struct Operations(u16);
 
 /// Selects ACLs. A field that is `None` selects any.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Filter {
     pub kind: Option<Kind>,
     pub name: Option<String>,
@@ -77,7 +75,7 @@ pub struct Filter {
 }
 
 /// How a filter's name is compared.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Naming {
     #[default]
     AnyPattern,

@@ -6,10 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::crc32c;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct ByUser<T>(BTreeMap<u8, Arc<BTreeMap<String, Arc<T>>>>);
 
 impl<T: Clone + Default> ByUser<T> {

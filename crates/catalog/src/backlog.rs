@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_records::{CatalogVersion, LogIndex, ShardId, TopicId};
 
 const MAX_BYTES: usize = 16 << 20;
@@ -18,25 +17,14 @@ pub(crate) const MAX_UNARCHIVED_COMMANDS: u32 = (MAX_BYTES / OVERHEAD_BYTES) as 
 /// Every command is applied to a copy of the catalog. In pieces, a backlog is not copied whole.
 const PIECE_COMMANDS: usize = 256;
 
-type Pieces = VecDeque<Arc<VecDeque<(Applied, Reveals)>>>;
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "Pieces")]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Backlog {
-    pieces: Pieces,
-    #[serde(skip)]
+    pieces: VecDeque<Arc<VecDeque<(Applied, Reveals)>>>,
     bytes: usize,
 }
 
-impl From<Pieces> for Backlog {
-    fn from(pieces: Pieces) -> Self {
-        let commands = pieces.iter().flat_map(|piece| piece.iter());
-        Self { bytes: commands.map(|(applied, _)| charge(&applied.command)).sum(), pieces }
-    }
-}
-
 /// A command as the archive holds it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Applied {
     /// The catalog's version once it was applied.
     pub version: CatalogVersion,
@@ -44,7 +32,7 @@ pub(crate) struct Applied {
 }
 
 /// What shards may be told once a command is archived.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Reveals {
     Nothing,
     /// That the shard's log is sealed this far.

@@ -6,12 +6,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_records::{CatalogVersion, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId};
 
 use crate::{Catalog, Move, MoveId, Tenure, UnarchivedTopics};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Brief {
     /// When it last changed.
     pub version: CatalogVersion,
@@ -31,14 +30,14 @@ pub struct Brief {
     pub unarchived: UnarchivedTopics,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Passage {
     Leaving(MoveId),
     /// With the producers that the source knew.
     Arriving(Bytes),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PartitionBrief {
     pub id: PartitionId,
     /// The log start.

@@ -4,13 +4,12 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, ClusterVersion};
 
 use crate::apply::Accepted;
 use crate::{Catalog, Rejection, placement};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BrokerInfo {
     /// Its release and commit, for the operator.
     pub build: String,
@@ -25,7 +24,7 @@ pub struct BrokerInfo {
     pub log_capacity: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Address {
     pub host: String,
     pub port: u16,

@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_access::Access;
 use weir_group::Split;
 use weir_records::format::{self, Decoded};
@@ -26,7 +25,7 @@ use crate::shards::Progress;
 use crate::topics::Topics;
 use crate::{BrokerInfo, Move, RollCall, ShardInfo, SlotNumber, Topic};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Catalog {
     pub(crate) founding: Founding,
     /// As it was before any restore: the content of the archive's first slot.
@@ -60,7 +59,7 @@ pub struct Catalog {
     pub(crate) access: Arc<Access>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Founding {
     pub cluster: ClusterId,
     /// How many must register before the shards are placed.
@@ -72,7 +71,7 @@ pub struct Founding {
     pub version: ClusterVersion,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Writes {
     /// Once that version is archived.
     Allowed(CatalogVersion),
@@ -86,7 +85,7 @@ pub(crate) enum Writes {
 }
 
 /// How far the archive is known to go.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ArchiveEnd {
     pub next_slot: SlotNumber,
     pub through: CatalogVersion,

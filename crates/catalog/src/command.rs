@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
 use weir_access::{Acl, BadChange};
 use weir_records::{
     BrokerId, CatalogVersion, ClusterVersion, Generation, Incarnation, Offset, PartitionId,
@@ -19,7 +18,7 @@ use crate::{
 };
 
 /// The archive keeps these for good, so what one does may change only with the cluster version.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Command {
     /// Adds a broker, or changes its addresses. The last of the founding brokers places the shards.
     Register {
@@ -175,7 +174,7 @@ impl Command {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// Done, or already so, or (under `validate_only`) it could be done.
     Done,
@@ -187,7 +186,7 @@ pub enum Outcome {
 }
 
 /// A rejected command has changed nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
     #[error("only {registered} of the cluster's {wanted} brokers have started; start the rest")]
     NoShardsYet { registered: usize, wanted: u16 },

@@ -14,7 +14,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{
     BrokerId, CatalogVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
     UNSEALED_OFFSET_LIMIT,
@@ -30,7 +29,7 @@ use crate::{Catalog, Outcome, Rejection, placement};
 
 /// The end of a surviving replica's log, after its last cut, as uploaded for a `Revive`. The lost
 /// replicas may have cut it elsewhere, so it is recorded only by the step that gives them up.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Salvage {
     /// What the survivor knew to be committed, at its own offsets.
     pub committed: Option<Seal>,

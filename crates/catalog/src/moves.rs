@@ -14,7 +14,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_records::{CatalogVersion, LeaderEpoch, Offset, PartitionId, ShardId, Term};
 
 use crate::apply::Accepted;
@@ -29,10 +28,10 @@ pub const MAX_MOVES: usize = 32;
 const EPOCH_GAP: u64 = 1 << 10;
 
 /// The catalog's version when the move began.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MoveId(pub CatalogVersion);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Move {
     pub id: MoveId,
     pub from: ShardId,
@@ -44,7 +43,7 @@ pub struct Move {
 }
 
 /// A partition's time on its present shard.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tenure {
     /// How many times the partition has moved.
     pub moves: u32,
@@ -55,7 +54,7 @@ pub struct Tenure {
 
 /// Makes a partition's leader epoch of its shard's term, so that it rises across a move to a shard
 /// whose term is lower.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EpochShift(pub(crate) i64);
 
 impl EpochShift {
@@ -66,7 +65,7 @@ impl EpochShift {
 }
 
 /// The source's word that it has sealed the partition up to `end`, and will take no more of it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct HandOver {
     pub partition: PartitionId,
     pub id: MoveId,

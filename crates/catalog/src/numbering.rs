@@ -6,17 +6,16 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{CatalogVersion, Offset};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Numbering {
     pub start: Offset,
     /// In order.
     pub holes: Vec<Hole>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Hole {
     pub from: Offset,
     pub to: Offset,

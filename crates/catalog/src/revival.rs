@@ -16,7 +16,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{
     BrokerId, CatalogVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
     UNSEALED_OFFSET_LIMIT,
@@ -32,7 +31,7 @@ use crate::{Catalog, Command, Outcome, Rejection, Topic, TopicSettings, placemen
 const VERSIONS_SKIPPED: u64 = 1 << 32;
 
 /// Kept from a revival until every shard has logged a brief of the revived catalog.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Revival {
     /// These differ if the catalog was revived again meanwhile.
     pub earliest: CatalogVersion,
@@ -47,7 +46,7 @@ pub(crate) struct Revival {
 pub type UnarchivedTopics = BTreeMap<TopicId, Option<TopicOutline>>;
 
 /// Enough to create a topic again, around the records that its shards hold.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicOutline {
     pub(crate) name: String,
     pub(crate) settings: TopicSettings,

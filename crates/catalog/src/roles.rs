@@ -6,13 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::BrokerId;
 
 use crate::apply::Accepted;
 use crate::{BrokerInfo, Catalog, Rejection, placement};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Roles {
     pub voters: BTreeSet<BrokerId>,
     pub draining: BTreeSet<BrokerId>,

@@ -9,7 +9,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{BatchRules, ClusterVersion, crc32c};
 
 /// The most that `max.message.bytes` may be. A batch is never split between log entries.
@@ -17,7 +16,7 @@ const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// Values are kept as they were written, and a number can have any length of leading zeros.
 const MAX_VALUE_LENGTH: usize = 64;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicSettings {
     /// `None` keeps records for ever.
     pub retention: Option<Duration>,
@@ -32,7 +31,7 @@ pub struct TopicSettings {
     given: BTreeMap<String, String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TimestampType {
     CreateTime,
     LogAppendTime,
@@ -60,7 +59,7 @@ pub enum SettingKind {
     List,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadSetting {
     #[error("Weir would not honour the topic setting {name}; remove it (it honours {HONOURED})")]
     Unsupported { name: String },

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, CatalogVersion, Incarnation, LogIndex, ShardId, Timestamp};
 use weir_tier::{ObjectKey, ObjectRef};
 
@@ -13,7 +12,7 @@ use crate::{Catalog, Outcome, Rejection, placement};
 
 pub(crate) const MAX_SHARDS: u16 = 1024;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ShardInfo {
     pub incarnation: Incarnation,
     /// Where the replicas should be, preferred leader first.
@@ -24,7 +23,7 @@ pub struct ShardInfo {
 }
 
 /// What this incarnation's log starts from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Seed {
     pub index: LogIndex,
     /// `None` if the shard never sealed anything.
@@ -33,7 +32,7 @@ pub struct Seed {
 }
 
 /// The part of a shard that does not depend on its brokers, and so outlives a restore.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Progress {
     pub incarnation: Incarnation,
     /// The command that began this incarnation.

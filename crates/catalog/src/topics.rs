@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use weir_records::{Offset, PartitionId, ShardId, TopicId};
 
 use crate::numbering::Numbering;
@@ -18,7 +17,7 @@ pub(crate) const MAX_PARTITIONS_PER_TOPIC: u32 = 10_000;
 pub(crate) const MAX_PARTITIONS: u32 = 200_000;
 pub(crate) const MAX_NAME_LENGTH: usize = 249;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topic {
     pub id: TopicId,
     pub name: String,
@@ -41,8 +40,7 @@ impl Topic {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(try_from = "StoredTopics", into = "StoredTopics")]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Topics {
     by_id: FxHashMap<TopicId, Arc<Topic>>,
     by_name: Arc<FxHashMap<Arc<str>, TopicId>>,
@@ -200,38 +198,4 @@ struct Load {
     of_topic: u32,
     of_all: u32,
     shard: ShardId,
-}
-
-/// How the topics are stored: in order, and without what can be worked out.
-#[derive(Serialize, Deserialize)]
-struct StoredTopics {
-    topics: Vec<Arc<Topic>>,
-    next_id: TopicId,
-}
-
-impl From<Topics> for StoredTopics {
-    fn from(mut topics: Topics) -> Self {
-        let stored = topics.ids.iter().filter_map(|id| topics.by_id.remove(id)).collect();
-        Self { topics: stored, next_id: topics.next_id }
-    }
-}
-
-impl TryFrom<StoredTopics> for Topics {
-    type Error = &'static str;
-
-    fn try_from(stored: StoredTopics) -> Result<Self, Self::Error> {
-        let is_sound = |topic: &Arc<Topic>| {
-            topic.numberings.len() == topic.shards.len()
-                && topic.tenures.len() == topic.shards.len()
-                && topic.id < stored.next_id
-        };
-        if !stored.topics.iter().all(is_sound) || !stored.topics.is_sorted_by(|a, b| a.id < b.id) {
-            return Err("the topics are malformed");
-        }
-        let mut topics = Self { next_id: stored.next_id, ..Self::default() };
-        for topic in stored.topics {
-            topics.insert(topic);
-        }
-        Ok(topics)
-    }
 }

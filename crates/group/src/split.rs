@@ -11,11 +11,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{ShardId, crc32c};
 
 /// The default passes nothing on.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Split {
     pub shard: ShardId,
     /// It passes names on to the shards below this number.

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, ClusterVersion, LogIndex, Position, Term};
 
 use crate::{CleanStop, Damage, OwnDisk, Registration, Registry};
@@ -71,20 +70,20 @@ impl Entry {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EntryKind {
     /// For the state machine. A new leader's first entry is an empty one of these.
     Command,
     Membership,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Vote {
     pub term: Term,
     pub voted_for: Option<BrokerId>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Membership {
     pub voters: BTreeSet<BrokerId>,
     pub learners: BTreeSet<BrokerId>,
@@ -97,7 +96,7 @@ impl Membership {
 }
 
 /// Stands in for every entry up to and including `position`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
     pub position: Position,
     pub membership: Membership,
@@ -135,7 +134,7 @@ pub struct Recovered {
 }
 
 /// How far a replica may trust what it found.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     /// The mark proves that the disk holds every vote and entry that the replica acknowledged.
     Current,

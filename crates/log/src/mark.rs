@@ -18,7 +18,7 @@ use crate::format::manifest::{Head, Manifest, WriteName};
 use crate::{Disk, LogError, Registration, Vote};
 
 /// Names a proof, kept in the bucket, that takes the mark's place after a clean stop.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CleanStop {
     /// Counts the broker's clean stops.
     pub number: u64,

@@ -8,16 +8,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, Term};
 
 /// Names one replica's disk from one rejoin to the next. It is drawn at random, but the voters that
 /// a log begins with have the default. It is short because every write repeats it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DiskId(pub u32);
 
 /// Says that a broker votes with this disk. Of two for one broker, the greater holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Registration {
     /// That of the leader that last promoted the broker. It outranks whatever a deposed leader
     /// registered and never told anyone.
@@ -39,7 +38,7 @@ impl Registration {
 }
 
 /// The greatest registration that a replica has heard of, for each broker that has ever voted.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Registry(Arc<BTreeMap<BrokerId, Registration>>);
 
 impl Registry {
@@ -62,7 +61,7 @@ impl Registry {
 }
 
 /// Which disk a replica is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct OwnDisk {
     pub id: DiskId,
     /// Its broker's registration as of when the id was drawn, which for a voter is this id's own.

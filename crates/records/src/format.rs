@@ -11,8 +11,16 @@ use bytes::Bytes;
 use prost::Message;
 use weir_proto::records as proto;
 
-use crate::encoding::Undecodable;
 use crate::*;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Undecodable {
+    /// A version or a kind that this build does not know. It must never be taken for damage.
+    #[error("written in format {0}, which this build of Weir does not know; run one that does")]
+    OtherFormat(u8),
+    #[error("malformed")]
+    Malformed,
+}
 
 pub type Decoded<T> = Result<T, Undecodable>;
 
@@ -101,7 +109,7 @@ macro_rules! format_as_enum {
             fn from_proto(proto: i32) -> $crate::format::Decoded<Self> {
                 match <$proto>::try_from(proto) {
                     $(Ok(<$proto>::$variant) => Ok(Self::$variant),)*
-                    _ => Err($crate::encoding::Undecodable::Malformed),
+                    _ => Err($crate::format::Undecodable::Malformed),
                 }
             }
         }

@@ -143,9 +143,7 @@ impl fmt::Display for LogId {
 }
 
 /// Names one entry for good. Of two logs, the one that ends at the greater position is better.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Position {
     pub term: Term,
     pub index: LogIndex,

@@ -7,7 +7,6 @@
 mod batch;
 mod builder;
 mod compression;
-pub mod encoding;
 pub mod format;
 mod ids;
 mod limit;

@@ -2,12 +2,11 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, LogIndex};
 
 use crate::message::Wanted;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Trouble {
     #[error("it has no log, and no peer that has one has answered; start the other brokers")]
     NoLog,
@@ -53,7 +52,7 @@ pub enum Trouble {
 }
 
 /// The first damage in a log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DamagedPart {
     Checkpoint(LogIndex),
     Entries { first: LogIndex, last: LogIndex },

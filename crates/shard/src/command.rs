@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::Brief;
 use weir_group::GroupChange;
-use weir_records::encoding::Undecodable;
+use weir_records::format::Undecodable;
 use weir_records::{PartitionId, format};
 
 use crate::Rows;

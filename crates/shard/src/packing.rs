@@ -4,7 +4,7 @@
 //! A follower needs only the rows to keep its ledger. They lie together, so it never has to bring
 //! the records into its processor's cache.
 
-use weir_records::encoding::Undecodable;
+use weir_records::format::Undecodable;
 use weir_records::{Batch, Header, PartitionId, Stripped, Timestamp, TopicId, varint};
 
 pub(crate) struct Packer {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use weir_catalog::UnarchivedTopics;
 use weir_log::Entry;
-use weir_records::encoding::Undecodable;
+use weir_records::format::Undecodable;
 use weir_records::{LogIndex, Position, Term, UNSEALED_OFFSET_LIMIT};
 
 use crate::{Appended, Applied, Checkpoint, Contents, Shard, Verdict};

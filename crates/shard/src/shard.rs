@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use weir_catalog::{Brief, Tenure, UnarchivedTopics};
 use weir_group::{GroupOutcome, Groups};
 use weir_log::{Entry, EntryKind, footprint};
-use weir_records::encoding::Undecodable;
+use weir_records::format::Undecodable;
 use weir_records::{CatalogVersion, LogIndex, Offset, PartitionId, Position, Stripped, format};
 
 use crate::command::{self, Decoded};

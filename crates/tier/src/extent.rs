@@ -7,7 +7,6 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_records::{BatchView, Offset, PartitionId, Timestamp};
 
 use crate::read::read_patiently;
@@ -15,7 +14,7 @@ use crate::{Bucket, ObjectKey, Place, ReadFailure};
 
 /// Some of one partition's offsets, and where to go for them: to whole batches in a data object
 /// or, as a *pointer*, to a page of smaller extents in an index object.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Extent {
     pub partition: PartitionId,
     pub base: Offset,

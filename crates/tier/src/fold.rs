@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::format::encode_versioned;
 use weir_records::{Generation, ShardId};
 
@@ -21,7 +20,7 @@ pub const FANOUT: usize = 64;
 const TOP_LEVEL: u8 = 3;
 
 /// An uploaded index object, for the catalog to record.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fold {
     pub(crate) inputs: Vec<RootName>,
     pub(crate) root: Root,

@@ -12,7 +12,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{LogIndex, Offset, PartitionId, Position, ShardId, Term};
 
 use crate::table::Table;
@@ -21,14 +20,14 @@ use crate::{Attempt, Extent, Fold, ObjectKey, ObjectRef, RangeName, Seal, Swept}
 /// Older ones are forgotten, which leaves them to be found as orphans.
 const SUPERSEDED_CHECKPOINTS: usize = 256;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct History {
     pub(crate) shards: BTreeMap<ShardId, Arc<ShardHistory>>,
     /// Sorted by partition, then shard. Flat, because every seal copies it.
     pub(crate) holdings: Arc<Vec<Holding>>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ShardHistory {
     pub checkpoint: Option<ObjectRef>,
     /// Of the entry at which that was taken.
@@ -39,14 +38,14 @@ pub(crate) struct ShardHistory {
 }
 
 /// One range and its extents (level 0), or one index object and a pointer for each partition.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Root {
     pub name: RootName,
     pub table: Arc<Table>,
 }
 
 /// Two roots of a shard with the same name are the same root.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RootName {
     pub range: RangeName,
     pub level: u8,
@@ -60,7 +59,7 @@ impl From<ObjectKey> for RootName {
 }
 
 /// What one shard has sealed of one partition. A partition that has moved has one on each shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Holding {
     pub partition: PartitionId,
     pub shard: ShardId,
@@ -69,7 +68,7 @@ pub(crate) struct Holding {
     pub end: Offset,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HistoryRejection {
     #[error("the shard's recorded history ends at entry {end}, and the range does not start there")]
     NotAtEnd { end: LogIndex },

@@ -5,7 +5,6 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{ClusterId, Generation, Incarnation, LogIndex, ShardId, Term, crc32c};
 
 /// The directory of every data, checkpoint and index object.
@@ -16,7 +15,7 @@ pub(crate) const SPREAD: u32 = 16;
 
 /// The entries `from + 1 ..= to` of a shard's log. A shard's indexes run on through new
 /// incarnations and generations.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RangeName {
     pub cluster: ClusterId,
     pub generation: Generation,
@@ -28,7 +27,7 @@ pub struct RangeName {
 
 /// Unique to one upload: a range's is its leader's term and a count, and a fold's is random. A
 /// paused leader can wake and finish its upload after its successor has sealed the same range.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Attempt(pub u64);
 
 impl Attempt {
@@ -37,7 +36,7 @@ impl Attempt {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Kind {
     /// One of a range's objects of records, by number.
     Data(u32),
@@ -56,7 +55,7 @@ impl Kind {
 }
 
 /// Displays as the object's key in the bucket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ObjectKey {
     pub range: RangeName,
     pub attempt: Attempt,

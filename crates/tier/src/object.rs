@@ -14,7 +14,6 @@ use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, Digest};
-use serde::{Deserialize, Serialize};
 use weir_records::format::{Decoded, decode_versioned, encode_versioned};
 use weir_records::{ClusterVersion, Medium, crc32c};
 
@@ -26,7 +25,7 @@ const MAGIC: &[u8; 4] = b"WEIR";
 const TRAILER_BYTES: u64 = 16;
 
 /// Where a part lies in its object, and the CRC32C of what must be there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Place {
     pub position: u32,
     pub length: u32,
@@ -55,7 +54,7 @@ impl Place {
 }
 
 /// Names an object and, through the checksum of its contents, every byte of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ObjectRef {
     pub key: ObjectKey,
     pub(crate) contents: Place,

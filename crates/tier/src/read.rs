@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use weir_records::encoding::Undecodable;
+use weir_records::format::Undecodable;
 use weir_records::{Offset, PartitionId};
 
 use crate::{Bucket, BucketError, ObjectKey, retry};

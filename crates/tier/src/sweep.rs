@@ -11,7 +11,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{LogIndex, Offset, PartitionId, ShardId};
 
 use crate::history::{Root, RootName};
@@ -38,7 +37,7 @@ pub struct Sweep {
 }
 
 /// What the history may forget after a sweep.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Swept {
     pub(crate) shard: ShardId,
     /// How far each of these partitions has been swept.

@@ -5,20 +5,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use weir_records::{Offset, PartitionId, Timestamp};
 
 use crate::{Extent, ObjectKey, ObjectRef, Place};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "(Vec<ObjectRef>, Vec<Row>)")]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Table {
     objects: Vec<ObjectRef>,
     rows: Vec<Row>,
 }
 
 /// An [`Extent`] at little more than half the size: rows are nearly all of the catalog's memory.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Row {
     pub partition: PartitionId,
     pub base: Offset,

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, future, stream};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_records::{BatchView, Term, Timestamp};
 
@@ -28,7 +27,7 @@ const PARALLEL_PUTS: usize = 128;
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// An uploaded range, for the catalog to record.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Seal {
     pub range: RangeName,
     /// Of the range's last entry.

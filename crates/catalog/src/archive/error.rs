@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_records::encoding::Undecodable;
+use weir_records::format::Undecodable;
 use weir_records::{BrokerId, ClusterId, ClusterVersion, Generation};
 use weir_tier::BucketError;
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
 use weir_records::{BrokerId, CatalogVersion, Generation, Life};
 
 use crate::backlog::Applied;
@@ -15,7 +14,7 @@ const MAX_COMMANDS: usize = 1024;
 const MAX_BYTES: usize = 2 << 20;
 
 /// A place in the archive's log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SlotNumber(pub u64);
 
 impl SlotNumber {
@@ -37,7 +36,7 @@ impl fmt::Display for SlotNumber {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Slot {
     /// It names the cluster. Every slot has it, so that the first can be lost.
     pub founding: Founding,
@@ -48,7 +47,7 @@ pub(crate) struct Slot {
     pub body: Body,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Body {
     Founding,
     Commands(Vec<Applied>),

@@ -3,7 +3,7 @@
 use weir_proto::catalog::{self as proto, slot, unarchived};
 use weir_proto::records::Unit;
 use weir_records::ClusterVersion;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 
 use super::require;

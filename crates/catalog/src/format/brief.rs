@@ -3,7 +3,7 @@
 use weir_proto::catalog as proto;
 use weir_proto::catalog::brief::MoveRole;
 use weir_proto::catalog::brief::move_role::Role;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 use weir_records::{PartitionId, TopicId};
 use weir_tier::{pack_partitions, rows_in, unpack_partitions};

@@ -3,7 +3,7 @@
 use weir_proto::catalog as proto;
 use weir_proto::catalog::command::delete_topic::Topic;
 use weir_proto::catalog::command::*;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 use weir_tier::{pack_partitions, unpack_partitions};
 

@@ -12,8 +12,8 @@ mod command;
 mod samples;
 mod topics;
 
-use weir_records::encoding::Undecodable::Malformed;
 use weir_records::format::Decoded;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format_as_inner;
 
 pub(crate) use self::archive::{CatalogHeader, Notice};

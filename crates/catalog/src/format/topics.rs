@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use weir_proto::catalog as proto;
 use weir_proto::catalog::r#move::HandedOver;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 use weir_records::{ClusterVersion, Offset, PartitionId, TopicId};
 use weir_tier::rows_in;

@@ -1,8 +1,8 @@
 //! Packs committed offsets by column. A group mostly has whole topics, so partitions go as runs.
 
 use weir_proto::group as proto;
-use weir_records::encoding::Undecodable::Malformed;
 use weir_records::format::Decoded;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::{Offset, PartitionId, TopicId};
 
 use super::require;

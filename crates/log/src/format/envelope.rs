@@ -2,8 +2,7 @@
 
 use bytes::Buf;
 use prost::Message;
-use weir_records::encoding::Undecodable;
-use weir_records::format::{Decoded, Format, decode_versioned, encode_versioned};
+use weir_records::format::{Decoded, Format, Undecodable, decode_versioned, encode_versioned};
 use weir_records::{ClusterVersion, Medium, crc32c};
 
 use crate::{Disk, LogError};

@@ -3,7 +3,7 @@
 
 use bytes::BufMut;
 use memmap2::MmapMut;
-use weir_records::encoding::Undecodable;
+use weir_records::format::Undecodable;
 use weir_records::{BrokerId, ClusterVersion};
 
 use crate::format::envelope;

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use weir_proto::log as proto;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 use weir_records::{LogId, LogIndex, Position, Term, format_as_enum};
 

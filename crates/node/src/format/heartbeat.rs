@@ -6,7 +6,7 @@
 use weir_log::Standing;
 use weir_proto::node as proto;
 use weir_records::PartitionId;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 use weir_records::format_as_enum;
 

@@ -8,7 +8,7 @@ use bytes::{Buf, BufMut, Bytes};
 use prost::Message as _;
 use weir_proto::node as proto;
 use weir_proto::node::peer_message::Body as Kind;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 use weir_records::{ClusterVersion, LogId};
 use weir_replica::Message;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::{ArchiveError, Catalog};
 use weir_log::{CleanStop, Entry, LogReader, ReadError, Scrubbed};
-use weir_records::encoding::Undecodable;
+use weir_records::format::Undecodable;
 use weir_records::{BrokerId, Life, LogId, LogIndex, Position, Term, Timestamp};
 use weir_replica::ReadId;
 use weir_shard::{Checkpoint, Contents, ReadBack, Salvage, Salvaged, Shard, Slab, SlabOrder};

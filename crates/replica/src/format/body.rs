@@ -7,7 +7,7 @@ use weir_proto::replica::copy_response::Copy as Copied;
 use weir_proto::replica::message::Body as Kind;
 use weir_proto::replica::repair_refused::Reason;
 use weir_records::LogIndex;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 
 use super::{CEILING, position, require, term};

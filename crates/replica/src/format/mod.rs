@@ -15,7 +15,7 @@ mod status;
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message as _;
 use weir_proto::replica as proto;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 use weir_records::{Position, Term};
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use weir_log::{Entry, EntryKind, Membership};
 use weir_proto::replica as proto;
 use weir_records::Position;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, decode, live, required};
 
 use super::{position, require, term};

@@ -3,7 +3,7 @@
 use weir_proto::records::Unit;
 use weir_proto::replica as proto;
 use weir_proto::replica::trouble::{self, Brokers, Kind};
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 use weir_records::{BrokerId, format_as_inner};
 

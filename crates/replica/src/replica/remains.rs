@@ -2,14 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
 use weir_log::{Checkpoint, Standing};
 use weir_records::{BrokerId, Position};
 
 use super::Replica;
 use crate::Trouble;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Remains {
     /// By its own log, so none if it has no log.
     pub voters: BTreeSet<BrokerId>,

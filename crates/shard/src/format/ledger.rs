@@ -4,7 +4,7 @@ use weir_catalog::{MoveId, Tenure, pack_unarchived_topics, unpack_unarchived_top
 use weir_proto::records::Unit;
 use weir_proto::shard as proto;
 use weir_proto::shard::departure::Stage;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 use weir_records::{PartitionId, TopicId};
 

@@ -16,7 +16,7 @@ use weir_proto::records::Unit;
 use weir_proto::shard as proto;
 use weir_proto::shard::command::{Cut, EvictProducers, Kind, Limit};
 use weir_records::PartitionId;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 
 use crate::ledger::eviction::NO_LIMIT;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use weir_proto::shard as proto;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live};
 use weir_records::varint::{put, put_signed, take, take_signed};
 use weir_records::{Offset, ProducerId};

@@ -6,7 +6,7 @@
 
 use weir_log::Entry;
 use weir_records::LogIndex;
-use weir_records::encoding::Undecodable;
+use weir_records::format::Undecodable;
 
 use crate::{Checkpoint, Contents, Range, Shard};
 

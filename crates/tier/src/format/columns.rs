@@ -4,8 +4,8 @@
 //! Invariant: a table is refused unless all its columns are equally long.
 
 use weir_proto::tier as proto;
-use weir_records::encoding::Undecodable::Malformed;
 use weir_records::format::Decoded;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::{Offset, PartitionId, Timestamp, TopicId};
 
 use crate::Place;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use weir_proto::records::Unit;
 use weir_proto::tier as proto;
 use weir_records::Offset;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, decode, encode, live, required};
 
 use super::columns::{pack_partitions, pack_rows, rows_in, unpack_partitions, unpack_rows};

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 use weir_proto::records::Unit;
 use weir_proto::tier as proto;
-use weir_records::encoding::Undecodable::Malformed;
+use weir_records::format::Undecodable::Malformed;
 use weir_records::format::{Decoded, Format, live, required};
 use weir_records::format_as_inner;
 
