@@ -13,12 +13,8 @@ const WIDE: TopicId = TopicId(1);
 
 /// The bucket is down, and each brief takes between 5% and 6% of the shard's quota.
 async fn with_large_briefs_and_no_bucket() -> Broker {
-    with_no_bucket(10_000).await
-}
-
-async fn with_no_bucket(partitions: u32) -> Broker {
     let mut broker = Broker::found().await;
-    broker.create("wide", partitions).await;
+    broker.create("wide", 10_000).await;
     broker.held_uploads = Some(VecDeque::new());
     broker
 }
@@ -52,18 +48,7 @@ async fn topics_that_are_created_while_the_bucket_is_down_do_not_fill_the_log_fo
 
 #[tokio::test(start_paused = true)]
 async fn briefs_that_free_less_than_they_take_do_not_fill_the_log_for_good() {
-    fill_behind_small_ranges_and_drain(with_large_briefs_and_no_bucket().await).await;
-}
-
-/// At some size, the first truncation leaves room for the next checkpoint and for nothing else.
-#[tokio::test(start_paused = true)]
-async fn a_checkpoint_that_has_grown_leaves_the_catalog_room_to_record_the_next_seal() {
-    for partitions in (4000..=5000).step_by(200) {
-        fill_behind_small_ranges_and_drain(with_no_bucket(partitions).await).await;
-    }
-}
-
-async fn fill_behind_small_ranges_and_drain(mut broker: Broker) {
+    let mut broker = with_large_briefs_and_no_bucket().await;
     // Each new leader cuts a small range.
     for life in 3..8 {
         broker.produce().await.unwrap();

@@ -158,3 +158,26 @@ fn a_snapshot_in_parts_arrives_whole_though_parts_are_lost_and_the_log_moves_on(
         }
     }
 }
+
+#[test]
+fn a_checkpoint_that_has_grown_waits_until_it_leaves_room_for_its_successor_and_the_catalog() {
+    const SIZE: u64 = 8000;
+    let mut cluster = Cluster::of_three();
+    cluster.ledger.padding = SIZE as u32 / 4 - 1;
+    let first = cluster.commit(10);
+    let with_room =
+        |largest_checkpoint| Quota { largest_checkpoint, left_to_others: 1000, ..Quota::of(QUOTA) };
+    let base = |cluster: &mut Cluster| cluster.replica(A).checkpoint().unwrap().position;
+
+    cluster.replica(A).set_quota(with_room(2 * SIZE));
+    cluster.truncate(A);
+    assert!(base(&mut cluster) < first, "the catalog could record no more seals");
+    cluster.replica(A).set_quota(with_room(2 * SIZE + 1000));
+    assert_eq!(base(&mut cluster), first);
+
+    // One that is no larger than the last can only free room.
+    let second = cluster.commit(10);
+    cluster.replica(A).set_quota(with_room(SIZE));
+    cluster.truncate(A);
+    assert_eq!(base(&mut cluster), second);
+}
