@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from cluster import WEIR, http, wait_until, weir
+from survivors import assert_keeps, follow_the_advice, replace_disks
 from traffic import Topic, value_of
 
 # Nothing is sealed, so that the bucket cannot make up for what the logs lose.
@@ -97,6 +98,32 @@ def assert_loses_nothing(cluster, topic):
     cluster.wait_in_sync()
     topic.write(100)
     topic.check()
+
+
+def test_a_survivor_that_is_damaged_in_a_sealed_range_keeps_what_came_after(start_cluster):
+    cluster = start_cluster(shards=1, settings={**LOGS_ALONE, "seal.size": "1MiB"})
+    topic = Topic(cluster)
+    cluster.wait_in_sync()
+    survivor = next(it for it in cluster.brokers if it.id != cluster.leader().id)
+    lost = [it for it in cluster.brokers if it is not survivor]
+    # The survivor stops before it hears that the first range is sealed, so it still holds that.
+    cluster.bucket.set_faults(down=True)
+    topic.write(1300)
+    topic.write(100)
+    wait_until(lambda: has(survivor, topic, topic.sent - 1), "the survivor to have every record")
+    survivor.kill()
+    cluster.bucket.set_faults()
+    wait_until(lambda: cluster.bucket.files("archive/slots/*"), "the archive to begin")
+    assert wait_until(lambda: cluster.verify()["records"], "a seal") < topic.sent
+    for broker in lost:
+        broker.pause()
+    spoil(survivor, record(topic, 10))
+    replace_disks(*lost)
+    survivor.restart()
+    cluster.status()
+
+    follow_the_advice(survivor)
+    assert_keeps(topic, topic.acknowledged)
 
 
 @pytest.mark.parametrize(

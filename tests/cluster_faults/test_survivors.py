@@ -1,54 +1,16 @@
 """A log that lost its majority goes on from a survivor, and the status says how (P1, P3)."""
 
-import re
-import shlex
 from pathlib import Path
 
 import pytest
 
 from cluster import wait_until, weir
+from survivors import HOLE, assert_keeps, follow_the_advice, replace_disks
 from traffic import Topic
 
 # Nothing is sealed, so that the bucket cannot make up for what the logs lose.
 LOGS_ALONE = {"log.capacity": "96MiB", "seal.interval": "1h"}
 QUICK = {"log.capacity": "96MiB", "seal.interval": "300ms", "tuning.chore_interval": "200ms"}
-HOLE = 1 << 32
-
-
-def replace_disks(*brokers):
-    for broker in brokers:
-        if broker.pid:
-            broker.kill()
-    for broker in brokers:
-        broker.wipe()
-        broker.restart()
-
-
-def follow_the_advice(asked):
-    """Runs each revival that the status names, until every log has a leader. Returns them."""
-    commands = []
-
-    def is_mended():
-        status = asked.status()
-        if advised := re.search("`weir (revive .*?) --dry-run`", "\n".join(status["troubles"])):
-            command = [*shlex.split(advised[1]), f"--admin={asked.admin}"]
-            assert "gives up" in weir(*command, "--dry-run")
-            assert "--accept-data-loss" in weir(*command, succeeds=False)
-            weir(*command, "--accept-data-loss")
-            commands.append(advised[1])
-        assert "`weir restore`" not in str(status["troubles"]), "that would lose the survivors"
-        return all(log["leader"] is not None for log in [status["catalog"], *status["shards"]])
-
-    wait_until(lambda: asked.status()["catalog"]["leader"] is None, "the catalog to stop")
-    wait_until(is_mended, "every log to have a leader")
-    return commands
-
-
-def assert_keeps(topic, expected):
-    """Each is read once, in order, at its own offset or just a hole further on."""
-    for partition, found in topic.read().items():
-        assert [(at % HOLE, it) for at, it in found.items()] == sorted(expected[partition].items())
-        topic.acknowledged[partition] = found
 
 
 def assert_goes_on_past_a_hole(topic):

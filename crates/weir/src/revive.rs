@@ -201,10 +201,9 @@ async fn revive(admin: &Admin, status: &Status, target: Target, from: BrokerId) 
         if log.leader.is_some() {
             progress.finish_and_clear();
             match (now_in > incarnation, target.0) {
-                (true, Some(_)) => println!(
-                    "Shard {} serves again, past a hole in each partition.",
-                    order.shard.unwrap_or_default()
-                ),
+                (true, Some(id)) => {
+                    println!("Shard {id} serves again, past a hole in each partition.")
+                }
                 (true, None) => println!(
                     "The catalog has a leader again. `weir status` names any shard that has none."
                 ),
@@ -225,7 +224,11 @@ async fn revive(admin: &Admin, status: &Status, target: Target, from: BrokerId) 
             None => None,
         };
         let why = failure.unwrap_or("`weir status` says why".into());
-        ensure!(moved_at.elapsed() < PATIENCE, "{target} is not revived after a minute: {why}");
+        ensure!(
+            moved_at.elapsed() < PATIENCE,
+            "{target} is not revived after a minute: {why}. Broker {from} goes on trying; to call \
+             that off, restart it"
+        );
         progress.tick();
         tokio::time::sleep(LOOK_EVERY).await;
     }

@@ -132,6 +132,27 @@ async fn a_shard_gives_back_the_topics_that_were_created_grown_and_deleted_in_lo
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_topic_is_given_back_though_the_catalog_was_lost_again_first() {
+    let old = Cluster::found(1);
+    archive(&old).await;
+    let survivor = old.now();
+    let scans = old.topic("scans", 1, FOR_EVER);
+    let (logged, seal) = (old.now().brief(SHARD), old.upload(SHARD).await);
+
+    // The second catalog had got it back, and is lost before anybody else knows of that.
+    let second = revived(&old, &survivor).await;
+    let survivor = second.now();
+    give_back(&second, &logged);
+    let third = revived(&second, &survivor).await;
+    assert!(third.now().version() > second.now().version());
+    assert_eq!(third.apply(Command::Seal(seal.clone())), Err(Rejection::AwaitsShards));
+
+    give_back(&third, &logged);
+    third.apply(Command::Seal(seal)).unwrap();
+    assert!(third.read(PartitionId::new(scans, 0)).await.into_keys().eq([Offset(0)]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_partition_that_is_given_back_on_a_shard_that_was_lost_too_reuses_no_offset() {
     let old = Cluster::found(2);
     archive(&old).await;
