@@ -48,7 +48,7 @@ pub(super) fn is_fit(local: &Local, followers: &Followers, voter: BrokerId, now:
             && follower.is_ready()
             && follower.kept_up_within(timing.heartbeat * 2, now)
             && follower.report.disk_lag < timing.quick_write() + local.writes.lag(now) * 2
-            && follower.report.available >= quota::for_the_log(local, followers) / 3 * 2
+            && follower.report.available >= quota::with_every_voter(local, followers) / 3 * 2
             && (follower.report.unspent > 0 || local.store().space.unspent() == 0)
     })
 }

@@ -37,6 +37,15 @@ pub(super) fn for_the_log(local: &Local, followers: &Followers) -> u64 {
     smallest_configured(local, followers, voters).min(own).min(majority)
 }
 
+/// The same, if the voters that are silent here count with what they last said. Another leader may
+/// hear them, and would hand the lead straight back if its own disk were much shorter than this.
+pub(super) fn with_every_voter(local: &Local, followers: &Followers) -> u64 {
+    let (voters, own) = (local.store().voters(), local.store().space.quota.available);
+    let all = || followers.voters(local).map(|(_, it)| it.report.available);
+    let majority = most_of(voters.len() / 2, all).unwrap_or(own);
+    smallest_configured(local, followers, voters).min(own).min(majority)
+}
+
 /// What to size ranges by. A voter with next to nothing must not make them tiny for all.
 pub(super) fn for_ranges(local: &Local, followers: &Followers) -> u64 {
     let (quota, wanted) = (for_the_log(local, followers), &local.orders.wanted.voters);
@@ -56,6 +65,9 @@ pub(super) fn without_the_leader(local: &Local, followers: &Followers) -> Option
 
 /// The most that this many of the live followers all have.
 fn available_at(local: &Local, followers: &Followers, count: usize) -> Option<u64> {
-    let all = || followers.live_voters(local).map(|(_, it)| it.report.available);
+    most_of(count, || followers.live_voters(local).map(|(_, it)| it.report.available))
+}
+
+fn most_of<I: Iterator<Item = u64>>(count: usize, all: impl Fn() -> I) -> Option<u64> {
     all().filter(|&least| count > 0 && all().filter(|&it| it >= least).count() >= count).max()
 }

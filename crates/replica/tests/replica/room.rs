@@ -118,6 +118,24 @@ fn a_laggard_is_served_from_the_disk_or_with_the_checkpoint() {
 }
 
 #[test]
+fn a_voter_that_would_hand_back_for_its_short_disk_is_unfit_though_the_third_is_out_of_reach() {
+    let mut cluster = Cluster::of_three();
+    cluster.cuts.extend([(A, C), (C, A)]);
+    cluster.replica(B).set_quota(Quota { available: QUOTA / 4, ..Quota::of(QUOTA) });
+    cluster.run(1000);
+    let is_fit = |cluster: &mut Cluster| {
+        cluster.commit(10);
+        let now = cluster.now();
+        cluster.replica(A).is_fit_to_lead(id(B), now)
+    };
+    assert!(!is_fit(&mut cluster));
+
+    cluster.replica(B).set_quota(Quota::of(QUOTA));
+    cluster.run(200);
+    assert!(is_fit(&mut cluster));
+}
+
+#[test]
 fn a_leader_that_was_elected_with_a_full_log_hands_over_to_one_with_room() {
     let mut cluster = Cluster::of_three();
     while cluster.propose(A, 100).is_some() {
