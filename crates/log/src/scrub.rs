@@ -16,6 +16,8 @@ pub struct Scrubbed {
     pub damage: Damage,
     /// Where the next step begins. `None` at the end of the log.
     pub next: Option<LogIndex>,
+    /// The log's last entry.
+    pub last: LogIndex,
     /// How much it read from the disk.
     pub bytes: u64,
 }
@@ -32,7 +34,7 @@ impl LogReader {
         let stretch = if is_checkpoint { head.checkpoint.as_ref() } else { head.stretch_of(from) };
         let Some(stretch) = stretch else { return Scrubbed::default() };
 
-        let mut scrubbed = self.check(stretch, from, bytes);
+        let mut scrubbed = Scrubbed { last: head.last_index(), ..self.check(stretch, from, bytes) };
         if !self.is_unchanged(log, stretch) {
             // What was dropped under the read looks like damage.
             let next = Some(if is_checkpoint { LogIndex(0) } else { from });
@@ -41,7 +43,7 @@ impl LogReader {
         if is_checkpoint {
             scrubbed.damage = Damage { checkpoint: !scrubbed.damage.is_empty(), entries: vec![] };
         }
-        scrubbed.next.take_if(|next| *next > head.last_index());
+        scrubbed.next.take_if(|next| *next > scrubbed.last);
         scrubbed
     }
 

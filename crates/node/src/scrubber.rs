@@ -22,6 +22,8 @@ pub(crate) struct Scrubber {
     rate: u64,
     /// The log that it is in, and where. `None` between two passes.
     at: Option<(LogId, Option<LogIndex>)>,
+    /// Where that log ended when it got there. It would never catch up with the end of a busy one.
+    until: Option<LogIndex>,
     read_in_this_pass: u64,
     due: Moment,
 }
@@ -29,7 +31,7 @@ pub(crate) struct Scrubber {
 impl Scrubber {
     /// Recovery has just read everything, so it starts with a rest.
     pub fn new(now: Moment, rate: u64) -> Self {
-        let mut scrubber = Self { rate, at: None, read_in_this_pass: 0, due: now };
+        let mut scrubber = Self { rate, at: None, until: None, read_in_this_pass: 0, due: now };
         scrubber.rest(now, CHEAPEST_PASS);
         scrubber
     }
@@ -58,7 +60,9 @@ impl Scrubber {
     }
 
     pub fn finished(&mut self, now: Moment, log: LogId, step: &Scrubbed, out: &mut Output) {
-        self.at = Some((log, step.next));
+        let until = self.until.unwrap_or(step.last);
+        let next = step.next.filter(|&next| next <= until);
+        (self.at, self.until) = (Some((log, next)), next.and(Some(until)));
         self.read_in_this_pass += step.bytes;
         out.meters.scrubbed_bytes += step.bytes;
         self.rest(now, step.bytes);
@@ -69,5 +73,32 @@ impl Scrubber {
             0 => Moment::NEVER,
             rate => now + Duration::from_secs_f64(bytes as f64 / rate as f64),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_records::{Incarnation, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn a_log_that_grows_faster_than_it_is_read_does_not_keep_the_others_waiting() {
+        let logs = [LogId::Catalog, LogId::Shard(ShardId(0), Incarnation(0))];
+        let (mut scrubber, out) = (Scrubber::new(Moment::START, 1 << 20), &mut Output::default());
+        let mut begun = Vec::new();
+        for step in 1..200 {
+            let now = scrubber.due;
+            scrubber.poll(now, logs.into_iter(), out);
+            let Some(Work::Scrub { log, from, .. }) = out.outbox.blocking_jobs.pop().map(|it| it.0)
+            else {
+                continue;
+            };
+            begun.extend((from == LogIndex(0)).then_some(log));
+            let (next, last) = (Some(from + 10), LogIndex(20 * step));
+            let step = Scrubbed { next, last, bytes: 1 << 18, ..Scrubbed::default() };
+            scrubber.finished(now, log, &step, out);
+        }
+        assert!(begun.starts_with(&[logs, logs].concat()), "{begun:?}");
     }
 }
