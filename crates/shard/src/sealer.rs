@@ -203,6 +203,9 @@ impl Sealer {
 
 #[cfg(test)]
 mod tests {
+    use weir_log::{Entry, EntryKind};
+    use weir_records::{Position, Term};
+
     use super::*;
 
     const RULES: SealRules = SealRules { size: 256 << 20, interval: Duration::from_secs(60) };
@@ -217,6 +220,18 @@ mod tests {
         assert_eq!(seconds_to_upload(256, 8), 6.0);
         assert_eq!(seconds_to_upload(256, 60), 7.5);
         assert_eq!(seconds_to_upload(4, 60), 0.25);
+    }
+
+    #[test]
+    fn a_shard_that_takes_no_records_is_still_cut_after_many_terms() {
+        let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
+        for term in 1..=100 {
+            let position = Position { term: Term(term), index: LogIndex(term) };
+            let first = Entry { position, kind: EntryKind::Command, data: Default::default() };
+            shard.apply(&first, |_, _, _| {}).unwrap();
+        }
+        let cuts = Vec::from_iter(shard.unsealed().iter().map(|range| range.to.index.0));
+        assert_eq!(cuts, [32, 64, 96]);
     }
 
     #[test]

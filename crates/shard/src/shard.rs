@@ -42,6 +42,10 @@ pub struct Range {
     pub(crate) spans: FxHashMap<PartitionId, Span>,
 }
 
+/// Every write to a replica's disk lists its log's terms and memberships, so an idle shard must not
+/// gather them for months.
+const MOST_TERMS_AND_MEMBERSHIPS: u32 = 32;
+
 struct OpenRange {
     from: LogIndex,
     before: Checkpoint,
@@ -52,11 +56,25 @@ struct OpenRange {
     /// It holds something that a restore would miss. Briefs do not count: sealing a range brings a
     /// new brief, so an idle shard would seal for ever.
     dirty: bool,
+    terms_and_memberships: u32,
 }
 
 impl OpenRange {
     fn after(from: LogIndex, before: Checkpoint) -> Self {
-        Self { from, before, record_bytes: 0, footprint: 0, last_brief: 0, dirty: false }
+        Self {
+            from,
+            before,
+            record_bytes: 0,
+            footprint: 0,
+            last_brief: 0,
+            dirty: false,
+            terms_and_memberships: 0,
+        }
+    }
+
+    fn count_term_or_membership(&mut self) {
+        self.terms_and_memberships += 1;
+        self.dirty |= self.terms_and_memberships >= MOST_TERMS_AND_MEMBERSHIPS;
     }
 }
 
@@ -98,6 +116,7 @@ impl Shard {
     ) -> Result<Applied, Undecodable> {
         self.open.footprint += footprint(entry.data.len());
         if entry.kind == EntryKind::Membership {
+            self.open.count_term_or_membership();
             return Ok(Applied::Nothing);
         }
         Ok(match command::decode(&entry.data)? {
@@ -134,6 +153,7 @@ impl Shard {
     /// its memory or wholly on its disk.
     fn leader_changed(&mut self, at: Position) -> Applied {
         self.ledger.leader_changed();
+        self.open.count_term_or_membership();
         if self.open.dirty { self.cut(at, Duration::ZERO) } else { Applied::Nothing }
     }
 
