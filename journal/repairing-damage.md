@@ -39,7 +39,7 @@ may then be put where the covered ones were.
 
 A leader's last entry can be damaged before anybody else has it. The next leader overwrites it. But after a power cut every replica is mute, and
 wants to copy the best log, which is the damaged one. The first design stopped there for good, where the old code had carried on. Now the
-replica drops the entry once a majority of voters, none of which has lost writes, say that they never had it. It then rejoins as a lost disk, so
+replica drops the entry once more than half of the voters, none of which has lost writes, say that they lack it. It then rejoins as a lost disk, so
 the step is as safe as the old cut was, and needs no argument of its own.
 
 ## The last write
@@ -47,7 +47,7 @@ the step is as safe as the old cut was, and needs no argument of its own.
 A damaged last write looks like a torn one. The paper treats it as damage and lets the replicas decide, but a power cut tears the same entry on
 all three, and then nobody can decide. So without more evidence it is still taken as torn. There are two sources of more:
 
-- The mark names only durable writes, and now carries the manifest. This costs one more encoding in each write, and no disk.
+- The mark names only durable writes, and now carries the manifest if both fit in one page. That costs no disk.
 - A log that has been idle for a second writes its manifest again. Rot takes time, so the write that it hits has a successor.
 
 Writing each manifest twice was the alternative. Both copies would mostly share a sector, and it would cost every write some hundreds of bytes.
@@ -74,5 +74,30 @@ each write has not been measured.
 - Missing bytes were first read as zeros and searched for headers. The fuzzer forged a manifest with an endless stretch, and recovery never returned.
 - The first tests on real processes killed the brokers one after another. The last two elected a leader, which sealed the records that the test
   was about to damage, so most tests passed with nothing to repair. They now pause all three first.
-- The same model test runs out of room when a log that is never truncated is restarted a hundred times, since each start adds a stretch to
-  the manifest: 1.3 KB, in its segments of 16 KB. Cutting at damage used to hide that. A real segment is 256 KB at least.
+
+## What a review found
+
+Each of these has a test that failed first.
+
+- **A committed entry was dropped.** The rule was "too few voters can have had it", so of four, two that lacked it were enough. But the other two
+  commit it alone once a fourth is being removed. Now more than half must lack it, and a voter that was removed since is asked too.
+- **A log waited for ever.** A peer whose log had reached a later term answered "overwritten", which was taken to mean that the next leader would
+  settle it. In Raft's figure 8 the damaged log is still the best, and there is no next leader. That answer is gone: the peer simply lacks the entry.
+- **One busy shard kept the scrubber to itself.** It read to the end of a log, which under load moves faster than 1 MiB a second. So it never came back to
+  the catalog or the idle shards, for which it exists. It now stops where the log ended when it got there.
+- **Two unreadable sectors hid two writes** after a reboot, and the log passed for complete. It now counts as having lost writes.
+- **An idle shard gathered terms for good,** as nothing made it cut. Like the catalog, it now does after 32.
+
+## A manifest that grew with every start
+
+Each start begins a stretch, and every write lists them. Cutting at damage had hidden that from the model test. With repairs it ran out of room in
+6 of its 400 seeds, and in a seventh relocation never ended, since emptying a segment took as much as it freed. The first response was to make the test
+easier, twice: it dropped damaged entries half the time, and it kept within the log's own estimate of its room. Both are undone.
+
+| option | why not |
+|---|---|
+| Go on with the old strand after a start (reasoned about) | A torn write may have left valid headers under its next offsets, and later damage could uncover them. |
+| Merge only what fits in a quarter of a segment (reasoned about) | In the model's 16 KB segments most starts write more than that. |
+| **Copy the shortest two neighbours into one, up to 1 MiB,** once a replica has more than four | Chosen. A log that is truncated in time never does it, and no format changes. |
+
+Terms are not bounded while the bucket is down, but each takes about two bytes.

@@ -34,6 +34,11 @@ def flip_a_bit_in_every_file(broker, _topic):
         flip_bit(file, 9)
 
 
+def blank_both_identity_files(broker, _topic):
+    for file in broker.data_dir.glob("identity*"):
+        file.write_bytes(bytes(file.stat().st_size))
+
+
 def roll_back(broker, image):
     broker.wipe()
     shutil.copytree(image, broker.data_dir)
@@ -45,6 +50,7 @@ HARMS = {
         *segment_with_records(broker, topic)
     ),
     "a bit flipped in every file": flip_a_bit_in_every_file,
+    "both identity files blank": blank_both_identity_files,
     "a file truncated": lambda broker, topic: os.truncate(*segment_with_records(broker, topic)),
     "a file missing": lambda broker, topic: segment_with_records(broker, topic)[0].unlink(),
 }

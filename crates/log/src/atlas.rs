@@ -133,14 +133,14 @@ impl Atlas {
         self.segments[id.place()].file = Some(file);
     }
 
-    /// It must be empty.
     pub fn drop_last_segment(&mut self) {
-        self.segments.pop();
+        assert!(self.segments.pop().is_some_and(|it| it.live == 0), "live bytes are not given up");
         self.empty.pop_last();
     }
 
     pub fn reuse(&mut self, id: SegmentId) {
         let segment = &mut self.segments[id.place()];
+        assert_eq!(segment.live, 0, "live bytes are not written over");
         segment.reuses += 1;
         segment.contents.clear();
     }
@@ -176,7 +176,7 @@ impl Atlas {
         let end = start + u64::from(fragment.len);
         self.forget(frame.strand, start..end);
 
-        let Some(Strand { fragments, .. }) = self.strands.get_mut(&frame.strand) else { return };
+        let fragments = &mut self.strands.get_mut(&frame.strand).expect("it is live").fragments;
         let crowded = self.fragment_count >= MANY_FRAGMENTS;
         let absorbed = fragments.range_mut(..start).next_back().is_some_and(|(offset, before)| {
             offset + u64::from(before.len) == start && before.absorb(fragment, crowded)

@@ -10,7 +10,8 @@ use crate::{CleanStop, Damage, OwnDisk, Registration, Registry};
 /// One change to one replica's log. Changes become durable in the order in which they were made.
 #[derive(Clone, Debug)]
 pub enum Change {
-    /// Consecutive entries. They replace whatever the log held from the first one's index on.
+    /// Consecutive entries. They replace whatever the log held from the first one's index on, which
+    /// must not be committed.
     Append(Vec<Entry>),
     /// Good copies of consecutive entries that are damaged. Nothing else in the log changes.
     Repair(Vec<Entry>),

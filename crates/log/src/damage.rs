@@ -87,7 +87,9 @@ mod tests {
                 damage.remove(LogIndex(first), LogIndex(last));
                 set.retain(|index| !(first..=last).contains(index));
             }
+            damage.checkpoint = rng.random();
             assert_eq!(damage.entry_count(), set.len() as u64);
+            assert_eq!(damage.parts(), set.len() as u64 + u64::from(damage.checkpoint));
             assert!((0..50).all(|it| damage.run_at(LogIndex(it)).is_some() == set.contains(&it)));
             assert!(damage.entries.windows(2).all(|two| two[0].end().next() < *two[1].start()));
         }

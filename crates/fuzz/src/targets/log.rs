@@ -120,8 +120,10 @@ impl Target for Logs {
         for (&id, found) in &recovered {
             let (first, last) = (found.checkpoint.position.index.next(), found.last.index);
             let _ = log.reader().read(id, first, last, 1000);
-            let overwrite = Change::Append(vec![entry(last.0, EntryKind::Command)]);
-            let _ = log.write(&[(id, overwrite), (id, Change::Truncate(checkpoint(last.0)))]);
+            // It overwrites the last entry, unless that is committed.
+            let at = last.max(found.commit.next()).0;
+            let append = Change::Append(vec![entry(at, EntryKind::Command)]);
+            let _ = log.write(&[(id, append), (id, Change::Truncate(checkpoint(at)))]);
         }
         recovered.values().any(|found| found.last.index == LogIndex(4))
     }

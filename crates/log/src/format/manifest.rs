@@ -119,6 +119,10 @@ pub struct Stretch {
 }
 
 impl Stretch {
+    pub fn bytes(&self) -> u64 {
+        self.offsets.end - self.offsets.start
+    }
+
     pub fn start(&self) -> Landmark {
         Landmark { index: self.first, offset: self.offsets.start }
     }

@@ -3,12 +3,13 @@
 //! Invariant: after a crash the log holds the changes up to some point, which may lie inside an
 //! `Append`. Only a `Commit` or a `Truncate` may be lost from before that point.
 
+mod merging;
 mod relocation;
 mod repair;
 mod sizing;
 mod truncation;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +50,8 @@ pub struct Log {
     /// The strands that may be appended to. One from an earlier start may not: a torn write can
     /// have left other bytes under its next offsets.
     growing: BTreeMap<LogId, GrowingStrand>,
+    /// The strands that a merge could not read, since the last `Repair`.
+    damaged: BTreeSet<StrandId>,
     /// The room that a `Reserve` has asked for.
     asked: u64,
     /// As the last `KeepRoom` said.
@@ -61,6 +64,12 @@ struct GrowingStrand {
     strand: StrandId,
     end: u64,
     last_landmark: u64,
+}
+
+impl GrowingStrand {
+    fn new(strand: StrandId) -> Self {
+        Self { strand, end: 0, last_landmark: 0 }
+    }
 }
 
 impl Log {
@@ -76,12 +85,14 @@ impl Log {
             checkpoints: Vec::new(),
             parts: BTreeMap::new(),
             growing: BTreeMap::new(),
+            damaged: BTreeSet::new(),
             asked: 0,
             kept_room: 0,
             failed: false,
         };
         log.claim_first_segments()?;
         log.relocation.make_room(&mut log.writer)?;
+        while log.merge_stretches()? {}
         Ok((log, replicas))
     }
 
@@ -107,7 +118,7 @@ impl Log {
                 return Ok(true);
             }
             if log.checkpoints.is_empty() {
-                return log.relocation.step(&mut log.writer);
+                return Ok(log.merge_stretches()? || log.relocation.step(&mut log.writer)?);
             }
             log.write_checkpoints(CHECKPOINT_PER_STEP)?;
             log.writer.flush().map(|()| true)
@@ -163,11 +174,11 @@ impl Log {
             Change::Discard(from) => self.discard(log, *from)?,
             Change::Vote(vote) => self.writer.head(log).vote = *vote,
             Change::Commit(index) => {
-                if let Some(head) = self.writer.head_for_hint(log) {
-                    head.commit = head.commit.max(head.last_index().min(*index));
-                }
+                let head = self.writer.head_for_hint(log).expect("only a log has commits");
+                assert!(*index <= head.last_index(), "commit {index} is beyond the log of {log}");
+                head.commit = head.commit.max(*index);
             }
-            Change::Truncate(checkpoint) => self.truncate(log, checkpoint)?,
+            Change::Truncate(checkpoint) => self.truncate(log, checkpoint),
             Change::CheckpointPart { position, offset, bytes } => {
                 self.put_part(log, *position, *offset, bytes)?;
             }
@@ -213,24 +224,16 @@ impl Log {
     fn append(&mut self, log: LogId, entries: &[Entry]) -> Result<(), LogError> {
         let Some(first) = entries.first().map(|entry| entry.position.index) else { return Ok(()) };
         self.discard(log, first)?;
-        let base = self.started_head(log).ok_or(LogError::Gap { log, index: first })?.base.index;
-        entries
-            .iter()
-            .filter(|entry| entry.position.index > base)
-            .try_for_each(|entry| self.append_entry(log, entry))
+        entries.iter().try_for_each(|entry| self.append_entry(log, entry))
     }
 
-    /// Drops whatever entries there are from `from` on, but none that a checkpoint covers.
+    /// Drops whatever entries there are from `from` on.
     fn discard(&mut self, log: LogId, from: LogIndex) -> Result<(), LogError> {
-        if self.checkpoints.iter().any(|next| next.log == log && next.position.index >= from) {
-            self.finish_checkpoint(log)?;
-        }
-        match self.started_head(log) {
-            Some(head) if from <= head.last_index() => {
-                self.drop_from(log, from.max(head.base.index.next()))
-            }
-            _ => Ok(()),
-        }
+        let Some(head) = self.started_head(log).filter(|head| from <= head.last_index()) else {
+            return Ok(());
+        };
+        assert!(from > head.commit, "entry {from} of {log} is committed, and is never dropped");
+        self.drop_from(log, from)
     }
 
     fn append_entry(&mut self, log: LogId, entry: &Entry) -> Result<(), LogError> {
@@ -240,23 +243,11 @@ impl Log {
         }
         self.leave_room_for_checkpoints(entry.data.len())?;
 
-        let GrowingStrand { strand, end: offset, mut last_landmark } = match self.growing.get(&log)
-        {
-            Some(growing) => *growing,
-            None => GrowingStrand { strand: self.writer.new_strand(), end: 0, last_landmark: 0 },
-        };
-        self.writer.put(
-            strand,
-            offset,
-            &entry::header(self.writer.volume.secret(), strand, entry),
-        )?;
-        let end = self.put_data(strand, offset + entry::HEADER as u64, &entry.data)?;
-
-        if offset - last_landmark >= self.writer.volume.landmark_spacing() {
-            self.writer.volume.atlas().add_landmark(strand, Landmark { index, offset });
-            last_landmark = offset;
-        }
-        self.growing.insert(log, GrowingStrand { strand, end, last_landmark });
+        let growing = self.growing.get(&log).copied();
+        let mut growing = growing.unwrap_or_else(|| GrowingStrand::new(self.writer.new_strand()));
+        self.put_entry(&mut growing, entry)?;
+        self.growing.insert(log, growing);
+        let GrowingStrand { strand, end, .. } = growing;
         if self.writer.head(log).outline.grows_with(entry) {
             let is_kept_whole = entry.kind == EntryKind::Membership;
             self.writer.prepare_for(if is_kept_whole { entry.data.len() } else { 0 })?;
@@ -271,6 +262,18 @@ impl Log {
             _ => {
                 head.stretches.push(Stretch { strand, offsets: 0..end, first: index, last: index })
             }
+        }
+        Ok(())
+    }
+
+    fn put_entry(&mut self, to: &mut GrowingStrand, entry: &Entry) -> Result<(), LogError> {
+        let (strand, index, offset) = (to.strand, entry.position.index, to.end);
+        let header = entry::header(self.writer.volume.secret(), strand, entry);
+        self.writer.put(strand, offset, &header)?;
+        to.end = self.put_data(strand, offset + entry::HEADER as u64, &entry.data)?;
+        if offset - to.last_landmark >= self.writer.volume.landmark_spacing() {
+            self.writer.volume.atlas().add_landmark(strand, Landmark { index, offset });
+            to.last_landmark = offset;
         }
         Ok(())
     }
@@ -308,7 +311,6 @@ impl Log {
         self.growing.remove(&log);
         let last_kept = LogIndex(from.0 - 1);
         let head = self.writer.head(log);
-        head.commit = head.commit.min(last_kept);
         head.outline.drop_from(from);
         let base = head.base.index;
         let stretches = std::mem::take(&mut head.stretches);

@@ -14,6 +14,7 @@ impl Log {
     pub(super) fn repair(&mut self, log: LogId, mut entries: &[Entry]) -> Result<(), LogError> {
         // Where an entry belongs has to be read from the disk.
         self.writer.flush()?;
+        self.damaged.clear();
         let Some(head) = self.started_head(log).cloned() else { return Ok(()) };
         while let Some((first, rest)) = entries.split_first() {
             let index = first.position.index;

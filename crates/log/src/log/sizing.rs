@@ -39,14 +39,13 @@ impl Log {
     }
 
     fn live(&self) -> Live {
-        let bytes = |stretch: &Stretch| stretch.offsets.end - stretch.offsets.start;
         let heads = self.writer.heads().values();
         let written = heads.clone().filter_map(|head| head.checkpoint.as_ref());
         let checkpoints =
-            written.chain(self.checkpoints.iter().map(|next| &next.stretch)).map(bytes);
+            written.chain(self.checkpoints.iter().map(|next| &next.stretch)).map(Stretch::bytes);
         let checkpoints = checkpoints.chain(self.parts.values().map(|parts| parts.len));
         Live {
-            entries: heads.flat_map(|head| &head.stretches).map(bytes).sum(),
+            entries: heads.flat_map(|head| &head.stretches).map(Stretch::bytes).sum(),
             checkpoints: checkpoints.clone().sum(),
             largest_checkpoint: checkpoints.max().unwrap_or(0),
         }

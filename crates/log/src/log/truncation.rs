@@ -16,18 +16,19 @@ use crate::format::outline::Outline;
 use crate::{Checkpoint, LogError};
 
 impl Log {
-    pub(super) fn truncate(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
+    pub(super) fn truncate(&mut self, log: LogId, checkpoint: &Checkpoint) {
         let index = checkpoint.position.index;
-        let Some(head) = self.started_head(log).filter(|head| index <= head.last_index()) else {
-            return self.reset(log, checkpoint);
-        };
-        let overtaken = |next: &PendingCheckpoint| next.log == log && next.position.index > index;
-        if index >= head.base.index && !self.checkpoints.iter().any(overtaken) {
-            self.abandon_checkpoint(log);
-            let next = self.begin_checkpoint(log, checkpoint);
-            self.checkpoints.push(next);
-        }
-        Ok(())
+        let waiting = self.checkpoints.iter().find(|next| next.log == log);
+        let head = self.writer.head_for_hint(log).expect("only a log can be truncated");
+        let base = waiting.map_or(head.base, |next| next.position).index;
+        assert!(
+            head.checkpoint.is_some() && (base..=head.last_index()).contains(&index),
+            "checkpoint {index} lies outside the log of {log}"
+        );
+        head.commit = head.commit.max(index);
+        self.abandon_checkpoint(log);
+        let next = self.begin_checkpoint(log, checkpoint);
+        self.checkpoints.push(next);
     }
 
     pub(super) fn reset(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
@@ -152,7 +153,6 @@ impl Log {
         let head = self.writer.head(log);
         head.outline.drop_through(position.index, head.last_index(), membership);
         head.base = position;
-        head.commit = head.commit.max(position.index);
         let covered = head.stretches.partition_point(|stretch| stretch.last <= position.index);
         let old = head.checkpoint.replace(stretch);
         let dropped: Vec<_> = head.stretches.drain(..covered).chain(old).collect();

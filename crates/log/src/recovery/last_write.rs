@@ -10,6 +10,7 @@ use std::io;
 
 use super::scan::{NewestWrite, WrittenSegment};
 use crate::disk;
+use crate::format::frame::SegmentId;
 use crate::mark::Mark;
 use crate::volume::Volume;
 
@@ -34,13 +35,14 @@ pub fn damaged(
         place = found.map(|write| (segment.id, write.end.next_multiple_of(volume.block)));
     }
     // A small write can lie wholly within one bad sector.
-    if place.is_none() && is_next && is_unreadable_after(volume, whole) {
+    if place.is_none() && is_next && is_unreadable(volume, whole.segment, whole.end) {
         place = Some((whole.segment, whole.end));
     }
     Ok(place.map(|(segment, end)| NewestWrite { name, manifest, segment, end }))
 }
 
-fn is_unreadable_after(volume: &Volume, write: &NewestWrite) -> bool {
-    let file = volume.atlas().segment(write.segment).and_then(|segment| segment.file.clone());
-    file.is_some_and(|file| disk::is_unreadable(&*file, volume.block, write.end))
+/// Whether the block at this place is a bad sector.
+pub fn is_unreadable(volume: &Volume, segment: SegmentId, at: usize) -> bool {
+    let file = volume.atlas().segment(segment).and_then(|segment| segment.file.clone());
+    file.is_some_and(|file| disk::is_unreadable(&*file, volume.block, at))
 }

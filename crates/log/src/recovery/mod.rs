@@ -150,11 +150,15 @@ fn may_have_lost_writes(
 ) -> bool {
     // Only the very next write can be torn, or the first of a later start.
     let not_torn = |number: &WriteNumber| *number != newest.name.number.next() && number.count > 0;
-    let may_have_moved_on = newest.end > volume.segment_size() / 2;
-    let spare_is_lost = newest.manifest.spare.is_some_and(|spare| !full_size.contains(&spare));
+    let moved_on_to = newest.manifest.spare.filter(|_| newest.end > volume.segment_size() / 2);
+    // One bad sector hides no more than a torn write does, but two can hide a write and its successor.
+    let next = [(newest.segment, newest.end)].into_iter().chain(moved_on_to.map(|it| (it, 0)));
+    let blocks = next.flat_map(|(segment, at)| [(segment, at), (segment, at + volume.block)]);
+    let unreadable = blocks.filter(|&(it, at)| last_write::is_unreadable(volume, it, at)).count();
     broken.iter().any(not_torn)
         || !full_size.contains(&newest.segment)
-        || (may_have_moved_on && spare_is_lost)
+        || moved_on_to.is_some_and(|spare| !full_size.contains(&spare))
+        || unreadable >= 2
 }
 
 /// Fills the atlas, and checks every strand that the manifest names.

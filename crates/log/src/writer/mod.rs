@@ -235,6 +235,7 @@ impl Writer {
         assert!(manifest.len() <= self.manifest_room, "the manifest has outgrown its room");
         self.manifest_bytes = self.manifest_bytes.max(manifest.len());
         let (blocks, checksum) = self.draft.close(framing, self.at, self.number, &manifest);
+        assert!(self.at + blocks.len() <= self.volume.segment_size(), "a write fits its segment");
         while let Err(source) = file.write_at(self.at as u64, blocks) {
             // A file system that copies on write needs free space even within a file. Nothing
             // counts on this write yet, so it is safe to make the whole of it again.

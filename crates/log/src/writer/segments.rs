@@ -65,8 +65,8 @@ impl Writer {
         Ok(true)
     }
 
-    /// The draft must be empty.
     pub(super) fn next_segment(&mut self) -> Result<(), LogError> {
+        assert!(self.draft.is_empty(), "a write lies in one segment");
         self.choose_spare();
         if self.manifest.spare.is_none() && self.wait_to_grow()? {
             self.choose_spare();

@@ -264,6 +264,23 @@ fn two_spoiled_writes_at_the_end_are_damage_even_with_no_mark() {
 }
 
 #[test]
+fn so_are_two_that_lie_in_unreadable_sectors() {
+    // Some of these lie at the start of a segment, or across the end of one.
+    for last in 41..80 {
+        let (disk, mut log) = filled();
+        (41..=last + 1).for_each(|index| append(&mut log, A, 1, index..=index, 30));
+        for index in [last, last + 1] {
+            let (file, at) = disk.find(label(A, 1, index).as_bytes()).unwrap();
+            disk.spoil_sector(&file, at);
+        }
+        disk.power_loss();
+        // If the second entry took two writes, the first of them still names the entry before.
+        let found = &open(&disk).1[&A];
+        assert!(found.standing == Incomplete || found.last.index.0 >= last, "{last}");
+    }
+}
+
+#[test]
 fn no_lost_or_shortened_file_passes_for_a_shorter_log() {
     let (disk, _) = filled();
     disk.power_loss();

@@ -1,9 +1,11 @@
 //! The log, through its public interface.
 
+mod checkpoints;
 mod damage;
 mod files;
 mod formats;
 mod model;
+mod reading;
 mod replica;
 mod space;
 mod standing;
@@ -62,6 +64,15 @@ fn checkpoint(index: u64, size: usize) -> Checkpoint {
     Checkpoint { position: position(1, index), membership: Membership::default(), state }
 }
 
+fn parts_of(Checkpoint { position, state, .. }: &Checkpoint, size: usize) -> Vec<Change> {
+    let part = |(bytes, offset)| Change::CheckpointPart {
+        position: *position,
+        offset,
+        bytes: state.slice_ref(bytes),
+    };
+    state.chunks(size).zip((0..).step_by(size)).map(part).collect()
+}
+
 fn vote(term: u64) -> Change {
     Change::Vote(Vote { term: Term(term), voted_for: Some(BrokerId(2)) })
 }
@@ -98,6 +109,14 @@ fn read_all(log: &Log, id: LogId, indexes: RangeInclusive<u64>) -> Vec<Entry> {
 }
 
 fn tidy(log: &mut Log) {
-    let steps = std::iter::repeat_with(|| log.tidy().unwrap()).take(10_000).position(|more| !more);
-    assert!(steps.is_some(), "tidying never ends");
+    try_tidy(log).unwrap();
+}
+
+fn try_tidy(log: &mut Log) -> Result<(), weir_log::LogError> {
+    for _ in 0..10_000 {
+        if !log.tidy()? {
+            return Ok(());
+        }
+    }
+    panic!("tidying never ends");
 }

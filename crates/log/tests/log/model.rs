@@ -24,6 +24,11 @@ fn a_spoiled_log_is_not_trusted_for_having_died_while_it_was_opened() {
     for_each_seed(|seed| Run { dies_when_spoiled: true, unrest: 0.1, ..Run::new(seed) });
 }
 
+#[test]
+fn a_damaged_log_can_be_cut_short_instead_of_repaired() {
+    for_each_seed(|seed| Run { discards_damage: true, unrest: 0.1, ..Run::new(seed) });
+}
+
 fn for_each_seed(plan: fn(u64) -> Run) {
     let seeds = std::env::var("WEIR_LOG_SEEDS").unwrap_or_else(|_| "0..150".into());
     let (first, end) = seeds.split_once("..").unwrap();
@@ -36,6 +41,8 @@ fn for_each_seed(plan: fn(u64) -> Run) {
 #[derive(Clone, Default)]
 struct Replica {
     vote: Vote,
+    /// No entry up to here may be dropped. The disk may know less.
+    commit: u64,
     whole: bool,
     proven: bool,
     /// Any of them may be the one on disk, since a `Truncate` is lazy.
@@ -81,6 +88,7 @@ impl Replica {
         let as_written = self.vote == found.vote && kept == found.entries;
         let trust = self.whole == found.whole || damaged && !found.whole;
         self.checkpoints.contains(&found.checkpoints[0])
+            && found.commit <= self.commit
             && (as_written && trust || damaged && !found.whole && kept.starts_with(&found.entries))
     }
 }
@@ -114,6 +122,8 @@ struct Run {
     unrest: f64,
     /// It may also be killed, or meet a failed sync, while it opens a damaged or old disk.
     dies_when_spoiled: bool,
+    /// Half the time it drops damaged entries and all after them, as when no majority had them.
+    discards_damage: bool,
 }
 
 impl Run {
@@ -131,6 +141,7 @@ impl Run {
             image: None,
             term: 1,
             dies_when_spoiled: false,
+            discards_damage: false,
         }
     }
 
@@ -156,8 +167,16 @@ impl Run {
 
     fn step(&mut self, log: &mut Log) -> Result<(), LogError> {
         let count = self.rng.random_range(1..5);
-        let pool = log.space().pool.min(quota_pool(CAPACITY));
-        let changes: Vec<_> = (0..count).map(|_| self.change(pool)).collect();
+        let mut changes = Vec::new();
+        for _ in 0..count {
+            let (id, change) = self.change();
+            if let Change::Reset(checkpoint) | Change::Truncate(checkpoint) = &change
+                && self.rng.random_bool(0.2)
+            {
+                changes.extend(parts_of(checkpoint, 2500).into_iter().map(|part| (id, part)));
+            }
+            changes.push((id, change));
+        }
         log.write(&changes)?;
         self.passed = vec![self.model.clone()];
         while self.rng.random_bool(self.tidiness) && log.tidy()? {}
@@ -176,13 +195,13 @@ impl Run {
     }
 
     /// Draws a change, and applies it to the model.
-    fn change(&mut self, pool: u64) -> (LogId, Change) {
+    fn change(&mut self) -> (LogId, Change) {
         let id = LOGS[self.rng.random_range(0..LOGS.len())];
         let live = self.model.values().flat_map(|replica| replica.after(replica.base()));
         let used: u64 = live.map(|held| footprint(held.len)).sum();
-        let room = pool.saturating_sub(used);
+        let room = quota_pool(CAPACITY).saturating_sub(used);
         let replica = self.model.get(&id).cloned().unwrap_or_default();
-        let (base, last) = (replica.base(), replica.last());
+        let (base, commit, last) = (replica.base(), replica.commit, replica.last());
         let change = match self.rng.random_range(0..1000) {
             _ if replica.checkpoints.is_empty() => Change::Reset(checkpoint_at(3)),
             0 => Change::Remove,
@@ -190,15 +209,19 @@ impl Run {
             2..5 => Change::Doubt,
             5..50 => Change::Prove,
             50..80 => vote(self.rng.random_range(0..99)),
-            80..130 => Change::Commit(LogIndex(base)),
+            80..130 => Change::Commit(LogIndex(last.saturating_sub(5).max(base))),
             // The catalog is all but stuck, so that its entries have to be relocated.
             130..190 if id != A || self.rng.random_bool(0.01) => {
                 Change::Truncate(checkpoint_at(self.rng.random_range(base..=last)))
             }
-            190..200 if last > base => {
+            190..200 if last > commit => {
                 self.term += 1;
-                let from = self.rng.random_range(last.saturating_sub(9).max(base)..last) + 1;
+                let from = self.rng.random_range(last.saturating_sub(9).max(commit)..last) + 1;
                 self.append(id, from, room)
+            }
+            200..203 if last > commit => {
+                self.term += 1;
+                Change::Discard(LogIndex(last.saturating_sub(2).max(commit) + 1))
             }
             _ => self.append(id, last + 1, room),
         };
@@ -234,18 +257,18 @@ impl Run {
             if *checkpoint {
                 found.checkpoint = checkpoint_at(found.checkpoint.position.index.0);
                 log.write(&[(id, Change::Truncate(found.checkpoint.clone()))])?;
-                while log.tidy()? {}
+                try_tidy(log)?;
             }
             if let Some(run) = entries.first()
+                && self.discards_damage
+                && *run.start() > found.commit
                 && self.rng.random()
             {
-                // As when no majority had the entry.
                 let (from, base) = (*run.start(), found.checkpoint.position);
                 log.write(&[(id, Change::Doubt), (id, Change::Discard(from))])?;
                 found.term_starts.retain(|start| start.index < from);
                 let last = found.term_starts.last().map(|it| position(it.term.0, from.0 - 1));
                 (found.last, found.standing) = (last.unwrap_or(base), Standing::Incomplete);
-                found.commit = found.commit.min(found.last.index);
                 continue;
             }
             for run in entries {
@@ -279,9 +302,13 @@ impl Run {
                 }
             }
             Change::Vote(vote) => edit(&|replica| replica.vote = *vote),
-            Change::Commit(_) => {}
+            Change::Discard(from) => {
+                edit(&|replica| replica.entries.retain(|held| held.position.index < *from))
+            }
+            Change::Commit(index) => edit(&|replica| replica.commit = replica.commit.max(index.0)),
             Change::Truncate(new) => edit(&|replica| {
                 replica.checkpoints.push(new.clone());
+                replica.commit = replica.commit.max(new.position.index.0);
                 // No `Truncate` is that lazy. Forgetting keeps the model small.
                 if replica.checkpoints.len() > 8 {
                     replica.checkpoints.remove(0);
@@ -289,7 +316,8 @@ impl Run {
                 }
             }),
             Change::Reset(new) => edit(&|replica| {
-                (replica.checkpoints, replica.entries) = (vec![new.clone()], vec![])
+                (replica.checkpoints, replica.entries) = (vec![new.clone()], vec![]);
+                replica.commit = new.position.index.0;
             }),
             Change::Prove => edit(&|replica| (replica.whole, replica.proven) = (true, true)),
             Change::Doubt => edit(&|replica| (replica.whole, replica.proven) = (false, false)),
@@ -297,8 +325,7 @@ impl Run {
             | Change::Register(..)
             | Change::Identify(_)
             | Change::Upgrade(_)
-            | Change::Repair(_)
-            | Change::Discard(_) => {
+            | Change::Repair(_) => {
                 unreachable!("none is drawn")
             }
             Change::Remove => edit(&|replica| *replica = Replica::default()),
@@ -405,6 +432,7 @@ impl Run {
         assert!(counted == used || (counted > used && !found.damage.entries.is_empty()));
         Replica {
             vote: found.vote,
+            commit: found.commit.0,
             whole: found.standing != Standing::Incomplete,
             proven: found.standing == Standing::Current,
             checkpoints: vec![found.checkpoint.clone()],

@@ -1,6 +1,6 @@
 //! What each change does to one replica's log.
 
-use weir_log::{LogError, ReadError, footprint};
+use weir_log::{DiskId, LogError, OwnDisk, ReadError, Registration, footprint};
 
 use super::*;
 
@@ -113,4 +113,61 @@ fn entries_that_lie_among_another_replicas_are_read_many_at_a_time() {
     let read = log.reader().read(A, LogIndex(1), LogIndex(100), 2 << 20).unwrap();
     assert_eq!(read, entries(A, 1, 1..=100, 10_000));
     assert!(disk.reads() - before <= 5, "{} reads", disk.reads() - before);
+}
+
+#[test]
+fn terms_and_memberships_leave_the_log_with_their_entries_and_no_sooner() {
+    let mut written = Vec::from_iter((1..=8).flat_map(|it| entries(A, it / 2 + 1, it..=it, 20)));
+    written.iter_mut().for_each(|entry| entry.kind = EntryKind::Membership);
+    for (base, last) in (0..=8).flat_map(|base| (base..=8).map(move |last| (base, last))) {
+        let (disk, mut log) = seeded();
+        let changes = [
+            Change::Append(written.clone()),
+            Change::Truncate(checkpoint(base, 10)),
+            Change::Discard(LogIndex(last + 1)),
+        ];
+        log.write(&changes.map(|change| (A, change))).unwrap();
+        let (found, kept) = (&open(&disk).1[&A], &written[base as usize..last as usize]);
+        let mut term_starts = Vec::from_iter(kept.iter().map(|entry| entry.position));
+        term_starts.dedup_by_key(|position| position.term);
+        assert_eq!((&found.term_starts, &found.membership_entries[..]), (&term_starts, kept));
+    }
+}
+
+#[test]
+fn a_restart_reports_the_latest_registration_of_each_disk_in_whatever_order_they_came() {
+    let (disk, mut log) = seeded();
+    let first = Registration::default().next(DiskId(9));
+    let promoted = first.next_in(Term(3), DiskId(8));
+    // By a leader of an earlier term than the last promotion's.
+    let again = promoted.next_in(Term(2), DiskId(7));
+    assert!(Registration::default() < first && first < promoted && promoted < again);
+    assert_eq!([first.disk, promoted.disk, again.disk], [9, 8, 7].map(DiskId));
+    assert_eq!((promoted.term, again.term), (Term(3), Term(3)));
+    let own = OwnDisk { id: DiskId(9), since: first };
+    let changes = [(2, first), (2, again), (2, promoted), (3, first)]
+        .map(|(broker, it)| (A, Change::Register(BrokerId(broker), it)));
+    log.write(&changes).unwrap();
+    log.write(&[(A, Change::Identify(own)), (A, Change::Reset(checkpoint(5, 10)))]).unwrap();
+
+    let Recovered { mut registry, own_disk, .. } = open(&disk).1[&A].clone();
+    assert_eq!(own_disk, own);
+    assert!(registry.iter().eq([(BrokerId(2), again), (BrokerId(3), first)]));
+    assert_eq!([again, promoted].map(|it| registry.raise(BrokerId(3), it)), [true, false]);
+    assert!(!registry.raise(BrokerId(2), again));
+}
+
+#[test]
+fn a_membership_includes_its_voters_and_its_learners() {
+    let members = Membership { voters: [BrokerId(1)].into(), learners: [BrokerId(2)].into() };
+    assert_eq!([1, 2, 3].map(|id| members.includes(BrokerId(id))), [true, true, false]);
+}
+
+#[test]
+#[should_panic(expected = "is committed")]
+fn an_entry_that_a_checkpoint_covers_is_never_replaced() {
+    let (_, mut log) = seeded();
+    append(&mut log, A, 1, 1..=5, 10);
+    let over = Change::Append(entries(A, 2, 3..=3, 10));
+    let _ = log.write(&[(A, Change::Truncate(checkpoint(3, 10))), (A, over)]);
 }

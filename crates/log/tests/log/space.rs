@@ -124,3 +124,42 @@ fn a_loss_of_power_while_the_log_shrinks_loses_nothing() {
         assert_eq!(read_all(&log, B, 281..=310), entries(B, 1, 281..=310, 2000));
     }
 }
+
+/// What a write takes that holds only the manifest.
+fn manifest_size(disk: &MemoryDisk, log: &mut Log) -> u64 {
+    let before = disk.bytes_written();
+    log.write(&[(B, vote(2))]).unwrap();
+    disk.bytes_written() - before
+}
+
+#[test]
+fn writes_do_not_grow_with_the_restarts_of_a_log_that_is_never_truncated() {
+    let (disk, mut log) = seeded();
+    let at_first = manifest_size(&disk, &mut log);
+    for index in 1..=300 {
+        log = open(&disk).0;
+        append(&mut log, A, 1, index..=index, 500);
+    }
+    assert_eq!(manifest_size(&disk, &mut log), at_first);
+    assert_eq!(read_all(&open(&disk).0, A, 1..=300), entries(A, 1, 1..=300, 500));
+}
+
+#[test]
+fn nor_with_its_overwrites_and_damage_only_puts_that_off() {
+    let (disk, mut log) = seeded();
+    let at_first = manifest_size(&disk, &mut log);
+    for index in 1..=100 {
+        append(&mut log, A, 1, index..=index + 1, 30);
+    }
+    for index in (2..100).step_by(2) {
+        while let Some((file, at)) = disk.find(label(A, 1, index).as_bytes()) {
+            disk.flip_bit(&file, at);
+        }
+    }
+    tidy(&mut log);
+    assert!(manifest_size(&disk, &mut log) > at_first);
+    log.write(&[(A, Change::Repair(entries(A, 1, 1..=100, 30)))]).unwrap();
+    tidy(&mut log);
+    assert_eq!(manifest_size(&disk, &mut log), at_first);
+    assert_eq!(read_all(&open(&disk).0, A, 1..=101), entries(A, 1, 1..=101, 30));
+}

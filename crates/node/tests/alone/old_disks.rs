@@ -28,7 +28,11 @@ async fn a_fresh_seed_does_not_pass_for_a_log_that_was_lost() {
     let written = Broker::found().await.written;
     let catalog: Vec<_> = written.into_iter().filter(|(log, _)| *log == LogId::Catalog).collect();
     // The hint of what is committed may be lost, and the catalog then shows the seed as unclaimed.
-    for hint in (1..10).map(LogIndex) {
+    let ends = catalog.iter().filter_map(|(_, change)| match change {
+        Change::Append(entries) => entries.last().map(|entry| entry.position.index.0),
+        _ => None,
+    });
+    for hint in (1..=ends.max().unwrap()).map(LogIndex) {
         let disk = founded_disk();
         let is_hint = |(_, change): &(LogId, Change)| matches!(change, Change::Commit(_));
         let entries = catalog.iter().filter(|change| !is_hint(change)).cloned();
