@@ -160,8 +160,8 @@ impl Catalog {
         }
         let topics = Arc::make_mut(&mut self.topics);
         if topics.get(id).is_none() {
-            let is_taken = topics.named(&name).is_some();
-            topics.create_as(id, &if is_taken { other_name(&name, id) } else { name }, settings);
+            let free = names_for(&name, id).find(|name| topics.named(name).is_none());
+            topics.create_as(id, &free.expect("there are more names than topics"), settings);
         }
         topics.extend(id, &partitions, fresh_start);
         Ok(())
@@ -192,8 +192,10 @@ impl TopicOutline {
     }
 }
 
-/// For a topic whose name was given to another before a shard gave it back.
-fn other_name(name: &str, id: TopicId) -> String {
-    let suffix = format!(".recovered-{id}");
-    name.chars().take(MAX_NAME_LENGTH - suffix.len()).chain(suffix.chars()).collect()
+/// Its own comes first, but that may have been given to another before a shard gave the topic back.
+fn names_for(name: &str, id: TopicId) -> impl Iterator<Item = String> {
+    let suffixes = [String::new(), format!(".recovered-{id}")].into_iter();
+    suffixes.chain((2..).map(move |number| format!(".recovered-{id}-{number}"))).map(|suffix| {
+        name.chars().take(MAX_NAME_LENGTH - suffix.len()).chain(suffix.chars()).collect()
+    })
 }

@@ -183,3 +183,22 @@ async fn a_revival_whose_last_seal_does_not_fit_changes_nothing() {
     archive(&cluster).await;
     assert_eq!(cluster.now().past_holes(scans, Offset(1)), Offset(1 + HOLE));
 }
+
+/// Two topics of one name would make a catalog that no broker can read back.
+#[tokio::test(start_paused = true)]
+async fn a_topic_that_is_given_back_gets_a_name_that_no_other_has() {
+    let old = Cluster::found(1);
+    archive(&old).await;
+    let survivor = old.now();
+    let lost = old.topic("clash", 1, &[]);
+    let logged = old.now().brief(SHARD);
+
+    let new = revived(&old, &survivor).await;
+    let names = ["clash".to_owned(), format!("clash.recovered-{lost}")];
+    let rivals = names.each_ref().map(|name| new.topic(name, 1, &[]));
+    give_back(&new, &logged);
+
+    let read = Catalog::decode(&new.now().encode()).unwrap();
+    assert_eq!(names.map(|name| read.topic(&name).unwrap().id), rivals);
+    assert_eq!(read.topic(&format!("clash.recovered-{lost}-2")).unwrap().id, lost);
+}
