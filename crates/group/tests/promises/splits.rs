@@ -49,6 +49,8 @@ fn a_log_that_lost_its_split_goes_by_the_catalogs() {
         stage.groups.apply(&SPLIT);
         let answer =
             if was_deleted { refused(OnAnotherShard) } else { GroupReply::Offsets(vec![]) };
-        assert_eq!((stage.ask(fetch()), stage.groups.names().len()), (answer, 0));
+        // Nothing takes room but the hash of the name, if the split has kept that.
+        let weight = if was_deleted { 0 } else { size_of::<u32>() };
+        assert_eq!((stage.ask(fetch()), stage.groups.weight()), (answer, weight));
     }
 }
