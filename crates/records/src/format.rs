@@ -16,7 +16,7 @@ use crate::*;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Undecodable {
     /// A version or a kind that this build does not know. It must never be taken for damage.
-    #[error("written in format {0}, which this build of Weir does not know; run one that does")]
+    #[error("written in format {0}, which this build does not know; upgrade Weir to one that does")]
     OtherFormat(u8),
     #[error("malformed")]
     Malformed,
