@@ -166,8 +166,8 @@ class Bucket(Process):
 class Cluster:
     """`weir dev` in `directory`. It keeps its ports from `stop` to the next `start`."""
 
-    def __init__(self, directory, brokers=3, shards=None, settings=None):
-        self.dir = Path(directory)
+    def __init__(self, directory, brokers=3, shards=None, settings=None, binary=WEIR):
+        self.dir, self.binary = Path(directory), binary
         self.claim, self.port = claim_ports()
         self.flags = [f"--dir={self.dir}", f"--port={self.port}", f"--brokers={brokers}"]
         self.flags += [f"--shards={shards}"] if shards else []
@@ -185,7 +185,7 @@ class Cluster:
         described = self.dir / "cluster.json"
         described.unlink(missing_ok=True)
         with open(self.dir / "dev.log", "ab") as log:
-            command = [*self.wrapper, WEIR, "dev", *self.flags, *more_flags]
+            command = [*self.wrapper, self.binary, "dev", *self.flags, *more_flags]
             self.dev = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         wait_until(lambda: described.exists() or self.dev.poll() is not None, "weir dev to start")
         assert self.dev.poll() is None, f"weir dev has exited\n{self.logs()}"

@@ -25,7 +25,9 @@ def value_of(serial, size):
 
 
 class Topic:
-    def __init__(self, cluster, name="scans", partitions=4, record_size=1000, config=None):
+    def __init__(
+        self, cluster, name="scans", partitions=4, record_size=1000, config=None, exists=False
+    ):
         self.cluster, self.name, self.record_size = cluster, name, record_size
         self.serials = itertools.count()
         self.sent = 0
@@ -34,7 +36,8 @@ class Topic:
         self.acknowledged = {partition: {} for partition in range(partitions)}
         self.partitions = list(self.acknowledged)
         admin = self.admin()
-        admin.create_topics([NewTopic(name, partitions, config=config or {})])[name].result()
+        if not exists:
+            admin.create_topics([NewTopic(name, partitions, config=config or {})])[name].result()
         wait_until(lambda: name in admin.list_topics(timeout=30).topics, "the new topic")
 
     def client_settings(self, **more):

@@ -1,0 +1,74 @@
+"""A real upgrade, from the oldest commit that docs/upgrades.md supports. scripts/test builds it."""
+
+import os
+import re
+import signal
+import subprocess
+
+import pytest
+
+from cluster import ROOT, SMALL_LOG, WEIR, weir
+from traffic import Topic
+
+OLDEST = os.environ.get("WEIR_OLDEST_BIN")
+pytestmark = pytest.mark.skipif(not OLDEST, reason="this checkout lacks the oldest commit")
+
+
+def roll(cluster, topic, broker, binary):
+    broker.kill(signal.SIGTERM)
+    broker.command[0] = binary
+    broker.restart()
+    weir("status", "--wait", f"--admin={broker.admin}")
+    build = subprocess.check_output([binary, "--version"], text=True).removeprefix("weir ").strip()
+    cluster.wait_for_all(lambda seen: seen["brokers"][broker.id]["version"] == build, build)
+
+    # Each mixture of builds takes records and commits, and seals.
+    objects = cluster.bucket.stats()["puts"]
+    topic.wait_for_progress()
+    topic.commit("auditors", len(topic.acknowledged[0]))
+    cluster.wait_for_all(lambda _: cluster.bucket.stats()["puts"] > objects + 10, "more seals")
+
+
+def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster):
+    cluster = start_cluster(binary=OLDEST, settings=SMALL_LOG | {"seal.interval": "1s"})
+    topic, first_version = Topic(cluster, partitions=12), cluster.status()["cluster_version"]
+    topic.write(5000)
+    cluster.wait_sealed()
+
+    with topic.writing(per_second=500):
+        for broker in cluster.brokers:
+            roll(cluster, topic, broker, WEIR)
+        roll(cluster, topic, cluster.brokers[0], OLDEST)
+        # The old build can also make sense of what only new ones can give it.
+        cluster.brokers[0].kill()
+        cluster.brokers[0].wipe()
+        cluster.brokers[0].restart()
+        cluster.wait_in_sync()
+        roll(cluster, topic, cluster.brokers[0], WEIR)
+        assert cluster.status()["cluster_version"] == first_version
+
+        weir("upgrade", "finish", f"--admin={cluster.brokers[1].admin}")
+        newest = cluster.status()["brokers"][0]["knows_version"]
+        cluster.wait_for_all(lambda seen: seen["cluster_version"] == newest, "the new version")
+        topic.wait_for_progress()
+    topic.check()
+    committed = topic.committed("auditors")
+    topic.write(1000)
+    cluster.wait_sealed()
+    assert cluster.verify()["records"] == topic.count()
+
+    brokers = cluster.brokers
+    cluster.stop()
+    for broker in brokers:
+        broker.wipe()
+    cluster.binary = WEIR
+    cluster.start("--restore")
+    topic.check()
+    assert topic.committed("auditors") == committed > 0
+
+
+def test_the_fixtures_of_that_commit_have_not_changed():
+    documented = (ROOT / "docs/upgrades.md").read_text()
+    commit = re.search(r"^Oldest supported commit: (\w+)$", documented, re.MULTILINE)[1]
+    changed = ["git", "diff", "--name-only", "--no-renames", "--diff-filter=MD", commit, "fixtures"]
+    assert subprocess.check_output(changed, cwd=ROOT, text=True) == ""
