@@ -287,3 +287,12 @@ def test_dev_restores_from_a_folder_that_holds_only_its_bucket(start_cluster, tm
         weir("resume", f"--admin={restored.brokers[0].admin}")
         topic.write(1000)
         topic.check(dense=False)
+
+
+def test_status_check_fails_while_anything_is_wrong(start_cluster):
+    cluster = start_cluster(settings=SMALL_LOG)
+    admin = f"--admin={cluster.brokers[0].admin}"
+    weir("status", "--wait", "--check", admin)
+    cluster.brokers[2].kill()
+    cluster.wait_for_trouble("broker 2 is down")
+    assert "broker 2 is down" in weir("status", "--check", admin, succeeds=False)

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anstream::println;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use weir_broker::{BrokerStatus, LogStatus, Status};
@@ -21,6 +21,9 @@ pub struct Args {
     /// First wait until all is well, as between the restarts of an upgrade
     #[arg(long)]
     wait: bool,
+    /// Exit with an error if anything is wrong, or any replica is not in sync
+    #[arg(long)]
+    check: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -33,14 +36,19 @@ pub async fn run(args: Args) -> Result<()> {
         print_logs(&status);
         print_troubles(&status);
     }
+    ensure!(!args.check || is_well(&status), "not all is well; see what the status says");
     Ok(())
+}
+
+fn is_well(status: &Status) -> bool {
+    status.is_whole() && status.troubles.is_empty()
 }
 
 async fn until_well(admin: &AdminArgs) -> Result<Status> {
     let progress = ProgressBar::new_spinner();
     loop {
         progress.set_message(match admin.reach().await {
-            Ok((_, status)) if status.is_whole() && status.troubles.is_empty() => {
+            Ok((_, status)) if is_well(&status) => {
                 progress.finish_and_clear();
                 return Ok(status);
             }
