@@ -14,7 +14,7 @@ import types
 
 import pytest
 
-from cluster import WEIR, Cluster, Process, claim_ports, http, wait_until, weir
+from cluster import SMALL_LOG, WEIR, Cluster, Process, claim_ports, http, wait_until, weir
 from traffic import Topic
 
 SMALL = {"log.capacity": "64MiB", "seal.interval": "1s"}
