@@ -1,4 +1,5 @@
-//! No frame, however wrong, makes a replica panic. `WEIR_FUZZ=n` tries n times as many.
+//! No frame, however wrong, makes a replica panic, but for one: a heartbeat which says that the replica
+//! has lost an entry that it acknowledged. `WEIR_FUZZ=n` tries n times as many.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
