@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
-use weir_catalog::{ArchiveError, archived_catalog, check_not_lately_running, check_not_running};
+use weir_catalog::{
+    ArchiveError, Catalog, archived_catalog, check_not_lately_running, check_not_running,
+};
 use weir_tier::Bucket;
 
 use crate::{Settings, Status, clock, send_signed};
@@ -26,10 +28,12 @@ pub async fn check_none_lately_was(bucket: &dyn Bucket) -> Result<(), ArchiveErr
 }
 
 pub(crate) async fn check_none_is(settings: &Settings, bucket: &dyn Bucket) -> Result<()> {
+    // First, so that no question is left in a bucket that this build is too old for.
+    let catalog = archived_catalog(bucket).await?;
     check_not_running(bucket).await?;
     let is_cut_off =
         |status: &&Status| status.broker(status.me).is_some_and(|own| !own.reaches_bucket);
-    match statuses(settings, bucket).await?.iter().find(is_cut_off) {
+    match statuses(settings, &catalog).await?.iter().find(is_cut_off) {
         Some(status) => Err(ArchiveError::StillRunning { broker: status.me }.into()),
         None => Ok(()),
     }
@@ -38,12 +42,13 @@ pub(crate) async fn check_none_is(settings: &Settings, bucket: &dyn Bucket) -> R
 /// What the archived cluster says that it has not sealed, if any of its brokers answers. Only reads.
 pub async fn unsealed_bytes(settings: &Settings, bucket: &dyn Bucket) -> Result<Option<u64>> {
     let unsealed = |status: &Status| status.shards.iter().map(|shard| shard.unsealed_bytes).sum();
-    Ok(statuses(settings, bucket).await?.iter().map(unsealed).max())
+    let catalog = archived_catalog(bucket).await?;
+    Ok(statuses(settings, &catalog).await?.iter().map(unsealed).max())
 }
 
 /// Of those brokers of the archive's present generation that answer.
-async fn statuses(settings: &Settings, bucket: &dyn Bucket) -> Result<Vec<Status>> {
-    let (catalog, secret) = (archived_catalog(bucket).await?, settings.secret()?);
+async fn statuses(settings: &Settings, catalog: &Catalog) -> Result<Vec<Status>> {
+    let secret = settings.secret()?;
     let client = reqwest::Client::builder().no_proxy().timeout(ANSWERS_WITHIN).build()?;
     let status = async |url: String| -> Option<Status> {
         send_signed(client.get(url), secret.as_ref()).await.ok()?.json().await.ok()

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use weir_catalog::{
-    ANSWER_ROLL_CALL_EVERY, ArchiveError, Catalog, Command, HEARTBEAT_EVERY, Heartbeat, LATELY,
-    check_holds_archive, check_not_lately_running, check_not_running, claim_unused,
-    rehearse_restore, verify,
+    ANSWER_ROLL_CALL_EVERY, ArchiveError, BrokerInfo, Catalog, Command, Founding, HEARTBEAT_EVERY,
+    Heartbeat, LATELY, check_holds_archive, check_not_lately_running, check_not_running,
+    claim_unused, rehearse_restore, restore, verify,
 };
-use weir_records::{BrokerId, ClusterId, Generation, LogIndex, ShardId, Timestamp};
+use weir_records::{
+    BrokerId, ClusterId, ClusterVersion, Generation, Life, LogIndex, ShardId, Timestamp,
+};
 use weir_tier::{Attempt, Faults, Kind, MemoryBucket, ObjectKey, RangeName, Seal};
 
 use crate::cluster::{Cluster, SHARD, founding, settle};
@@ -48,6 +50,37 @@ async fn of_two_clusters_that_are_founded_on_one_bucket_at_once_one_is_refused()
     let [one, other] = [1, 2].map(|cluster| Catalog::found(founding(cluster, 3, 1)));
     let (one, other) = tokio::join!(claim_unused(&bucket, &one), claim_unused(&bucket, &other));
     assert_ne!(one.is_ok(), other.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_cluster_version_is_refused_in_a_founding_a_slot_and_a_snapshot() {
+    let later = ClusterVersion(ClusterVersion::NEWEST.0 + 1);
+    let is_refused = async |bucket: &MemoryBucket| {
+        let before = bucket.counts().puts;
+        assert_eq!(restore(bucket, 3, Life(1)).await.err(), Some(ArchiveError::TooNew(later)));
+        assert_eq!(bucket.counts().puts, before);
+    };
+    let (bucket, founding) =
+        (MemoryBucket::new(1), Founding { version: later, ..founding(1, 3, 1) });
+    claim_unused(&bucket, &Catalog::found(founding)).await.unwrap();
+    is_refused(&bucket).await;
+
+    let (cluster, _) = sealed(2).await;
+    let keeper = cluster.keeper();
+    for broker in (0..3).map(BrokerId) {
+        let info = BrokerInfo { knows: later, ..BrokerInfo::default() };
+        cluster.apply(Command::Register { broker, info }).unwrap();
+    }
+    cluster.apply(Command::Upgrade { to: later }).unwrap();
+    settle().await;
+    assert!(cluster.keys("snapshots/").is_empty());
+    is_refused(&copy_of(&cluster.bucket)).await;
+
+    cluster.seal(SHARD, 30).await;
+    settle().await;
+    drop(keeper);
+    assert!(!cluster.keys("snapshots/").is_empty());
+    is_refused(&cluster.bucket).await;
 }
 
 #[tokio::test(start_paused = true)]

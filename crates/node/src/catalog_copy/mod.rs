@@ -51,6 +51,8 @@ pub(crate) struct CatalogCopy {
     pub has_news: bool,
     pub contact: Contact,
     me: BrokerId,
+    /// The newest cluster version whose commands this build applies as every other does.
+    knows: ClusterVersion,
     /// What this broker has proposed for others, in the term that it leads.
     taken: Taken,
     decoding: Decoding,
@@ -100,6 +102,7 @@ impl CatalogCopy {
             has_news: true,
             contact: Contact::default(),
             me: config.me,
+            knows: config.info.knows,
             taken: Taken::default(),
             decoding: Decoding::default(),
             starts_its_log: true,
@@ -119,6 +122,9 @@ impl CatalogCopy {
         let mut committed =
             out.poll_replica(now, LogId::Catalog, self.incarnation, &mut self.replica).into_iter();
         loop {
+            if self.catalog.cluster_version() > self.knows {
+                return settled;
+            }
             match self.decoding.pop() {
                 Some(Ready::Catalog(checkpoint, catalog)) => self.restore(checkpoint, *catalog),
                 Some(Ready::Entry(entry)) => settled.extend(self.apply(entry)),

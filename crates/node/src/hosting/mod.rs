@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use weir_catalog::{Catalog, ShardInfo};
 use weir_log::{Membership, Recovered};
-use weir_records::{BrokerId, ClusterVersion, Incarnation, Life, LogId, Moment, ShardId};
+use weir_records::{BrokerId, Incarnation, Life, LogId, Moment, ShardId};
 use weir_replica::{Replica, ReplicaConfig, TransferReason};
 
 use self::seeds::{Claim, Seeds};
@@ -130,9 +130,7 @@ impl Hosting {
         let (Claim::Granted, Some(info)) = (claim, info) else {
             return self.seeds.not_granted(cx.now, log, claim);
         };
-        let Some(Recovered { cluster_version: ClusterVersion::NONE, checkpoint, .. }) =
-            self.seeds.take(log)
-        else {
+        let Some(Recovered { checkpoint, .. }) = self.seeds.take(log) else {
             return;
         };
         let host = self.start(cx.config, id, incarnation, |c| Replica::seed(c, checkpoint, cx.now));

@@ -23,6 +23,7 @@ impl Node {
         self.copy.contact.observe(now, self.copy.catalog.version(), &self.directory);
         self.claim_clean_stop(now);
         self.register(now);
+        self.repeat_lost_upgrade(now);
         self.reserve_producer_ids(now);
         self.free_names(now);
         self.follow_placement(now);

@@ -37,6 +37,7 @@ impl Node {
                 self.chores_at = now;
                 if let Some(revived) = self.revivals.finished(now, log, finished)
                     && revived.incarnation() > self.copy.incarnation()
+                    && self.hear_of_version(revived.cluster_version())
                 {
                     self.copy.begin(now, &self.config, &revived, &mut self.out);
                     self.copy.replica.set_contacts(self.peers.clone());

@@ -63,12 +63,13 @@ pub struct Node {
     duplicate: bool,
     readiness: BTreeMap<LogId, readiness::Seen>,
     clean_stop: Option<clean_stop::Claim>,
-    /// The cluster is at a version that this build does not know.
+    /// The cluster is at a version that this build does not know, so the node does nothing more.
     too_old_for: Option<ClusterVersion>,
     leaving: bool,
     chores_at: Moment,
     announce_at: Moment,
     register_at: Moment,
+    upgrade_at: Moment,
     free_names_at: Moment,
 }
 
@@ -105,6 +106,7 @@ impl Node {
             chores_at: now,
             announce_at: now,
             register_at: now,
+            upgrade_at: now,
             free_names_at: now,
             config,
         };
@@ -114,6 +116,9 @@ impl Node {
 
     /// Takes note of an event. Most of the work waits for `poll`, where many events share it.
     pub fn handle(&mut self, now: Moment, event: Event) {
+        if self.too_old_for.is_some() {
+            return;
+        }
         match event {
             Event::Request(ticket, request) => self.request(now, ticket, request),
             Event::Message(from, PeerMessage { version, body }) => {
@@ -173,8 +178,13 @@ impl Node {
 
     /// Does all that is due. Call after each batch of events, and no later than `next_wake`.
     pub fn poll(&mut self, now: Moment) -> &mut Outbox {
-        self.note_supersession(now);
-        self.poll_catalog(now);
+        if self.too_old_for.is_none() {
+            self.note_supersession(now);
+            self.poll_catalog(now);
+        }
+        if self.too_old_for.is_some() {
+            return &mut self.out.outbox;
+        }
         if self.copy.has_news || now >= self.chores_at {
             self.chores(now);
         }
@@ -193,6 +203,9 @@ impl Node {
     }
 
     pub fn next_wake(&self, now: Moment) -> Moment {
+        if self.too_old_for.is_some() {
+            return Moment::NEVER;
+        }
         let hosts = self.hosting.hosts.values().map(|host| host.next_wake(now));
         let own = [self.chores_at, self.reads.next_wake(), self.copy.replica.next_wake()];
         hosts.chain(own).chain([self.commits.next_wake()]).min().unwrap_or(Moment::NEVER)

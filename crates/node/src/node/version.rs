@@ -3,20 +3,27 @@
 //! A shard's entries can reach a broker before its copy of the catalog says that the version rose.
 //! So every message carries its sender's version, which spreads as Raft's term does.
 //!
-//! Invariant: the disk records a version before it holds anything of that version, and a message
-//! of a version that this build does not know changes nothing.
+//! Invariant: the disk records a version before it holds anything of that version, and from the
+//! moment that a build hears of a version that it does not know, it changes nothing.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_catalog::Command;
 use weir_log::Change;
-use weir_records::{ClusterVersion, LogId};
+use weir_records::{ClusterVersion, LogId, Moment};
 
 use super::Node;
+use crate::catalog_copy::proposals::Purpose;
+
+const REPEAT_UPGRADE_EVERY: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Returns whether this build can take part in a cluster of that version.
     pub(super) fn hear_of_version(&mut self, version: ClusterVersion) -> bool {
         if version > self.config.info.knows {
             self.too_old_for = Some(version);
-            self.directory.has_news = true;
+            self.out.outbox.view = Some(Arc::new(self.view()));
             return false;
         }
         if version > self.out.version {
@@ -25,5 +32,16 @@ impl Node {
             self.out.write(LogId::Catalog, Change::Upgrade(version));
         }
         true
+    }
+
+    /// A revival can lose an upgrade that was not archived, though the shards have acted on it. An
+    /// older build would then take the bucket for one that it can restore.
+    pub(super) fn repeat_lost_upgrade(&mut self, now: Moment) {
+        let to = self.out.version;
+        let is_lost = self.copy.leading.is_some() && self.copy.catalog.cluster_version() < to;
+        if is_lost && now >= self.upgrade_at {
+            self.upgrade_at = now + REPEAT_UPGRADE_EVERY;
+            self.copy.proposals.propose(now, Command::Upgrade { to }, Purpose::Unwatched);
+        }
     }
 }

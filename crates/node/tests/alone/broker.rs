@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_catalog::{Catalog, Command, Founding, Rejection, SlotNumber};
+use weir_catalog::{BrokerInfo, Catalog, Command, Founding, Rejection, SlotNumber};
 use weir_group::{Commit, Committed, GroupReply, GroupRequest};
 use weir_log::{Change, Log, LogConfig, MemoryDisk, Space};
 use weir_node::*;
@@ -78,10 +78,15 @@ impl Broker {
 
     /// It has not run yet.
     pub fn new(disk: MemoryDisk, life: Life) -> Self {
+        Self::knowing(ClusterVersion::NEWEST, disk, life)
+    }
+
+    /// Likewise, of a build that knows no later cluster version.
+    pub fn knowing(knows: ClusterVersion, disk: MemoryDisk, life: Life) -> Self {
         let (log, recovered) = open(&disk, life);
         let config = NodeConfig {
             me: ME,
-            info: Default::default(),
+            info: BrokerInfo { knows, ..BrokerInfo::default() },
             life,
             log_capacity: CAPACITY,
             seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },

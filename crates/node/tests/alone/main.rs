@@ -8,3 +8,4 @@ mod reading;
 mod room;
 mod stale_catalog;
 mod survivor;
+mod versions;
