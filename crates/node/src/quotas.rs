@@ -96,7 +96,9 @@ impl Quotas {
             space.room_for_checkpoint.saturating_sub(space.largest_checkpoint + unwritten) / 2;
         let catalogs_room = room.max(last_resort).min(catalogs).min(space.usable / 16);
         let configured = for_catalog(self.log_capacity);
-        let quota = Quota { configured, available: catalogs, ..Quota::default() };
+        // Its own checkpoint must leave that too: it swells while seals wait to be archived.
+        let left_to_others = catalogs.min(space.usable / 32);
+        let quota = Quota { configured, available: catalogs, left_to_others, ..Quota::default() };
         self.grant(catalog, quota, catalogs_room);
 
         let (room, configured) =
@@ -104,7 +106,6 @@ impl Quotas {
         // What some hold beyond their shares, the others must do without until it is sealed.
         let left = (pool - catalogs).saturating_sub(totals.used) as f64;
         let scale = (left / totals.unspent.max(1) as f64).min(1.0);
-        let left_to_others = catalogs.min(space.usable / 32);
         let quota = Quota { configured, left_to_others, ..Quota::default() };
         for replica in shards.values_mut().map(|host| &mut host.replica) {
             let used = replica.usage().used;
