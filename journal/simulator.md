@@ -112,3 +112,18 @@ a pause, an archive that alone is down, and the ambush of I12. Removing the wait
 At `0d0d35c`, 100,000 fresh seeds passed, 20,000 of them with `--reshaping`: 428 simulated hours, 2.6 million faults and 50,000
 disasters. A review then found by reading what they had not: a removed replica's tombstone could be overwritten by a copied
 checkpoint (`283c4f8`). After that fix, 1,200 reshaping seeds and the suite's own passed.
+
+## Thousands of fresh seeds in the wider world
+
+Once disks could fill, faults could last and an operator followed the status, 6 of the first 16,000 fresh seeds failed. A seed takes about 0.6 s of one core.
+
+| what happened | why | cure |
+|---|---|---|
+| Acknowledged records vanished and their offsets were used again, with no trouble shown. | A replica was moving, so two voters knew of four. The other two had removed one of them, committed as a majority of three, and then both lost their disks. Two of four did not count as a lost majority. | It does. The operator revives the shard, past a hole. |
+| A produce, and in another seed a fetch, got no answer for 10 s. | Both followers had no room, but answered heartbeats. So the leader kept its quorum, and committed nothing. | A leader that commits nothing for 4 s steps down, or for 6 s if no voter is full. |
+| A shard changed leaders twice in every 3 s. | Its leader was cut off from the third voter, so it took the preferred one's short disk for what the majority had. That one heard both, and handed back. | Silent voters count in judging an heir. |
+| No log was ever emptied on a full disk. | After an outage the catalog's checkpoint grew twelvefold with seals that waited for the archive. It took the room for the entry that says they are archived. | It leaves that room, as the shards' checkpoints did. |
+| A dead broker came back. | The simulator gave it a wrong bucket after faults had been called off. | In the simulator. |
+
+For the leader that cannot commit, a deadline for each kind of waiter was also considered. It would let reads carry on, but takes three mechanisms where stepping down is one,
+and a coordinator cannot forget a change whose fate is unknown. The first patience, 4 s for all, deposed a leader whose only live follower had a disk that stalled for 5 s.
