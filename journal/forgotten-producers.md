@@ -19,7 +19,7 @@ being forgotten is a van's usual state.
 | **Refuse it retriably, and begin at the lowest batch that comes again.** | Chosen. The ledger counts the attempts, so every replica agrees. |
 
 It rests on one habit that all six clients share: after a refusal they go back to their oldest unacknowledged batch. Java does not even resend a later batch
-until the earlier ones have their answers. Four details keep that true:
+until the earlier ones have their answers, and sarama and kafka-python have only one in flight for each partition (from their sources). Four details keep that true:
 
 - **Attempts add up only under one leader.** Otherwise batch 0 could be at a deposed leader each time that batch 1 arrives.
 - **A new leader wants three attempts, not two.** As we read librdkafka, it counts a refused batch as no longer in flight just before it puts it back in the queue.

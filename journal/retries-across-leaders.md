@@ -30,6 +30,10 @@ The copies have a bound of their own. Under one bound for both, a failover on a 
 A disaster uses the same place. The rows of the last seal no longer say what comes next, but they still recognise a retry of a batch that was kept.
 A revival can move a survivor's last records past the hole, and the copies then answer with the new offsets.
 
+**A wrong guess, found in review:** that the ledger's clock is fine enough for ten minutes. It moves only at a cut, by the whole age of the range. With a long
+`seal.interval`, or after an outage of the bucket, one cut made a batch of a second ago look half an hour old, and its row was not copied. Now a row is copied if it
+could be recent, allowing for the longest range. And the ten minutes of a change of leader begin at the first cut after it.
+
 ## Figures
 
 `cargo run --release -p weir-shard --example apply`, with 390,000 pairs of producer and partition. Medians of five runs, on a machine that was busy with builds.

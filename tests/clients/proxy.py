@@ -1,4 +1,4 @@
-"""A proxy before one broker that can lose its answers to Produce, as a bad link or a pause would."""
+"""A proxy before one broker that can lose Produce requests or their answers, as a bad link or a pause would."""
 
 import collections
 import contextlib
@@ -15,6 +15,7 @@ class Proxy:
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         self.mutes = False
+        self.swallows = False
         self.is_closed = False
         self.clients = []
         # By client id.
@@ -25,7 +26,7 @@ class Proxy:
 
     def hang_up(self):
         """What the client's own timeout would do, only sooner."""
-        self.mutes = False
+        self.mutes = self.swallows = False
         while self.muted:
             self.muted.pop().shutdown(socket.SHUT_RDWR)
 
@@ -61,14 +62,17 @@ class Proxy:
                     return self.muted.append(client)
                 client.sendall(sized(answer))
                 self.metadata_answers[client_id] += api == METADATA
-        with contextlib.suppress(OSError):
-            client.shutdown(socket.SHUT_RDWR)
+        if client not in self.muted:
+            with contextlib.suppress(OSError):
+                client.shutdown(socket.SHUT_RDWR)
 
     def forward(self, client, broker, asked):
         with broker, contextlib.suppress(OSError):
             requests = client.makefile("rb")
             while request := receive(requests):
                 api, _, correlation, size = struct.unpack_from(">hh4sh", request)
+                if api == PRODUCE and self.swallows:
+                    return self.muted.append(client)
                 asked[correlation] = api, request[10 : 10 + size].decode()
                 broker.sendall(sized(request))
             broker.shutdown(socket.SHUT_RDWR)

@@ -24,48 +24,87 @@ SMALLEST_LOG = {"log.capacity": "24MiB", "seal.interval": "1s"}
 FLOOD = 12_000
 
 
-@pytest.mark.parametrize("muted", ["old_leader", "both_leaders"])
-def test_java_retries_a_batch_whose_answer_the_old_leader_owed_it(start_cluster, muted):
-    cluster = start_cluster(shards=1, settings=SMALLEST_LOG)
-    proxies = put_proxies_before(cluster)
-    with Topic(",".join(proxy.address for proxy in proxies.values())) as topic:
+class JavaBehindProxies:
+    """Java's producer on one partition. It waits for an answer for as long as the test likes."""
+
+    def __init__(self, cluster, proxies, topic):
+        self.cluster, self.proxies, self.topic = cluster, proxies, topic
         topic.observer.admin.create_topics([NewTopic(topic.name, 1)])[topic.name].result()
         topic.wait_for_partitions(1)
         settings = {"client.id": "java", "metadata.max.age.ms": "500", "request.timeout.ms": "100000"}
-        java = topic.start(JAVA_CLIENT, "produce", settings=settings, flush=False)
-        assert not topic.send(java, topic.new_records(1))
+        self.program = topic.start(JAVA_CLIENT, "produce", settings=settings, flush=False)
 
-        def stored():
-            return len(topic.observer.stored(topic.name)[0])
+    def write_a_batch(self):
+        self.program.tell(self.topic.new_records(1))
+        stored = self.topic.observer.stored
+        wait_until(lambda: len(stored(self.topic.name)[0]) == len(self.topic.given), "the batch to be stored")
 
-        def write_a_batch():
-            java.tell(topic.new_records(1))
-            wait_until(lambda: stored() == len(topic.given), "the batch to be stored")
+    def meet_another_broker(self):
+        """Returns the leader's proxy. With no other connection, Java would ask for metadata on that one."""
+        wait_for_the_preferred_leader(self.cluster)
+        old = self.proxies[self.cluster.leader()]
+        with old.closed():
+            self.hear_from_others_than(old)
+        return old
 
-        wait_for_the_preferred_leader(cluster)
-        old = cluster.leader()
-        others = [proxy for broker, proxy in proxies.items() if broker is not old]
-        # With no other connection, Java would ask for metadata on the one that is to be muted.
-        with proxies[old].closed():
-            wait_for_fresh_metadata(others)
-        proxies[old].mutes = True
-        write_a_batch()
-        wait_until(lambda: proxies[old].muted, "its answer to be lost")
-        old.kill(signal.SIGTERM)
-        cluster.wait_for_all(lambda it: it["shards"][0]["leader"] not in (None, old.id), "a leader")
-        new = cluster.leader()
-        wait_for_fresh_metadata(others)
+    def hear_from_others_than(self, old):
+        wait_for_fresh_metadata([proxy for proxy in self.proxies.values() if proxy is not old])
 
-        proxies[new].mutes = muted == "both_leaders"
-        for _ in range(5):
-            write_a_batch()
-        proxies[old].hang_up()
-        proxies[new].hang_up()
+    def change_leader(self, old):
+        """Returns the new one's proxy, once Java knows of it."""
+        old.broker.kill(signal.SIGTERM)
+        self.cluster.wait_for_all(lambda it: it["shards"][0]["leader"] not in (None, old.broker.id), "a leader")
+        new = self.proxies[self.cluster.leader()]
+        self.hear_from_others_than(old)
+        return new
 
-        wait_until(lambda: len(java.events("acked", "failed")) == len(topic.given), "every answer")
-        assert not java.events("failed")
-        topic.acks = java.events("acked")
-        topic.check_stored(JAVA_CLIENT)
+    def check(self):
+        events = self.program.events
+        wait_until(lambda: len(events("acked", "failed")) == len(self.topic.given), "every answer")
+        assert not events("failed")
+        self.topic.acks = events("acked")
+        self.topic.check_stored(JAVA_CLIENT)
+
+
+@pytest.fixture
+def java(start_cluster):
+    cluster = start_cluster(shards=1, settings=SMALLEST_LOG)
+    proxies = put_proxies_before(cluster)
+    with Topic(",".join(proxy.address for proxy in proxies.values())) as topic:
+        yield JavaBehindProxies(cluster, proxies, topic)
+
+
+@pytest.mark.parametrize("muted", ["old_leader", "both_leaders"])
+def test_java_retries_a_batch_whose_answer_the_old_leader_owed_it(java, muted):
+    assert not java.topic.send(java.program, java.topic.new_records(1))
+    old = java.meet_another_broker()
+    old.mutes = True
+    java.write_a_batch()
+    wait_until(lambda: old.muted, "its answer to be lost")
+    new = java.change_leader(old)
+
+    new.mutes = muted == "both_leaders"
+    for _ in range(5):
+        java.write_a_batch()
+    old.hang_up()
+    new.hang_up()
+    java.check()
+
+
+def test_javas_first_batch_is_not_overtaken_while_the_old_leader_has_it(java):
+    old = java.meet_another_broker()
+    old.swallows = True
+    java.program.tell(java.topic.new_records(1))
+    wait_until(lambda: old.muted, "its first batch to be lost")
+    java.change_leader(old)
+
+    java.program.tell(java.topic.new_records(1))
+    wait_until(lambda: unknown_producers(java.cluster), "its second batch to be refused")
+    # Time enough to send that one again several times, were it so inclined.
+    for _ in range(2):
+        java.hear_from_others_than(old)
+    old.hang_up()
+    java.check()
 
 
 def wait_for_the_preferred_leader(cluster):
@@ -132,6 +171,22 @@ def test_a_producer_carries_on_after_it_was_evicted(start_cluster, client, leade
         check_acknowledged(topic, client)
         assert ends(cluster, topic) - flooded == len(topic.given) // 2, "some were stored twice"
         assert unknown_producers(cluster), "it was never evicted"
+
+
+@each_client(able_to="idempotence")
+def test_an_evicted_producer_carries_on_with_many_batches_in_flight(start_cluster, client):
+    settings = {"log.capacity": "256MiB", "tuning.max_producers": 200}
+    cluster = start_cluster(brokers=1, shards=1, settings=settings)
+    with Topic(cluster.bootstrap).create() as topic:
+        producer = topic.start(client, "produce", idempotent=True)
+        for round in range(1, 6):
+            assert not topic.send(producer, topic.new_records(2000)), producer.events("failed")[0]
+            flood(cluster.leader(), topic.name, range(round * 10**9, round * 10**9 + 400))
+        producer.finish()
+
+        check_acknowledged(topic, client)
+        assert ends(cluster, topic) == len(topic.given) + 5 * 400, "some were stored twice"
+        assert unknown_producers(cluster) >= 4, "it was not evicted each time"
 
 
 def unknown_producers(cluster):

@@ -217,8 +217,8 @@ impl Shard {
         self.ledger.skip_a_hole(moved);
     }
 
-    /// Only true to its name just after a cut.
     pub(crate) fn checkpoint(&self) -> Checkpoint {
+        assert!(!self.open.dirty, "a checkpoint is taken at a cut, for it holds no open range");
         Checkpoint::of(self.ledger.clone())
     }
 

@@ -247,6 +247,8 @@ impl Settings {
             (1..=64).contains(&self.tuning.client_threads),
             "set tuning.client_threads to 1-64"
         );
+        // With no room to count its attempts, a forgotten producer would be refused for ever.
+        ensure!(self.tuning.max_producers >= 100, "set tuning.max_producers to 100 or more");
         ensure!(!self.tuning.chore_interval.is_zero(), "set tuning.chore_interval above zero");
         ensure!(
             self.groups.retention.is_none_or(|retention| retention >= Duration::from_secs(1)),
