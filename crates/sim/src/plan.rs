@@ -42,6 +42,8 @@ pub struct Plan {
     pub largest_record: usize,
     /// A bound so low that producers are evicted.
     pub max_producers: Option<usize>,
+    /// Besides the one or two that every run has.
+    pub more_stock_producers: usize,
     /// The longest that a client rests between two requests.
     pub client_rest_ms: u64,
     pub network_latency: Duration,
@@ -132,6 +134,7 @@ impl Plan {
                 retention: dice.chance(0.25).then(|| dice.millis(1000..=4000)),
             },
             max_producers: dice.chance(0.4).then_some(128),
+            more_stock_producers: 0,
             scrub_rate: dice.pick(&[0, 2 << 20, 16 << 20]),
         }
     }

@@ -89,7 +89,10 @@ fn producers_that_go_on_at_a_new_leader_are_told_the_offsets_that_the_old_one_ga
     let changes = [Fault::Leave, Fault::Pause, Fault::MovePartitions];
     let acts =
         changes.map(|fault| [Recover, wait(700), Strike(fault), wait(700)]).concat().repeat(6);
-    let counts = tell(2 * TELLINGS, |seed| Plan { brokers: 3, shards: 2, ..story(seed, &acts) });
+    // Few changes of leader find any one producer waiting for answers that were lost.
+    let plan =
+        |seed| Plan { brokers: 3, shards: 2, more_stock_producers: 10, ..story(seed, &acts) };
+    let counts = tell(2 * TELLINGS, plan);
     assert!(counts.late_retries > 2 * TELLINGS, "{counts:?}");
 }
 

@@ -34,6 +34,9 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
         spawn_local(stock_producer::run(world.clone()));
         spawn_local(consumer::run(world.clone()));
     }
+    for _ in 0..world.plan.more_stock_producers {
+        spawn_local(stock_producer::run(world.clone()));
+    }
     let member =
         |_| spawn_local(member::run(world.clone(), world.dice.pick(&member::WITH_MEMBERS)));
     let outsider = spawn_local(member::run_outsider(world.clone()));
