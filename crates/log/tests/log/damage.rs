@@ -128,6 +128,19 @@ fn a_repair_needs_no_copy_of_damaged_entries_that_the_checkpoint_covers() {
 }
 
 #[test]
+fn an_entry_is_repaired_though_the_one_before_it_is_still_damaged() {
+    let disk = MemoryDisk::new(0);
+    // In so large a log, no landmark lies among these entries.
+    let reopen = || Log::open(Arc::new(disk.clone()), config(512 << 20)).unwrap();
+    let (mut log, _) = reopen();
+    seed(&mut log);
+    append(&mut log, A, 1, 1..=9, 600);
+    (4..=5).for_each(|index| spoil(&disk, &label(A, 1, index)));
+    repair(&mut log, A, 5..=5);
+    assert_eq!(reopen().1[&A].damage, only(4, 4));
+}
+
+#[test]
 fn a_repair_with_an_entry_of_another_term_changes_nothing() {
     let (_, mut log) = filled();
     log.write(&[(A, Change::Repair(entries(A, 2, 20..=20, 900)))]).unwrap();
@@ -195,6 +208,28 @@ fn the_scrubber_finds_all_that_a_restart_would() {
     let found = scrub(&log, A);
     assert_eq!((found.checkpoint, found.entry_count()), (true, 4));
     assert_eq!(found, open(&disk).1[&A].damage);
+}
+
+#[test]
+fn the_scrubber_keeps_each_step_small_and_passes_over_no_entry() {
+    let (disk, log) = filled();
+    (1..=40).for_each(|index| spoil(&disk, &label(A, 1, index)));
+    for bytes in [1, 5000] {
+        let (mut found, mut next, mut read) = (Damage::default(), Some(LogIndex(1)), 0);
+        while let Some(from) = next {
+            let step = log.reader().scrub(A, from, bytes);
+            let count = step.damage.entry_count();
+            assert!(count <= 20, "{step:?}");
+            assert!(step.next.is_none() || step.bytes >= bytes as u64, "{step:?}");
+            step.damage.entries.iter().for_each(|run| found.add(*run.start(), *run.end()));
+            (next, read) = (step.next, read + step.bytes);
+        }
+        assert!(found == only(1, 40) && read >= 40 * 600, "{found:?} in {read} bytes");
+    }
+    // A step that begins with the last entry.
+    let (_, mut log) = seeded();
+    append(&mut log, A, 1, 1..=2, 600);
+    assert_eq!(log.reader().scrub(A, LogIndex(1), 1).next, Some(LogIndex(2)));
 }
 
 #[test]
@@ -299,6 +334,15 @@ fn no_lost_or_shortened_file_passes_for_a_shorter_log() {
             }
         }
     }
+}
+
+#[test]
+fn an_emptied_segment_costs_nothing_that_lies_in_later_ones() {
+    let (disk, _) = filled();
+    disk.truncate_file(&disk.find(label(A, 1, 15).as_bytes()).unwrap().0, 0);
+    let (log, found) = open(&disk);
+    assert_eq!((found[&A].standing, found[&A].last), (Current, position(1, 40)));
+    assert_eq!(read_all(&log, A, 30..=40), entries(A, 1, 30..=40, 600));
 }
 
 #[test]

@@ -187,7 +187,8 @@ fn entries_that_are_dropped_under_a_read_are_gone_or_replaced_and_not_damaged() 
                 go_round(&mut log);
             });
             if is_scrub {
-                assert_eq!(reader.scrub(A, LogIndex(5), 1000).damage, Damage::default());
+                let step = reader.scrub(A, LogIndex(5), 1000);
+                assert_eq!((step.damage, step.next), (Damage::default(), Some(LogIndex(5))));
             } else {
                 assert_eq!(reader.read(A, LogIndex(5), LogIndex(5), usize::MAX), expected);
             }

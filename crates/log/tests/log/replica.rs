@@ -57,6 +57,14 @@ fn a_read_gives_one_entry_however_large_and_no_more_than_it_was_asked_for() {
 }
 
 #[test]
+fn a_read_of_empty_entries_is_bounded_too() {
+    let (_, mut log) = seeded();
+    append(&mut log, A, 1, 1..=100, 0);
+    let read = log.reader().read(A, LogIndex(1), LogIndex(100), 10 * footprint(0) as usize);
+    assert_eq!(read.unwrap().len(), 11);
+}
+
+#[test]
 fn a_read_leaves_other_replicas_bytes_alone() {
     let disk = MemoryDisk::new(0);
     let (mut log, _) = Log::open(Arc::new(disk.clone()), config(64 << 20)).unwrap();

@@ -73,6 +73,44 @@ fn an_image_that_went_further_on_another_timeline_is_not_current() {
 }
 
 #[test]
+fn the_marks_manifest_is_not_used_for_a_write_of_the_same_number_on_another_timeline() {
+    for is_first_start in [false, true] {
+        let (disk, _) = seeded();
+        let segments = disk.files().into_iter().filter(|(name, _)| name.starts_with("segment"));
+        segments.filter(|_| is_first_start).for_each(|(name, _)| disk.remove_file(&name));
+        let fork = disk.image();
+        let write_on = |term| {
+            let (mut log, _) = open(&disk);
+            seed(&mut log);
+            (1..=3).for_each(|index| append(&mut log, A, term, index..=index, 30));
+        };
+        write_on(2);
+        let other = disk.image();
+        disk.roll_back(&fork);
+        write_on(3);
+        disk.roll_back(&other);
+        let (file, at) = disk.find(label(A, 2, 3).as_bytes()).unwrap();
+        disk.flip_bit(&file, at);
+        let found = &open(&disk).1[&A];
+        assert_eq!((found.standing, found.last), (Incomplete, position(2, 2)));
+    }
+}
+
+#[test]
+fn a_disk_of_a_later_cluster_version_is_refused_and_left_as_it_is() {
+    let (disk, mut log) = seeded();
+    let knowing =
+        |knows| Log::open(Arc::new(disk.clone()), LogConfig { knows, ..config(CAPACITY) });
+    let [old, new] = [ClusterVersion::NONE, ClusterVersion::FIRST];
+    log.write(&[(A, Change::Upgrade(new)), (A, Change::Upgrade(old))]).unwrap();
+    let written = disk.bytes_written();
+    assert!(matches!(knowing(old), Err(LogError::TooNew { found, .. }) if found == new));
+    assert_eq!(disk.bytes_written(), written);
+    let found = &knowing(new).unwrap().1[&B];
+    assert_eq!((found.cluster_version, found.standing), (new, Current));
+}
+
+#[test]
 fn a_wiped_disk_holds_nothing_and_does_not_revive_its_image() {
     let (disk, _) = seeded();
     let image = disk.image();
