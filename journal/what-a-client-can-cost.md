@@ -43,6 +43,11 @@ Ordinary batches did not go to the pool, which used no processor in any run: `pe
 hundreds of kilobytes. The producers' threads took as long as before, within the noise. For `peak` that was 4.1 to 6.4 s before and 4.0 to 4.8 s after,
 and with zstd 3.6 to 4.5 s and 3.3 to 4.9 s, in three runs each on a machine with no core to spare.
 
+**LZ4.** The effort counted what a batch inflates to, and missed what the decoder does before that. The library clears a buffer as large as the frame's header
+allows a block to be, and that can be 4 MiB for a batch of a hundred bytes. 10,000 such batches took the threads that acknowledge 0.58 s, against 0.02 s with a
+header of 64 KiB. A decoder that is kept clears its buffer again for each frame, and refusing the header would refuse valid batches. So we walk the frame ourselves
+(`records/src/lz4.rs`), and give the library's block decoder only as much room as a block of that length can fill.
+
 **Searches.** A job of the node's would have kept its interface. But the node does not know users, so one user's searches would have filled the queue of all. It now
 finds the batch by the headers, whose highest timestamp validation has made true, and hands it out unopened. A second batch comes with it only if the
 partition's start cuts one in two. The search for the newest record in the bucket had a worse case: it bisected on time, inflating the batch up to 64

@@ -176,7 +176,6 @@ class Cluster:
         settings = {"log.mark_dir": self.marks, **(settings or {})}
         self.flags += [f"--set={key}={value}" for key, value in settings.items()]
         self.dev, self.bootstrap, self.bucket, self.brokers = None, None, None, []
-        self.secret_flags = []
         # What every process of the cluster is run under.
         self.wrapper = []
 
@@ -249,8 +248,7 @@ class Cluster:
         """Waits until `weir status` tells the operator something that matches."""
 
         def is_told():
-            command = [WEIR, "status", f"--dir={self.dir}", *self.secret_flags]
-            said = subprocess.run(command, capture_output=True)
+            said = subprocess.run([WEIR, "status", f"--dir={self.dir}"], capture_output=True)
             return re.search(f"^! .*{pattern}", said.stdout.decode(), re.MULTILINE)
 
         wait_until(is_told, f"weir status to say {pattern!r}")

@@ -25,7 +25,7 @@ from raw_kafka import string
 from secured import connect
 
 LIST_OFFSETS, API_VERSIONS, DESCRIBE_CONFIGS, ALTER_CONFIGS = 2, 18, 32, 33
-GZIP, ZSTD = 1, 4
+GZIP, LZ4, ZSTD = 1, 3, 4
 WIDE = 2000
 
 

@@ -48,7 +48,8 @@ def test_a_password_lets_a_user_look_if_it_may_describe_the_cluster_and_never_ch
 
 
 def test_weir_status_needs_the_secret_and_says_so_instead_of_waiting(cluster, tmp_path):
-    status = ["status", "--wait", f"--dir={cluster.dir}"]
+    assert "All is well" in weir("status", "--wait", f"--dir={cluster.dir}").stdout
+    status = ["status", "--wait", f"--admin={cluster.brokers[0].admin}"]
     assert "All is well" in weir(*status, *cluster.secret_flags).stdout
     for flags in [[], ["--secret-file", make_secrets(tmp_path)["auth.secret_file"]]]:
         refused = weir(*status, *flags)

@@ -74,6 +74,23 @@ def test_batches_keep_their_order_and_their_verdicts_wherever_they_are_inflated(
     assert answers == [(0, first + number) for number in range(6)]
 
 
+def test_a_small_lz4_batch_is_cheap_however_large_its_header_says_that_a_block_may_be(target):
+    def cost(sizes_and_checksum):
+        record = kafka.record(b"a scan")
+        block = struct.pack("<I", 1 << 31 | len(record)) + record
+        batch = kafka.batch(b"\x04\x22\x4d\x18\x60" + sizes_and_checksum + block + bytes(4), codec=attacks.LZ4)
+        parts = attacks.array([struct.pack(">i", index) + kafka.sized(batch) for index in range(attacks.WIDE)])
+        body = struct.pack(">hhi", -1, -1, 30_000) + attacks.array([kafka.string(target.wide_topic) + parts])
+        before = processor_seconds(target.broker)[1]
+        for _ in range(5):
+            assert kafka.produce_error(target.wide_topic, target.ask(kafka.frame(kafka.PRODUCE, 3, body))) == 0
+        return processor_seconds(target.broker)[1] - before
+
+    with_64_kib, with_4_mib = cost(b"\x40\x82"), cost(b"\x70\x73")
+    print(f"{with_64_kib:.2f} s and {with_4_mib:.2f} s")
+    assert with_4_mib < 3 * with_64_kib + 0.2
+
+
 def test_a_produce_with_endless_lists_or_names_is_refused_unread(target):
     def produce(topic, partitions):
         parts = attacks.array([struct.pack(">ii", 0, 0)] * partitions)
@@ -113,26 +130,46 @@ def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bound
         assert all(answers[name] for name in ["bombs", "searches_by_time", "pipelined_versions", "unread_pages"])
 
 
-def test_strangers_put_out_only_each_other_and_a_login_the_idlest(tmp_path):
-    def is_served(link):
-        with contextlib.suppress(OSError), link.makefile("rb") as answers:
-            link.sendall(kafka.frame(attacks.API_VERSIONS, 0, b""))
-            return kafka.receive(answers) is not None
+def is_served(link):
+    with contextlib.suppress(OSError), link.makefile("rb") as answers:
+        link.sendall(kafka.frame(attacks.API_VERSIONS, 0, b""))
+        return kafka.receive(answers) is not None
 
-    with Secured(tmp_path, brokers=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
-        (broker,), admin = cluster.start().brokers, cluster.login("admin", cluster.admin_password)
-        broker.kill()
-        broker.command = ["sh", "-c", 'ulimit -n 256 && exec "$@"', "sh", *broker.command]
-        broker.restart()
 
-        def log_in():
+@contextlib.contextmanager
+def with_120_seats(cluster):
+    """Gives a function that logs in to the one broker, as `admin` unless it is told otherwise."""
+    (broker,) = cluster.brokers
+    broker.kill()
+    broker.command = ["sh", "-c", 'ulimit -n 256 && exec "$@"', "sh", *broker.command]
+    broker.restart()
+    with contextlib.ExitStack() as stack:
+
+        def log_in(login=cluster.login("admin", cluster.admin_password)):
             with contextlib.suppress(ConnectionRefusedError):
-                return stack.enter_context(cluster.logged_in(broker.kafka, admin))
+                return stack.enter_context(cluster.logged_in(broker.kafka, login))
 
-        clients = [wait_until(log_in, "the broker to listen") for _ in range(120)]
+        yield lambda *login: wait_until(lambda: log_in(*login), "the broker to listen")
+
+
+def test_strangers_put_out_only_each_other_and_a_login_the_idlest(tmp_path):
+    with Secured(tmp_path, brokers=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
+        log_in, (broker,) = stack.enter_context(with_120_seats(cluster.start())), cluster.brokers
+        clients = [log_in() for _ in range(120)]
         assert all(map(is_served, clients))
         for _ in range(300):
             stack.enter_context(connect(broker.kafka))
         assert is_served(log_in())
         assert [bool(is_served(client)) for client in clients] == [False] + [True] * 119
         assert broker.open_files() < 256
+
+
+def test_a_user_who_opens_connections_without_end_puts_out_only_its_own(tmp_path):
+    with Secured(tmp_path, brokers=1, **SETTINGS) as cluster:
+        van, greedy = cluster.start().add_user(), cluster.add_user()
+        with with_120_seats(cluster) as log_in:
+            idle = [log_in(van) for _ in range(40)]
+            assert all(map(is_served, idle))
+            assert all(is_served(log_in(greedy)) for _ in range(200))
+            idle += [log_in(van) for _ in range(10)]
+            assert all(map(is_served, idle))

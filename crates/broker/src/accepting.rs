@@ -73,7 +73,8 @@ impl Entrance {
             if entrance.node.views.borrow().superseded {
                 continue;
             }
-            let (entrance, mut seat) = (entrance.clone(), entrance.strangers.take(id).await);
+            let mut seat = entrance.strangers.take(id, from.ip().to_string()).await;
+            let entrance = entrance.clone();
             tokio::spawn(async move {
                 match seat.during(entrance.log_in(stream, id, from)).await {
                     Some(Ok(arrival)) => entrance.seat(arrival, id, from).await,
@@ -106,7 +107,7 @@ impl Entrance {
     }
 
     async fn seat(&self, mut arrival: Arrival<Socket>, id: ConnectionId, from: SocketAddr) {
-        let seat = self.clients.take(id).await;
+        let seat = self.clients.take(id, arrival.user()).await;
         arrival.stream.tcp().last_heard = Some(seat.last_heard.clone());
         let thread = &self.threads[id.0 as usize % self.threads.len()];
         let _ = thread.send(Seated { arrival, from, seat }).await;

@@ -8,7 +8,7 @@ use std::io::{self, BufRead, Read, Write};
 
 use zstd::zstd_safe::{DCtx, ResetDirective};
 
-use crate::BadBatch;
+use crate::{BadBatch, lz4};
 
 /// Consumers must inflate whatever is accepted, so this protects them as well as the broker.
 const INFLATED_LIMIT: usize = 64 << 20;
@@ -16,10 +16,6 @@ const INFLATED_LIMIT: usize = 64 << 20;
 const BYTES_BETWEEN_LOOKS: usize = 8 << 10;
 /// A context keeps the window of the last frame, which a producer can make 128 MiB.
 const LARGEST_SPARE_CONTEXT: usize = 16 << 20;
-
-/// An LZ4 frame begins with this, and then a byte of flags.
-const LZ4_MAGIC: &[u8] = b"\x04\x22\x4d\x18";
-const LZ4_INDEPENDENT_BLOCKS: u8 = 1 << 5;
 
 /// The Java client wraps snappy blocks in a frame of its own: this, then two version numbers.
 const JAVA_SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
@@ -61,7 +57,7 @@ impl Compression {
             Self::None => return Ok(Cow::Borrowed(packed)),
             Self::Gzip => read_capped(flate2::bufread::MultiGzDecoder::new(timed), limit),
             Self::Snappy => inflate_snappy(packed, limit),
-            Self::Lz4 => inflate_lz4(packed, limit),
+            Self::Lz4 => lz4::inflate(packed, limit),
             Self::Zstd => inflate_zstd(timed, limit),
         };
         inflated.map(Cow::Owned)
@@ -125,17 +121,6 @@ fn read_capped(decoder: impl Read, limit: usize) -> Result<Vec<u8>, BadBatch> {
         Err(error) if error.kind() != io::ErrorKind::TimedOut => Err(BadBatch::Unreadable),
         Ok(_) | Err(_) => Err(BadBatch::InflatesTooFar),
     }
-}
-
-/// The library takes more kinds of LZ4 than consumers do. The Java client throws on the legacy
-/// format and on linked blocks, and clients disagree about anything after the first frame.
-fn inflate_lz4(mut packed: &[u8], limit: usize) -> Result<Vec<u8>, BadBatch> {
-    let flags = packed.strip_prefix(LZ4_MAGIC).and_then(<[u8]>::first);
-    if flags.is_none_or(|flags| flags & LZ4_INDEPENDENT_BLOCKS == 0) {
-        return Err(BadBatch::Unreadable);
-    }
-    let inflated = read_capped(lz4_flex::frame::FrameDecoder::new(&mut packed), limit)?;
-    if packed.is_empty() { Ok(inflated) } else { Err(BadBatch::Unreadable) }
 }
 
 /// Making a context costs ten times as much as inflating a small batch, so each thread keeps one.

@@ -10,6 +10,7 @@ mod compression;
 pub mod format;
 mod ids;
 mod limit;
+mod lz4;
 mod record;
 pub mod sample;
 mod stripped;

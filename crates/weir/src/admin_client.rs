@@ -21,7 +21,7 @@ pub struct AdminArgs {
     /// The folder of a running `weir dev`
     #[arg(long, default_value = ".weir")]
     dir: PathBuf,
-    /// The cluster's secret, if it is secured
+    /// The cluster's secret, if it is secured [default: that of `weir dev` in --dir]
     #[arg(long, value_name = "FILE", env = "WEIR_AUTH_SECRET_FILE")]
     secret_file: Option<PathBuf>,
 }
@@ -41,12 +41,18 @@ pub struct NotAdmitted(String);
 impl AdminArgs {
     /// The first broker that has caught up, or else the last that was tried, and what it says.
     pub async fn reach(&self) -> Result<(Admin, Status)> {
-        let urls = match (&self.admin, ClusterFile::read(&self.dir)) {
+        let dev = ClusterFile::read(&self.dir).filter(|dev| {
+            let is_its = |url: &String| dev.brokers.iter().any(|broker| broker.admin == *url);
+            self.admin.as_ref().is_none_or(is_its)
+        });
+        let of_dev = dev.as_ref().and_then(|dev| dev.secret_file.clone());
+        let secret_file = self.secret_file.clone().or(of_dev);
+        let urls = match (&self.admin, dev) {
             (Some(url), _) => vec![url.clone()],
             (None, Some(dev)) => dev.brokers.into_iter().map(|broker| broker.admin).collect(),
             (None, None) => vec![format!("127.0.0.1:{}", Settings::ADMIN_PORT)],
         };
-        let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
+        let secret = secret_file.as_deref().map(read_secret).transpose()?;
         let mut outcome = Err(anyhow::anyhow!("no broker is known; give --admin"));
         for url in urls {
             let admin = Admin::new(&url, secret.clone())?;

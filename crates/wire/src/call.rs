@@ -65,6 +65,11 @@ pub struct Client {
     pub forwarded_from: Option<Room>,
 }
 
+/// Where nobody logs in, an address stands for a user.
+pub fn user_of(pass: Option<&Pass>, peer: SocketAddr) -> String {
+    pass.map_or_else(|| peer.ip().to_string(), |pass| pass.user().into())
+}
+
 impl Client {
     pub fn new(connection: ConnectionId, peer: SocketAddr) -> Self {
         Self {
@@ -89,7 +94,7 @@ impl Client {
 
     /// Whose turn its slow work takes.
     pub fn user(&self) -> String {
-        self.pass.as_ref().map_or_else(|| self.peer.ip().to_string(), |pass| pass.user().into())
+        user_of(self.pass.as_deref(), self.peer)
     }
 
     pub fn may(&self, view: &View, operation: Operation, on: Resource) -> Result<(), Code> {

@@ -122,7 +122,7 @@ impl Node {
         match event {
             Event::Request(ticket, request) => self.request(now, ticket, request),
             Event::Message(from, PeerMessage { version, body }) => {
-                if self.hear_of_version(version) {
+                if self.believes_version(from, version) && self.hear_of_version(version) {
                     self.receive(now, from, body);
                 }
             }

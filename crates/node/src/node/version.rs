@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use weir_catalog::Command;
 use weir_log::Change;
-use weir_records::{ClusterVersion, LogId, Moment};
+use weir_records::{BrokerId, ClusterVersion, LogId, Moment};
 
 use super::Node;
 use crate::catalog_copy::proposals::Purpose;
@@ -19,6 +19,14 @@ use crate::catalog_copy::proposals::Purpose;
 const REPEAT_UPGRADE_EVERY: Duration = Duration::from_secs(1);
 
 impl Node {
+    /// A version that is too new stops this broker, and a stray process on the peer port must not be
+    /// able to. One that has not caught up may know none of the cluster's brokers, and believes anybody.
+    pub(super) fn believes_version(&self, from: BrokerId, version: ClusterVersion) -> bool {
+        version <= self.config.info.knows
+            || !self.caught_up
+            || self.copy.catalog.brokers().contains_key(&from)
+    }
+
     /// Returns whether this build can take part in a cluster of that version.
     pub(super) fn hear_of_version(&mut self, version: ClusterVersion) -> bool {
         if version > self.config.info.knows {

@@ -12,6 +12,8 @@ pub struct ClusterFile {
     pub bootstrap: String,
     pub bucket: BucketEntry,
     pub brokers: Vec<BrokerEntry>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub secret_file: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -84,9 +84,10 @@ async fn serve(args: &Args, layout: &Layout, children: &mut Children) -> Result<
     let status = wait_until_ready(&brokers, secret_file, children).await?;
 
     let bootstrap = brokers.iter().map(|broker| &*broker.kafka).collect::<Vec<_>>().join(",");
-    let cluster = ClusterFile { bootstrap, bucket, brokers };
+    let secret_file = secret_file.map(Path::to_owned);
+    let cluster = ClusterFile { bootstrap, bucket, brokers, secret_file };
     cluster.write(&layout.dir)?;
-    welcome(&cluster, &status, layout, secret_file);
+    welcome(&cluster, &status, layout);
     if settings[0].auth.secret_file.is_some() || settings[0].tls.key.is_some() {
         println!("It is secured, so clients need the settings in docs/security.md as well.");
     }
@@ -188,10 +189,10 @@ async fn wait_until_ready(
     last.context("no broker answered")
 }
 
-fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout, secret_file: Option<&Path>) {
-    let login =
-        secret_file.map(|file| format!(" --secret-file {}", file.display())).unwrap_or_default();
-    let ClusterFile { bootstrap, brokers, .. } = cluster;
+fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout) {
+    let ClusterFile { bootstrap, brokers, secret_file, .. } = cluster;
+    let login = secret_file.as_ref().map(|file| format!(" --secret-file {}", file.display()));
+    let login = login.unwrap_or_default();
     let first = &brokers[0];
     let dir = layout.dir.display();
     println!(

@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use super::Connection;
 use super::inbox::Inbox;
 use crate::api::Api;
-use crate::call::Client;
+use crate::call::{Client, user_of};
 use crate::security::Pass;
 use crate::{Backend, Closed, ConnectionId, Wire};
 
@@ -46,6 +46,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         pass: Option<Box<Pass>>,
     ) -> Self {
         Self { stream, connection, peer, pass, inbox: Inbox::default() }
+    }
+
+    pub fn user(&self) -> String {
+        user_of(self.pass.as_deref(), self.peer)
     }
 
     /// Serves it until it hangs up (`None`) or has to be cut off. One that has come to consume is
