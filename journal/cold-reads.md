@@ -19,7 +19,7 @@ from a bucket that takes 50 ms, which needs many extents in flight. No fixed dep
 - *Whole extents.* A read stops before an extent that does not fit, so batches are walked only after
   a seek or when the limit is below one extent. Nothing is copied after the GET.
 
-**Measured** with `crates/cold/examples/replay.rs`: the local bucket over HTTP, latency 50 ms (p50) and
+**Measured** with `crates/storage/cold/examples/replay.rs`: the local bucket over HTTP, latency 50 ms (p50) and
 200 ms (p99), two cold threads, no producers, no Kafka sockets. One run each, at a load average of 45 to
 95 on 32 cores. Rows marked * had that feature switched off in the source.
 

@@ -46,7 +46,7 @@ The alarm waits half a second, since a broker that wakes from a pause can meet a
 
 ## The model
 
-`crates/models/src/identity` has three brokers, of which one gets a second process on an empty disk or a copy, and [clean stops](a-clean-reboot.md).
+`crates/testing/models/src/identity` has three brokers, of which one gets a second process on an empty disk or a copy, and [clean stops](a-clean-reboot.md).
 It found nothing new. `cargo test` runs the first four rows, in about 10 s.
 
 | broker 1 begins as | terms | entries | new ids | also | states, all safe |

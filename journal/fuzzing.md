@@ -2,7 +2,7 @@
 
 **Problem.** No bytes from a network, a disk or the bucket may cause a panic, a hang or an unbounded allocation.
 
-**Choice.** `cargo-fuzz` needs a nightly compiler, so `crates/fuzz` is a small seeded fuzzer of our own. It changes valid
+**Choice.** `cargo-fuzz` needs a nightly compiler, so `crates/testing/fuzz` is a small seeded fuzzer of our own. It changes valid
 inputs blindly, repairs their checksums, and changes accepted ones further. It has no coverage guidance: that was considered
 and not built. Decoding alone proves little, so each target goes on to use what it decoded: a Kafka frame reaches a real node,
 a snapshot is restored, a log is read and written. Overflow is checked, and an allocator counts what one input holds.

@@ -2,7 +2,7 @@
 
 **Problem.** The rule for rejoining had been checked for three fixed members. Its rules for changes of membership, and those
 of the archive, were only argued. Someone who had written none of it read the core line by line, and then modelled what the
-code does (`crates/models`, with `stateright`).
+code does (`crates/testing/models`, with `stateright`).
 
 **How the models stay small.** Neither has a network. In `rejoining` a request and its reply are one step, and what a late
 reply sets off is another. In `sealing` there are no leaders, only decisions that are carried out at any later time, which

@@ -17,7 +17,7 @@ many small ones, in a single GET.
 **Chosen:** the last. There are no blocks: a large run is simply several adjacent extents, and the index row that
 says "partition p, offsets a to b" also says where the bytes are and what their CRC32C is. An object's body is bare
 batches, so neighbours join into one GET, and the chunks that the shard holds go to the socket with no copy and
-without a batch being parsed. Index pages and checkpoints use the same layout (`crates/tier/src/object.rs`), and
+without a batch being parsed. Index pages and checkpoints use the same layout (`crates/core/index/src/object.rs`), and
 every checksum is reached from the catalog. A list of contents at the end lets an object describe itself; lookups
 never need it.
 

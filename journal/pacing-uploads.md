@@ -20,7 +20,7 @@ The first plan was a rate that rises with the backlog. One rule replaced it: **a
 That covers a backlog, a burst of traffic and a partition's move alike.
 
 The library signs a request and sends its whole body, and its HTTP client takes no stream. So a paced PUT is signed by the library and sent by a client of our own
-(`tier/bucket/paced_http.rs`). With the library's own proxy settings in use, uploads are not paced.
+(`index/bucket/paced_http.rs`). With the library's own proxy settings in use, uploads are not paced.
 
 ## What it gave
 

@@ -16,7 +16,7 @@ A 64 MiB range fills in two seconds, so it is hardly ever dropped before it is s
 
 - **The range that is next to be sealed stays in the tail** (`shard/tail/mod.rs`). That also serves a consumer that is some seconds behind, which had the same wait. It costs memory only
   between the end of an upload and its seal. Keeping every range that the sealer holds was not built: the two would have to tell each other, for a gain only in a backlog.
-- **A time is looked for in the bucket first** (`wire/offsets.rs`), and the node is asked only if it is not there. That also holds for a new leader, which has nothing in memory. Such a seek
+- **A time is looked for in the bucket first** (`kafka/offsets.rs`), and the node is asked only if it is not there. That also holds for a new leader, which has nothing in memory. Such a seek
   into the tail costs one more confirmed read, and searches the index again, because a range may have been sealed in between.
 
 Three brokers with their data in memory, one binary with a switch for each change, single runs:

@@ -37,7 +37,7 @@ Repeated runs were less kind than those single ones. Three alternating rounds ga
 **Compressed batches** are inflated to be validated, on the producers' thread. For a batch of two records that took
 12.2 µs under zstd, nearly all of it to make a context: 1.6 cores a broker at `peak`. With one context for each thread it
 takes 0.4 to 0.7 µs. gzip went from 6.5 to 2.4 µs with the `zlib-rs` back end. lz4 takes 2.1 and snappy 0.3
-(`records/examples/validate.rs`, on the Xeon).
+(`types/examples/validate.rs`, on the Xeon).
 
 ## What lost
 

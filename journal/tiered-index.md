@@ -13,7 +13,7 @@ Merging the lower levels' extents into each higher object would make every looku
 level-3 fold would rewrite 200 million rows. With pointers a fold reads nothing. Level 3 is never folded, which
 holds lookups at three reads and adds one root per shard every 27 days.
 
-Measured by `crates/tier/src/ninety_days.rs` (release build, three runs, a busy machine). Depth and width are built
+Measured by `crates/core/index/src/ninety_days.rs` (release build, three runs, a busy machine). Depth and width are built
 apart: all 873,707 ranges for one partition, and all 4,000 partitions with every level as full as it gets in 108 days.
 
 | | |

@@ -46,7 +46,7 @@ and with zstd 3.6 to 4.5 s and 3.3 to 4.9 s, in three runs each on a machine wit
 **LZ4.** The effort counted what a batch inflates to, and missed what the decoder does before that. The library clears a buffer as large as the frame's header
 allows a block to be, and that can be 4 MiB for a batch of a hundred bytes. 10,000 such batches took the threads that acknowledge 0.58 s, against 0.02 s with a
 header of 64 KiB. A decoder that is kept clears its buffer again for each frame, and refusing the header would refuse valid batches. So we walk the frame ourselves
-(`records/src/lz4.rs`), and give the library's block decoder only as much room as a block of that length can fill.
+(`types/src/lz4.rs`), and give the library's block decoder only as much room as a block of that length can fill.
 
 **Searches.** A job of the node's would have kept its interface. But the node does not know users, so one user's searches would have filled the queue of all. It now
 finds the batch by the headers, whose highest timestamp validation has made true, and hands it out unopened. A second batch comes with it only if the
@@ -68,7 +68,7 @@ Admin requests got a thread of their own, since on a consumers' thread they woul
 these threads, which took a socket that can change threads under TLS.
 
 A pool alone only moves the queue: an honest large batch would wait behind a hundred bombs. So each kind of slow work has a semaphore for each user in
-front of it (`wire/fairness.rs`), and an honest request waits for one of each attacker's at most.
+front of it (`kafka/fairness.rs`), and an honest request waits for one of each attacker's at most.
 
 Smaller things that the reading found:
 

@@ -1,4 +1,4 @@
-"""The brokers' greeting, spelt out by hand from crates/proto/proto/broker.proto."""
+"""The brokers' greeting, spelt out by hand from crates/core/proto/proto/broker.proto."""
 
 import struct
 

@@ -1,0 +1,135 @@
+//! What one broker needs, besides the catalog, to tell who a client is.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use crate::decoy::decoy;
+use crate::{Access, Credential, Mechanism, Purpose, Secret, Verifier};
+
+/// The super user whose password is in a file of the broker's. It makes the first of the others.
+pub const ADMIN: &str = "admin";
+
+pub struct Gate {
+    secret: Secret,
+    admin: BTreeMap<Mechanism, Verifier>,
+    super_users: BTreeSet<String>,
+}
+
+/// Whom a client claims to be.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub user: String,
+    pub is_super: bool,
+    /// `None` for [`ADMIN`], who is not in the catalog.
+    since: Option<u64>,
+}
+
+impl Gate {
+    pub fn new(secret: Secret, admin_password: Option<&str>, super_users: &[String]) -> Self {
+        let (salt, iterations) =
+            (secret.sign(Purpose::Salts, ADMIN.as_bytes()), *Verifier::ITERATIONS.start());
+        let admin = Mechanism::ALL.into_iter().filter_map(|mechanism| {
+            let password = admin_password?.as_bytes();
+            Some((mechanism, Verifier::of_password(mechanism, password, &salt, iterations)))
+        });
+        Self { admin: admin.collect(), secret, super_users: super_users.iter().cloned().collect() }
+    }
+
+    /// What the catalog may hold of a password. `nonce` must be random.
+    pub fn credential(&self, user: &str, verifier: Verifier, nonce: [u8; 12]) -> Credential {
+        let locked_keys = self.secret.lock(user, &verifier.keys, nonce);
+        Credential { iterations: verifier.iterations, salt: verifier.salt, locked_keys }
+    }
+
+    /// Returns who the client is if it satisfies the verifier, and that verifier: the user's own
+    /// for the first of `mechanisms` that it has. An unknown user gets one that nothing satisfies,
+    /// so that it fails no sooner than a wrong password does.
+    pub fn claim(
+        &self,
+        access: &Access,
+        user: &str,
+        mechanisms: &[Mechanism],
+    ) -> (Identity, Verifier) {
+        let known = mechanisms.iter().find_map(|&mechanism| self.verifier(access, user, mechanism));
+        // Made for a known user too, so that the time taken is the same.
+        let decoy = decoy(&self.secret, access, user, mechanisms);
+        let verifier = known.unwrap_or(decoy);
+        let is_super = user == ADMIN || self.super_users.contains(user);
+        let since = access.user(user).map(|user| user.since);
+        (Identity { user: user.to_owned(), is_super, since }, verifier)
+    }
+
+    fn verifier(&self, access: &Access, user: &str, mechanism: Mechanism) -> Option<Verifier> {
+        if user == ADMIN {
+            return self.admin.get(&mechanism).cloned();
+        }
+        let Credential { iterations, salt, locked_keys } =
+            access.user(user)?.credentials.get(&mechanism)?;
+        let keys = self.secret.unlock(user, locked_keys)?;
+        Some(Verifier { mechanism, iterations: *iterations, salt: salt.clone(), keys })
+    }
+}
+
+impl Identity {
+    /// False once the user is deleted, even if another is given the name.
+    pub fn exists(&self, access: &Access) -> bool {
+        access.user(&self.user).map(|user| user.since) == self.since
+    }
+}
+
+impl fmt::Debug for Gate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Gate").finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_types::format::encode;
+
+    use super::*;
+    use crate::Change;
+    use crate::Mechanism::Sha256;
+
+    fn gate(secret: &str) -> Gate {
+        Gate::new(Secret::new(&secret.repeat(32)).unwrap(), None, &[])
+    }
+
+    fn verifier() -> Verifier {
+        Verifier::of_password(Sha256, b"pencil", b"salt", 4096)
+    }
+
+    fn set(access: &mut Access, user: &str, credential: Option<Credential>) {
+        let credentials = [(Sha256, credential)].into();
+        access.apply(Change::Passwords { user: user.into(), credentials }).unwrap();
+    }
+
+    #[test]
+    fn a_stored_password_is_of_no_use_without_the_secret_or_to_another_user() {
+        let (mut access, ours) = (Access::default(), gate("a"));
+        let credential = ours.credential("van", verifier(), [7; 12]);
+        set(&mut access, "van", Some(credential.clone()));
+        set(&mut access, "boss", Some(credential));
+
+        let admits = |gate: &Gate, user| {
+            gate.claim(&access, user, &Mechanism::ALL).1.check(b"pencil").is_ok()
+        };
+        assert!(admits(&ours, "van"));
+        assert!(!admits(&gate("b"), "van") && !admits(&ours, "boss") && !admits(&ours, ADMIN));
+        let stored = encode(&access);
+        assert!(verifier().keys.chunks(8).all(|key| stored.windows(8).all(|bytes| bytes != key)));
+    }
+
+    #[test]
+    fn a_login_outlives_its_password_but_not_its_user() {
+        let (mut access, gate) = (Access::default(), gate("a"));
+        let credential = Some(gate.credential("van", verifier(), [7; 12]));
+        set(&mut access, "van", credential.clone());
+        let (van, _) = gate.claim(&access, "van", &[Sha256]);
+        set(&mut access, "van", credential.clone());
+        assert!(van.exists(&access));
+        set(&mut access, "van", None);
+        set(&mut access, "van", credential);
+        assert!(!van.exists(&access));
+    }
+}

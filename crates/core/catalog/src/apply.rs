@@ -1,0 +1,164 @@
+//! Applies a committed command, and keeps it until it is archived.
+//!
+//! Invariant: a command either changes nothing or joins the backlog, so replaying the archive
+//! rebuilds the catalog. The three that speak of the archive itself are the exceptions.
+
+use std::sync::Arc;
+
+use weir_types::{CatalogVersion, format};
+
+use crate::backlog::{Applied, Reveals};
+use crate::catalog::Writes;
+use crate::{Catalog, Command, Outcome, Rejection, SlotNumber};
+
+pub(crate) const PRODUCER_ID_BLOCK: u64 = 4096;
+
+/// What an accepted command did.
+pub(crate) enum Accepted {
+    Unchanged,
+    Changed(Outcome, Reveals),
+}
+
+impl Accepted {
+    pub const DONE: Self = Self::Changed(Outcome::Done, Reveals::Nothing);
+}
+
+impl Catalog {
+    pub fn apply(&mut self, command: Command) -> Result<Outcome, Rejection> {
+        // A fenced cluster's brokers may still restart, to be read from.
+        if let Some(by) = self.fenced_by()
+            && !matches!(command, Command::Register { .. })
+        {
+            return Err(Rejection::Fenced { by });
+        }
+        if self.is_superseded {
+            return Err(Rejection::Superseded);
+        }
+        let encoded = format::encode(&command);
+        let is_kept = !matches!(
+            command,
+            Command::Archived { .. } | Command::Fence { .. } | Command::Supersede { .. }
+        );
+        if is_kept && !self.backlog.has_room(&encoded, command.urgency()) {
+            return Err(Rejection::BacklogFull);
+        }
+        let version = self.version.next();
+        let Accepted::Changed(outcome, reveals) = self.execute(command, version)? else {
+            return Ok(Outcome::Done);
+        };
+        self.version = version;
+        if is_kept {
+            Arc::make_mut(&mut self.backlog).push(Applied { version, command: encoded }, reveals);
+        }
+        Ok(outcome)
+    }
+
+    /// `version` is the one that the catalog will have if the command changes it.
+    pub(crate) fn execute(
+        &mut self,
+        command: Command,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        match command {
+            Command::Register { broker, info } => self.register(broker, info),
+            Command::ClaimSeed { shard, incarnation, broker } => {
+                self.claim_seed(shard, incarnation, broker)
+            }
+            Command::Place { shard, replicas } => self.place(shard, replicas),
+            Command::CreateTopic { name, partitions, settings, validate_only } => {
+                self.create_topic(&name, partitions, &settings, validate_only, version)
+            }
+            Command::DeleteTopic { name } => {
+                Ok(self.delete_topic(self.topics.existing(&name)?.id, version))
+            }
+            Command::DeleteTopicById(id) => Ok(self.delete_topic(id, version)),
+            Command::FreeNames { through } => Ok(self.free_names(through)),
+            Command::GrowTopic { name, partitions, validate_only } => {
+                self.grow_topic(&name, partitions, validate_only, version)
+            }
+            Command::AlterTopic { name, changes, replace, validate_only } => {
+                self.alter_topic(&name, &changes, replace, validate_only)
+            }
+            Command::RaiseStart(starts) => self.raise_starts(starts, version),
+            Command::ReserveProducerIds => Ok(self.reserve_producer_ids()),
+            Command::Seal(seal) => self.record_seal(seal),
+            Command::Resume => Ok(self.resume(version)),
+            Command::Revive { shard, incarnation, among, salvage } => {
+                self.revive(shard, incarnation, &among, salvage, version)
+            }
+            Command::RecoverTopic { id, outline } => self.recover_topic(id, outline, version),
+            Command::Supersede { incarnation } if incarnation != self.incarnation => {
+                Ok(Accepted::Unchanged)
+            }
+            Command::Supersede { .. } => {
+                self.is_superseded = true;
+                Ok(Accepted::DONE)
+            }
+            Command::Archived { slot, through } => self.archived(slot, through, version),
+            Command::Fence { by } => {
+                self.writes = Writes::Fenced { by };
+                self.all_briefed = version;
+                Ok(Accepted::DONE)
+            }
+            Command::Fold(fold) => self.record_fold(fold),
+            Command::Access(change) => {
+                let removed = Arc::make_mut(&mut self.access).apply(change)?;
+                Ok(Accepted::Changed(Outcome::AccessChanged(removed), Reveals::Nothing))
+            }
+            Command::Swept(swept) => Ok(self.record_sweep(&swept)),
+            Command::SearchedForOrphans { position } => {
+                self.orphan_search = position;
+                Ok(Accepted::DONE)
+            }
+            Command::ChooseVoters(voters) => self.choose_voters(voters),
+            Command::Drain(broker) => self.drain(broker),
+            Command::Undrain(broker) => self.undrain(broker),
+            Command::Upgrade { to } => self.upgrade(to),
+            Command::Retire(broker) => self.retire(broker),
+            Command::AddShards { total, among } => self.add_shards(total, &among, version),
+            Command::SplitGroups { incarnation, split } => {
+                self.record_group_split(incarnation, split)
+            }
+            Command::Move { partitions, to } => self.begin_moves(partitions, to, version),
+            Command::CancelMove { partition, id } => self.cancel_move(partition, id, version),
+            Command::HandOver(hand_over) => self.hand_over(hand_over, version),
+            Command::Arrived { partition, id } => Ok(self.arrived(partition, id)),
+        }
+    }
+
+    fn reserve_producer_ids(&mut self) -> Accepted {
+        let first = self.next_producer;
+        self.next_producer = first + PRODUCER_ID_BLOCK;
+        Accepted::Changed(Outcome::ProducerIds(first.0..self.next_producer.0), Reveals::Nothing)
+    }
+
+    /// Empties the backlog up to `through`, and changes the briefs that were waiting for that.
+    fn archived(
+        &mut self,
+        slot: SlotNumber,
+        through: CatalogVersion,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        // This is what makes a paused leader harmless. It may wake and fill a slot that has been
+        // pruned since, but slots are pruned only below `next_slot`, so it is never believed.
+        if slot != self.archive.next_slot {
+            return Err(Rejection::WrongSlot { next: self.archive.next_slot });
+        }
+        self.archive.next_slot = slot.next();
+        self.archive.through = through;
+        while let Some(reveals) = Arc::make_mut(&mut self.backlog).pop_through(through) {
+            match reveals {
+                Reveals::Nothing | Reveals::Topic(_) => {}
+                Reveals::Writable => self.all_briefed = version,
+                Reveals::Moves => self.reveal_moves(version),
+                Reveals::Sealed(shard, to) => {
+                    if let Some(progress) = self.progress_mut(shard) {
+                        progress.sealed = to;
+                        progress.briefed = version;
+                    }
+                }
+            }
+        }
+        Ok(Accepted::DONE)
+    }
+}

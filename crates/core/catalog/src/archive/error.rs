@@ -1,0 +1,88 @@
+//! Why the archive cannot be read, or may not be written.
+
+use std::time::Duration;
+
+use weir_index::BucketError;
+use weir_types::format::Undecodable;
+use weir_types::{BrokerId, ClusterId, ClusterVersion, Generation};
+
+use super::SlotNumber;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ArchiveError {
+    #[error(transparent)]
+    Bucket(#[from] BucketError),
+    #[error("the bucket holds no archive; check the bucket's name and prefix")]
+    Empty,
+    #[error(
+        "the bucket is in use ({key}); give a new cluster another prefix, or start the old one's \
+         brokers, and restore from it only if all their disks are lost"
+    )]
+    InUse { key: String },
+    #[error("the bucket belongs to cluster {found}; give this cluster its own bucket or prefix")]
+    Foreign { found: ClusterId },
+    #[error(
+        "the bucket lacks this cluster's archive/slots/{:020}; if it is an old copy, correct the \
+         bucket's name, prefix and endpoint, and if not, put that object back",
+        lacks.0
+    )]
+    OldCopy { lacks: SlotNumber },
+    #[error("{}", crate::Rejection::Fenced { by: *by })]
+    Fenced { by: Generation },
+    #[error(
+        "a restore is taking over this cluster's bucket, so nothing is sealed; if the restore was \
+         given up, delete the keys under archive/notices/"
+    )]
+    GivingWay,
+    #[error(
+        "the bucket's cluster is still running (broker {broker} answered), and a restore would end \
+         it for good, with all that it has not sealed; mend that cluster, or see how much that is \
+         with --dry-run and then add --accept-data-loss"
+    )]
+    StillRunning { broker: BrokerId },
+    #[error(
+        "the bucket's cluster is at version {0}, and this build of Weir knows only up to {newest}; \
+         use a newer one",
+        newest = ClusterVersion::NEWEST
+    )]
+    TooNew(ClusterVersion),
+    #[error(
+        "the bucket's cluster is or lately was running (broker {broker} was, {} s ago), and a \
+         restore would end it for good, with all that it has not sealed; if any of its disks is \
+         left, start that broker instead, and if none is, add --accept-data-loss (--dry-run shows \
+         what would come back)",
+        ago.as_secs()
+    )]
+    LatelyRunning { broker: BrokerId, ago: Duration },
+    #[error("{key} is missing from the bucket; put it back from a copy or an older version")]
+    Missing { key: String },
+    #[error("{key} fails its checksum; put it back from a copy or an older version")]
+    Corrupt { key: String },
+    #[error("{key} cannot be read: {why}")]
+    Unreadable { key: String, why: Undecodable },
+    #[error(
+        "the archive has gone on past slot {slot} without this catalog; if that lasts, its \
+         voters' disks are old copies: put the newer ones back, or else stop a majority of the \
+         voters and see `weir revive --catalog --dry-run`"
+    )]
+    Overtaken { slot: SlotNumber },
+    #[error("the catalog was revived on other brokers; connect these to them, and they follow it")]
+    Superseded,
+    #[error(
+        "the catalog is still being archived, so a majority of its voters is running somewhere; \
+         connect them to the other brokers, or stop them"
+    )]
+    CatalogIsAlive,
+    #[error(
+        "the archive ends at slot {at}, which this catalog is past; check the bucket's name and \
+         prefix, and that it is no old copy"
+    )]
+    EndsEarly { at: SlotNumber },
+    #[error("slot {slot} of the archive does not follow from the ones before it: {why}")]
+    Inconsistent { slot: SlotNumber, why: String },
+}
+
+/// A field that this build does not know would be passed over in silence.
+pub(super) fn check_is_known(version: ClusterVersion) -> Result<(), ArchiveError> {
+    if version > ClusterVersion::NEWEST { Err(ArchiveError::TooNew(version)) } else { Ok(()) }
+}

@@ -1,0 +1,35 @@
+//! Whether a bucket holds a catalog's archive, as far as the archive itself can show.
+//!
+//! Every slot names its cluster, and the catalog knows which slot was written last. That exposes an
+//! empty bucket, another cluster's, and an old copy. A copy that was made since the last slot looks
+//! like the original, and only the other brokers can tell the two apart.
+
+use weir_index::Bucket;
+
+use super::{Archive, ArchiveError};
+use crate::Catalog;
+
+/// Fails unless the bucket holds all that `catalog` knows to be archived. It may hold more.
+pub async fn check_holds_archive(
+    bucket: &dyn Bucket,
+    catalog: &Catalog,
+) -> Result<(), ArchiveError> {
+    let (archive, last) = (Archive(bucket), catalog.archive.next_slot.previous());
+    let found = match archive.slot(last.unwrap_or_default()).await? {
+        Some(slot) => slot,
+        // A catalog that lags may name a slot that has been pruned since.
+        None => match archive.newest_slot().await? {
+            Some(newest) => newest,
+            None => return last.map_or(Ok(()), |_| Err(ArchiveError::Empty)),
+        },
+    };
+    if found.founding.cluster != catalog.cluster() {
+        return Err(ArchiveError::Foreign { found: found.founding.cluster });
+    }
+    match last {
+        Some(last) if found.number < last || found.generation != catalog.generation() => {
+            Err(ArchiveError::OldCopy { lacks: last })
+        }
+        _ => Ok(()),
+    }
+}

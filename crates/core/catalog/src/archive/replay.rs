@@ -1,0 +1,157 @@
+//! Rebuilds the catalog from the archive alone: a snapshot, then the slots after it.
+//!
+//! Invariant: the result is the catalog as of the archive's last slot, or an error. A slot that is
+//! missing or damaged is never taken for the end.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_types::format;
+
+use super::{Archive, ArchiveError, Body, Slot, SlotNumber, check_is_known};
+use crate::apply::Accepted;
+use crate::backlog::Applied;
+use crate::{Catalog, Command};
+
+const PARALLEL_READS: usize = 16;
+
+/// Also returns what is wrong with the archive but could be worked around.
+pub(crate) async fn read_catalog(
+    archive: Archive<'_>,
+) -> Result<(Catalog, Vec<ArchiveError>), ArchiveError> {
+    loop {
+        match try_read_catalog(archive).await {
+            Err(ArchiveError::Overtaken { .. }) => {}
+            result => return result,
+        }
+    }
+}
+
+/// Likewise, but fails with `Overtaken` and a slot that has been filled, if it must be read again.
+pub(crate) async fn try_read_catalog(
+    archive: Archive<'_>,
+) -> Result<(Catalog, Vec<ArchiveError>), ArchiveError> {
+    let snapshots = archive.snapshots().await?;
+    let result = read_from(archive, &snapshots).await;
+    // A cluster that is still running may have pruned slots under the reader, and a paused
+    // leader filled them again. It can have done so only after writing a newer snapshot.
+    match archive.snapshots().await?.last() {
+        Some(newest) if Some(newest) != snapshots.last() => {
+            Err(ArchiveError::Overtaken { slot: newest.previous().unwrap_or_default() })
+        }
+        _ => result,
+    }
+}
+
+/// Replays the slots that follow, faster than they can be written, up to the first that is free.
+pub(crate) async fn catch_up(
+    archive: Archive<'_>,
+    catalog: &mut Catalog,
+) -> Result<(), ArchiveError> {
+    let mut slots = stream::iter(catalog.archive.next_slot.0..=u64::MAX)
+        .map(|number| archive.slot(SlotNumber(number)))
+        .buffered(PARALLEL_READS);
+    while let Some(slot) = slots.try_next().await?.flatten() {
+        catalog.replay(slot)?;
+    }
+    Ok(())
+}
+
+async fn read_from(
+    archive: Archive<'_>,
+    snapshots: &[SlotNumber],
+) -> Result<(Catalog, Vec<ArchiveError>), ArchiveError> {
+    let mut damage = Vec::new();
+    let mut catalog = starting_point(archive, snapshots, &mut damage).await?;
+    let first = catalog.archive.next_slot;
+    let listed_end = archive.slots(first).await?.last().map_or(first, |last| last.next());
+    let end = snapshots.last().map_or(listed_end, |&newest| listed_end.max(newest));
+    let mut slots = stream::iter(first.0..end.0)
+        .map(|number| archive.existing_slot(SlotNumber(number)))
+        .buffered(PARALLEL_READS);
+    while let Some(slot) = slots.try_next().await? {
+        catalog.replay(slot)?;
+    }
+    // A snapshot is written after the commands in it are archived, so they cannot be left over.
+    if !catalog.is_archived() {
+        catalog.replay(archive.existing_slot(end).await?)?;
+    }
+    Ok((catalog, damage))
+}
+
+/// The newest snapshot that can be read, or else the founding.
+async fn starting_point(
+    archive: Archive<'_>,
+    snapshots: &[SlotNumber],
+    damage: &mut Vec<ArchiveError>,
+) -> Result<Catalog, ArchiveError> {
+    // Slots are kept back to the second newest snapshot, and no further.
+    for &number in snapshots.iter().rev().take(2) {
+        match archive.snapshot(number).await {
+            Err(error @ ArchiveError::Corrupt { .. }) => damage.push(error),
+            result => return result,
+        }
+    }
+    if let [newest, _] = damage.as_slice() {
+        return Err(newest.clone());
+    }
+    if snapshots.is_empty() && archive.slots(SlotNumber::FIRST).await?.is_empty() {
+        return Err(ArchiveError::Empty);
+    }
+    let founding = match archive.existing_slot(SlotNumber::FIRST).await {
+        Err(lost @ (ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. })) => {
+            let second = archive.slot(SlotNumber::FIRST.next()).await?;
+            damage.push(lost.clone());
+            second.ok_or(lost)?.founding
+        }
+        first => first?.founding,
+    };
+    let mut catalog = Catalog::found(founding);
+    check_is_known(founding.version)?;
+    catalog.replay(catalog.first_slot())?;
+    Ok(catalog)
+}
+
+impl Catalog {
+    pub(crate) fn replay(&mut self, slot: Slot) -> Result<(), ArchiveError> {
+        let (number, through) = (slot.number, slot.through());
+        let inconsistent = |why: String| ArchiveError::Inconsistent { slot: number, why };
+        if slot != self.next_slot(slot.body.clone()) {
+            return Err(inconsistent("it is of another cluster, generation or place".to_owned()));
+        }
+        match slot.body {
+            Body::Founding => {}
+            Body::Commands(commands) => {
+                for applied in commands {
+                    self.replay_command(applied).map_err(inconsistent)?;
+                    check_is_known(self.cluster_version)?;
+                }
+            }
+            Body::Claim { brokers, .. } => {
+                self.begin_generation(brokers);
+                return Ok(());
+            }
+            Body::Revival { up, .. } => {
+                self.begin_incarnation(&up);
+                return Ok(());
+            }
+        }
+        let archived = Command::Archived { slot: number, through };
+        let result = self.execute(archived, self.version);
+        result.map(drop).map_err(|rejection| inconsistent(rejection.to_string()))
+    }
+
+    fn replay_command(&mut self, applied: Applied) -> Result<(), String> {
+        if applied.version <= self.version {
+            return Ok(()); // The snapshot was taken while this waited to be archived.
+        }
+        let command = format::decode(&applied.command).map_err(|error| error.to_string())?;
+        let accepted = self.execute(command, applied.version).map_err(|why| why.to_string())?;
+        let Accepted::Changed(_, reveals) = accepted else {
+            return Err(format!("command {} changes nothing", applied.version));
+        };
+        self.version = applied.version;
+        Arc::make_mut(&mut self.backlog).push(applied, reveals);
+        Ok(())
+    }
+}

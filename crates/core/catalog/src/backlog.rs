@@ -1,0 +1,111 @@
+//! The commands that the catalog has applied and the archive does not hold yet.
+//!
+//! They are part of the replicated state, so whoever leads next can archive them. Invariant: the
+//! backlog is bounded, in bytes and so in commands, which tells a restore how many ids to skip.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_types::{CatalogVersion, LogIndex, ShardId, TopicId};
+
+const MAX_BYTES: usize = 16 << 20;
+/// What a command is charged besides its encoding.
+const OVERHEAD_BYTES: usize = 128;
+pub(crate) const MAX_UNARCHIVED_COMMANDS: u32 = (MAX_BYTES / OVERHEAD_BYTES) as u32;
+
+/// Every command is applied to a copy of the catalog. In pieces, a backlog is not copied whole.
+const PIECE_COMMANDS: usize = 256;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Backlog {
+    pieces: VecDeque<Arc<VecDeque<(Applied, Reveals)>>>,
+    bytes: usize,
+}
+
+/// A command as the archive holds it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Applied {
+    /// The catalog's version once it was applied.
+    pub version: CatalogVersion,
+    pub command: Bytes,
+}
+
+/// What shards may be told once a command is archived.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Reveals {
+    Nothing,
+    /// That the shard's log is sealed this far.
+    Sealed(ShardId, LogIndex),
+    /// That a resumed, revived or added shard may take records, and the holes that it must skip.
+    Writable,
+    /// That partitions are to leave, or have been handed over.
+    Moves,
+    /// Nothing new, but briefs need no longer carry this topic's creation, growth or deletion.
+    Topic(TopicId),
+}
+
+/// How full a backlog a command may still join.
+pub(crate) enum Urgency {
+    Ordinary,
+    /// Without it no new producer could start (I3). The extra room is for 130 million of them.
+    StartsProducers,
+    /// A cluster whose bucket has been down for long needs it in order to recover.
+    DigsOut,
+}
+
+impl Backlog {
+    pub fn has_room(&self, command: &Bytes, urgency: Urgency) -> bool {
+        let limit = match urgency {
+            Urgency::Ordinary => MAX_BYTES / 2,
+            Urgency::StartsProducers => MAX_BYTES / 4 * 3,
+            Urgency::DigsOut => MAX_BYTES,
+        };
+        self.bytes + charge(command) <= limit
+    }
+
+    pub fn push(&mut self, applied: Applied, reveals: Reveals) {
+        self.bytes += charge(&applied.command);
+        match self.pieces.back_mut().filter(|piece| piece.len() < PIECE_COMMANDS) {
+            Some(piece) => Arc::make_mut(piece).push_back((applied, reveals)),
+            None => self.pieces.push_back(Arc::new([(applied, reveals)].into())),
+        }
+    }
+
+    /// Takes the oldest command off, unless it is newer than `through`.
+    pub fn pop_through(&mut self, through: CatalogVersion) -> Option<Reveals> {
+        if self.iter().next()?.version > through {
+            return None;
+        }
+        let piece = Arc::make_mut(self.pieces.front_mut()?);
+        let (applied, reveals) = piece.pop_front()?;
+        if piece.is_empty() {
+            self.pieces.pop_front();
+        }
+        self.bytes -= charge(&applied.command);
+        Some(reveals)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Applied> {
+        self.entries().map(|(applied, _)| applied)
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &(Applied, Reveals)> {
+        self.pieces.iter().flat_map(|piece| piece.iter())
+    }
+
+    pub fn changed_topics(&self) -> impl Iterator<Item = TopicId> {
+        self.entries().filter_map(|(_, reveals)| match reveals {
+            Reveals::Topic(id) => Some(*id),
+            _ => None,
+        })
+    }
+
+    pub fn newest(&self) -> Option<CatalogVersion> {
+        self.pieces.back()?.back().map(|(applied, _)| applied.version)
+    }
+}
+
+fn charge(command: &Bytes) -> usize {
+    command.len() + OVERHEAD_BYTES
+}

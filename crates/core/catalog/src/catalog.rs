@@ -1,0 +1,260 @@
+//! The catalog's state, and what can be read from it.
+//!
+//! A copy is made after every command, for other threads to read. So every large part is behind
+//! an `Arc`, and a command copies only the parts that it changes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_access::Access;
+use weir_group::Split;
+use weir_index::{Bucket, History, Judge};
+use weir_types::format::{self, Decoded};
+use weir_types::{
+    BrokerId, CatalogVersion, ClusterId, ClusterVersion, Generation, Incarnation, LogIndex, Offset,
+    PartitionId, ProducerId, ShardId, Timestamp, TopicId,
+};
+
+use crate::backlog::Backlog;
+use crate::numbering::Numbering;
+use crate::revival::Revival;
+use crate::roles::Roles;
+use crate::shards::Progress;
+use crate::topics::Topics;
+use crate::{BrokerInfo, Move, RollCall, ShardInfo, SlotNumber, Topic};
+
+#[derive(Clone, Debug)]
+pub struct Catalog {
+    pub(crate) founding: Founding,
+    /// As it was before any restore: the content of the archive's first slot.
+    pub(crate) first_founding: Founding,
+    pub(crate) cluster_version: ClusterVersion,
+    pub(crate) generation: Generation,
+    pub(crate) incarnation: Incarnation,
+    /// A later incarnation has claimed the archive, so whatever this one did would be lost.
+    pub(crate) is_superseded: bool,
+    pub(crate) revival: Option<Arc<Revival>>,
+    pub(crate) version: CatalogVersion,
+    pub(crate) brokers: Arc<BTreeMap<BrokerId, BrokerInfo>>,
+    pub(crate) roles: Arc<Roles>,
+    pub(crate) shards: Arc<BTreeMap<ShardId, ShardInfo>>,
+    /// By shard, placed or not.
+    pub(crate) progress: Arc<Vec<Progress>>,
+    pub(crate) topics: Arc<Topics>,
+    /// Each with the version that deleted it, until every shard has logged that.
+    pub(crate) deleted_names: Arc<BTreeMap<String, CatalogVersion>>,
+    pub(crate) moves: Arc<BTreeMap<PartitionId, Move>>,
+    pub(crate) group_splits: Arc<BTreeMap<ShardId, Split>>,
+    pub(crate) history: Arc<History>,
+    /// Where the next keeper goes on with the search for orphans.
+    pub(crate) orphan_search: Option<String>,
+    pub(crate) next_producer: ProducerId,
+    /// When something last changed that is in every shard's brief.
+    pub(crate) all_briefed: CatalogVersion,
+    pub(crate) writes: Writes,
+    pub(crate) archive: ArchiveEnd,
+    pub(crate) backlog: Arc<Backlog>,
+    pub(crate) access: Arc<Access>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Founding {
+    pub cluster: ClusterId,
+    /// How many must register before the shards are placed.
+    pub brokers: u16,
+    /// More may be added.
+    pub shards: u16,
+    pub replicas: u8,
+    /// The cluster version that it began with.
+    pub version: ClusterVersion,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Writes {
+    /// Once that version is archived.
+    Allowed(CatalogVersion),
+    /// Topics below `first_new` were restored, and need holes.
+    AwaitResume {
+        first_new: TopicId,
+    },
+    Fenced {
+        by: Generation,
+    },
+}
+
+/// How far the archive is known to go.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ArchiveEnd {
+    pub next_slot: SlotNumber,
+    pub through: CatalogVersion,
+    /// The slot that began this generation, or this incarnation of the catalog.
+    pub claim: SlotNumber,
+}
+
+impl Catalog {
+    pub fn found(founding: Founding) -> Self {
+        Self {
+            founding,
+            first_founding: founding,
+            cluster_version: founding.version,
+            generation: Generation(0),
+            incarnation: Incarnation(0),
+            is_superseded: false,
+            revival: None,
+            version: CatalogVersion(0),
+            brokers: Arc::default(),
+            roles: Arc::default(),
+            shards: Arc::default(),
+            progress: Arc::new(vec![Progress::default(); founding.shards.into()]),
+            topics: Arc::default(),
+            deleted_names: Arc::default(),
+            moves: Arc::default(),
+            group_splits: Arc::default(),
+            history: Arc::default(),
+            orphan_search: None,
+            next_producer: ProducerId(0),
+            all_briefed: CatalogVersion(0),
+            writes: Writes::Allowed(CatalogVersion(0)),
+            archive: ArchiveEnd::default(),
+            backlog: Arc::default(),
+            access: Arc::default(),
+        }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        format::encode(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Decoded<Self> {
+        format::decode(bytes)
+    }
+
+    /// Rises with every command that changes something.
+    pub fn version(&self) -> CatalogVersion {
+        self.version
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.founding.cluster
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    pub fn founding(&self) -> Founding {
+        self.founding
+    }
+
+    pub fn brokers(&self) -> &BTreeMap<BrokerId, BrokerInfo> {
+        &self.brokers
+    }
+
+    /// Empty until the founding number of brokers has registered, after a restore too.
+    pub fn shards(&self) -> &BTreeMap<ShardId, ShardInfo> {
+        &self.shards
+    }
+
+    pub fn topic(&self, name: &str) -> Option<&Topic> {
+        self.topics.named(name)
+    }
+
+    pub fn next_topic_id(&self) -> TopicId {
+        self.topics.next_id
+    }
+
+    pub fn topic_by_id(&self, id: TopicId) -> Option<&Topic> {
+        self.topics.get(id)
+    }
+
+    /// In order of id.
+    pub fn topics(&self) -> impl Iterator<Item = &Topic> {
+        self.topics.iter()
+    }
+
+    pub fn shard_of(&self, partition: PartitionId) -> Option<ShardId> {
+        self.topics.get(partition.topic)?.shards.get(partition.index as usize).copied()
+    }
+
+    /// Only topics of one class share an object.
+    pub fn retention_class(&self, topic: TopicId) -> u64 {
+        self.topics.get(topic).map_or(0, |topic| topic.settings.retention_class())
+    }
+
+    /// The log start.
+    pub fn start(&self, partition: PartitionId) -> Option<Offset> {
+        self.numbering(partition).map(|numbering| numbering.start)
+    }
+
+    /// `offset` itself, or the end of the archived hole that it is in.
+    pub fn past_holes(&self, partition: PartitionId, offset: Offset) -> Offset {
+        self.numbering(partition)
+            .map_or(offset, |numbering| numbering.past_holes(offset, self.archive.through))
+    }
+
+    /// How many records there are among `offsets`, which must not run past the partition's end.
+    pub fn count_records(&self, partition: PartitionId, offsets: Range<Offset>) -> u64 {
+        self.numbering(partition)
+            .map_or(0, |numbering| numbering.count(offsets, self.archive.through))
+    }
+
+    /// The users and the ACLs.
+    pub fn access(&self) -> &Access {
+        &self.access
+    }
+
+    pub fn history(&self) -> &Arc<History> {
+        &self.history
+    }
+
+    /// Where the shard's next `Seal` must start.
+    pub fn recorded_end(&self, shard: ShardId) -> LogIndex {
+        self.history.recorded_end(shard)
+    }
+
+    /// For each shard, a time until which all that it acknowledged is recorded.
+    pub fn recorded_until(&self) -> impl Iterator<Item = (ShardId, Option<Timestamp>)> {
+        (0..).map(ShardId).zip(self.progress.iter().map(|progress| progress.recorded_until))
+    }
+
+    pub fn roll_call(&self) -> RollCall {
+        RollCall(self.cluster(), self.generation)
+    }
+
+    /// False from a restore until `Resume` is archived, and for good once fenced.
+    pub fn is_writable(&self) -> bool {
+        matches!(self.writes, Writes::Allowed(since) if since <= self.archive.through)
+    }
+
+    /// The generation that has taken this cluster's bucket over, if one has.
+    pub fn fenced_by(&self) -> Option<Generation> {
+        match self.writes {
+            Writes::Fenced { by } => Some(by),
+            Writes::Allowed(_) | Writes::AwaitResume { .. } => None,
+        }
+    }
+
+    /// Whether no command waits to be archived.
+    pub fn is_archived(&self) -> bool {
+        self.backlog.newest().is_none()
+    }
+
+    /// Its verdicts are proofs only if this catalog is archived.
+    pub(crate) fn judge<'a>(&'a self, bucket: &'a dyn Bucket) -> Judge<'a> {
+        Judge::new(bucket, &self.history, self.cluster(), self.generation)
+    }
+
+    pub(crate) fn numbering(&self, partition: PartitionId) -> Option<&Numbering> {
+        self.topics.numbering(partition)
+    }
+
+    pub(crate) fn progress(&self, shard: ShardId) -> Progress {
+        self.progress.get(usize::from(shard.0)).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn progress_mut(&mut self, shard: ShardId) -> Option<&mut Progress> {
+        Arc::make_mut(&mut self.progress).get_mut(usize::from(shard.0))
+    }
+}

@@ -1,0 +1,47 @@
+//! The names of deleted topics, which are held back until every shard has logged the deletion.
+//!
+//! Clients produce by name, and a leader whose copy of the catalog lags takes a name for the deleted
+//! topic. Invariant: by the time that a name is used again, no shard's ledger knows its old id, so
+//! such a leader can only refuse.
+
+use std::sync::Arc;
+
+use weir_types::{CatalogVersion, LogId, ShardId};
+
+use crate::apply::Accepted;
+use crate::topics::MAX_TOPICS;
+use crate::{Catalog, Command, Rejection};
+
+impl Catalog {
+    /// The command that frees some names, if any can be. `adopted` gives the version of a brief that
+    /// the log is known to have committed.
+    pub fn names_to_free(&self, adopted: impl Fn(LogId) -> CatalogVersion) -> Option<Command> {
+        let oldest = self.deleted_names.values().copied().chain(self.revived_at()).min()?;
+        let logs = (0..).zip(self.progress.iter());
+        let logs = logs.map(|(shard, progress)| LogId::Shard(ShardId(shard), progress.incarnation));
+        // This copy may not know of every shard that there was at a later deletion.
+        let through = logs.map(adopted).fold(self.version, Ord::min);
+        (oldest <= through).then_some(Command::FreeNames { through })
+    }
+
+    pub(crate) fn free_names(&mut self, through: CatalogVersion) -> Accepted {
+        // A shard logs a revived catalog's brief only once it has given back what that had lost.
+        let ends_revival = self.revival.take_if(|revival| revival.latest <= through).is_some();
+        if !ends_revival && self.deleted_names.values().all(|&deleted| deleted > through) {
+            return Accepted::Unchanged;
+        }
+        Arc::make_mut(&mut self.deleted_names).retain(|_, deleted| *deleted > through);
+        Accepted::DONE
+    }
+
+    /// A deletion is never refused, so it is by refusing creations that the names stay bounded.
+    pub(crate) fn check_name_is_free(&self, name: &str) -> Result<(), Rejection> {
+        if self.deleted_names.contains_key(name) {
+            return Err(Rejection::NameHeldBack(name.to_owned()));
+        }
+        if self.deleted_names.len() >= MAX_TOPICS {
+            return Err(Rejection::TooManyNamesHeldBack);
+        }
+        Ok(())
+    }
+}

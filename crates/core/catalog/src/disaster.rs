@@ -1,0 +1,152 @@
+//! Going on after logs are lost: all of them (restore, then resume) or one shard's (revive).
+//!
+//! Invariant: nothing that the lost logs may have used is used again. The archive cannot say what
+//! that was, so each kind of number has a limit on how far it may run ahead of the archive, and
+//! skips that far here:
+//!
+//! | number | how far ahead | because |
+//! |---|---|---|
+//! | offset | `UNSEALED_OFFSET_LIMIT` | the shard refuses more |
+//! | topic id, producer id | one, or one block, per unarchived command | the backlog is bounded |
+//! | incarnation | not at all | no seed is granted before it is archived |
+//! | leader epoch | one move of a partition | no source freezes before its move is archived |
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use weir_index::{HistoryRejection, Seal};
+use weir_types::{
+    BrokerId, CatalogVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
+    UNSEALED_OFFSET_LIMIT,
+};
+
+use crate::apply::Accepted;
+use crate::backlog::Reveals;
+use crate::catalog::{ArchiveEnd, Writes};
+use crate::numbering::Hole;
+use crate::shards::Progress;
+use crate::{Catalog, Outcome, Rejection, placement};
+
+/// The end of a surviving replica's log, after its last cut, as uploaded for a `Revive`. The lost
+/// replicas may have cut it elsewhere, so it is recorded only by the step that gives them up.
+#[derive(Clone, Debug, Default)]
+pub struct Salvage {
+    /// What the survivor knew to be committed, at its own offsets.
+    pub committed: Option<Seal>,
+    /// The rest of its log. A later leader may have given those offsets to other records, so these
+    /// go after the hole.
+    pub uncertain: Option<Seal>,
+}
+
+impl Catalog {
+    /// Turns a wholly archived catalog into the next generation's, whose claim has the next slot.
+    pub(crate) fn begin_generation(&mut self, brokers: u16) {
+        let (claim, version) = (self.archive.next_slot, self.archive.through.next());
+        self.archive = ArchiveEnd { next_slot: claim.next(), through: version, claim };
+        (self.version, self.all_briefed) = (version, version);
+        self.generation = self.generation.next();
+        self.founding.brokers = brokers;
+        (self.brokers, self.roles, self.shards, self.moves) = Default::default();
+        // No log of this generation will ever take records for a topic that is deleted by now.
+        self.deleted_names = Arc::default();
+        // A partition that the archive never heard of may be added again, on any shard.
+        let incarnation = self.highest_incarnation().next();
+        for progress in Arc::make_mut(&mut self.progress) {
+            *progress = Progress { incarnation, began: version, briefed: version, ..*progress };
+        }
+
+        (self.revival, self.is_superseded) = (None, false);
+        self.skip_unarchived_ids();
+        for id in self.topics.ids().to_vec() {
+            self.restore_topic(id);
+        }
+        self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
+    }
+
+    fn restore_topic(&mut self, id: TopicId) {
+        let partitions = self.topics.get(id).into_iter().flat_map(|topic| topic.partitions());
+        let ends: Vec<_> =
+            partitions.map(|partition| self.sealed_end_past_holes(partition)).collect();
+        let Some(topic) = Arc::make_mut(&mut self.topics).get_mut(id) else { return };
+        // Records may have been deleted that were never sealed, and a start is never past the end.
+        for (numbering, end) in topic.numberings.iter_mut().zip(ends) {
+            numbering.start = numbering.start.min(end);
+        }
+    }
+
+    pub(crate) fn resume(&mut self, version: CatalogVersion) -> Accepted {
+        let Writes::AwaitResume { first_new } = self.writes else { return Accepted::Unchanged };
+        self.make_holes(|partition, _| partition.topic < first_new, version);
+        self.writes = Writes::Allowed(version);
+        Accepted::Changed(Outcome::Done, Reveals::Writable)
+    }
+
+    pub(crate) fn revive(
+        &mut self,
+        shard: ShardId,
+        incarnation: Incarnation,
+        among: &BTreeSet<BrokerId>,
+        salvage: Box<Salvage>,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        self.check_incarnation(shard, incarnation)?;
+        let candidates = self.candidates(among)?;
+        let others = self.shards.iter().filter(|(other, _)| **other != shard);
+        let held = others.flat_map(|(_, info)| info.replicas.iter().copied());
+        let replicas =
+            placement::place(&candidates, held, 1, self.founding.replicas.into()).concat();
+
+        let is_arriving = |&id: &PartitionId| {
+            self.shard_of(id) == Some(shard) && self.unarchived_hand_over(id).is_some()
+        };
+        if self.moves.keys().any(is_arriving) {
+            return Err(Rejection::NotArchivedYet);
+        }
+
+        // Either seal may be rejected, and then nothing must have changed.
+        let mut next = Self { version, ..self.clone() };
+        next.record_salvaged(shard, salvage.committed)?;
+        next.make_holes(|_, on| on == shard, version);
+        next.record_salvaged(shard, salvage.uncertain)?;
+        *self = next;
+
+        if let Some(progress) = self.progress_mut(shard) {
+            let incarnation = incarnation.next();
+            *progress = Progress { incarnation, began: version, briefed: version, ..*progress };
+        }
+        self.start_incarnation(shard, replicas);
+        self.forget_moves(|catalog, partition| catalog.shard_of(partition) == Some(shard));
+        // Like any seal's, this briefs the shard, which then learns that it may take records.
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Sealed(shard, self.recorded_end(shard))))
+    }
+
+    fn record_salvaged(&mut self, shard: ShardId, seal: Option<Seal>) -> Result<(), Rejection> {
+        match seal {
+            Some(seal) if seal.range.shard != shard => Err(HistoryRejection::Malformed.into()),
+            Some(seal) => self.record_seal(seal).map(drop),
+            None => Ok(()),
+        }
+    }
+
+    fn make_holes(&mut self, lost: impl Fn(PartitionId, ShardId) -> bool, version: CatalogVersion) {
+        let ends: Vec<_> = self
+            .topics()
+            .flat_map(|topic| topic.partitions().zip(&topic.shards))
+            .filter(|&(partition, &shard)| lost(partition, shard))
+            .map(|(partition, _)| (partition, self.sealed_end_past_holes(partition)))
+            .collect();
+        let topics = Arc::make_mut(&mut self.topics);
+        for (partition, from) in ends {
+            if let Some(topic) = topics.get_mut(partition.topic) {
+                let hole = Hole { from, to: from + UNSEALED_OFFSET_LIMIT, made: version };
+                topic.numberings[partition.index as usize].holes.push(hole);
+            }
+        }
+    }
+
+    /// Where the partition's next extent must start.
+    pub(crate) fn sealed_end_past_holes(&self, partition: PartitionId) -> Offset {
+        let end = self.history.sealed_end(partition);
+        self.numbering(partition).map_or(end, |numbering| numbering.past_holes(end, self.version))
+    }
+}

@@ -1,0 +1,272 @@
+//! The catalog's whole state: the checkpoint of its log, and a snapshot in the archive.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use weir_group::Split;
+use weir_proto::catalog as proto;
+use weir_proto::catalog::shard::Placement;
+use weir_types::ShardId;
+use weir_types::format::{Decoded, Format, live, required};
+
+use super::require;
+use super::topics::{pack_move, unpack_move, unpack_topics};
+use crate::catalog::Writes;
+use crate::revival::Revival;
+use crate::roles::Roles;
+use crate::shards::Progress;
+use crate::{Address, BrokerInfo, Catalog, Founding, Seed, ShardInfo};
+
+impl Format for Catalog {
+    type Proto = proto::Catalog;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self {
+            founding,
+            first_founding,
+            cluster_version,
+            generation,
+            incarnation,
+            is_superseded,
+            revival,
+            version,
+            brokers,
+            roles,
+            shards,
+            progress,
+            topics,
+            deleted_names,
+            moves,
+            group_splits,
+            history,
+            orphan_search,
+            next_producer,
+            all_briefed,
+            writes,
+            archive,
+            backlog,
+            access,
+        } = self;
+        let restored = Founding { brokers: founding.brokers, ..*first_founding };
+        assert_eq!(*founding, restored, "a restore changes only the number of brokers");
+        let shards = (0..=u16::MAX)
+            .map(ShardId)
+            .zip(progress.iter())
+            .map(|(id, progress)| pack_shard(progress, shards.get(&id), group_splits.get(&id)));
+        proto::Catalog {
+            cluster_version: cluster_version.to_proto(),
+            founding: Some(first_founding.to_proto()),
+            version: version.to_proto(),
+            generation: generation.to_proto(),
+            generation_broker_count: founding.brokers.to_proto(),
+            writes: Some(writes.to_proto()),
+            incarnation: incarnation.to_proto(),
+            is_superseded: *is_superseded,
+            revival: revival.to_proto(),
+            archive_end: Some(archive.to_proto()),
+            backlog: backlog.to_proto(),
+            brokers: brokers.to_proto(),
+            roles: Some(roles.to_proto()),
+            shards: shards.collect(),
+            assignments_version: all_briefed.to_proto(),
+            topics: topics.iter().map(Format::to_proto).collect(),
+            next_topic_id: topics.next_id.to_proto(),
+            deleted_topic_names: deleted_names.to_proto(),
+            moves: moves.iter().map(pack_move).collect(),
+            next_producer_id: next_producer.to_proto(),
+            access: Some(access.to_proto()),
+            history: Some(history.to_proto()),
+            orphan_search: orphan_search.clone(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let first_founding = required(proto.founding)?;
+        let Shards { progress, placed, splits } = unpack_shards(proto.shards)?;
+        Ok(Self {
+            founding: Founding { brokers: live(proto.generation_broker_count)?, ..first_founding },
+            first_founding,
+            cluster_version: live(proto.cluster_version)?,
+            generation: live(proto.generation)?,
+            incarnation: live(proto.incarnation)?,
+            is_superseded: proto.is_superseded,
+            revival: live(proto.revival)?,
+            version: live(proto.version)?,
+            brokers: live(proto.brokers)?,
+            roles: required(proto.roles)?,
+            shards: Arc::new(placed),
+            progress: Arc::new(progress),
+            topics: Arc::new(unpack_topics(proto.topics, live(proto.next_topic_id)?)?),
+            deleted_names: live(proto.deleted_topic_names)?,
+            moves: Arc::new(proto.moves.into_iter().map(unpack_move).collect::<Decoded<_>>()?),
+            group_splits: Arc::new(splits),
+            history: required(proto.history)?,
+            orphan_search: proto.orphan_search,
+            next_producer: live(proto.next_producer_id)?,
+            all_briefed: live(proto.assignments_version)?,
+            writes: required(proto.writes)?,
+            archive: required(proto.archive_end)?,
+            backlog: live(proto.backlog)?,
+            access: required(proto.access)?,
+        })
+    }
+}
+
+fn pack_shard(
+    progress: &Progress,
+    info: Option<&ShardInfo>,
+    split: Option<&Split>,
+) -> proto::Shard {
+    let Progress { incarnation, began, sealed, recorded_until, briefed } = progress;
+    let placement = info.map(|ShardInfo { incarnation: placed, replicas, unseeded, seed }| {
+        assert_eq!(placed, incarnation, "each incarnation is placed as it begins");
+        let (replicas, unseeded) = (replicas.to_proto(), unseeded.to_proto());
+        Placement { replicas, seed: Some(seed.to_proto()), unseeded }
+    });
+    proto::Shard {
+        incarnation: incarnation.to_proto(),
+        began_version: began.to_proto(),
+        sealed_index: sealed.to_proto(),
+        recorded_until: recorded_until.to_proto(),
+        assignment_version: briefed.to_proto(),
+        placement,
+        group_split: split.map(Split::to_proto),
+    }
+}
+
+#[derive(Default)]
+struct Shards {
+    progress: Vec<Progress>,
+    placed: BTreeMap<ShardId, ShardInfo>,
+    splits: BTreeMap<ShardId, Split>,
+}
+
+fn unpack_shards(stored: Vec<proto::Shard>) -> Decoded<Shards> {
+    let mut shards = Shards::default();
+    for (id, shard) in (0..).zip(stored) {
+        let (id, incarnation) = (live(id)?, live(shard.incarnation)?);
+        shards.progress.push(Progress {
+            incarnation,
+            began: live(shard.began_version)?,
+            sealed: live(shard.sealed_index)?,
+            recorded_until: live(shard.recorded_until)?,
+            briefed: live(shard.assignment_version)?,
+        });
+        if let Some(Placement { replicas, seed, unseeded }) = shard.placement {
+            let (replicas, unseeded, seed) = (live(replicas)?, live(unseeded)?, required(seed)?);
+            shards.placed.insert(id, ShardInfo { incarnation, replicas, unseeded, seed });
+        }
+        if let Some(split) = live::<Option<Split>>(shard.group_split)? {
+            require(split.shard == id)?;
+            shards.splits.insert(id, split);
+        }
+    }
+    require(shards.placed.is_empty() || shards.placed.len() == shards.progress.len())?;
+    Ok(shards)
+}
+
+impl Format for Seed {
+    type Proto = proto::Seed;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { index, checkpoint, voters } = self;
+        let (checkpoint, voters) = (checkpoint.to_proto(), voters.to_proto());
+        proto::Seed { index: index.to_proto(), checkpoint, voters }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let (checkpoint, voters) = (live(proto.checkpoint)?, live(proto.voters)?);
+        Ok(Self { index: live(proto.index)?, checkpoint, voters })
+    }
+}
+
+impl Format for Writes {
+    type Proto = proto::catalog::Writes;
+
+    fn to_proto(&self) -> Self::Proto {
+        match self {
+            Self::Allowed(since) => Self::Proto::WritableFromVersion(since.to_proto()),
+            Self::AwaitResume { first_new } => {
+                Self::Proto::AwaitsResumeBelowTopic(first_new.to_proto())
+            }
+            Self::Fenced { by } => Self::Proto::FencedByGeneration(by.to_proto()),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(match proto {
+            Self::Proto::WritableFromVersion(since) => Self::Allowed(live(since)?),
+            Self::Proto::AwaitsResumeBelowTopic(id) => Self::AwaitResume { first_new: live(id)? },
+            Self::Proto::FencedByGeneration(by) => Self::Fenced { by: live(by)? },
+        })
+    }
+}
+
+impl Format for Revival {
+    type Proto = proto::Revival;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { earliest, latest, first_lost, deleted } = self;
+        proto::Revival {
+            earliest_version: earliest.to_proto(),
+            latest_version: latest.to_proto(),
+            first_lost_topic: first_lost.to_proto(),
+            deleted_topics: deleted.to_proto(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            earliest: live(proto.earliest_version)?,
+            latest: live(proto.latest_version)?,
+            first_lost: live(proto.first_lost_topic)?,
+            deleted: live(proto.deleted_topics)?,
+        })
+    }
+}
+
+impl Format for Roles {
+    type Proto = proto::Roles;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { voters, draining, retired } = self;
+        let (voters, draining) = (voters.to_proto(), draining.to_proto());
+        proto::Roles { voters, draining, retired: retired.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let (voters, draining) = (live(proto.voters)?, live(proto.draining)?);
+        Ok(Self { voters, draining, retired: live(proto.retired)? })
+    }
+}
+
+impl Format for BrokerInfo {
+    type Proto = proto::BrokerInfo;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { build, knows, kafka: Address { host, port }, peer, admin, rack, log_capacity } =
+            self.clone();
+        proto::BrokerInfo {
+            build,
+            max_cluster_version: knows.to_proto(),
+            kafka_host: host,
+            kafka_port: port.to_proto(),
+            peer_address: peer,
+            admin_address: admin,
+            rack,
+            log_capacity_bytes: log_capacity,
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            build: proto.build,
+            knows: live(proto.max_cluster_version)?,
+            kafka: Address { host: proto.kafka_host, port: live(proto.kafka_port)? },
+            peer: proto.peer_address,
+            admin: proto.admin_address,
+            rack: proto.rack,
+            log_capacity: proto.log_capacity_bytes,
+        })
+    }
+}

@@ -1,0 +1,247 @@
+//! The commands, which the catalog's log holds for a while and the archive for good.
+
+use weir_index::{pack_partitions, unpack_partitions};
+use weir_proto::catalog as proto;
+use weir_proto::catalog::command::delete_topic::Topic;
+use weir_proto::catalog::command::*;
+use weir_types::format::Undecodable::Malformed;
+use weir_types::format::{Decoded, Format, live, required};
+
+use super::brief::{pack_unarchived_topic, unpack_unarchived_topic};
+use super::rows;
+use crate::{Command, HandOver, Salvage};
+
+impl Format for Command {
+    type Proto = proto::Command;
+
+    fn to_proto(&self) -> Self::Proto {
+        let kind = match self {
+            Self::Seal(seal) => Kind::Seal(seal.to_proto()),
+            Self::Fold(fold) => Kind::Fold(fold.to_proto()),
+            Self::Swept(swept) => Kind::Swept(swept.to_proto()),
+            Self::Archived { slot, through } => Kind::Archived(Archived {
+                slot: slot.to_proto(),
+                through_version: through.to_proto(),
+            }),
+            Self::RaiseStart(starts) => Kind::RaiseStart(RaiseStart {
+                partitions: Some(pack_partitions(starts.iter().map(|&(partition, _)| partition))),
+                log_start_offset: starts.iter().map(|(_, start)| start.to_proto()).collect(),
+            }),
+            Self::ReserveProducerIds => Kind::ReserveProducerIds(ReserveProducerIds {}),
+            Self::SearchedForOrphans { position } => {
+                Kind::SearchedForOrphans(SearchedForOrphans { last_key: position.clone() })
+            }
+
+            Self::CreateTopic { name, partitions, settings, validate_only } => {
+                let settings = settings.iter().cloned();
+                let settings = settings.map(|(name, value)| Setting { name, value: Some(value) });
+                Kind::CreateTopic(CreateTopic {
+                    name: name.clone(),
+                    partition_count: *partitions,
+                    settings: settings.collect(),
+                    validate_only: *validate_only,
+                })
+            }
+            Self::GrowTopic { name, partitions, validate_only } => Kind::GrowTopic(GrowTopic {
+                name: name.clone(),
+                partition_count: *partitions,
+                validate_only: *validate_only,
+            }),
+            Self::AlterTopic { name, changes, replace, validate_only } => {
+                let changes = changes.iter().cloned().map(|(name, value)| Setting { name, value });
+                Kind::AlterTopic(AlterTopic {
+                    name: name.clone(),
+                    changes: changes.collect(),
+                    replace: *replace,
+                    validate_only: *validate_only,
+                })
+            }
+            Self::DeleteTopic { name } => {
+                Kind::DeleteTopic(DeleteTopic { topic: Some(Topic::Name(name.clone())) })
+            }
+            Self::DeleteTopicById(id) => {
+                Kind::DeleteTopic(DeleteTopic { topic: Some(Topic::Id(id.to_proto())) })
+            }
+            Self::FreeNames { through } => {
+                Kind::FreeNames(FreeNames { through_version: through.to_proto() })
+            }
+            Self::Access(change) => Kind::Access(change.to_proto()),
+
+            Self::Register { broker, info } => {
+                Kind::Register(Register { broker: broker.to_proto(), info: Some(info.to_proto()) })
+            }
+            Self::Drain(broker) => Kind::Drain(Broker { broker: broker.to_proto() }),
+            Self::Undrain(broker) => Kind::Undrain(Broker { broker: broker.to_proto() }),
+            Self::Retire(broker) => Kind::Retire(Broker { broker: broker.to_proto() }),
+            Self::ChooseVoters(voters) => {
+                Kind::ChooseVoters(ChooseVoters { voters: voters.to_proto() })
+            }
+            Self::Upgrade { to } => Kind::Upgrade(Upgrade { cluster_version: to.to_proto() }),
+
+            Self::ClaimSeed { shard, incarnation, broker } => Kind::ClaimSeed(ClaimSeed {
+                shard: shard.to_proto(),
+                incarnation: incarnation.to_proto(),
+                broker: broker.to_proto(),
+            }),
+            Self::Place { shard, replicas } => {
+                Kind::Place(Place { shard: shard.to_proto(), replicas: replicas.to_proto() })
+            }
+            Self::AddShards { total, among } => Kind::AddShards(AddShards {
+                shard_count: total.to_proto(),
+                among_brokers: among.to_proto(),
+            }),
+            Self::SplitGroups { incarnation, split } => Kind::SplitGroups(SplitGroups {
+                incarnation: incarnation.to_proto(),
+                split: Some(split.to_proto()),
+            }),
+
+            Self::Move { partitions, to } => Kind::BeginMoves(BeginMoves {
+                partitions: Some(pack_partitions(partitions.iter().copied())),
+                to_shard: to.to_proto(),
+            }),
+            Self::CancelMove { partition, id } => Kind::CancelMove(MoveName {
+                partition: Some(partition.to_proto()),
+                id: id.to_proto(),
+            }),
+            Self::HandOver(hand_over) => Kind::HandOver(hand_over.to_proto()),
+            Self::Arrived { partition, id } => {
+                Kind::Arrived(MoveName { partition: Some(partition.to_proto()), id: id.to_proto() })
+            }
+
+            Self::Resume => Kind::Resume(Resume {}),
+            Self::Revive { shard, incarnation, among, salvage } => {
+                let Salvage { committed, uncertain } = &**salvage;
+                Kind::ReviveShard(ReviveShard {
+                    shard: shard.to_proto(),
+                    incarnation: incarnation.to_proto(),
+                    among_brokers: among.to_proto(),
+                    committed: committed.to_proto(),
+                    uncertain: uncertain.to_proto(),
+                })
+            }
+            Self::RecoverTopic { id, outline } => {
+                Kind::RecoverTopic(pack_unarchived_topic((id, outline)))
+            }
+            Self::Fence { by } => Kind::Fence(Fence { by_generation: by.to_proto() }),
+            Self::Supersede { incarnation } => {
+                Kind::Supersede(Supersede { incarnation: incarnation.to_proto() })
+            }
+        };
+        proto::Command { kind: Some(kind) }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(match proto.kind.ok_or(Malformed)? {
+            Kind::Seal(it) => Self::Seal(live(it)?),
+            Kind::Fold(it) => Self::Fold(live(it)?),
+            Kind::Swept(it) => Self::Swept(live(it)?),
+            Kind::Archived(it) => {
+                Self::Archived { slot: live(it.slot)?, through: live(it.through_version)? }
+            }
+            Kind::RaiseStart(it) => {
+                let partitions = unpack_partitions(it.partitions)?;
+                Self::RaiseStart(rows(partitions, live(it.log_start_offset)?)?)
+            }
+            Kind::ReserveProducerIds(ReserveProducerIds {}) => Self::ReserveProducerIds,
+            Kind::SearchedForOrphans(it) => Self::SearchedForOrphans { position: it.last_key },
+
+            Kind::CreateTopic(it) => {
+                let settings = it.settings.into_iter().map(|it| Some((it.name, it.value?)));
+                Self::CreateTopic {
+                    name: it.name,
+                    partitions: it.partition_count,
+                    settings: settings.collect::<Option<_>>().ok_or(Malformed)?,
+                    validate_only: it.validate_only,
+                }
+            }
+            Kind::GrowTopic(GrowTopic { name, partition_count, validate_only }) => {
+                Self::GrowTopic { name, partitions: partition_count, validate_only }
+            }
+            Kind::AlterTopic(AlterTopic { name, changes, replace, validate_only }) => {
+                let changes = changes.into_iter().map(|it| (it.name, it.value)).collect();
+                Self::AlterTopic { name, changes, replace, validate_only }
+            }
+            Kind::DeleteTopic(it) => match it.topic.ok_or(Malformed)? {
+                Topic::Name(name) => Self::DeleteTopic { name },
+                Topic::Id(id) => Self::DeleteTopicById(live(id)?),
+            },
+            Kind::FreeNames(it) => Self::FreeNames { through: live(it.through_version)? },
+            Kind::Access(it) => Self::Access(live(it)?),
+
+            Kind::Register(it) => {
+                Self::Register { broker: live(it.broker)?, info: required(it.info)? }
+            }
+            Kind::Drain(it) => Self::Drain(live(it.broker)?),
+            Kind::Undrain(it) => Self::Undrain(live(it.broker)?),
+            Kind::Retire(it) => Self::Retire(live(it.broker)?),
+            Kind::ChooseVoters(it) => Self::ChooseVoters(live(it.voters)?),
+            Kind::Upgrade(it) => Self::Upgrade { to: live(it.cluster_version)? },
+
+            Kind::ClaimSeed(it) => Self::ClaimSeed {
+                shard: live(it.shard)?,
+                incarnation: live(it.incarnation)?,
+                broker: live(it.broker)?,
+            },
+            Kind::Place(it) => Self::Place { shard: live(it.shard)?, replicas: live(it.replicas)? },
+            Kind::AddShards(it) => {
+                Self::AddShards { total: live(it.shard_count)?, among: live(it.among_brokers)? }
+            }
+            Kind::SplitGroups(it) => {
+                Self::SplitGroups { incarnation: live(it.incarnation)?, split: required(it.split)? }
+            }
+
+            Kind::BeginMoves(it) => {
+                Self::Move { partitions: unpack_partitions(it.partitions)?, to: live(it.to_shard)? }
+            }
+            Kind::CancelMove(it) => {
+                Self::CancelMove { partition: required(it.partition)?, id: live(it.id)? }
+            }
+            Kind::HandOver(it) => Self::HandOver(live(it)?),
+            Kind::Arrived(it) => {
+                Self::Arrived { partition: required(it.partition)?, id: live(it.id)? }
+            }
+
+            Kind::Resume(Resume {}) => Self::Resume,
+            Kind::ReviveShard(it) => Self::Revive {
+                shard: live(it.shard)?,
+                incarnation: live(it.incarnation)?,
+                among: live(it.among_brokers)?,
+                salvage: Box::new(Salvage {
+                    committed: live(it.committed)?,
+                    uncertain: live(it.uncertain)?,
+                }),
+            },
+            Kind::RecoverTopic(it) => {
+                let (id, outline) = unpack_unarchived_topic(it)?;
+                Self::RecoverTopic { id, outline }
+            }
+            Kind::Fence(it) => Self::Fence { by: live(it.by_generation)? },
+            Kind::Supersede(it) => Self::Supersede { incarnation: live(it.incarnation)? },
+        })
+    }
+}
+
+impl Format for HandOver {
+    type Proto = proto::HandOver;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { partition, id, end, term, producers } = self;
+        proto::HandOver {
+            partition: Some(partition.to_proto()),
+            move_id: id.to_proto(),
+            end_offset: end.to_proto(),
+            term: term.to_proto(),
+            producers: producers.clone(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            partition: required(proto.partition)?,
+            id: live(proto.move_id)?,
+            end: live(proto.end_offset)?,
+            term: live(proto.term)?,
+            producers: proto.producers,
+        })
+    }
+}

@@ -1,0 +1,33 @@
+//! Converts the catalog, its commands, briefs and the archive's slots to and from their messages in
+//! `catalog.proto`.
+//!
+//! Invariant: one value has one encoding, in every build. The backlog is bounded by the size of its
+//! commands, so brokers that encoded them differently would not reject the same ones.
+
+mod archive;
+mod brief;
+mod catalog;
+mod command;
+#[cfg(test)]
+mod samples;
+mod topics;
+
+use weir_types::format::Decoded;
+use weir_types::format::Undecodable::Malformed;
+use weir_types::format_as_inner;
+
+pub(crate) use self::archive::{CatalogHeader, Notice};
+pub use self::brief::{pack_unarchived_topics, unpack_unarchived_topics};
+use crate::{EpochShift, MoveId, SlotNumber};
+
+format_as_inner!(SlotNumber(u64), EpochShift(i64), MoveId(weir_types::CatalogVersion));
+
+fn require(holds: bool) -> Decoded<()> {
+    if holds { Ok(()) } else { Err(Malformed) }
+}
+
+/// The rows of a table of two columns.
+fn rows<A, B>(left: Vec<A>, right: Vec<B>) -> Decoded<Vec<(A, B)>> {
+    require(left.len() == right.len())?;
+    Ok(left.into_iter().zip(right).collect())
+}

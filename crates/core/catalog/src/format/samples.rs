@@ -1,0 +1,321 @@
+//! One value of everything that is stored or sent, held against its checked-in encoding.
+//!
+//! What other crates store inside these has samples of its own, and is kept plain here.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_index::{Attempt, Kind, MemoryBucket, ObjectKey, RangeName, Seal};
+use weir_proto::{access, group, tier};
+use weir_types::format::{Format, encode, live};
+use weir_types::sample::{check_sample, check_sample_bytes};
+use weir_types::*;
+
+use crate::archive::{Archive, Body};
+use crate::backlog::{Applied, Backlog, Reveals};
+use crate::catalog::{ArchiveEnd, Writes};
+use crate::numbering::{Hole, Numbering};
+use crate::revival::Revival;
+use crate::roles::Roles;
+use crate::shards::Progress;
+use crate::topics::Topics;
+use crate::*;
+
+const SHARD: ShardId = ShardId(1);
+const BROKER: BrokerId = BrokerId(2);
+const INCARNATION: Incarnation = Incarnation(3);
+const TOPIC: TopicId = TopicId(4);
+const PARTITION: PartitionId = PartitionId { topic: TOPIC, index: 1 };
+const MOVE: MoveId = MoveId(CatalogVersion(50));
+const TENURE: Tenure = Tenure { moves: 2, from: Offset(600), shift: EpochShift(-7) };
+const FOUNDING: Founding = Founding {
+    cluster: ClusterId(0xfeed_face_cafe_f00d),
+    brokers: 5,
+    shards: 1,
+    replicas: 3,
+    version: ClusterVersion::FIRST,
+};
+const RANGE: RangeName = RangeName {
+    cluster: FOUNDING.cluster,
+    generation: Generation(1),
+    shard: SHARD,
+    incarnation: INCARNATION,
+    from: LogIndex(80),
+    to: LogIndex(90),
+};
+
+fn object(range: RangeName, kind: Kind) -> tier::ObjectRef {
+    let key = Some(ObjectKey { range, attempt: Attempt(77), kind }.to_proto());
+    tier::ObjectRef { key, contents: Some(tier::Place { position: 700, length: 80, crc32c: 9 }) }
+}
+
+fn brokers<const N: usize>(ids: [u16; N]) -> BTreeSet<BrokerId> {
+    ids.map(BrokerId).into()
+}
+
+fn info() -> BrokerInfo {
+    BrokerInfo {
+        build: "0.1.0 (abc1234)".into(),
+        knows: ClusterVersion(9),
+        kafka: Address { host: "b".into(), port: 9092 },
+        peer: "b:9093".into(),
+        admin: "http://b:9094".into(),
+        rack: Some("west".into()),
+        log_capacity: 64 << 30,
+    }
+}
+
+fn settings() -> TopicSettings {
+    let given = [("retention.ms", "86400000"), ("cleanup.policy", "delete")];
+    TopicSettings::parse(given, ClusterVersion::FIRST).unwrap()
+}
+
+fn outline() -> TopicOutline {
+    let partitions = vec![(ShardId(0), Offset(0)), (SHARD, Offset(1 << 40))];
+    TopicOutline { name: "scans".into(), settings: settings(), partitions }
+}
+
+fn split() -> weir_group::Split {
+    live(group::Split { shard: 1, shard_count: 2, ..Default::default() }).unwrap()
+}
+
+fn empty_table() -> Option<tier::Table> {
+    let (partitions, places) = (Some(Default::default()), Some(Default::default()));
+    let extents = Some(tier::Extents { partitions, places, ..Default::default() });
+    Some(tier::Table { objects: Vec::new(), extents })
+}
+
+#[allow(clippy::needless_update, reason = "the message may grow, and this sample must not")]
+fn seal(cut_at: i64) -> Seal {
+    let (range, checkpoint) = (Some(RANGE.to_proto()), Some(object(RANGE, Kind::Checkpoint)));
+    let (cut_at, table) = (Some(cut_at), empty_table());
+    live(tier::Seal { range, checkpoint, cut_at, table, ..Default::default() }).unwrap()
+}
+
+fn applied(version: u64) -> Applied {
+    Applied { version: CatalogVersion(version), command: encode(&Command::ReserveProducerIds) }
+}
+
+fn topics() -> Topics {
+    let hole = |from, made| Hole { from: Offset(from), to: Offset(from + 90), made };
+    let holes = vec![hole(0, CatalogVersion(0)), hole(100, CatalogVersion(20))];
+    let mut topics = Topics::default();
+    topics.next_id = TopicId(9);
+    topics.insert(Arc::new(Topic {
+        id: TOPIC,
+        name: "scans".into(),
+        shards: vec![ShardId(0), SHARD],
+        tenures: vec![Tenure::default(), TENURE],
+        settings: settings(),
+        numberings: vec![Numbering::starting_at(Offset(0)), Numbering { start: Offset(95), holes }],
+        fresh_start: Offset(1 << 40),
+    }));
+    topics
+}
+
+fn catalog() -> Catalog {
+    let progress = Progress {
+        incarnation: INCARNATION,
+        began: CatalogVersion(20),
+        sealed: LogIndex(80),
+        recorded_until: Some(Timestamp(1_800_000_000_000)),
+        briefed: CatalogVersion(21),
+    };
+    let shard = ShardInfo {
+        incarnation: INCARNATION,
+        replicas: vec![BROKER, BrokerId(0), BrokerId(1)],
+        unseeded: brokers([1]),
+        seed: Seed {
+            index: RANGE.to,
+            checkpoint: Some(live(object(RANGE, Kind::Checkpoint)).unwrap()),
+            voters: brokers([0, 1, 7]),
+        },
+    };
+    let leaving = Move { id: MOVE, from: ShardId(0), to: SHARD, producers: None, left: None };
+    let (producers, left) = (Some("producers".into()), Some((CatalogVersion(51), TENURE)));
+    let handed_over = Move { from: SHARD, to: ShardId(0), producers, left, ..leaving.clone() };
+    let mut backlog = Backlog::default();
+    let sealed = Reveals::Sealed(SHARD, RANGE.to);
+    let all = [Reveals::Nothing, sealed, Reveals::Writable, Reveals::Moves, Reveals::Topic(TOPIC)];
+    (56..).zip(all).for_each(|(version, reveals)| backlog.push(applied(version), reveals));
+    let retired = [(BrokerId(8), info())].into();
+    Catalog {
+        founding: Founding { brokers: 4, ..FOUNDING },
+        first_founding: FOUNDING,
+        cluster_version: ClusterVersion::FIRST,
+        generation: RANGE.generation,
+        incarnation: Incarnation(6),
+        is_superseded: true,
+        revival: Some(Arc::new(Revival {
+            earliest: CatalogVersion(30),
+            latest: CatalogVersion(40),
+            first_lost: TopicId(5),
+            deleted: [TopicId(6), TopicId(8)].into(),
+        })),
+        version: CatalogVersion(60),
+        brokers: Arc::new([(BROKER, info())].into()),
+        roles: Arc::new(Roles { voters: brokers([0, 1, 2]), draining: brokers([7]), retired }),
+        shards: Arc::new([(ShardId(0), shard.clone()), (SHARD, shard)].into()),
+        progress: Arc::new(vec![progress; 2]),
+        topics: Arc::new(topics()),
+        deleted_names: Arc::new([("old".into(), CatalogVersion(45))].into()),
+        moves: Arc::new([(PartitionId::new(TOPIC, 0), leaving), (PARTITION, handed_over)].into()),
+        group_splits: Arc::new([(SHARD, split())].into()),
+        history: Arc::default(),
+        orphan_search: Some("objects/7/".into()),
+        next_producer: ProducerId(8192),
+        all_briefed: CatalogVersion(46),
+        writes: Writes::Allowed(CatalogVersion(22)),
+        archive: ArchiveEnd {
+            next_slot: SlotNumber(12),
+            through: CatalogVersion(55),
+            claim: SlotNumber(10),
+        },
+        backlog: Arc::new(backlog),
+        access: Arc::default(),
+    }
+}
+
+fn commands() -> Vec<(&'static str, Command)> {
+    use Command::*;
+    let (shard, broker, incarnation, partition) = (SHARD, BROKER, INCARNATION, PARTITION);
+    let (name, among, through) = (|| "scans".to_owned(), || brokers([0, 2]), CatalogVersion(55));
+    let setting = || ("retention.ms".to_owned(), "-1".to_owned());
+    let changes = vec![(setting().0, Some(String::new())), ("retention.bytes".into(), None)];
+    let root_name = tier::RootName { range: Some(RANGE.to_proto()), level: 1, attempt: 77 };
+    let root = Some(tier::Root { name: Some(root_name), table: empty_table() });
+    let none = || Some(tier::Partitions::default());
+    let swept =
+        tier::Swept { partitions: none(), deleted_partitions: none(), ..Default::default() };
+    let passwords = access::change::Passwords { user: "van".into(), set: vec![], remove: vec![1] };
+    let change = access::Change { kind: Some(access::change::Kind::Passwords(passwords)) };
+    let (end, term, producers) = (Offset(600), Term(11), Bytes::from("producers"));
+    let salvage = Box::new(Salvage { committed: Some(seal(1)), uncertain: Some(seal(2)) });
+    let (validate_only, other) = (true, PartitionId::new(TopicId(1), 7));
+    vec![
+        ("seal", Seal(seal(1))),
+        ("fold", Fold(live(tier::Fold { inputs: vec![root_name], root }).unwrap())),
+        ("swept", Swept(live(swept).unwrap())),
+        ("archived", Archived { slot: SlotNumber(12), through }),
+        ("raise-start", RaiseStart(vec![(partition, Offset(95)), (other, Offset(5))])),
+        ("reserve-producer-ids", ReserveProducerIds),
+        ("searched-for-orphans", SearchedForOrphans { position: Some("objects/7/".into()) }),
+        (
+            "create-topic",
+            CreateTopic { name: name(), partitions: 2, settings: vec![setting()], validate_only },
+        ),
+        ("grow-topic", GrowTopic { name: name(), partitions: 3, validate_only }),
+        ("alter-topic", AlterTopic { name: name(), changes, replace: true, validate_only }),
+        ("delete-topic", DeleteTopic { name: name() }),
+        ("delete-topic-by-id", DeleteTopicById(TOPIC)),
+        ("free-names", FreeNames { through }),
+        ("access", Access(live(change).unwrap())),
+        ("register", Register { broker, info: info() }),
+        ("drain", Drain(broker)),
+        ("undrain", Undrain(broker)),
+        ("retire", Retire(broker)),
+        ("choose-voters", ChooseVoters(among())),
+        ("upgrade", Upgrade { to: ClusterVersion(9) }),
+        ("claim-seed", ClaimSeed { shard, incarnation, broker }),
+        ("place", Place { shard, replicas: vec![broker, BrokerId(0)] }),
+        ("add-shards", AddShards { total: 6, among: among() }),
+        ("split-groups", SplitGroups { incarnation, split: split() }),
+        ("move", Move { partitions: vec![partition, other], to: shard }),
+        ("cancel-move", CancelMove { partition, id: MOVE }),
+        ("hand-over", HandOver(crate::HandOver { partition, id: MOVE, end, term, producers })),
+        ("arrived", Arrived { partition, id: MOVE }),
+        ("resume", Resume),
+        ("revive", Revive { shard, incarnation, among: among(), salvage }),
+        ("recover-topic", RecoverTopic { id: TOPIC, outline: Some(outline()) }),
+        ("fence", Fence { by: Generation(2) }),
+        ("supersede", Supersede { incarnation }),
+    ]
+}
+
+#[test]
+fn the_catalog_keeps_its_encoding() {
+    check_sample("catalog/catalog", &catalog());
+    let restored = Writes::AwaitResume { first_new: TOPIC };
+    for (name, writes) in [("restored", restored), ("fenced", Writes::Fenced { by: Generation(2) })]
+    {
+        check_sample(&format!("catalog/{name}"), &Catalog { writes, ..Catalog::found(FOUNDING) });
+    }
+}
+
+#[test]
+fn every_command_keeps_its_encoding() {
+    for (name, command) in commands() {
+        check_sample(&format!("catalog/commands/{name}"), &command);
+    }
+}
+
+#[test]
+fn a_brief_keeps_its_encoding() {
+    let (id, start, floor) = (PartitionId::new(TOPIC, 0), Offset(95), Offset(190));
+    let unmoved = PartitionBrief { id, start, floor, tenure: Tenure::default() };
+    let arriving = Passage::Arriving("producers".into());
+    let brief = Brief {
+        version: CatalogVersion(46),
+        incarnation: INCARNATION,
+        sealed: LogIndex(80),
+        writable: true,
+        topics: vec![TopicId(1), TOPIC],
+        partitions: vec![unmoved, PartitionBrief { id: PARTITION, tenure: TENURE, ..unmoved }],
+        passages: [(id, Passage::Leaving(MOVE)), (PARTITION, arriving)].into(),
+        unarchived: [(TopicId(2), None), (TOPIC, Some(outline()))].into(),
+    };
+    check_sample("catalog/brief", &brief);
+}
+
+#[tokio::test]
+async fn the_archives_objects_and_their_keys_keep_their_encoding() {
+    let (catalog, by) = (catalog(), Life(1 << 60));
+    for (name, body) in [
+        ("first", Body::Founding),
+        ("commands", Body::Commands(vec![applied(56), applied(57)])),
+        ("restore", Body::Claim { brokers: 4, by }),
+        ("revive", Body::Revival { up: brokers([0, 2]), by }),
+    ] {
+        check_sample(&format!("catalog/slots/{name}"), &catalog.next_slot(body));
+    }
+
+    let (bucket, first) = (MemoryBucket::new(1), SlotNumber::FIRST);
+    let (archive, founded) = (Archive(&bucket), Catalog::found(FOUNDING));
+    archive.fill(founded.first_slot()).await.unwrap();
+    archive.write_snapshot(&founded).await.unwrap();
+    archive.give_notice(SlotNumber(12)).await.unwrap();
+    for (folder, number) in [("slots", 0), ("snapshots", 0), ("notices", 12)] {
+        let key = format!("archive/{folder}/{number:020}");
+        let object = bucket.peek(&key).unwrap();
+        for stored in check_sample_bytes(&format!("catalog/archive-{folder}"), &object) {
+            bucket.replace(&key, Some(stored.into()));
+            assert_eq!(archive.existing_slot(first).await.unwrap(), founded.first_slot());
+            assert_eq!(archive.snapshot(first).await.unwrap().encode(), founded.encode());
+        }
+    }
+}
+
+/// A topic stores only the settings that were given, so their names and defaults are a format too.
+#[test]
+fn a_cluster_version_keeps_its_topic_settings() {
+    let listed = |version| {
+        let defaults = TopicSettings::default();
+        let line = |it: Setting| format!("{}={} ({:?})\n", it.name, it.default, it.kind);
+        defaults.describe(version).map(line).collect::<String>()
+    };
+    let stored = check_sample_bytes("catalog/settings", listed(ClusterVersion::NEWEST).as_bytes());
+    assert_eq!(stored[0], listed(ClusterVersion::FIRST).as_bytes(), "a rule lacks its version");
+}
+
+#[tokio::test]
+async fn a_snapshot_of_a_later_cluster_version_is_refused_by_name_whatever_it_holds() {
+    let later = ClusterVersion::NEWEST.0 + 1;
+    let mut stored = Catalog { cluster_version: ClusterVersion(later), ..catalog() }.to_proto();
+    stored.topics[0].settings.as_mut().unwrap().given.insert("of.later".into(), "days".into());
+    let body = [&[4][..], &prost::Message::encode_to_vec(&stored)].concat();
+    let (bucket, key) = (MemoryBucket::new(1), format!("archive/snapshots/{:020}", 12));
+    bucket.replace(&key, Some([&body[..], &crc32c(&body).to_be_bytes()].concat().into()));
+    let refusal = archived_catalog(&bucket).await.unwrap_err();
+    assert_eq!(refusal, ArchiveError::TooNew(ClusterVersion(later)));
+}

@@ -1,0 +1,154 @@
+//! Topics, and where their partitions are.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use weir_index::rows_in;
+use weir_proto::catalog as proto;
+use weir_proto::catalog::r#move::HandedOver;
+use weir_types::format::Undecodable::Malformed;
+use weir_types::format::{Decoded, Format, live, required};
+use weir_types::{ClusterVersion, Offset, PartitionId, TopicId};
+
+use super::require;
+use crate::numbering::{Hole, Numbering};
+use crate::topics::Topics;
+use crate::{Move, Tenure, Topic, TopicSettings};
+
+pub(super) fn unpack_topics(stored: Vec<proto::Topic>, next_id: TopicId) -> Decoded<Topics> {
+    require(stored.is_sorted_by(|a, b| a.id < b.id))?;
+    let mut topics = Topics::default();
+    topics.next_id = next_id;
+    for topic in stored {
+        let topic: Topic = live(topic)?;
+        require(topic.id < next_id && topics.named(&topic.name).is_none())?;
+        topics.insert(Arc::new(topic));
+    }
+    Ok(topics)
+}
+
+impl Format for Topic {
+    type Proto = proto::Topic;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { id, name, shards, tenures, settings, numberings, fresh_start } = self;
+        let (mut log_start_offset, mut table) = (Vec::new(), proto::Holes::default());
+        for (partition, Numbering { start, holes }) in (0..).zip(numberings) {
+            log_start_offset.push(start.to_proto());
+            for Hole { from, to, made } in holes {
+                table.partition.push(partition);
+                table.from_offset.push(from.to_proto());
+                table.to_offset.push(to.to_proto());
+                table.version.push(made.to_proto());
+            }
+        }
+        proto::Topic {
+            id: id.to_proto(),
+            name: name.clone(),
+            settings: Some(settings.to_proto()),
+            shard: shards.to_proto(),
+            log_start_offset,
+            placement_epochs: pack_tenures(tenures.iter()),
+            holes: Some(table),
+            new_partition_offset: fresh_start.to_proto(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let partitions = rows_in(&[proto.shard.len(), proto.log_start_offset.len()])?.len();
+        let numbering = |start| Numbering { start: Offset(start), holes: Vec::new() };
+        let mut numberings = Vec::from_iter(proto.log_start_offset.into_iter().map(numbering));
+        let proto::Holes { partition, from_offset: from, to_offset: to, version } =
+            proto.holes.ok_or(Malformed)?;
+        for at in rows_in(&[partition.len(), from.len(), to.len(), version.len()])? {
+            require(from[at] <= to[at])?;
+            let hole = Hole { from: live(from[at])?, to: live(to[at])?, made: live(version[at])? };
+            let holes = &mut numberings.get_mut(partition[at] as usize).ok_or(Malformed)?.holes;
+            // Most have one, and a first push would make room for four.
+            holes.reserve_exact(usize::from(holes.is_empty()));
+            holes.push(hole);
+        }
+        Ok(Self {
+            id: live(proto.id)?,
+            name: proto.name,
+            shards: live(proto.shard)?,
+            tenures: unpack_tenures(proto.placement_epochs, partitions)?,
+            settings: required(proto.settings)?,
+            numberings,
+            fresh_start: live(proto.new_partition_offset)?,
+        })
+    }
+}
+
+impl Format for TopicSettings {
+    type Proto = proto::TopicSettings;
+
+    fn to_proto(&self) -> Self::Proto {
+        // All else is worked out from these, so a new setting changes nothing here.
+        proto::TopicSettings { given: self.given().clone() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let given = proto.given.iter().map(|(name, value)| (name.as_str(), value.as_str()));
+        Self::parse(given, ClusterVersion::NEWEST).map_err(|_| Malformed)
+    }
+}
+
+/// A column in which few rows have anything to say.
+pub(super) fn pack_tenures<'a>(
+    tenures: impl Iterator<Item = &'a Tenure>,
+) -> BTreeMap<u32, proto::Tenure> {
+    let moved = (0..).zip(tenures).filter(|(_, tenure)| **tenure != Tenure::default());
+    moved.map(|(row, tenure)| (row, tenure.to_proto())).collect()
+}
+
+pub(super) fn unpack_tenures(
+    moved: BTreeMap<u32, proto::Tenure>,
+    rows: usize,
+) -> Decoded<Vec<Tenure>> {
+    let mut tenures = vec![Tenure::default(); rows];
+    for (row, tenure) in moved {
+        *tenures.get_mut(row as usize).ok_or(Malformed)? = live(tenure)?;
+    }
+    Ok(tenures)
+}
+
+impl Format for Tenure {
+    type Proto = proto::Tenure;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { moves, from, shift } = self;
+        let (first_offset, leader_epoch_shift) = (from.to_proto(), shift.to_proto());
+        proto::Tenure { epoch: *moves, first_offset, leader_epoch_shift }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let (from, shift) = (live(proto.first_offset)?, live(proto.leader_epoch_shift)?);
+        Ok(Self { moves: proto.epoch, from, shift })
+    }
+}
+
+pub(super) fn pack_move((partition, moving): (&PartitionId, &Move)) -> proto::Move {
+    let Move { id, from, to, producers, left } = moving;
+    assert_eq!(producers.is_some(), left.is_some(), "a hand-over sets both");
+    let handed_over = producers.clone().zip(*left).map(|(producers, (version, tenure))| {
+        let placement_epoch = Some(tenure.to_proto());
+        HandedOver { version: version.to_proto(), placement_epoch, producers }
+    });
+    proto::Move {
+        partition: Some(partition.to_proto()),
+        id: id.to_proto(),
+        from_shard: from.to_proto(),
+        to_shard: to.to_proto(),
+        handed_over,
+    }
+}
+
+pub(super) fn unpack_move(proto: proto::Move) -> Decoded<(PartitionId, Move)> {
+    let (producers, left) = match proto.handed_over {
+        Some(it) => (Some(it.producers), Some((live(it.version)?, required(it.placement_epoch)?))),
+        None => (None, None),
+    };
+    let (id, from, to) = (live(proto.id)?, live(proto.from_shard)?, live(proto.to_shard)?);
+    Ok((required(proto.partition)?, Move { id, from, to, producers, left }))
+}

@@ -1,0 +1,64 @@
+//! Which of a partition's offsets exist: those from its log start on, but for the holes.
+//!
+//! A hole is offsets that a lost log may have used, and that are therefore skipped. Invariant:
+//! nobody is shown a hole before it is archived, or a second disaster could forget it after the
+//! offsets beyond it had been handed out.
+
+use std::ops::Range;
+
+use weir_types::{CatalogVersion, Offset};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Numbering {
+    pub start: Offset,
+    /// In order.
+    pub holes: Vec<Hole>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Hole {
+    pub from: Offset,
+    pub to: Offset,
+    /// The command that made it.
+    pub made: CatalogVersion,
+}
+
+impl Numbering {
+    /// A partition that begins above 0 does so because of a restore, whose claim is archived.
+    pub fn starting_at(start: Offset) -> Self {
+        let hole = Hole { from: Offset(0), to: start, made: CatalogVersion(0) };
+        Self { start, holes: if start > Offset(0) { vec![hole] } else { Vec::new() } }
+    }
+
+    /// What it was `starting_at`.
+    pub fn first(&self) -> Offset {
+        let before_any_command = self.holes.first().filter(|hole| hole.made == CatalogVersion(0));
+        before_any_command.map_or(Offset(0), |hole| hole.to)
+    }
+
+    /// The end of the last hole that is shown.
+    pub fn floor(&self, archived: CatalogVersion) -> Offset {
+        self.shown(archived).last().map_or(Offset(0), |hole| hole.to)
+    }
+
+    pub fn past_holes(&self, mut offset: Offset, archived: CatalogVersion) -> Offset {
+        for hole in self.shown(archived) {
+            if (hole.from..hole.to).contains(&offset) {
+                offset = hole.to;
+            }
+        }
+        offset
+    }
+
+    /// How many of `offsets` exist.
+    pub fn count(&self, offsets: Range<Offset>, archived: CatalogVersion) -> u64 {
+        let (start, end) = (offsets.start.max(self.start), offsets.end);
+        let among = |from: Offset, to: Offset| to.min(end).0.saturating_sub(from.max(start).0);
+        let holes = self.shown(archived).map(|hole| among(hole.from, hole.to));
+        holes.fold(among(start, end), u64::saturating_sub)
+    }
+
+    fn shown(&self, archived: CatalogVersion) -> impl Iterator<Item = &Hole> {
+        self.holes.iter().take_while(move |hole| hole.made <= archived)
+    }
+}

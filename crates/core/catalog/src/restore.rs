@@ -1,0 +1,112 @@
+//! The two ways in which a cluster comes to own a bucket: it finds it unused, or restores from it.
+
+use std::time::Duration;
+
+use weir_index::{Bucket, OBJECTS, probe, retry};
+use weir_types::{Life, Timestamp};
+
+use crate::archive::{Archive, Body, catch_up, read_catalog, try_read_catalog};
+use crate::{ArchiveError, Catalog, Heartbeat, RollCall};
+
+/// Fails if a cluster has used the bucket, so that empty disks never found a new one over it.
+pub async fn check_unused(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
+    for prefix in ["archive/", OBJECTS] {
+        if let Some(listed) = retry(|| bucket.list(prefix, None)).await?.into_iter().next() {
+            return Err(ArchiveError::InUse { key: listed.key });
+        }
+    }
+    Ok(())
+}
+
+/// Makes an unused bucket a new cluster's. Of two that are founded on it at once, one fails.
+pub async fn claim_unused(bucket: &dyn Bucket, catalog: &Catalog) -> Result<(), ArchiveError> {
+    check_unused(bucket).await?;
+    probe(bucket).await?;
+    let found = Archive(bucket).fill(catalog.first_slot()).await?.founding.cluster;
+    if found == catalog.cluster() { Ok(()) } else { Err(ArchiveError::Foreign { found }) }
+}
+
+/// Fails if any broker of the archive's present generation is running and can reach the bucket.
+/// To find that none is takes [`ROLL_CALL_LASTS`](crate::ROLL_CALL_LASTS).
+pub async fn check_not_running(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
+    let newest = Archive(bucket).newest_slot().await?.ok_or(ArchiveError::Empty)?;
+    let running = RollCall(newest.founding.cluster, newest.generation).call(bucket).await?;
+    running.first().map_or(Ok(()), |&broker| Err(ArchiveError::StillRunning { broker }))
+}
+
+/// Fails if any broker of the archive's present generation left a heartbeat
+/// [`LATELY`](crate::LATELY). It only reads.
+pub async fn check_not_lately_running(
+    bucket: &dyn Bucket,
+    now: Timestamp,
+) -> Result<(), ArchiveError> {
+    let newest = Archive(bucket).newest_slot().await?.ok_or(ArchiveError::Empty)?;
+    match Heartbeat::recent(bucket, newest.founding.cluster, newest.generation, now).await? {
+        Some(Heartbeat { broker, at, .. }) => {
+            let ago = Duration::from_millis(now.0.saturating_sub(at.0).try_into().unwrap_or(0));
+            Err(ArchiveError::LatelyRunning { broker, ago })
+        }
+        None => Ok(()),
+    }
+}
+
+/// The present generation's catalog, as far as the archive has it.
+pub async fn archived_catalog(bucket: &dyn Bucket) -> Result<Catalog, ArchiveError> {
+    Ok(read_catalog(Archive(bucket)).await?.0)
+}
+
+/// The catalog that [`restore`] would build now. It only reads, so no broker may be given it.
+pub async fn rehearse_restore(bucket: &dyn Bucket, brokers: u16) -> Result<Catalog, ArchiveError> {
+    let mut catalog = archived_catalog(bucket).await?;
+    catalog.begin_generation(brokers);
+    Ok(catalog)
+}
+
+/// Builds the next generation's catalog from the archive alone, and fences the generation before.
+///
+/// The result is read-only until `Resume`, and places its shards once `brokers` have registered.
+/// `life` must be drawn at random: it tells this restore's claim from a rival's.
+pub async fn restore(
+    bucket: &dyn Bucket,
+    brokers: u16,
+    life: Life,
+) -> Result<Catalog, ArchiveError> {
+    let (archive, body) = (Archive(bucket), Body::Claim { brokers, by: life });
+    loop {
+        match try_restore(archive, &body).await {
+            Err(ArchiveError::Overtaken { slot }) => archive.give_notice(slot).await?,
+            result => return result,
+        }
+    }
+}
+
+async fn try_restore(archive: Archive<'_>, body: &Body) -> Result<Catalog, ArchiveError> {
+    let (mut catalog, _) = try_read_catalog(archive).await?;
+    probe(archive.0).await?;
+    let first_tried = catalog.archive.next_slot;
+    let claimed = claim(archive, &mut catalog, body).await;
+    // A claim in a slot that had been pruned fences nobody.
+    archive.check_never_pruned(first_tried).await?;
+    claimed.map(|()| catalog)
+}
+
+/// Takes the first free slot. What a surviving cluster archives meanwhile is restored too.
+///
+/// A survivor that is busy, and nearer to the bucket, would win every race. So it is given notice,
+/// and then stops within a few slots. That only bounds the time: the claim alone fences it.
+async fn claim(
+    archive: Archive<'_>,
+    catalog: &mut Catalog,
+    body: &Body,
+) -> Result<(), ArchiveError> {
+    loop {
+        let held = archive.fill(catalog.next_slot(body.clone())).await?;
+        let (number, won) = (held.number, held.body == *body);
+        catalog.replay(held)?;
+        if won {
+            return Ok(());
+        }
+        archive.give_notice(number).await?;
+        catch_up(archive, catalog).await?;
+    }
+}

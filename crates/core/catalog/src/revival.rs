@@ -1,0 +1,201 @@
+//! The catalog going on from one broker's copy, after a majority of its voters' disks are lost.
+//!
+//! The shards keep their logs, and those may hold briefs from commands that neither the survivor nor
+//! the archive has. Invariant: no such brief costs a record, or makes an offset be used twice.
+//!
+//! | what a lost command may have done | what is done about it |
+//! |---|---|
+//! | raised the version, or given out ids | They skip ahead, as at a restore. |
+//! | created, grown or deleted a topic | Briefs carry such changes until they are archived, and each shard gives them back. |
+//! | raised a log start | The shard that logged it gives that back too. |
+//! | handed a partition over | No shard is told of that before it is archived. |
+//! | cancelled a move | Every move that is not handed over is cancelled. |
+//! | granted a seed | No seed that was outstanding is granted. |
+//! | recorded a seal | No shard has dropped that range, so it is recorded again. |
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use weir_types::{
+    BrokerId, CatalogVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
+    UNSEALED_OFFSET_LIMIT,
+};
+
+use crate::apply::{Accepted, PRODUCER_ID_BLOCK};
+use crate::backlog::{MAX_UNARCHIVED_COMMANDS, Reveals};
+use crate::catalog::ArchiveEnd;
+use crate::topics::MAX_NAME_LENGTH;
+use crate::{Catalog, Command, Outcome, Rejection, Topic, TopicSettings, placement};
+
+/// Far more than the lost catalog can have gone beyond the archive, since its backlog is bounded.
+const VERSIONS_SKIPPED: u64 = 1 << 32;
+
+/// Kept from a revival until every shard has logged a brief of the revived catalog.
+#[derive(Clone, Debug)]
+pub(crate) struct Revival {
+    /// These differ if the catalog was revived again meanwhile.
+    pub earliest: CatalogVersion,
+    pub latest: CatalogVersion,
+    /// A lost command may have created this topic, or any later one.
+    pub first_lost: TopicId,
+    /// Those of them that are known to be deleted, and that a late shard must not bring back.
+    pub deleted: BTreeSet<TopicId>,
+}
+
+/// The topics that were created, grown or deleted (`None`) by commands that are not yet archived.
+pub type UnarchivedTopics = BTreeMap<TopicId, Option<TopicOutline>>;
+
+/// Enough to create a topic again, around the records that its shards hold.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TopicOutline {
+    pub(crate) name: String,
+    pub(crate) settings: TopicSettings,
+    /// Each partition's shard and first offset.
+    pub(crate) partitions: Vec<(ShardId, Offset)>,
+}
+
+impl Catalog {
+    /// How many times the catalog's log has been started anew from a survivor.
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    /// The version of the last revival, while some shard may still have a topic to give back.
+    pub fn revived_at(&self) -> Option<CatalogVersion> {
+        self.revival.as_ref().map(|revival| revival.latest)
+    }
+
+    /// The next command that gives back a change which a shard has logged, and this catalog lost.
+    /// They come in order of id, so a name is freed before its next topic takes it.
+    pub fn lost_change(&self, logged: &UnarchivedTopics) -> Option<Command> {
+        let (&id, outline) = logged.iter().find(|&(&id, outline)| self.lacks(id, outline))?;
+        Some(Command::RecoverTopic { id, outline: outline.clone() })
+    }
+
+    /// Turns a wholly archived catalog into the next incarnation's, whose claim has the next slot.
+    pub(crate) fn begin_incarnation(&mut self, up: &BTreeSet<BrokerId>) {
+        let (claim, version) = (self.archive.next_slot, self.archive.through + VERSIONS_SKIPPED);
+        self.archive = ArchiveEnd { next_slot: claim.next(), through: version, claim };
+        (self.version, self.all_briefed) = (version, version);
+        (self.incarnation, self.is_superseded) = (self.incarnation.next(), false);
+
+        let mut candidates = (*self.brokers).clone();
+        candidates.retain(|&broker, _| up.contains(&broker));
+        Arc::make_mut(&mut self.roles).voters = placement::voters(&candidates);
+        Arc::make_mut(&mut self.shards).values_mut().for_each(|info| info.unseeded.clear());
+        Arc::make_mut(&mut self.moves).retain(|_, moving| moving.producers.is_some());
+
+        let first_lost = self.topics.next_id;
+        let deleted = BTreeSet::new();
+        let new = Revival { earliest: version, latest: version, first_lost, deleted };
+        let revival = self.revival.take().map_or(new, Arc::unwrap_or_clone);
+        self.revival = Some(Arc::new(Revival { latest: version, ..revival }));
+        self.skip_unarchived_ids();
+    }
+
+    /// Skips the topic ids, the producer ids and the added partitions' offsets that commands
+    /// which were never archived may have used.
+    pub(crate) fn skip_unarchived_ids(&mut self) {
+        self.next_producer =
+            self.next_producer + u64::from(MAX_UNARCHIVED_COMMANDS) * PRODUCER_ID_BLOCK;
+        let topics = Arc::make_mut(&mut self.topics);
+        topics.next_id = topics.next_id + MAX_UNARCHIVED_COMMANDS;
+        for id in topics.ids().to_vec() {
+            let topic = topics.get_mut(id).expect("its id is listed");
+            topic.fresh_start = topic.fresh_start + UNSEALED_OFFSET_LIMIT;
+        }
+    }
+
+    pub(crate) fn unarchived_topics(&self) -> UnarchivedTopics {
+        let outline = |id| (id, self.topics.get(id).map(TopicOutline::of));
+        BTreeSet::from_iter(self.backlog.changed_topics()).into_iter().map(outline).collect()
+    }
+
+    /// Whether the partition is unknown, but a shard may yet give it back. To record its extents
+    /// now would be to take them for a deleted topic's, and a sweep would remove them.
+    pub(crate) fn may_be_recovered(&self, partition: PartitionId) -> bool {
+        match self.topics.get(partition.topic) {
+            Some(_) => self.revival.is_some() && self.shard_of(partition).is_none(),
+            None => self.may_be_lost(partition.topic),
+        }
+    }
+
+    pub(crate) fn recover_topic(
+        &mut self,
+        id: TopicId,
+        outline: Option<TopicOutline>,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        if !self.lacks(id, &outline) {
+            return Ok(Accepted::Unchanged);
+        }
+        match outline {
+            Some(outline) => self.recover_partitions(id, outline)?,
+            None => {
+                self.note_deletion(id);
+                self.delete_topic(id, version);
+            }
+        }
+        self.all_briefed = version;
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(id)))
+    }
+
+    pub(crate) fn note_deletion(&mut self, id: TopicId) {
+        if let Some(revival) = self.revival.as_mut().filter(|revival| id >= revival.first_lost) {
+            Arc::make_mut(revival).deleted.insert(id);
+        }
+    }
+
+    fn recover_partitions(&mut self, id: TopicId, outline: TopicOutline) -> Result<(), Rejection> {
+        let TopicOutline { name, settings, mut partitions } = outline;
+        let revived_at = self.revival.as_ref().map_or(self.version, |revival| revival.earliest);
+        let mut fresh_start = Offset(0);
+        for (shard, first) in &mut partitions {
+            self.shards.get(shard).ok_or(Rejection::UnknownShard(*shard))?;
+            // A shard that has been revived meanwhile got no hole for this partition.
+            if self.progress(*shard).began > revived_at {
+                *first = *first + UNSEALED_OFFSET_LIMIT;
+            }
+            fresh_start = fresh_start.max(*first + UNSEALED_OFFSET_LIMIT);
+        }
+        let topics = Arc::make_mut(&mut self.topics);
+        if topics.get(id).is_none() {
+            let free = names_for(&name, id).find(|name| topics.named(name).is_none());
+            topics.create_as(id, &free.expect("there are more names than topics"), settings);
+        }
+        topics.extend(id, &partitions, fresh_start);
+        Ok(())
+    }
+
+    fn lacks(&self, id: TopicId, logged: &Option<TopicOutline>) -> bool {
+        match (self.topics.get(id), logged) {
+            _ if self.revival.is_none() => false,
+            (Some(topic), Some(outline)) => topic.shards.len() < outline.partitions.len(),
+            (Some(_), None) => true,
+            (None, _) => self.may_be_lost(id),
+        }
+    }
+
+    fn may_be_lost(&self, id: TopicId) -> bool {
+        self.revival.as_ref().is_some_and(|revival| {
+            (revival.first_lost..self.topics.next_id).contains(&id)
+                && !revival.deleted.contains(&id)
+        })
+    }
+}
+
+impl TopicOutline {
+    fn of(topic: &Topic) -> Self {
+        let firsts = topic.numberings.iter().map(|numbering| numbering.first());
+        let partitions = topic.shards.iter().copied().zip(firsts).collect();
+        Self { name: topic.name.clone(), settings: topic.settings.clone(), partitions }
+    }
+}
+
+/// Its own comes first, but that may have been given to another before a shard gave the topic back.
+fn names_for(name: &str, id: TopicId) -> impl Iterator<Item = String> {
+    let suffixes = [String::new(), format!(".recovered-{id}")].into_iter();
+    suffixes.chain((2..).map(move |number| format!(".recovered-{id}-{number}"))).map(|suffix| {
+        name.chars().take(MAX_NAME_LENGTH - suffix.len()).chain(suffix.chars()).collect()
+    })
+}

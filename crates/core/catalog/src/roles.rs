@@ -1,0 +1,114 @@
+//! Who votes in the catalog's own log, and who is on the way out of the cluster.
+//!
+//! Invariant: a broker is retired only once nothing is placed on it. A retired broker that still
+//! runs cannot register again by itself, or a drain would never end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use weir_types::BrokerId;
+
+use crate::apply::Accepted;
+use crate::{BrokerInfo, Catalog, Rejection, placement};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Roles {
+    pub voters: BTreeSet<BrokerId>,
+    pub draining: BTreeSet<BrokerId>,
+    /// Their addresses are kept, so that a drain can be undone even now.
+    pub retired: BTreeMap<BrokerId, BrokerInfo>,
+}
+
+impl Catalog {
+    /// Who should vote in the catalog's own log; every other broker is a learner. Empty until a
+    /// broker has registered.
+    pub fn voters(&self) -> BTreeSet<BrokerId> {
+        self.roles.voters.clone()
+    }
+
+    /// How many voters suit these brokers and their racks.
+    pub fn voters_wanted(&self) -> usize {
+        placement::voters_for(&self.brokers)
+    }
+
+    pub fn is_draining(&self, broker: BrokerId) -> bool {
+        self.roles.draining.contains(&broker)
+    }
+
+    /// It was drained, and is no longer one of the cluster's brokers.
+    pub fn is_retired(&self, broker: BrokerId) -> bool {
+        self.roles.retired.contains_key(&broker)
+    }
+
+    pub fn retired(&self) -> &BTreeMap<BrokerId, BrokerInfo> {
+        &self.roles.retired
+    }
+
+    /// It should have a replica of some shard, or a vote in the catalog.
+    pub fn relies_on(&self, broker: BrokerId) -> bool {
+        self.roles.voters.contains(&broker)
+            || self.shards.values().any(|info| info.replicas.contains(&broker))
+    }
+
+    pub(crate) fn choose_voters(
+        &mut self,
+        voters: BTreeSet<BrokerId>,
+    ) -> Result<Accepted, Rejection> {
+        self.check_registered(&voters)?;
+        if voters.is_empty() {
+            return Err(Rejection::BadReplicas);
+        }
+        if voters == self.roles.voters {
+            return Ok(Accepted::Unchanged);
+        }
+        Arc::make_mut(&mut self.roles).voters = voters;
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn drain(&mut self, broker: BrokerId) -> Result<Accepted, Rejection> {
+        if self.is_draining(broker) || self.is_retired(broker) {
+            return Ok(Accepted::Unchanged);
+        }
+        self.check_placed()?;
+        self.check_registered(&[broker].into())?;
+        let staying =
+            self.brokers.keys().filter(|&&it| it != broker && !self.is_draining(it)).count();
+        let needed = self.shards.values().map(|info| info.replicas.len()).max().unwrap_or(1);
+        if staying < needed {
+            return Err(Rejection::TooFewBrokers { staying, needed });
+        }
+        Arc::make_mut(&mut self.roles).draining.insert(broker);
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn undrain(&mut self, broker: BrokerId) -> Result<Accepted, Rejection> {
+        if !self.is_draining(broker) && !self.is_retired(broker) {
+            return self.check_registered(&[broker].into()).map(|()| Accepted::Unchanged);
+        }
+        let roles = Arc::make_mut(&mut self.roles);
+        roles.draining.remove(&broker);
+        Arc::make_mut(&mut self.brokers).extend(roles.retired.remove_entry(&broker));
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn retire(&mut self, broker: BrokerId) -> Result<Accepted, Rejection> {
+        if !self.is_draining(broker) || self.relies_on(broker) {
+            return Err(Rejection::NotDrained(broker));
+        }
+        let roles = Arc::make_mut(&mut self.roles);
+        roles.draining.remove(&broker);
+        roles.retired.extend(Arc::make_mut(&mut self.brokers).remove_entry(&broker));
+        Ok(Accepted::DONE)
+    }
+
+    /// The brokers that may be given new shards: those of `among`, or all if that is empty.
+    pub(crate) fn candidates(
+        &self,
+        among: &BTreeSet<BrokerId>,
+    ) -> Result<BTreeMap<BrokerId, BrokerInfo>, Rejection> {
+        self.check_registered(among)?;
+        let mut candidates = (*self.brokers).clone();
+        candidates.retain(|broker, _| among.is_empty() || among.contains(broker));
+        Ok(candidates)
+    }
+}

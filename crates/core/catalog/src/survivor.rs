@@ -1,0 +1,75 @@
+//! Makes the catalog's next incarnation out of one broker's copy and the archive.
+//!
+//! The copy alone would not do. It may lack seals whose ranges the shards have dropped, and the
+//! keeper would delete their objects as orphans. The archive alone would lose what the copy has
+//! beyond it. Invariant: the result holds both, and is what a replay of the archive gives.
+
+use std::collections::BTreeSet;
+
+use weir_index::Bucket;
+use weir_types::{BrokerId, Life};
+
+use crate::archive::{Archive, Body, catch_up, read_catalog};
+use crate::{ArchiveError, Catalog, SlotNumber};
+
+/// A catalog that takes this many slots from under the revival has a majority, and is at work.
+const MOST_RACES_LOST: usize = 8;
+
+/// Archives what only `survivor` has, and claims the slot after that, which stops the old voters
+/// from archiving. The new voters are chosen from `up`. `life` must be drawn at random.
+pub async fn revive(
+    bucket: &dyn Bucket,
+    survivor: &Catalog,
+    up: BTreeSet<BrokerId>,
+    life: Life,
+) -> Result<Catalog, ArchiveError> {
+    let archive = Archive(bucket);
+    let mut catalog = match read_catalog(archive).await {
+        Ok((catalog, _)) => catalog,
+        Err(ArchiveError::Empty) if survivor.archive.next_slot == SlotNumber::FIRST => {
+            Catalog::found(survivor.founding)
+        }
+        Err(error) => return Err(error),
+    };
+    let (first_tried, claim) = (catalog.archive.next_slot, Body::Revival { up, by: life });
+    let mut races_lost = 0;
+    loop {
+        check_descent(survivor, &catalog)?;
+        let own = survivor.unarchived_beyond(catalog.archive);
+        let body = own.filter(|own| follows_on(&catalog, own)).unwrap_or_else(|| claim.clone());
+        let held = archive.fill(catalog.next_slot(body.clone())).await?;
+        let is_won = held.body == body;
+        catalog.replay(held)?;
+        if is_won && body == claim {
+            // A claim in a slot that had been pruned fences nobody.
+            archive.check_never_pruned(first_tried).await?;
+            return Ok(catalog);
+        }
+        if !is_won {
+            races_lost += 1;
+            if races_lost == MOST_RACES_LOST {
+                return Err(ArchiveError::CatalogIsAlive);
+            }
+            catch_up(archive, &mut catalog).await?;
+        }
+    }
+}
+
+/// If every voter's disk was rolled back, they may have gone another way than the archive. One
+/// command of theirs that cannot be replayed would spoil it for good.
+fn follows_on(archived: &Catalog, body: &Body) -> bool {
+    archived.clone().replay(archived.next_slot(body.clone())).is_ok()
+}
+
+/// The archive must be this cluster's, and hold all that the survivor knows to be archived.
+fn check_descent(survivor: &Catalog, archived: &Catalog) -> Result<(), ArchiveError> {
+    if archived.cluster() != survivor.cluster() {
+        Err(ArchiveError::Foreign { found: archived.cluster() })
+    } else if archived.generation > survivor.generation {
+        Err(ArchiveError::Fenced { by: archived.generation })
+    } else if archived.archive.next_slot < survivor.archive.next_slot {
+        Err(ArchiveError::EndsEarly { at: archived.archive.next_slot })
+    } else {
+        Ok(())
+    }
+}

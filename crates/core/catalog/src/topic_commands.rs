@@ -1,0 +1,116 @@
+//! The commands that change topics. Each checks everything before it changes anything.
+
+use std::sync::Arc;
+
+use weir_types::{CatalogVersion, Offset, PartitionId, TopicId, UNSEALED_OFFSET_LIMIT};
+
+use crate::apply::Accepted;
+use crate::backlog::Reveals;
+use crate::{Catalog, Outcome, Rejection, TopicSettings};
+
+impl Catalog {
+    pub(crate) fn create_topic(
+        &mut self,
+        name: &str,
+        partitions: u32,
+        settings: &[(String, String)],
+        validate_only: bool,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        self.topics.check_new(name, partitions)?;
+        let given = settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
+        let settings = TopicSettings::parse(given, self.cluster_version)?;
+        self.check_placed()?;
+        self.check_name_is_free(name)?;
+        if validate_only {
+            return Ok(Accepted::Unchanged);
+        }
+        let shards = self.open_shards();
+        let topics = Arc::make_mut(&mut self.topics);
+        let id = topics.create(name, settings);
+        topics.grow(id, partitions, &shards);
+        self.all_briefed = version;
+        Ok(Accepted::Changed(Outcome::Created(id), Reveals::Topic(id)))
+    }
+
+    pub(crate) fn delete_topic(&mut self, id: TopicId, version: CatalogVersion) -> Accepted {
+        let Some(topic) = self.topics.get(id) else { return Accepted::Unchanged };
+        Arc::make_mut(&mut self.deleted_names).insert(topic.name.clone(), version);
+        Arc::make_mut(&mut self.topics).delete(id);
+        self.forget_moves(|_, partition| partition.topic == id);
+        self.note_deletion(id);
+        self.all_briefed = version;
+        Accepted::Changed(Outcome::Done, Reveals::Topic(id))
+    }
+
+    pub(crate) fn grow_topic(
+        &mut self,
+        name: &str,
+        partitions: u32,
+        validate_only: bool,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        let topic = self.topics.existing(name)?;
+        let id = topic.id;
+        self.topics.check_growth(topic.shards.len() as u32, partitions)?;
+        self.check_placed()?;
+        // The lost catalog may have added the same partitions, on other shards.
+        if self.revival.is_some() {
+            return Err(Rejection::AwaitsShards);
+        }
+        if validate_only {
+            return Ok(Accepted::Unchanged);
+        }
+        let shards = self.open_shards();
+        Arc::make_mut(&mut self.topics).grow(id, partitions, &shards);
+        self.all_briefed = version;
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(id)))
+    }
+
+    pub(crate) fn alter_topic(
+        &mut self,
+        name: &str,
+        changes: &[(String, Option<String>)],
+        replace: bool,
+        validate_only: bool,
+    ) -> Result<Accepted, Rejection> {
+        let topic = self.topics.existing(name)?;
+        let id = topic.id;
+        let base = if replace { &TopicSettings::default() } else { &topic.settings };
+        let settings = base.altered(changes, self.cluster_version)?;
+        if validate_only || settings == topic.settings {
+            return Ok(Accepted::Unchanged);
+        }
+        if let Some(topic) = Arc::make_mut(&mut self.topics).get_mut(id) {
+            topic.settings = settings;
+        }
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn raise_starts(
+        &mut self,
+        mut starts: Vec<(PartitionId, Offset)>,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        starts.retain(|&(partition, start)| self.start(partition).is_some_and(|old| old < start));
+        // Only the shard knows the true end, but no partition is further ahead than this.
+        for &(partition, start) in &starts {
+            if start > self.sealed_end_past_holes(partition) + UNSEALED_OFFSET_LIMIT {
+                return Err(Rejection::StartBeyondEnd { partition, start });
+            }
+        }
+        if starts.is_empty() {
+            return Ok(Accepted::Unchanged);
+        }
+        for (partition, start) in starts {
+            let Some(topic) = Arc::make_mut(&mut self.topics).get_mut(partition.topic) else {
+                continue;
+            };
+            let index = partition.index as usize;
+            topic.numberings[index].start = start.max(topic.numberings[index].start);
+            let shard = topic.shards[index];
+            self.rebrief(shard, version);
+        }
+        Ok(Accepted::DONE)
+    }
+}

@@ -1,0 +1,201 @@
+//! The topics: their names, their settings, and the shard that holds each partition.
+//!
+//! Invariant: a topic id is given out once, in all generations together.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use weir_types::{Offset, PartitionId, ShardId, TopicId};
+
+use crate::numbering::Numbering;
+use crate::{Rejection, Tenure, TopicSettings};
+
+pub(crate) const MAX_TOPICS: usize = 10_000;
+pub(crate) const MAX_PARTITIONS_PER_TOPIC: u32 = 10_000;
+pub(crate) const MAX_PARTITIONS: u32 = 200_000;
+pub(crate) const MAX_NAME_LENGTH: usize = 249;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Topic {
+    pub id: TopicId,
+    pub name: String,
+    /// By partition.
+    pub shards: Vec<ShardId>,
+    /// By partition.
+    pub tenures: Vec<Tenure>,
+    pub settings: TopicSettings,
+    /// By partition.
+    pub(crate) numberings: Vec<Numbering>,
+    /// Where a partition that is added to this topic begins. It is not 0 after a restore: the lost
+    /// cluster may have added the same partition, and used it, without the archive knowing.
+    pub(crate) fresh_start: Offset,
+}
+
+impl Topic {
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        let id = self.id;
+        (0..self.shards.len() as u32).map(move |index| PartitionId::new(id, index))
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Topics {
+    by_id: FxHashMap<TopicId, Arc<Topic>>,
+    by_name: Arc<FxHashMap<Arc<str>, TopicId>>,
+    /// Sorted.
+    ids: Vec<TopicId>,
+    partitions_on: BTreeMap<ShardId, u32>,
+    pub next_id: TopicId,
+}
+
+impl Topics {
+    pub fn named(&self, name: &str) -> Option<&Topic> {
+        self.get(*self.by_name.get(name)?)
+    }
+
+    pub fn get(&self, id: TopicId) -> Option<&Topic> {
+        self.by_id.get(&id).map(Arc::as_ref)
+    }
+
+    pub fn get_mut(&mut self, id: TopicId) -> Option<&mut Topic> {
+        self.by_id.get_mut(&id).map(Arc::make_mut)
+    }
+
+    pub fn numbering(&self, partition: PartitionId) -> Option<&Numbering> {
+        self.get(partition.topic)?.numberings.get(partition.index as usize)
+    }
+
+    pub fn ids(&self) -> &[TopicId] {
+        &self.ids
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Topic> {
+        self.ids.iter().filter_map(|&id| self.get(id))
+    }
+
+    pub fn existing(&self, name: &str) -> Result<&Topic, Rejection> {
+        self.named(name).ok_or_else(|| Rejection::UnknownTopic(name.to_owned()))
+    }
+
+    pub fn check_new(&self, name: &str, partitions: u32) -> Result<(), Rejection> {
+        let legal = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '_' | '-');
+        if matches!(name, "" | "." | "..")
+            || name.len() > MAX_NAME_LENGTH
+            || !name.chars().all(legal)
+        {
+            return Err(Rejection::BadTopicName(name.to_owned()));
+        }
+        if self.by_name.contains_key(name) {
+            return Err(Rejection::TopicExists(name.to_owned()));
+        }
+        if self.ids.len() >= MAX_TOPICS {
+            return Err(Rejection::ClusterFull);
+        }
+        self.check_growth(0, partitions)
+    }
+
+    pub fn check_growth(&self, has: u32, wanted: u32) -> Result<(), Rejection> {
+        if wanted <= has || wanted > MAX_PARTITIONS_PER_TOPIC {
+            return Err(Rejection::BadPartitionCount { has, wanted });
+        }
+        if self.partitions_on.values().sum::<u32>() + (wanted - has) > MAX_PARTITIONS {
+            return Err(Rejection::ClusterFull);
+        }
+        Ok(())
+    }
+
+    /// Adds a topic that has no partitions yet.
+    pub fn create(&mut self, name: &str, settings: TopicSettings) -> TopicId {
+        let id = self.next_id;
+        self.next_id = id.next();
+        self.create_as(id, name, settings);
+        id
+    }
+
+    /// Likewise, with an id that was skipped.
+    pub fn create_as(&mut self, id: TopicId, name: &str, settings: TopicSettings) {
+        assert!(id < self.next_id && self.get(id).is_none(), "topic id {id} is not free");
+        self.insert(Arc::new(Topic {
+            id,
+            name: name.to_owned(),
+            shards: Vec::new(),
+            tenures: Vec::new(),
+            settings,
+            numberings: Vec::new(),
+            fresh_start: Offset(0),
+        }));
+    }
+
+    /// Adds those of `partitions`, each a shard and a first offset, that the topic lacks.
+    pub fn extend(&mut self, id: TopicId, partitions: &[(ShardId, Offset)], fresh_start: Offset) {
+        let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
+        topic.fresh_start = topic.fresh_start.max(fresh_start);
+        for &(shard, first) in partitions.iter().skip(topic.shards.len()) {
+            *self.partitions_on.entry(shard).or_default() += 1;
+            topic.shards.push(shard);
+            topic.tenures.push(Tenure::default());
+            topic.numberings.push(Numbering::starting_at(first));
+        }
+    }
+
+    /// Each new partition goes to the shard that has the fewest of this topic's, so that a busy
+    /// topic uses every shard; among those, to the one that has the fewest of all.
+    pub fn grow(&mut self, id: TopicId, partitions: u32, shards: &[ShardId]) {
+        let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
+        let mut own: BTreeMap<ShardId, u32> = shards.iter().map(|&shard| (shard, 0)).collect();
+        for &shard in &topic.shards {
+            own.entry(shard).and_modify(|count| *count += 1);
+        }
+        let mut emptiest = BinaryHeap::new();
+        for (shard, of_topic) in own {
+            let of_all = *self.partitions_on.entry(shard).or_default();
+            emptiest.push(Reverse(Load { of_topic, of_all, shard }));
+        }
+        for _ in topic.shards.len()..partitions as usize {
+            let Some(mut top) = emptiest.peek_mut() else { break };
+            let Reverse(load) = &mut *top;
+            load.of_topic += 1;
+            load.of_all += 1;
+            self.partitions_on.insert(load.shard, load.of_all);
+            topic.shards.push(load.shard);
+            topic.tenures.push(Tenure::default());
+            topic.numberings.push(Numbering::starting_at(topic.fresh_start));
+        }
+    }
+
+    pub fn transfer(&mut self, partition: PartitionId, to: ShardId, tenure: Tenure) {
+        let Some(topic) = self.get_mut(partition.topic) else { return };
+        let from = std::mem::replace(&mut topic.shards[partition.index as usize], to);
+        topic.tenures[partition.index as usize] = tenure;
+        self.partitions_on.entry(from).and_modify(|count| *count -= 1);
+        *self.partitions_on.entry(to).or_default() += 1;
+    }
+
+    pub fn delete(&mut self, id: TopicId) {
+        let Some(topic) = self.by_id.remove(&id) else { return };
+        Arc::make_mut(&mut self.by_name).remove(topic.name.as_str());
+        self.ids.retain(|&other| other != id);
+        for shard in &topic.shards {
+            self.partitions_on.entry(*shard).and_modify(|count| *count -= 1);
+        }
+    }
+
+    pub fn insert(&mut self, topic: Arc<Topic>) {
+        for &shard in &topic.shards {
+            *self.partitions_on.entry(shard).or_default() += 1;
+        }
+        Arc::make_mut(&mut self.by_name).insert(topic.name.as_str().into(), topic.id);
+        self.ids.insert(self.ids.partition_point(|&id| id < topic.id), topic.id);
+        self.by_id.insert(topic.id, topic);
+    }
+}
+
+/// How many partitions a shard has. Of two, the lesser gets the next.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Load {
+    of_topic: u32,
+    of_all: u32,
+    shard: ShardId,
+}

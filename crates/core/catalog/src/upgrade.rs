@@ -1,0 +1,28 @@
+//! The cluster version, which says what the brokers may write (docs/upgrades.md).
+//!
+//! Invariant: it only rises, and never beyond what a registered broker's build knows.
+
+use weir_types::ClusterVersion;
+
+use crate::apply::Accepted;
+use crate::{Catalog, Rejection};
+
+impl Catalog {
+    /// A command that does something new, or does it in a new way, must look at this first: until it
+    /// rises, brokers of an older build apply the same commands.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.cluster_version
+    }
+
+    pub(crate) fn upgrade(&mut self, to: ClusterVersion) -> Result<Accepted, Rejection> {
+        if to <= self.cluster_version {
+            return Ok(Accepted::Unchanged);
+        }
+        // One that is down counts too. It would not be let back in.
+        if let Some((&broker, info)) = self.brokers.iter().find(|(_, info)| info.knows < to) {
+            return Err(Rejection::BrokerTooOld { broker, knows: info.knows, needed: to });
+        }
+        self.cluster_version = to;
+        Ok(Accepted::DONE)
+    }
+}

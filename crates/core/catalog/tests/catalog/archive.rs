@@ -1,0 +1,180 @@
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use weir_catalog::{ArchiveError, Catalog, Command, Rejection, check_unused};
+use weir_index::{Faults, HistoryRejection, MemoryBucket};
+use weir_types::{LogIndex, PartitionId};
+
+use crate::cluster::{Cluster, SHARD, create, founding, register, settle};
+
+#[tokio::test(start_paused = true)]
+async fn a_range_is_sealed_one_put_after_it_is_recorded_and_no_sooner() {
+    let (cluster, put) = (Cluster::found(1), Duration::from_millis(100));
+    let _keeper = cluster.keeper();
+    cluster.topic("scans", 1, &[]);
+    settle().await;
+    sleep(Duration::from_secs(3)).await; // Between two turns of the chores.
+    let seal = cluster.upload(SHARD).await;
+    let before = cluster.bucket.counts();
+    // A request now takes from half of that to twice that.
+    cluster.bucket.set_faults(Faults { latency_p50: put, latency_p99: put, ..Faults::default() });
+    cluster.apply(Command::Seal(seal)).unwrap();
+    let recorded = cluster.now().brief(SHARD);
+    // The PUT takes effect halfway, which tells how long this one takes.
+    let (began, slots) = (Instant::now(), cluster.keys("archive/slots"));
+    while cluster.keys("archive/slots") == slots {
+        assert!(began.elapsed() <= put, "the PUT did not begin at once");
+        sleep(Duration::from_millis(1)).await;
+    }
+    sleep(began.elapsed() - Duration::from_millis(3)).await;
+    assert_eq!(cluster.now().brief(SHARD).sealed, LogIndex(0));
+    sleep(Duration::from_millis(8)).await;
+    let after = cluster.bucket.counts();
+    assert_eq!((after.puts, after.gets, after.lists), (before.puts + 1, before.gets, before.lists));
+    assert_eq!(cluster.now().brief(SHARD).sealed, LogIndex(10));
+    assert!(cluster.now().brief_version(SHARD) > recorded.version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_is_recorded_once_and_even_if_its_topic_was_deleted_meanwhile() {
+    let cluster = Cluster::found(1);
+    cluster.topic("scans", 1, &[]);
+    let (first, rival) = (cluster.upload(SHARD).await, cluster.upload(SHARD).await);
+    cluster.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    cluster.apply(Command::Seal(first)).unwrap();
+    let refusal = HistoryRejection::NotAtEnd { end: LogIndex(10) };
+    assert_eq!(cluster.apply(Command::Seal(rival)), Err(Rejection::History(refusal)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_cluster_writes_nothing() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    cluster.topic("scans", 4, &[]);
+    cluster.seal(SHARD, 20).await;
+    settle().await;
+    let before = cluster.bucket.counts();
+    settle().await;
+    let after = cluster.bucket.counts();
+    assert_eq!((after.puts, after.deletes), (before.puts, before.deletes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_backlog_refuses_retriably_keeps_room_for_seals_and_drains() {
+    let (mut catalog, bucket) = (Catalog::clone(&Cluster::found(1).now()), MemoryBucket::new(1));
+    catalog.apply(create("scans", 1, &[])).unwrap();
+    let refusal = (0..1_000_000).find_map(|_| catalog.apply(Command::ReserveProducerIds).err());
+    assert_eq!(refusal, Some(Rejection::BacklogFull));
+    let cluster = Cluster::start(bucket, catalog, 1);
+    cluster.apply(register(3, None)).unwrap();
+    cluster.seal(SHARD, 1).await;
+    let _keeper = cluster.keeper();
+    settle().await;
+    assert!(cluster.now().is_archived());
+    cluster.apply(Command::ReserveProducerIds).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn producers_still_start_when_the_backlog_takes_no_more_changes() {
+    let mut catalog = Catalog::clone(&Cluster::found(1).now());
+    let delete = || Command::DeleteTopic { name: "scans".into() };
+    let mut churn = || {
+        catalog.apply(create("scans", 1, &[]))?;
+        catalog.apply(delete())?;
+        catalog.apply(Command::FreeNames { through: catalog.version() })
+    };
+    assert_eq!((0..1_000_000).find_map(|_| churn().err()), Some(Rejection::BacklogFull));
+    for _ in 0..30_000 {
+        catalog.apply(Command::ReserveProducerIds).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_keeper_goes_on_from_the_less_that_a_deposed_one_put_in_its_slot() {
+    let cluster = Cluster::found(1);
+    let first = cluster.keeper();
+    settle().await;
+    drop(first);
+    cluster.topic("scans", 1, &[]);
+    let deposed = Cluster::start(cluster.bucket.clone(), Catalog::clone(&cluster.now()), 2);
+    cluster.topic("vans", 1, &[]);
+    let unheard = deposed.keeper();
+    settle().await;
+    drop(unheard);
+
+    let _keeper = cluster.keeper();
+    settle().await;
+    assert_eq!(cluster.restored().await.now().topics().count(), 2);
+    assert_eq!(cluster.bucket.overwrites(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pruned_slot_that_a_paused_leader_fills_again_fools_nobody() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    let scans = PartitionId::new(cluster.topic("scans", 1, &[]), 0);
+    settle().await;
+    // It has passed its checks, and is idle.
+    let paused = Cluster::start(cluster.bucket.clone(), Catalog::clone(&cluster.now()), 2);
+    let _paused_keeper = paused.keeper();
+    sleep(Duration::from_secs(1)).await;
+    cluster.seal(SHARD, 60).await;
+    settle().await;
+    let slots = cluster.keys("archive/slots");
+    assert!(slots.len() < 40 && cluster.keys("archive/snapshots").len() == 2);
+
+    paused.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    settle().await;
+    assert_eq!(cluster.keys("archive/slots").len(), slots.len() + 1);
+    assert!(!paused.now().is_archived());
+    assert!(paused.trouble("archive").contains("without this catalog"));
+    assert_eq!(cluster.restored().await.read(scans).await.len(), 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_clusters_bucket_is_neither_founded_over_nor_written_to() {
+    let owner = Cluster::found(1);
+    check_unused(&owner.bucket).await.unwrap();
+    let keeper = owner.keeper();
+    owner.topic("scans", 1, &[]);
+    owner.seal(SHARD, 3).await;
+    drop(keeper);
+    assert!(matches!(check_unused(&owner.bucket).await, Err(ArchiveError::InUse { .. })));
+
+    let before = owner.bucket.keys();
+    let stranger = Cluster::start(owner.bucket.clone(), Catalog::found(founding(2, 3, 1)), 2);
+    let _keeper = stranger.keeper();
+    settle().await;
+    assert!(stranger.trouble("archive").contains("belongs to cluster 1"));
+    assert_eq!(owner.bucket.keys(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_sealed_to_a_bucket_that_has_lost_its_archive() {
+    let cluster = Cluster::found(1);
+    let keeper = cluster.keeper();
+    settle().await;
+    drop(keeper);
+    let moved = Cluster::start(MemoryBucket::new(2), Catalog::clone(&cluster.now()), 2);
+    let _keeper = moved.keeper();
+    moved.seal(SHARD, 1).await;
+    settle().await;
+    assert!(moved.trouble("archive").contains("holds no archive"));
+    assert_eq!(moved.now().brief(SHARD).sealed, LogIndex(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_sealed_to_a_bucket_that_ignores_create_only() {
+    let cluster = Cluster::found(1);
+    cluster.bucket.set_faults(Faults { ignores_create_only: true, ..Faults::default() });
+    let _keeper = cluster.keeper();
+    cluster.seal(SHARD, 1).await;
+    settle().await;
+    assert!(cluster.keys("archive/").is_empty());
+    assert!(cluster.trouble("archive").contains("If-None-Match"));
+
+    cluster.bucket.set_faults(Faults::default());
+    settle().await;
+    assert_eq!(cluster.now().brief(SHARD).sealed, LogIndex(10));
+    assert_eq!(cluster.trouble("archive"), "");
+}

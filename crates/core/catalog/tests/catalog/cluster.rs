@@ -1,0 +1,246 @@
+//! A cluster cut down to one catalog and a bucket: the test plays Raft and the shards.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+use weir_catalog::{
+    BrokerInfo, Catalog, Command, Founding, KeeperConfig, Outcome, Rejection, Seat, keep, restore,
+};
+use weir_index::{
+    Attempt, Chunk, FinishedRun, Layout, MemoryBucket, RangeName, Seal, Uncached, upload,
+};
+use weir_types::{
+    BatchBuilder, BrokerId, CatalogVersion, ClusterId, ClusterVersion, LeaderEpoch, Life, Offset,
+    PartitionId, ShardId, Timestamp, TopicId, batches, stamp,
+};
+
+pub const SHARD: ShardId = ShardId(0);
+pub const RECORD_BYTES: usize = 1000;
+
+#[derive(Clone)]
+pub struct Cluster {
+    pub bucket: MemoryBucket,
+    pub config: KeeperConfig,
+    catalog: Arc<Mutex<Arc<Catalog>>>,
+    /// Not a `watch` channel: that wakes its waiters in a random order, and a seed would not replay.
+    change: Arc<Notify>,
+    alarms: Arc<Mutex<BTreeMap<&'static str, String>>>,
+    random: Arc<Mutex<StdRng>>,
+    began: Instant,
+    /// Each of one record.
+    pub batches_per_run: u64,
+    /// The share of proposals whose fate is unknown. Half of those are applied.
+    pub doubt: f64,
+    /// What a deposed leader still sees. Its proposals reach the true catalog all the same.
+    pub stale_view: Option<Arc<Catalog>>,
+}
+
+/// Dropping it is a crash.
+pub struct RunningKeeper(JoinHandle<()>);
+
+impl Drop for RunningKeeper {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+pub fn founding(cluster: u64, brokers: u16, shards: u16) -> Founding {
+    Founding {
+        cluster: ClusterId(cluster),
+        brokers,
+        shards,
+        replicas: 3,
+        version: ClusterVersion::NEWEST,
+    }
+}
+
+pub fn register(broker: u16, rack: Option<String>) -> Command {
+    Command::Register { broker: BrokerId(broker), info: BrokerInfo { rack, ..Default::default() } }
+}
+
+pub fn create(name: &str, partitions: u32, settings: &[(&str, &str)]) -> Command {
+    let settings = settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+    Command::CreateTopic { name: name.into(), partitions, settings, validate_only: false }
+}
+
+pub fn grow(name: &str, partitions: u32) -> Command {
+    Command::GrowTopic { name: name.into(), partitions, validate_only: false }
+}
+
+/// Long enough for every chore to have had several turns.
+pub async fn settle() {
+    sleep(Duration::from_secs(200)).await;
+}
+
+impl Cluster {
+    /// Three brokers, and a bucket of its own.
+    pub fn found(shards: u16) -> Self {
+        Self::start(MemoryBucket::new(1), Catalog::found(founding(1, 3, shards)), 1)
+    }
+
+    pub fn start(bucket: MemoryBucket, catalog: Catalog, seed: u64) -> Self {
+        let cluster = Self {
+            bucket,
+            config: KeeperConfig { fanout: 3, slots_per_snapshot: 8, ..KeeperConfig::default() },
+            catalog: Arc::new(Mutex::new(Arc::new(catalog))),
+            change: Arc::default(),
+            alarms: Arc::default(),
+            random: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))),
+            began: Instant::now(),
+            batches_per_run: 1,
+            doubt: 0.0,
+            stale_view: None,
+        };
+        (0..3).for_each(|broker| drop(cluster.apply(register(broker, None))));
+        cluster
+    }
+
+    /// The next generation, from the bucket alone. This one is left as it is.
+    pub async fn restored(&self) -> Self {
+        self.succeeded_by(restore(&self.bucket, 3, Life(self.draw())).await.unwrap())
+    }
+
+    pub fn succeeded_by(&self, catalog: Catalog) -> Self {
+        Self { began: self.began, ..Self::start(self.bucket.clone(), catalog, self.draw()) }
+    }
+
+    pub fn keeper(&self) -> RunningKeeper {
+        let config = KeeperConfig { seed: self.draw(), ..self.config.clone() };
+        let (bucket, seat) = (Arc::new(self.bucket.clone()), Arc::new(self.clone()));
+        RunningKeeper(tokio::spawn(keep(bucket, seat, config)))
+    }
+
+    pub fn now(&self) -> Arc<Catalog> {
+        self.catalog.lock().unwrap().clone()
+    }
+
+    pub fn apply(&self, command: Command) -> Result<Outcome, Rejection> {
+        let mut catalog = Catalog::clone(&self.now());
+        let result = catalog.apply(command);
+        // As a broker does that restarts from a checkpoint.
+        *self.catalog.lock().unwrap() = Arc::new(Catalog::decode(&catalog.encode()).unwrap());
+        self.change.notify_waiters();
+        result
+    }
+
+    pub fn topic(&self, name: &str, partitions: u32, settings: &[(&str, &str)]) -> TopicId {
+        match self.apply(create(name, partitions, settings)) {
+            Ok(Outcome::Created(id)) => id,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn trouble(&self, chore: &str) -> String {
+        self.alarms.lock().unwrap().get(chore).cloned().unwrap_or_default()
+    }
+
+    pub fn draw(&self) -> u64 {
+        self.random.lock().unwrap().random()
+    }
+
+    pub fn keys(&self, part: &str) -> Vec<String> {
+        self.bucket.keys().into_iter().filter(|key| key.contains(part)).collect()
+    }
+
+    /// Uploads the shard's next range: a run for each of its partitions, made now.
+    pub async fn upload(&self, shard: ShardId) -> Seal {
+        let (catalog, time) = (self.now(), self.wall());
+        let brief = catalog.brief(shard);
+        let mut runs = Vec::new();
+        for partition in &brief.partitions {
+            let base = catalog.history().sealed_end(partition.id).max(partition.floor);
+            let chunk = |base: Offset| {
+                let value = self.draw().to_be_bytes().repeat(RECORD_BYTES / 8);
+                let mut bytes =
+                    BatchBuilder::default().record(time, &value).build().bytes().to_vec();
+                stamp(&mut bytes, base, LeaderEpoch(1));
+                Chunk { bytes: bytes.into(), base, end: base + 1, max_timestamp: time }
+            };
+            runs.push(FinishedRun {
+                partition: partition.id,
+                retention_class: catalog.retention_class(partition.id.topic),
+                chunks: (0..self.batches_per_run).map(|n| chunk(base + n)).collect(),
+            });
+        }
+        let (from, incarnation) = (catalog.recorded_end(shard), brief.incarnation);
+        let range = RangeName {
+            cluster: catalog.cluster(),
+            generation: catalog.generation(),
+            shard,
+            incarnation,
+            from,
+            to: from + 10,
+        };
+        loop {
+            let (attempt, state) = (Attempt(self.draw()), Bytes::from(range.to.to_string()));
+            if let Ok(seal) =
+                upload(&self.bucket, range, attempt, Layout::new(runs.clone(), None), state).await
+            {
+                return seal;
+            }
+        }
+    }
+
+    /// Uploads and records ranges, one a second.
+    pub async fn seal(&self, shard: ShardId, ranges: usize) {
+        for _ in 0..ranges {
+            self.apply(Command::Seal(self.upload(shard).await)).unwrap();
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    /// Every sealed batch from the log start on.
+    pub async fn read(&self, partition: PartitionId) -> BTreeMap<Offset, Vec<u8>> {
+        let (catalog, index) = (self.now(), Uncached(&self.bucket));
+        let (mut found, mut next) = (BTreeMap::new(), catalog.start(partition).unwrap());
+        loop {
+            let extents = catalog.history().locate(&index, partition, next).await.unwrap();
+            let Some(extent) = extents.first() else { return found };
+            assert_eq!(extent.base, catalog.past_holes(partition, next));
+            let bytes = extent.read(&self.bucket).await.unwrap();
+            found
+                .extend(batches(&bytes).map(|batch| (batch.base_offset(), batch.bytes().to_vec())));
+            next = extent.end;
+        }
+    }
+}
+
+#[async_trait]
+impl Seat for Cluster {
+    fn catalog(&self) -> Arc<Catalog> {
+        self.stale_view.clone().unwrap_or_else(|| self.now())
+    }
+
+    async fn changed(&self, since: CatalogVersion) {
+        while self.catalog().version() <= since {
+            self.change.notified().await;
+        }
+    }
+
+    async fn propose(&self, command: Command) -> Option<Result<Outcome, Rejection>> {
+        sleep(Duration::from_millis(2)).await;
+        let luck: f64 = self.random.lock().unwrap().random();
+        let result = (luck >= self.doubt / 2.0).then(|| self.apply(command));
+        result.filter(|_| luck >= self.doubt && self.stale_view.is_none())
+    }
+
+    fn wall(&self) -> Timestamp {
+        Timestamp(1_800_000_000_000 + self.began.elapsed().as_millis() as i64)
+    }
+
+    fn alarm(&self, chore: &'static str, trouble: Option<String>) {
+        let mut alarms = self.alarms.lock().unwrap();
+        match trouble {
+            Some(trouble) => alarms.insert(chore, trouble),
+            None => alarms.remove(chore),
+        };
+    }
+}

@@ -1,0 +1,258 @@
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{interval, sleep};
+use weir_catalog::{Catalog, Command, verify};
+use weir_index::{Bucket, Faults};
+use weir_types::{Offset, PartitionId, ShardId};
+
+use crate::cluster::{Cluster, RECORD_BYTES, SHARD, settle};
+
+#[tokio::test(start_paused = true)]
+async fn expired_records_leave_the_bucket_and_pin_no_others() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    let brief = PartitionId::new(cluster.topic("brief", 1, &[("retention.ms", "1000000")]), 0);
+    let lasting = PartitionId::new(cluster.topic("lasting", 1, &[]), 0);
+    cluster.seal(SHARD, 20).await;
+    sleep(Duration::from_secs(700)).await;
+    cluster.seal(SHARD, 5).await;
+    settle().await;
+    assert_eq!((cluster.now().start(brief), cluster.keys(".data").len()), (Some(Offset(0)), 50));
+
+    settle().await;
+    assert_eq!((cluster.now().start(brief), cluster.keys(".data").len()), (Some(Offset(20)), 30));
+    assert_eq!((cluster.read(brief).await.len(), cluster.read(lasting).await.len()), (5, 25));
+    assert_eq!(cluster.keys(".checkpoint").len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_is_trimmed_to_its_size_as_it_grows() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    let limit = (RECORD_BYTES * 5).to_string();
+    let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.bytes", &limit)]), 0);
+    for end in [20, 30] {
+        cluster.seal(SHARD, end - cluster.now().history().sealed_end(scans).0 as usize).await;
+        settle().await;
+        assert_eq!(cluster.now().start(scans), Some(Offset(end as u64 - 5)));
+        assert_eq!(cluster.keys(".data").len(), 5);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_were_never_recorded_count_for_nothing_in_a_partitions_size() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    let limit = (RECORD_BYTES * 5).to_string();
+    let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.bytes", &limit)]), 0);
+    cluster.seal(SHARD, 4).await;
+    for _ in 0..10 {
+        cluster.upload(SHARD).await;
+    }
+    settle().await;
+    assert_eq!(cluster.keys(".data").len(), 14);
+    assert_eq!(cluster.read(scans).await.len(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_that_retention_has_emptied_seals_on_from_its_end() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.ms", "20000")]), 0);
+    cluster.seal(SHARD, 7).await;
+    settle().await;
+    assert!(cluster.keys(".data").is_empty());
+    cluster.seal(SHARD, 1).await;
+    assert_eq!(Vec::from_iter(cluster.read(scans).await.into_keys()), [Offset(7)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_reads_nothing_while_nothing_is_due() {
+    let mut cluster = Cluster::found(1);
+    cluster.config.orphan_interval = Duration::from_secs(3600);
+    let _keeper = cluster.keeper();
+    cluster.topic("scans", 8, &[]);
+    cluster.seal(SHARD, 30).await;
+    settle().await;
+    let before = cluster.bucket.counts();
+    settle().await;
+    assert_eq!(cluster.bucket.counts(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_topic_stays_in_the_bucket_until_its_deletion_is_archived() {
+    let cluster = Cluster::found(1);
+    let keeper = cluster.keeper();
+    cluster.topic("scans", 2, &[]);
+    cluster.seal(SHARD, 12).await;
+    settle().await;
+    drop(keeper);
+    let objects = cluster.keys("objects/");
+
+    // This keeper sees the deletion, and never sees it archived.
+    cluster.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    let mut cut_off = cluster.clone();
+    cut_off.stale_view = Some(cluster.now());
+    let keeper = cut_off.keeper();
+    settle().await;
+    drop(keeper);
+    assert_eq!(cluster.keys("objects/"), objects);
+
+    let _keeper = cluster.keeper();
+    settle().await;
+    assert_eq!(cluster.keys("objects/"), cluster.keys(".checkpoint"));
+    assert_eq!(cluster.keys(".checkpoint").len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_kept_however_old_until_its_range_is_sealed_under_other_names() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    cluster.topic("scans", 1, &[]);
+    let key = cluster.upload(SHARD).await.objects()[0].key.to_string();
+    sleep(Duration::from_secs(24 * 3600)).await;
+    let bytes = cluster.bucket.peek(&key).expect("it could still be recorded");
+
+    cluster.seal(SHARD, 1).await;
+    settle().await;
+    assert_eq!(cluster.bucket.peek(&key), None);
+
+    cluster.bucket.replace(&key, Some(bytes)); // A PUT that was given up lands at last.
+    cluster.bucket.replace("objects/notes.txt", Some("not Weir's".into()));
+    settle().await;
+    assert_eq!(cluster.bucket.peek(&key), None);
+    assert_eq!(cluster.keys("objects/").len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_or_empty_catalog_deletes_nothing() {
+    let cluster = Cluster::found(1);
+    let empty = Catalog::found(cluster.now().founding());
+    let keeper = cluster.keeper();
+    cluster.topic("scans", 1, &[]);
+    cluster.seal(SHARD, 2).await;
+    let stale = Catalog::clone(&cluster.now());
+    cluster.seal(SHARD, 3).await;
+    drop(keeper);
+
+    let before = cluster.keys("objects/");
+    for catalog in [empty, stale] {
+        let impostor = Cluster::start(cluster.bucket.clone(), catalog, 2);
+        let _ = impostor.apply(Command::DeleteTopic { name: "scans".into() });
+        let _keeper = impostor.keeper();
+        settle().await;
+        assert_eq!(cluster.keys("objects/"), before);
+        assert_ne!(impostor.trouble("archive"), "");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_copy_of_the_bucket_that_is_put_back_under_a_running_keeper_loses_nothing() {
+    let mut cluster = Cluster::found(1);
+    cluster.config.orphan_interval = Duration::from_secs(10);
+    let _keeper = cluster.keeper();
+    cluster.topic("scans", 1, &[]);
+    cluster.seal(SHARD, 2).await;
+    settle().await;
+    let (keys, mut copy) = (cluster.bucket.keys(), Vec::new());
+    for key in &keys {
+        copy.push((key, cluster.bucket.get(key, None).await.unwrap()));
+    }
+    cluster.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    settle().await;
+    assert!(cluster.keys(".data").is_empty());
+
+    // The catalog can prove these dead, but the archive that comes back with them names them.
+    cluster.bucket.delete(&cluster.bucket.keys()).await.unwrap();
+    for (key, bytes) in copy {
+        cluster.bucket.create(key, vec![bytes]).await.unwrap();
+    }
+    settle().await;
+    assert_eq!(cluster.bucket.keys(), keys);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_index_deletes_nothing_below_it_and_does_not_stop_sealing() {
+    let cluster = Cluster::found(1);
+    let _keeper = cluster.keeper();
+    cluster.topic("scans", 1, &[]);
+    cluster.seal(SHARD, 9).await;
+    settle().await;
+    let index = cluster.keys(".index-2").remove(0);
+    let sound = cluster.bucket.peek(&index);
+    cluster.bucket.replace(&index, Some("rubbish".into()));
+    cluster.seal(SHARD, 1).await;
+    settle().await;
+    assert!(cluster.trouble("orphans").contains(&index));
+    assert!(cluster.now().is_archived());
+
+    cluster.bucket.replace(&index, sound);
+    assert_eq!(verify(&cluster.bucket, |_| ()).await.records, 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_keeps_to_its_rate() {
+    let mut cluster = Cluster::found(1);
+    (cluster.config.deletes_per_second, cluster.config.fanout) = (1, 64);
+    let _keeper = cluster.keeper();
+    cluster.topic("scans", 1, &[]);
+    cluster.seal(SHARD, 400).await;
+    settle().await;
+    cluster.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    sleep(Duration::from_secs(150)).await;
+    assert!((200..400).contains(&cluster.keys(".data").len()));
+    sleep(Duration::from_secs(400)).await;
+    assert!(cluster.keys(".data").is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn starts_inside_extents_become_exact_in_turn_at_32_reads_a_second() {
+    let mut cluster = Cluster::found(1);
+    (cluster.config.orphan_interval, cluster.batches_per_run) = (Duration::from_secs(3600), 5);
+    let limit = (RECORD_BYTES * 2).to_string();
+    let scans = cluster.topic("scans", 4000, &[("retention.bytes", &limit)]);
+    cluster.seal(SHARD, 1).await;
+    let exact = || {
+        let catalog = cluster.now();
+        (0..4000).filter(|&n| catalog.start(PartitionId::new(scans, n)) == Some(Offset(3))).count()
+    };
+    let _keeper = cluster.keeper();
+    sleep(Duration::from_secs(55)).await;
+    assert_eq!(exact(), 6 * 320);
+    sleep(Duration::from_secs(70)).await;
+    assert_eq!(exact(), 4000);
+
+    settle().await;
+    let before = cluster.bucket.counts();
+    settle().await;
+    assert!(before.gets < 4200 && cluster.bucket.counts() == before);
+}
+
+/// Peak is ten shards, each with a range of 40 topics every 9 s. Here they come twice as often.
+#[tokio::test(start_paused = true)]
+async fn deletion_keeps_up_with_twice_the_objects_of_peak_in_a_bucket_that_takes_seconds() {
+    const RANGE_EVERY: Duration = Duration::from_millis(4500);
+    const OBJECTS_PER_SECOND: usize = 90;
+    let mut cluster = Cluster::found(10);
+    cluster.config.fanout = 8;
+    let (latency_p50, latency_p99) = (Duration::from_millis(500), Duration::from_secs(2));
+    cluster.bucket.set_faults(Faults { latency_p50, latency_p99, ..Faults::default() });
+    let _keeper = cluster.keeper();
+    for topic in 0..40 {
+        cluster.topic(&format!("scans-{topic}"), 10, &[("retention.ms", "60000")]);
+    }
+
+    let (mut ticks, mut seconds_held) = (interval(RANGE_EVERY), Vec::new());
+    for _ in 0..240 {
+        ticks.tick().await;
+        for seal in join_all((0..10).map(|shard| cluster.upload(ShardId(shard)))).await {
+            cluster.apply(Command::Seal(seal)).unwrap();
+        }
+        seconds_held.push(cluster.keys(".data").len() / OBJECTS_PER_SECOND);
+    }
+    // Of 1,080 seconds that were written. The rounds of retention and deletion add to the 60.
+    let most = Vec::from_iter(seconds_held.chunks(40).map(|part| *part.iter().max().unwrap()));
+    println!("the bucket held at most {most:?} seconds of objects");
+    assert!(most.iter().all(|&seconds| seconds < 240), "{most:?}");
+}

@@ -1,0 +1,202 @@
+//! The catalog goes on from a survivor, and takes back what the shards know beyond it.
+
+use weir_catalog::{
+    ArchiveError, Brief, Catalog, Command, Outcome, Rejection, Salvage, revive, verify,
+};
+use weir_types::{BrokerId, Incarnation, Life, Offset, PartitionId, UNSEALED_OFFSET_LIMIT as HOLE};
+
+use crate::cluster::{Cluster, SHARD, create, grow, settle};
+
+const FOR_EVER: &[(&str, &str)] = &[("retention.ms", "-1")];
+
+async fn archive(cluster: &Cluster) {
+    let _keeper = cluster.keeper();
+    settle().await;
+}
+
+async fn try_revive(old: &Cluster, survivor: &Catalog) -> Result<Catalog, ArchiveError> {
+    revive(&old.bucket, survivor, [BrokerId(2)].into(), Life(old.draw())).await
+}
+
+async fn revived(old: &Cluster, survivor: &Catalog) -> Cluster {
+    old.succeeded_by(try_revive(old, survivor).await.unwrap())
+}
+
+/// As a shard's leader does, whose log ends with this brief.
+fn give_back(cluster: &Cluster, logged: &Brief) {
+    while let Some(lost) = cluster.now().lost_change(&logged.unarchived) {
+        cluster.apply(lost).unwrap();
+    }
+}
+
+fn delete(name: &str) -> Command {
+    Command::DeleteTopic { name: name.into() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survivor_that_lacks_seals_deletes_none_of_their_objects() {
+    let old = Cluster::found(1);
+    let scans = PartitionId::new(old.topic("scans", 1, FOR_EVER), 0);
+    let survivor = old.now();
+    let keeper = old.keeper();
+    old.seal(SHARD, 30).await;
+    settle().await;
+    drop(keeper);
+    let sealed = old.read(scans).await;
+
+    let new = revived(&old, &survivor).await;
+    new.seal(SHARD, 5).await;
+    archive(&new).await;
+    assert!(new.read(scans).await.into_iter().take(30).eq(sealed));
+    assert!(verify(&new.bucket, |_| {}).await.is_sound());
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_only_the_survivor_has_is_archived_even_if_nothing_ever_was() {
+    let old = Cluster::found(1);
+    let scans = old.topic("scans", 3, FOR_EVER);
+    let new = revived(&old, &old.now()).await;
+    assert_eq!(new.now().voters(), [BrokerId(2)].into());
+    assert_eq!(new.restored().await.now().topic("scans").unwrap().id, scans);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_old_voters_archive_nothing_more_and_no_number_of_theirs_is_used_again() {
+    let old = Cluster::found(1);
+    archive(&old).await;
+    let new = revived(&old, &old.now()).await;
+    let lost = old.topic("lost", 1, &[]);
+    let Ok(Outcome::ProducerIds(theirs)) = old.apply(Command::ReserveProducerIds) else { panic!() };
+    archive(&old).await;
+    assert!(old.trouble("archive").contains("was revived"));
+    assert_eq!(old.apply(create("later", 1, &[])), Err(Rejection::Superseded));
+
+    assert!(new.now().brief_version(SHARD) > old.now().version());
+    assert!(new.topic("lost", 1, &[]) > lost);
+    let Ok(Outcome::ProducerIds(ours)) = new.apply(Command::ReserveProducerIds) else { panic!() };
+    assert!(ours.start >= theirs.end);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survivor_never_takes_over_another_clusters_bucket_or_a_restored_ones() {
+    let old = Cluster::found(1);
+    archive(&old).await;
+    let stranger = Catalog::found(crate::cluster::founding(2, 3, 1));
+    assert!(matches!(try_revive(&old, &stranger).await, Err(ArchiveError::Foreign { .. })));
+    let elsewhere = Cluster::found(1);
+    assert_eq!(try_revive(&elsewhere, &old.now()).await.err(), Some(ArchiveError::Empty));
+    old.restored().await;
+    assert!(matches!(try_revive(&old, &old.now()).await, Err(ArchiveError::Fenced { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_gives_back_the_topics_that_were_created_grown_and_deleted_in_lost_commands() {
+    let old = Cluster::found(1);
+    let (grown, replaced) = (old.topic("grown", 1, &[]), old.topic("replaced", 1, &[]));
+    archive(&old).await;
+    let survivor = old.now();
+    old.apply(grow("grown", 3)).unwrap();
+    old.apply(delete("replaced")).unwrap();
+    old.apply(Command::FreeNames { through: old.now().version() }).unwrap();
+    let (successor, clashing) = (old.topic("replaced", 2, FOR_EVER), old.topic("clash", 1, &[]));
+    let (logged, seal) = (old.now().brief(SHARD), old.upload(SHARD).await);
+
+    let new = revived(&old, &survivor).await;
+    let rival = new.topic("clash", 1, &[]);
+    assert_eq!(new.apply(grow("grown", 2)), Err(Rejection::AwaitsShards));
+    assert_eq!(new.apply(Command::Seal(seal.clone())), Err(Rejection::AwaitsShards));
+    give_back(&new, &logged);
+    new.apply(Command::Seal(seal)).unwrap();
+
+    let now = new.now();
+    assert!(now.topic_by_id(replaced).is_none());
+    assert_eq!(
+        now.topic("replaced").unwrap().settings,
+        old.now().topic("replaced").unwrap().settings
+    );
+    assert_eq!(now.topic("clash").unwrap().id, rival);
+    assert_eq!(now.topic(&format!("clash.recovered-{clashing}")).unwrap().id, clashing);
+    for partition in [PartitionId::new(grown, 2), PartitionId::new(successor, 1)] {
+        assert!(new.read(partition).await.into_keys().eq([Offset(0)]));
+    }
+
+    // A late shard brings back nothing that has been deleted since.
+    new.apply(delete("replaced")).unwrap();
+    give_back(&new, &logged);
+    assert!(new.now().topic("replaced").is_none());
+    new.apply(Command::FreeNames { through: new.now().version() }).unwrap();
+    new.apply(grow("grown", 4)).unwrap();
+    assert_eq!(new.now().start(PartitionId::new(grown, 3)), Some(Offset(HOLE)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_topic_is_given_back_though_the_catalog_was_lost_again_first() {
+    let old = Cluster::found(1);
+    archive(&old).await;
+    let survivor = old.now();
+    let scans = old.topic("scans", 1, FOR_EVER);
+    let (logged, seal) = (old.now().brief(SHARD), old.upload(SHARD).await);
+
+    // The second catalog had got it back, and is lost before anybody else knows of that.
+    let second = revived(&old, &survivor).await;
+    let survivor = second.now();
+    give_back(&second, &logged);
+    let third = revived(&second, &survivor).await;
+    assert!(third.now().version() > second.now().version());
+    assert_eq!(third.apply(Command::Seal(seal.clone())), Err(Rejection::AwaitsShards));
+
+    give_back(&third, &logged);
+    third.apply(Command::Seal(seal)).unwrap();
+    assert!(third.read(PartitionId::new(scans, 0)).await.into_keys().eq([Offset(0)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_that_is_given_back_on_a_shard_that_was_lost_too_reuses_no_offset() {
+    let old = Cluster::found(2);
+    archive(&old).await;
+    let survivor = old.now();
+    let scans = old.topic("scans", 2, &[]);
+    let new = revived(&old, &survivor).await;
+    let (incarnation, among, salvage) = (Incarnation(0), [].into(), Box::default());
+    new.apply(Command::Revive { shard: SHARD, incarnation, among, salvage }).unwrap();
+    give_back(&new, &old.now().brief(SHARD));
+    let starts = [0, 1].map(|index| new.now().start(PartitionId::new(scans, index)).unwrap());
+    assert_eq!(starts, [Offset(HOLE), Offset(0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revival_whose_last_seal_does_not_fit_changes_nothing() {
+    let cluster = Cluster::found(1);
+    let scans = PartitionId::new(cluster.topic("scans", 1, FOR_EVER), 0);
+    let seal = cluster.upload(SHARD).await;
+    let revive = |salvage| {
+        let (incarnation, among, salvage) = (Incarnation(0), [].into(), Box::new(salvage));
+        cluster.apply(Command::Revive { shard: SHARD, incarnation, among, salvage })
+    };
+    let before = cluster.now().encode();
+    assert!(revive(Salvage { committed: None, uncertain: Some(seal.clone()) }).is_err());
+    assert_eq!(cluster.now().encode(), before);
+
+    revive(Salvage { committed: Some(seal), uncertain: None }).unwrap();
+    archive(&cluster).await;
+    assert_eq!(cluster.now().past_holes(scans, Offset(1)), Offset(1 + HOLE));
+}
+
+/// Two topics of one name would make a catalog that no broker can read back.
+#[tokio::test(start_paused = true)]
+async fn a_topic_that_is_given_back_gets_a_name_that_no_other_has() {
+    let old = Cluster::found(1);
+    archive(&old).await;
+    let survivor = old.now();
+    let lost = old.topic("clash", 1, &[]);
+    let logged = old.now().brief(SHARD);
+
+    let new = revived(&old, &survivor).await;
+    let names = ["clash".to_owned(), format!("clash.recovered-{lost}")];
+    let rivals = names.each_ref().map(|name| new.topic(name, 1, &[]));
+    give_back(&new, &logged);
+
+    let read = Catalog::decode(&new.now().encode()).unwrap();
+    assert_eq!(names.map(|name| read.topic(&name).unwrap().id), rivals);
+    assert_eq!(read.topic(&format!("clash.recovered-{lost}-2")).unwrap().id, lost);
+}

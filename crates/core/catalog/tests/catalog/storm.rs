@@ -1,0 +1,122 @@
+//! Everything at once, from a seed: a faulty bucket, keepers that crash or linger, and restores.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use weir_catalog::{Catalog, Command, restore, verify};
+use weir_index::{Extent, Faults, MemoryBucket, Seal};
+use weir_types::{Life, LogIndex, Offset, PartitionId, ShardId};
+
+use crate::cluster::{Cluster, RunningKeeper, founding, settle};
+
+const SHARDS: u16 = 2;
+
+fn faults() -> Faults {
+    Faults {
+        latency_p50: Duration::from_millis(50),
+        latency_p99: Duration::from_secs(2),
+        error_rate: 0.05,
+        lost_reply_rate: 0.05,
+        late_put_rate: 0.05,
+        late_put_delay: Some(Duration::from_secs(120)),
+        corrupt_get_rate: 0.02,
+        ..Faults::default()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whatever_was_sealed_survives_and_all_else_is_deleted() {
+    for seed in 0..20 {
+        eprintln!("seed {seed}");
+        storm(seed).await;
+    }
+}
+
+async fn storm(seed: u64) {
+    let catalog = Catalog::found(founding(1, 3, SHARDS));
+    let mut cluster = Cluster::start(MemoryBucket::new(seed), catalog, seed);
+    let kept = cluster.topic("kept", 3, &[]);
+    cluster.topic("fleeting", 3, &[("retention.ms", "20000")]);
+    cluster.bucket.set_faults(faults());
+
+    let mut keepers = Vec::new();
+    let mut promised: BTreeMap<(PartitionId, Offset), Extent> = BTreeMap::new();
+    for _generation in 0..3 {
+        cluster.doubt = 0.1;
+        let recorded = run_generation(&cluster, &mut keepers).await;
+        // What shards have been told is sealed, they have dropped from their logs.
+        let catalog = cluster.now();
+        let is_sealed = |seal: &&Seal| seal.range.to <= catalog.brief(seal.range.shard).sealed;
+        for extent in recorded.iter().filter(is_sealed).flat_map(Seal::extents) {
+            assert_eq!(promised.insert((extent.partition, extent.base), extent), None);
+        }
+
+        // The old keepers live on, and their operator deletes everything.
+        let survivor = cluster;
+        let catalog = loop {
+            if let Ok(catalog) = restore(&survivor.bucket, 3, Life(survivor.draw())).await {
+                break catalog;
+            }
+        };
+        let _ = survivor.apply(Command::DeleteTopic { name: "kept".into() });
+        cluster = survivor.succeeded_by(catalog);
+        cluster.apply(Command::Resume).unwrap();
+    }
+
+    cluster.bucket.set_faults(Faults::default());
+    keepers.push(cluster.keeper());
+    settle().await;
+    settle().await;
+    let report = verify(&cluster.bucket, |_| ()).await;
+    assert!(report.is_sound(), "{report:?}");
+    assert_eq!(
+        (report.orphans, report.pending, cluster.bucket.overwrites()),
+        (0, 0, 0),
+        "{report:?}"
+    );
+    assert_eq!(report.objects, cluster.keys("objects/").len() as u64, "released objects are left");
+    for index in 0..3 {
+        let partition = PartitionId::new(kept, index);
+        let records = cluster.read(partition).await;
+        let extents: Vec<_> = promised.values().filter(|it| it.partition == partition).collect();
+        assert!(extents.len() > 30);
+        for extent in extents {
+            let read = records[&extent.base].clone().into();
+            extent.batches_in(&read, extent.range().start).unwrap();
+        }
+    }
+}
+
+/// Returns the seals that the catalog accepted.
+async fn run_generation(cluster: &Cluster, keepers: &mut Vec<RunningKeeper>) -> Vec<Seal> {
+    keepers.push(cluster.keeper());
+    while !cluster.now().is_writable() {
+        sleep(Duration::from_secs(1)).await;
+    }
+    let mut recorded = Vec::new();
+    for _ in 0..80 {
+        let shard = ShardId((cluster.draw() % u64::from(SHARDS)) as u16);
+        let seal = cluster.upload(shard).await;
+        match cluster.draw() % 12 {
+            // The shard's leader dies between upload and seal.
+            0 => continue,
+            // The catalog's leader crashes.
+            1 => *keepers.last_mut().unwrap() = cluster.keeper(),
+            // It is replaced, and does not know.
+            2 => keepers.push(cluster.keeper()),
+            // An earlier one wakes, and sees nothing new.
+            3 => {
+                let mut deposed = cluster.clone();
+                deposed.stale_view = Some(cluster.now());
+                keepers.insert(0, deposed.keeper());
+            }
+            _ => {}
+        }
+        cluster.apply(Command::Seal(seal.clone())).unwrap();
+        recorded.push(seal);
+        sleep(Duration::from_millis(cluster.draw() % 3000)).await;
+    }
+    assert!(cluster.now().brief(ShardId(0)).sealed > LogIndex(0));
+    recorded
+}

@@ -1,0 +1,143 @@
+use std::time::Duration;
+
+use weir_catalog::{Catalog, Command, Outcome, Rejection, TimestampType, TopicSettings};
+use weir_types::{ClusterVersion, LogId, Offset, PartitionId, ShardId, TopicId};
+
+use crate::cluster::{SHARD, create, grow};
+use crate::placement::{placed, unevenness};
+
+#[test]
+fn each_topic_and_all_together_fill_the_shards_evenly() {
+    let mut catalog = placed(9, 3, 10);
+    for (n, partitions) in [1, 1, 7, 64, 3, 400, 13, 1].into_iter().enumerate() {
+        catalog.apply(create(&format!("topic-{n}"), partitions, &[])).unwrap();
+        assert!(unevenness(catalog.topics().flat_map(|topic| &topic.shards), 10) <= 1);
+    }
+    let before = catalog.topic("topic-2").unwrap().shards.clone();
+    catalog.apply(grow("topic-2", 25)).unwrap();
+    assert!(catalog.topic("topic-2").unwrap().shards.starts_with(&before));
+    assert!(catalog.topics().all(|topic| unevenness(&topic.shards, 10) <= 1));
+}
+
+#[test]
+fn a_topic_deleted_and_created_again_is_a_new_topic() {
+    let mut catalog = placed(3, 1, 2);
+    let first = catalog.apply(create("scans", 1, &[])).unwrap();
+    catalog.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    assert!(catalog.brief(SHARD).topics.is_empty());
+    catalog.apply(Command::FreeNames { through: catalog.version() }).unwrap();
+    assert_ne!(catalog.apply(create("scans", 1, &[])).unwrap(), first);
+}
+
+#[test]
+fn a_name_is_used_again_only_once_every_shard_has_logged_its_deletion() {
+    let mut catalog = placed(3, 1, 2);
+    catalog.apply(create("scans", 1, &[])).unwrap();
+    let stale = catalog.brief_version(SHARD);
+    catalog.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    let briefed = catalog.clone();
+    let adopted = |log| match log {
+        LogId::Shard(shard, _) => briefed.brief_version(shard),
+        LogId::Catalog => unreachable!(),
+    };
+    let lagging = LogId::Shard(SHARD, catalog.shards()[&SHARD].incarnation);
+    assert!(
+        catalog.names_to_free(|log| if log == lagging { stale } else { adopted(log) }).is_none()
+    );
+
+    catalog.apply(create("vans", 1, &[])).unwrap();
+    catalog.apply(Command::DeleteTopic { name: "vans".into() }).unwrap();
+    let is_held = |catalog: &Catalog, name: &str| {
+        let rejection = catalog.clone().apply(create(name, 1, &[])).err();
+        rejection.is_some_and(|it| it.is_retriable() && it == Rejection::NameHeldBack(name.into()))
+    };
+    assert!(is_held(&catalog, "scans"));
+    catalog.apply(catalog.names_to_free(adopted).unwrap()).unwrap();
+    assert!(is_held(&catalog, "vans"));
+    catalog.apply(create("scans", 1, &[])).unwrap();
+}
+
+#[test]
+fn a_refused_or_merely_validated_command_changes_nothing() {
+    let mut catalog = placed(3, 1, 2);
+    catalog.apply(create("scans", 2, &[])).unwrap();
+    let before = catalog.encode();
+    for name in ["", ".", "..", "a b", "é", &"x".repeat(250)] {
+        assert_eq!(catalog.apply(create(name, 1, &[])), Err(Rejection::BadTopicName(name.into())));
+    }
+    let scans = |index| PartitionId::new(TopicId(0), index);
+    for command in [
+        create("scans", 1, &[]),
+        create("vans", 0, &[]),
+        create("vans", 10_001, &[]),
+        create("vans", 1, &[("segment.bytes", "1")]),
+        grow("scans", 2),
+        grow("vans", 3),
+        Command::RaiseStart(vec![(scans(0), Offset(1)), (scans(1), Offset(u64::MAX))]),
+    ] {
+        assert!(!catalog.apply(command).unwrap_err().is_retriable());
+    }
+    let (name, settings) = ("vans".to_owned(), Vec::new());
+    let validate = Command::CreateTopic { name, partitions: 1, settings, validate_only: true };
+    assert_eq!(catalog.apply(validate), Ok(Outcome::Done));
+    assert_eq!(catalog.encode(), before);
+}
+
+#[test]
+fn a_log_start_never_falls_and_changes_only_its_own_shards_brief() {
+    let mut catalog = placed(3, 1, 2);
+    catalog.apply(create("scans", 2, &[])).unwrap();
+    let (partition, other) = (PartitionId::new(TopicId(0), 0), catalog.brief(ShardId(1)));
+    let version = catalog.brief_version(SHARD);
+    for start in [70, 40] {
+        catalog.apply(Command::RaiseStart(vec![(partition, Offset(start))])).unwrap();
+    }
+    assert_eq!(catalog.brief(SHARD).partitions[0].start, Offset(70));
+    assert!(catalog.brief_version(SHARD) > version);
+    assert_eq!(catalog.brief(ShardId(1)), other);
+}
+
+#[test]
+fn a_setting_that_weir_would_not_honour_is_refused_by_name() {
+    for (name, value) in [
+        ("cleanup.policy", "compact"),
+        ("cleanup.policy", "compact,delete"),
+        ("compression.type", "zstd"),
+        ("min.insync.replicas", "3"),
+        ("max.message.bytes", "8388609"),
+        ("retention.ms", "-2"),
+        ("segment.ms", "1000"),
+    ] {
+        let message =
+            TopicSettings::parse([(name, value)], ClusterVersion::NEWEST).unwrap_err().to_string();
+        assert!(message.contains(name) && message.contains("would not honour"), "{message}");
+    }
+    TopicSettings::parse(
+        [("cleanup.policy", "delete"), ("min.insync.replicas", "1")],
+        ClusterVersion::NEWEST,
+    )
+    .unwrap();
+}
+
+#[test]
+fn settings_are_altered_one_by_one_or_replaced_and_described_with_their_defaults() {
+    let mut catalog = placed(3, 1, 1);
+    catalog.apply(create("scans", 1, &[("retention.ms", "-1"), ("retention.bytes", "5")])).unwrap();
+    let mut alter = |name: &str, value: Option<&str>, replace| {
+        let changes = vec![(name.to_owned(), value.map(str::to_owned))];
+        let name = "scans".to_owned();
+        catalog
+            .apply(Command::AlterTopic { name, changes, replace, validate_only: false })
+            .unwrap();
+        catalog.topic("scans").unwrap().settings.clone()
+    };
+    let settings = alter("retention.ms", None, false);
+    assert_eq!(settings.retention, Some(Duration::from_secs(90 * 24 * 3600)));
+    assert_eq!((settings.retention_bytes, settings.max_message_bytes), (Some(5), 1_048_588));
+
+    let settings = alter("message.timestamp.type", Some("LogAppendTime"), true);
+    assert_eq!(settings.timestamp_type, TimestampType::LogAppendTime);
+    let set: Vec<_> =
+        settings.describe(ClusterVersion::NEWEST).filter(|setting| !setting.is_default).collect();
+    assert_eq!((set.len(), set[0].value, set[0].default), (1, "LogAppendTime", "CreateTime"));
+}

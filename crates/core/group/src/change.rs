@@ -1,0 +1,77 @@
+//! What a coordinator puts in its shard's log, and what comes of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_types::{PartitionId, ShardId};
+
+use crate::{Committed, GroupRefusal, Roster, Split};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum GroupChange {
+    Commit {
+        group: String,
+        charge: Charge,
+        from_member: bool,
+        offsets: Vec<(PartitionId, Committed)>,
+    },
+    Roster {
+        group: String,
+        charge: Charge,
+        roster: Arc<Roster>,
+    },
+    Delete {
+        group: String,
+    },
+    DeleteOffsets {
+        group: String,
+        partitions: Vec<PartitionId>,
+    },
+    /// Drops these offsets, or without a list all, unless the group has been used after `as_of`.
+    Expire {
+        group: String,
+        as_of: ChangeCount,
+        partitions: Option<Vec<PartitionId>>,
+    },
+    /// At least this long has passed since the last tick. It is the groups' only clock (I1).
+    Tick(Duration),
+    /// The cluster has grown to so many shards. This one keeps its groups, and passes other names on.
+    Split {
+        shard: ShardId,
+        shards: u16,
+    },
+    /// The catalog has this split from a log that was lost before the split was sealed.
+    AdoptSplit(Split),
+}
+
+/// Who pays for a change that may take room, and how much there is. The leader puts the limit in
+/// the log, so that replicas with unlike disks refuse the same changes (I1).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Charge {
+    /// Becomes the group's owner, if the group is new.
+    pub user: String,
+    /// What the groups of this shard may weigh together.
+    pub limit: usize,
+}
+
+/// How many commits and rosters a shard's groups had taken at some point of its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ChangeCount(pub(crate) u64);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum GroupOutcome {
+    Done,
+    /// One result a partition, in the change's order.
+    Each(Vec<Result<(), GroupRefusal>>),
+    Refused(GroupRefusal),
+}
+
+/// Names one proposal of one coordinator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ChangeId(pub u64);
+
+impl Default for Charge {
+    fn default() -> Self {
+        Self { user: String::new(), limit: crate::limits::stored_bytes(u64::MAX) }
+    }
+}

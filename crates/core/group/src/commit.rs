@@ -1,0 +1,101 @@
+//! A commit of offsets, and which of them may go to the log.
+//!
+//! An offset can never be lowered (P7), so one that is beyond its partition's end would make the
+//! group skip every record up to it.
+//!
+//! Invariant: no such offset is proposed, and an offset is refused for good only against an end that
+//! its partition's leader gave after the commit arrived.
+
+use std::collections::BTreeMap;
+
+use weir_types::{Offset, PartitionId};
+
+use crate::horizon::Horizon;
+use crate::{Caller, Committed, GroupRefusal, limits};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Commit {
+    pub group: String,
+    /// Who has logged in, if anybody.
+    pub user: String,
+    /// `None` from outside the group (generation -1): a tool, or a consumer that assigns itself.
+    pub caller: Option<Caller>,
+    pub offsets: Vec<(PartitionId, Committed)>,
+    /// Their results follow those of `offsets`.
+    pub resets: Vec<(PartitionId, Reset)>,
+    /// Filled in by the node. A partition is left out if its end was known to be high enough.
+    pub ends: BTreeMap<PartitionId, End>,
+}
+
+/// A commit of wherever the partition starts or ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reset {
+    Earliest,
+    Latest,
+}
+
+/// What was learned of a partition after a commit arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    /// Its leader did not answer in time.
+    Unknown,
+    /// From a leader that a quorum has confirmed. One that `is_read_only` is about to skip a hole,
+    /// and a consumer may have read the lost records in it.
+    Confirmed { start: Offset, end: Offset, is_read_only: bool },
+}
+
+pub(crate) struct Screened {
+    /// One for each offset and reset. `offsets` begins with those that are still `Ok`.
+    pub results: Vec<Result<(), GroupRefusal>>,
+    pub offsets: Vec<(PartitionId, Committed)>,
+    /// Some were for a topic that is beyond the member's horizon.
+    pub has_namesakes: bool,
+}
+
+impl Commit {
+    /// Takes the offsets and resets out of it.
+    pub(crate) fn screen(&mut self, horizon: Horizon) -> Screened {
+        let ends = &self.ends;
+        let given = self.offsets.drain(..).map(|(id, it)| (id, check(it, ends.get(&id))));
+        let resets = self.resets.drain(..).map(|(id, to)| (id, resolve(to, ends.get(&id))));
+
+        let (mut results, mut offsets, mut in_doubt) = (Vec::new(), Vec::new(), Vec::new());
+        for (partition, checked) in given.chain(resets) {
+            if horizon.excludes(partition.topic) {
+                in_doubt.push(partition);
+                results.push(Err(GroupRefusal::UnknownMember));
+            } else {
+                results.push(checked.map(|committed| offsets.push((partition, committed))));
+            }
+        }
+        let has_namesakes = self.caller.is_some() && !in_doubt.is_empty();
+        if has_namesakes {
+            // Told "nowhere", it might start at the end, past records that it has not read.
+            offsets.extend(in_doubt.into_iter().map(|partition| (partition, Committed::default())));
+        }
+        Screened { results, offsets, has_namesakes }
+    }
+}
+
+fn check(committed: Committed, end: Option<&End>) -> Result<Committed, GroupRefusal> {
+    if committed.metadata.len() > limits::OFFSET_METADATA_BYTES {
+        return Err(GroupRefusal::MetadataTooLarge);
+    }
+    match end {
+        None => Ok(committed),
+        Some(End::Confirmed { end, .. }) if committed.offset <= *end => Ok(committed),
+        Some(End::Confirmed { is_read_only: false, .. }) => Err(GroupRefusal::BeyondEnd),
+        Some(End::Confirmed { .. } | End::Unknown) => Err(GroupRefusal::EndUnknown),
+    }
+}
+
+fn resolve(reset: Reset, end: Option<&End>) -> Result<Committed, GroupRefusal> {
+    let Some(&End::Confirmed { start, end, .. }) = end else {
+        return Err(GroupRefusal::EndUnknown);
+    };
+    let offset = match reset {
+        Reset::Earliest => start,
+        Reset::Latest => end,
+    };
+    Ok(Committed { offset, ..Committed::default() })
+}

@@ -1,0 +1,268 @@
+//! Converts groups and their changes to and from their messages in `group.proto`.
+//!
+//! Invariant: nothing takes more bytes in a checkpoint than it weighs.
+
+mod offsets;
+#[cfg(test)]
+mod samples;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use weir_proto::group as proto;
+use weir_types::format::Undecodable::Malformed;
+use weir_types::format::{Decoded, Format, decode, live, required};
+use weir_types::format_as_inner;
+
+use crate::groups::Group;
+use crate::horizon::Horizon;
+use crate::roster::{Agreement, Profile, StoredRoster};
+use crate::*;
+
+format_as_inner!(ChangeCount(u64), GroupGeneration(i32));
+
+impl Format for Groups {
+    type Proto = proto::Groups;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { groups, weights: _, counts: _, changes, clock, split, backward_commits } = self;
+        let groups = groups.iter().map(|(name, group)| {
+            let Group { owner, offsets, last_change, last_change_at, stored, weight: _ } = &**group;
+            proto::Group {
+                id: name.to_string(),
+                owner: owner.to_string(),
+                offsets: Some(offsets::to_proto(offsets.iter())),
+                roster: stored.encoded.clone(),
+                last_change: last_change.to_proto(),
+                last_change_micros: last_change_at.to_proto(),
+            }
+        });
+        proto::Groups {
+            groups: groups.collect(),
+            change_count: changes.to_proto(),
+            clock_micros: clock.to_proto(),
+            split: Some(split.to_proto()),
+            backward_commits: *backward_commits,
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let mut groups = Self {
+            changes: live(proto.change_count)?,
+            clock: live(proto.clock_micros)?,
+            split: required(proto.split)?,
+            backward_commits: proto.backward_commits,
+            ..Self::default()
+        };
+        require(proto.groups.is_sorted_by(|a, b| a.id < b.id))?;
+        for stored in proto.groups {
+            let offsets = offsets::from_proto(stored.offsets)?;
+            require(offsets.is_sorted_by(|a, b| a.0 < b.0))?;
+            let group = Group {
+                owner: stored.owner.into(),
+                offsets: BTreeMap::from_iter(offsets),
+                last_change: live(stored.last_change)?,
+                last_change_at: live(stored.last_change_micros)?,
+                stored: StoredRoster { roster: decode(&stored.roster)?, encoded: stored.roster },
+                weight: 0,
+            };
+            require(!group.is_empty())?;
+            groups.insert(&stored.id, group);
+        }
+        Ok(groups)
+    }
+}
+
+impl Format for GroupChange {
+    type Proto = proto::GroupChange;
+
+    fn to_proto(&self) -> Self::Proto {
+        use proto::group_change::*;
+        let kind = match self {
+            Self::Commit { group, charge, from_member, offsets } => {
+                Kind::Commit(proto::group_change::Commit {
+                    group: group.clone(),
+                    charge: Some(charge.to_proto()),
+                    from_member: *from_member,
+                    offsets: Some(offsets::to_proto(offsets.iter().map(|(id, it)| (id, it)))),
+                })
+            }
+            Self::Roster { group, charge, roster } => Kind::SetRoster(SetRoster {
+                group: group.clone(),
+                charge: Some(charge.to_proto()),
+                roster: Some(roster.to_proto()),
+            }),
+            Self::Delete { group } => Kind::DeleteGroup(DeleteGroup { group: group.clone() }),
+            Self::DeleteOffsets { group, partitions } => Kind::DeleteOffsets(DeleteOffsets {
+                group: group.clone(),
+                partitions: partitions.to_proto(),
+            }),
+            Self::Expire { group, as_of, partitions } => Kind::Expire(Expire {
+                group: group.clone(),
+                as_of: as_of.to_proto(),
+                whole_group: partitions.is_none(),
+                partitions: partitions.to_proto().unwrap_or_default(),
+            }),
+            Self::Tick(elapsed) => Kind::TickMicros(elapsed.to_proto()),
+            Self::Split { shard, shards } => Kind::BeginSplit(BeginSplit {
+                shard: shard.to_proto(),
+                shard_count: shards.to_proto(),
+            }),
+            Self::AdoptSplit(split) => Kind::AdoptSplit(split.to_proto()),
+        };
+        proto::GroupChange { kind: Some(kind) }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        use proto::group_change::Kind;
+        Ok(match proto.kind.ok_or(Malformed)? {
+            Kind::Commit(it) => Self::Commit {
+                group: it.group,
+                charge: required(it.charge)?,
+                from_member: it.from_member,
+                offsets: offsets::from_proto(it.offsets)?,
+            },
+            Kind::SetRoster(it) => Self::Roster {
+                group: it.group,
+                charge: required(it.charge)?,
+                roster: required(it.roster)?,
+            },
+            Kind::DeleteGroup(it) => Self::Delete { group: it.group },
+            Kind::DeleteOffsets(it) => {
+                Self::DeleteOffsets { group: it.group, partitions: live(it.partitions)? }
+            }
+            Kind::Expire(it) => Self::Expire {
+                group: it.group,
+                as_of: live(it.as_of)?,
+                partitions: live((!it.whole_group).then_some(it.partitions))?,
+            },
+            Kind::TickMicros(elapsed) => Self::Tick(live(elapsed)?),
+            Kind::BeginSplit(it) => {
+                Self::Split { shard: live(it.shard)?, shards: live(it.shard_count)? }
+            }
+            Kind::AdoptSplit(split) => Self::AdoptSplit(live(split)?),
+        })
+    }
+}
+
+impl Format for Charge {
+    type Proto = proto::Charge;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { user, limit } = self;
+        proto::Charge { user: user.clone(), limit_bytes: limit.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { user: proto.user, limit: live(proto.limit_bytes)? })
+    }
+}
+
+impl Format for Roster {
+    type Proto = proto::Roster;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { agreement, members, horizons } = self;
+        let Agreement { generation, protocol_type, protocol, leader } = agreement;
+        assert_eq!(members.len(), horizons.len(), "a roster has one horizon for each member");
+        let members = members.iter().zip(horizons);
+        proto::Roster {
+            generation: generation.to_proto(),
+            protocol_type: protocol_type.clone(),
+            protocol_name: protocol.clone(),
+            leader: leader.clone(),
+            members: members.map(|((id, it), horizon)| member(id, it, *horizon)).collect(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        require(proto.members.is_sorted_by(|a, b| a.id < b.id))?;
+        let mut instances = BTreeSet::new();
+        require(
+            proto.members.iter().flat_map(|it| &it.instance_id).all(|it| instances.insert(it)),
+        )?;
+
+        let agreement = Agreement {
+            generation: live(proto.generation)?,
+            protocol_type: proto.protocol_type,
+            protocol: proto.protocol_name,
+            leader: proto.leader,
+        };
+        let mut roster = Self { agreement, ..Self::default() };
+        for member in proto.members {
+            let profile = Profile {
+                instance: member.instance_id,
+                client_id: member.client_id,
+                client_host: member.client_host,
+                session_timeout: live(member.session_timeout_micros)?,
+                rebalance_timeout: live(member.rebalance_timeout_micros)?,
+                protocols: live(member.protocols)?,
+                assignment: member.assignment,
+            };
+            roster.members.insert(member.id, Arc::new(profile));
+            roster.horizons.push(Horizon(live(member.topic_id_fence)?));
+        }
+        Ok(roster)
+    }
+}
+
+fn member(id: &str, profile: &Profile, Horizon(fence): Horizon) -> proto::Member {
+    let Profile {
+        instance,
+        client_id,
+        client_host,
+        session_timeout,
+        rebalance_timeout,
+        protocols,
+        assignment,
+    } = profile;
+    proto::Member {
+        id: id.into(),
+        instance_id: instance.clone(),
+        client_id: client_id.clone(),
+        client_host: client_host.clone(),
+        session_timeout_micros: session_timeout.to_proto(),
+        rebalance_timeout_micros: rebalance_timeout.to_proto(),
+        protocols: protocols.to_proto(),
+        assignment: assignment.clone(),
+        topic_id_fence: fence.to_proto(),
+    }
+}
+
+impl Format for Protocol {
+    type Proto = proto::Protocol;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { name, metadata } = self.clone();
+        proto::Protocol { name, metadata }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { name: proto.name, metadata: proto.metadata })
+    }
+}
+
+impl Format for Split {
+    type Proto = proto::Split;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { shard, shards, kept } = self;
+        proto::Split {
+            shard: shard.to_proto(),
+            shard_count: shards.to_proto(),
+            kept_hashes: kept.to_proto(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            shard: live(proto.shard)?,
+            shards: live(proto.shard_count)?,
+            kept: live(proto.kept_hashes)?,
+        })
+    }
+}
+
+fn require(holds: bool) -> Decoded<()> {
+    if holds { Ok(()) } else { Err(Malformed) }
+}

@@ -1,0 +1,100 @@
+//! One value of everything that groups store, held against the bytes that are checked in.
+
+use std::time::Duration;
+
+use weir_types::format::encode;
+use weir_types::sample::check_sample;
+use weir_types::{Offset, PartitionId, ShardId, TopicId};
+
+use super::*;
+use crate::roster::tests::roster;
+
+fn partition(topic: u32, index: u32) -> PartitionId {
+    PartitionId::new(TopicId(topic), index)
+}
+
+fn changes() -> Vec<(&'static str, GroupChange)> {
+    let (group, charge) = (|| "billing".to_owned(), || Charge { user: "ann".into(), limit: 9000 });
+    let at = |offset, leader_epoch, metadata: &str| Committed {
+        offset: Offset(offset),
+        leader_epoch,
+        metadata: metadata.into(),
+    };
+    let offsets = vec![
+        (partition(7, 1), at(70, None, "")),
+        (partition(7, 2), at(1 << 40, Some(3), "note")),
+        (partition(7, 3), at(0, Some(0), "")),
+        (partition(2, u32::MAX), at(5, None, "")),
+        (partition(2, 0), at(6, None, "")),
+        (partition(7, 1), at(40, None, "")),
+    ];
+    let expire =
+        |partitions| GroupChange::Expire { group: group(), as_of: ChangeCount(1), partitions };
+    let partitions = vec![partition(2, 0)];
+    vec![
+        ("tick", GroupChange::Tick(Duration::from_secs(600))),
+        (
+            "commit",
+            GroupChange::Commit { group: group(), charge: charge(), from_member: true, offsets },
+        ),
+        ("roster", GroupChange::Roster { group: group(), charge: charge(), roster: roster() }),
+        ("delete", GroupChange::Delete { group: "other".into() }),
+        ("expire-offsets", expire(Some(partitions.clone()))),
+        ("expire-group", expire(None)),
+        ("delete-offsets", GroupChange::DeleteOffsets { group: group(), partitions }),
+        ("split", GroupChange::Split { shard: ShardId(1), shards: 900 }),
+        (
+            "adopt-split",
+            GroupChange::AdoptSplit(Split::new(ShardId(1), 999, ["billing"].into_iter())),
+        ),
+    ]
+}
+
+fn groups() -> Groups {
+    let mut groups = Groups::default();
+    changes().iter().for_each(|(_, change)| drop(groups.apply(change)));
+    groups
+}
+
+#[test]
+fn changes_and_checkpoints_are_read_as_they_were_written() {
+    for (name, change) in changes() {
+        check_sample(&format!("group/{name}"), &change);
+        assert_eq!(decode(&encode(&change)), Ok(change));
+    }
+    let groups = groups();
+    assert_eq!((groups.offsets("billing").count(), groups.split.kept.len()), (4, 1));
+    check_sample("group/groups", &groups);
+    assert_eq!(decode(&encode(&groups)), Ok(groups));
+}
+
+/// Replicas of different builds apply the same entries, and must refuse the same ones.
+#[test]
+fn groups_weigh_what_they_did() {
+    assert_eq!(groups().weight(), 999);
+}
+
+#[test]
+fn a_checkpoint_that_breaks_an_invariant_is_refused() {
+    fn table(groups: &mut proto::Groups) -> &mut proto::Offsets {
+        groups.groups[0].offsets.as_mut().unwrap()
+    }
+    let flaws: [fn(&mut proto::Groups); 6] = [
+        |it| it.groups.push(it.groups[0].clone()),
+        |it| {
+            it.groups[0] = proto::Group {
+                offsets: Some(offsets::to_proto([].into_iter())),
+                ..Default::default()
+            }
+        },
+        |it| table(it).offset.push(1),
+        |it| table(it).metadata.truncate(1),
+        |it| table(it).partitions.as_mut().unwrap().topic.reverse(),
+        |it| table(it).partitions.as_mut().unwrap().first_index.fill(u32::MAX),
+    ];
+    for flaw in flaws {
+        let mut proto = groups().to_proto();
+        flaw(&mut proto);
+        assert_eq!(Groups::from_proto(proto), Err(Malformed));
+    }
+}

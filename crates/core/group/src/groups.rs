@@ -1,0 +1,342 @@
+//! The replicated part of a shard's groups: their offsets and their rosters.
+//!
+//! Invariants: this is a pure function of the changes applied (I1), and an offset only ever
+//! grows or is deleted (P7). P7 is decided here, not when a commit arrives, because two commits
+//! can be on their way through the log at once. Every group has members or offsets.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_types::{PartitionId, TopicId};
+
+use crate::roster::StoredRoster;
+use crate::shares::Shares;
+use crate::{
+    ChangeCount, Charge, Committed, GroupChange, GroupOutcome, GroupRefusal, Roster, Split, limits,
+};
+
+/// A clone shares every group with the original until one of them changes it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Groups {
+    pub(crate) groups: BTreeMap<Arc<str>, Arc<Group>>,
+    /// What each owner's groups weigh, and how many they are.
+    pub(crate) weights: Shares,
+    pub(crate) counts: Shares,
+    pub(crate) changes: ChangeCount,
+    /// The sum of the ticks.
+    pub(crate) clock: Duration,
+    pub(crate) split: Split,
+    pub(crate) backward_commits: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Group {
+    /// The user who first used it. Empty where nobody logs in.
+    pub owner: Arc<str>,
+    pub offsets: BTreeMap<PartitionId, Committed>,
+    /// Its last commit or roster, and the groups' clock then.
+    pub last_change: ChangeCount,
+    pub last_change_at: Duration,
+    pub stored: StoredRoster,
+    pub weight: usize,
+}
+
+impl Groups {
+    pub fn apply(&mut self, change: &GroupChange) -> GroupOutcome {
+        let outcome = match change {
+            GroupChange::Commit { group, charge, from_member, offsets } => {
+                self.commit(group, charge, *from_member, offsets)
+            }
+            GroupChange::Roster { group, charge, roster } => self.set_roster(group, charge, roster),
+            GroupChange::Delete { group } => self.delete(group),
+            GroupChange::DeleteOffsets { group, partitions } => {
+                self.delete_offsets(group, partitions)
+            }
+            GroupChange::Expire { group, as_of, partitions } => {
+                self.expire(group, *as_of, partitions.as_deref())
+            }
+            GroupChange::Tick(elapsed) => {
+                self.clock = self.clock.saturating_add(*elapsed);
+                Ok(GroupOutcome::Done)
+            }
+            GroupChange::Split { shard, shards } => {
+                if *shards > self.split.shards {
+                    self.split = Split::new(*shard, *shards, self.names());
+                }
+                Ok(GroupOutcome::Done)
+            }
+            GroupChange::AdoptSplit(split) => self.adopt_split(split),
+        };
+        outcome.unwrap_or_else(GroupOutcome::Refused)
+    }
+
+    /// Forgets the offsets of deleted topics.
+    pub fn retain_topics(&mut self, keep: impl Fn(TopicId) -> bool) {
+        let gone = self.groups.iter().filter_map(|(name, group)| {
+            let gone = group.topics().filter(|&topic| !keep(topic)).flat_map(|topic| {
+                group.offsets.range(PartitionId::new(topic, 0)..=PartitionId::new(topic, u32::MAX))
+            });
+            let gone = Vec::from_iter(gone.map(|(partition, _)| *partition));
+            (!gone.is_empty()).then(|| (name.clone(), gone))
+        });
+        for (name, partitions) in Vec::from_iter(gone) {
+            self.delete_offsets(&name, &partitions).expect("the group was just found");
+        }
+    }
+
+    pub fn committed(&self, group: &str, partition: PartitionId) -> Option<&Committed> {
+        self.groups.get(group)?.offsets.get(&partition)
+    }
+
+    pub fn offsets(&self, group: &str) -> impl Iterator<Item = (PartitionId, &Committed)> {
+        let offsets = self.groups.get(group).into_iter().flat_map(|group| &group.offsets);
+        offsets.map(|(partition, committed)| (*partition, committed))
+    }
+
+    pub fn names(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.groups.keys().map(|name| &**name)
+    }
+
+    /// At least the bytes that they take in a checkpoint, besides a few counters.
+    pub fn weight(&self) -> usize {
+        self.weights.total() + self.split.weight()
+    }
+
+    /// How many times a member has committed below a partition's stored offset.
+    pub fn backward_commits(&self) -> u64 {
+        self.backward_commits
+    }
+
+    pub fn split(&self) -> &Split {
+        &self.split
+    }
+
+    pub(crate) fn get(&self, name: &str) -> Option<&Group> {
+        self.groups.get(name).map(|group| &**group)
+    }
+
+    /// In order of name.
+    pub(crate) fn after(&self, name: Option<&str>) -> impl Iterator<Item = (&str, &Group)> {
+        let from = name.map_or(Bound::Unbounded, Bound::Excluded);
+        let groups = self.groups.range::<str, _>((from, Bound::Unbounded));
+        groups.map(|(name, group)| (&**name, &**group))
+    }
+
+    pub(crate) fn roster(&self, group: &str) -> Option<&Roster> {
+        self.get(group).map(Group::roster)
+    }
+
+    pub(crate) fn changes(&self) -> ChangeCount {
+        self.changes
+    }
+
+    pub(crate) fn clock(&self) -> Duration {
+        self.clock
+    }
+
+    pub(crate) fn admits(&self, group: &str, user: &str, limit: usize) -> bool {
+        self.groups.contains_key(group) || self.percent_used(user, limit) < 100
+    }
+
+    /// The owner who is nearest to being refused new groups, and how near, in percent.
+    pub(crate) fn fullest_owner(&self, limit: usize) -> Option<(&str, usize)> {
+        let owners = self.counts.users().map(|user| (user, self.percent_used(user, limit)));
+        owners.max_by_key(|&(_, percent)| percent)
+    }
+
+    /// The last third of a user's share is kept for its groups to grow in, so that a flood of new
+    /// ones does not starve the old.
+    fn percent_used(&self, user: &str, limit: usize) -> usize {
+        let percent = |held: usize, most: usize| (held * 100).checked_div(most).unwrap_or(100);
+        let for_new_groups = self.weights.share(user, self.left_by_split(limit)) / 3 * 2;
+        let by_count = percent(self.counts.held(user), self.counts.share(user, limits::GROUPS));
+        percent(self.weights.held(user), for_new_groups).max(by_count)
+    }
+
+    fn left_by_split(&self, limit: usize) -> usize {
+        limit.saturating_sub(self.split.weight())
+    }
+
+    /// Weighs a group that is not here yet, and counts it against its owner.
+    pub(crate) fn insert(&mut self, name: &str, mut group: Group) {
+        let offsets: usize = group.offsets.values().map(offset_weight).sum();
+        group.weight = bare_weight(name, &group.owner) + group.roster().weight() + offsets;
+        self.weights.replace(&group.owner, 0, group.weight);
+        self.counts.replace(&group.owner, 0, 1);
+        let earlier = self.groups.insert(name.into(), Arc::new(group));
+        assert!(earlier.is_none(), "group {name} was there already");
+    }
+
+    fn commit(
+        &mut self,
+        name: &str,
+        charge: &Charge,
+        from_member: bool,
+        offsets: &[(PartitionId, Committed)],
+    ) -> Result<GroupOutcome, GroupRefusal> {
+        let results = self.grow(name, charge, |group, most| {
+            Vec::from_iter(offsets.iter().map(|(partition, new)| {
+                let old = group.offsets.get(partition);
+                if old.is_some_and(|old| new.offset < old.offset) {
+                    return Err(GroupRefusal::Backward);
+                }
+                group.reweigh(old.map_or(0, offset_weight), offset_weight(new), most)?;
+                group.offsets.insert(*partition, new.clone());
+                Ok(())
+            }))
+        })?;
+        if from_member {
+            let backward = results.iter().filter(|it| **it == Err(GroupRefusal::Backward)).count();
+            self.backward_commits = self.backward_commits.saturating_add(backward as u64);
+        }
+        Ok(GroupOutcome::Each(results))
+    }
+
+    fn set_roster(
+        &mut self,
+        name: &str,
+        charge: &Charge,
+        roster: &Arc<Roster>,
+    ) -> Result<GroupOutcome, GroupRefusal> {
+        // The last member's leaving is never refused, or it would be proposed again for ever. The
+        // group may since have been deleted, or may never have had room for its members.
+        if roster.members.is_empty() && !self.groups.contains_key(name) {
+            return Ok(GroupOutcome::Done);
+        }
+        self.grow(name, charge, |group, most| {
+            match group.reweigh(group.roster().weight(), roster.weight(), most) {
+                Ok(()) => group.stored = roster.clone().into(),
+                Err(_) if roster.members.is_empty() && group.roster().members.is_empty() => {}
+                Err(refusal) => return Err(refusal),
+            }
+            Ok(GroupOutcome::Done)
+        })?
+    }
+
+    fn delete(&mut self, name: &str) -> Result<GroupOutcome, GroupRefusal> {
+        let group = self.groups.remove(name).ok_or(GroupRefusal::UnknownGroup)?;
+        self.weights.replace(&group.owner, group.weight, 0);
+        self.counts.replace(&group.owner, 1, 0);
+        Ok(GroupOutcome::Done)
+    }
+
+    fn delete_offsets(
+        &mut self,
+        name: &str,
+        partitions: &[PartitionId],
+    ) -> Result<GroupOutcome, GroupRefusal> {
+        self.edit(name, |group| {
+            for partition in partitions {
+                group.weight -= group.offsets.remove(partition).as_ref().map_or(0, offset_weight);
+            }
+            GroupOutcome::Done
+        })
+    }
+
+    fn expire(
+        &mut self,
+        name: &str,
+        as_of: ChangeCount,
+        partitions: Option<&[PartitionId]>,
+    ) -> Result<GroupOutcome, GroupRefusal> {
+        match (self.get(name), partitions) {
+            (Some(group), _) if group.last_change > as_of => Ok(GroupOutcome::Done),
+            (_, Some(partitions)) => self.delete_offsets(name, partitions),
+            (_, None) => self.delete(name),
+        }
+    }
+
+    /// A group that the split did not keep had been deleted by then, in the part that was lost.
+    fn adopt_split(&mut self, split: &Split) -> Result<GroupOutcome, GroupRefusal> {
+        if split.shards >= self.split.shards {
+            self.split = split.clone();
+            for name in Vec::from_iter(self.groups.keys().filter(|it| !split.holds(it)).cloned()) {
+                self.delete(&name)?;
+            }
+        }
+        Ok(GroupOutcome::Done)
+    }
+
+    /// Edits a group, which it first creates if need be. `edit` is told the most that it may weigh.
+    fn grow<T>(
+        &mut self,
+        name: &str,
+        Charge { user, limit }: &Charge,
+        edit: impl FnOnce(&mut Group, usize) -> T,
+    ) -> Result<T, GroupRefusal> {
+        if !self.admits(name, user, *limit) {
+            return Err(GroupRefusal::Full);
+        }
+        if !self.groups.contains_key(name) {
+            if !self.split.holds(name) {
+                return Err(GroupRefusal::OnAnotherShard);
+            }
+            self.insert(name, Group { owner: user.as_str().into(), ..Group::default() });
+        }
+        let group = &self.groups[name];
+        let room = self.weights.room(&group.owner, self.left_by_split(*limit));
+        let most = limits::GROUP_BYTES.min(group.weight + room);
+        self.changes.0 = self.changes.0.saturating_add(1);
+        let now = (self.changes, self.clock);
+        self.edit(name, |group| {
+            (group.last_change, group.last_change_at) = now;
+            edit(group, most)
+        })
+    }
+
+    /// A group that is left with neither members nor offsets goes.
+    fn edit<T>(
+        &mut self,
+        name: &str,
+        edit: impl FnOnce(&mut Group) -> T,
+    ) -> Result<T, GroupRefusal> {
+        let group = self.groups.get_mut(name).ok_or(GroupRefusal::UnknownGroup)?;
+        let group = Arc::make_mut(group);
+        let before = group.weight;
+        let result = edit(group);
+        self.weights.replace(&group.owner, before, group.weight);
+        if group.is_empty() {
+            self.delete(name)?;
+        }
+        Ok(result)
+    }
+}
+
+impl Group {
+    pub fn roster(&self) -> &Roster {
+        &self.stored.roster
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.offsets.is_empty() && self.roster().members.is_empty()
+    }
+
+    /// Leaps from one to the next, as a shard's groups may have a million offsets in a few topics.
+    fn topics(&self) -> impl Iterator<Item = TopicId> {
+        let first = self.offsets.keys().next().map(|partition| partition.topic);
+        std::iter::successors(first, |&topic| {
+            let after = Bound::Excluded(PartitionId::new(topic, u32::MAX));
+            self.offsets.range((after, Bound::Unbounded)).next().map(|(next, _)| next.topic)
+        })
+    }
+
+    /// A change that takes no more room than what it replaces always fits.
+    fn reweigh(&mut self, old: usize, new: usize, most: usize) -> Result<(), GroupRefusal> {
+        let after = self.weight - old + new;
+        if new > old && after > most {
+            return Err(GroupRefusal::Full);
+        }
+        self.weight = after;
+        Ok(())
+    }
+}
+
+fn bare_weight(name: &str, owner: &str) -> usize {
+    limits::GROUP_OVERHEAD + name.len() + owner.len()
+}
+
+fn offset_weight(committed: &Committed) -> usize {
+    32 + committed.metadata.len()
+}

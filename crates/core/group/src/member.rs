@@ -1,0 +1,78 @@
+//! One member as its coordinator sees it.
+//!
+//! Invariant: at most one of its requests is held, and each that was held is answered once.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_types::{Moment, Ticket};
+
+use crate::horizon::Horizon;
+use crate::outbox::Outbox;
+use crate::roster::Profile;
+use crate::{GroupRefusal, GroupReply, Join, Protocol, limits};
+
+pub(crate) struct Member {
+    /// Shared with the roster, so that a new coordinator has little to copy.
+    pub profile: Arc<Profile>,
+    pub horizon: Horizon,
+    heard: Moment,
+    /// Its join while the group gathers joins, and its sync at any other time.
+    held: Option<Ticket>,
+}
+
+impl Member {
+    pub fn new(profile: Arc<Profile>, horizon: Horizon, now: Moment) -> Self {
+        Self { profile, horizon, heard: now, held: None }
+    }
+
+    pub fn assign(&mut self, assignment: Bytes) {
+        Arc::make_mut(&mut self.profile).assignment = assignment;
+    }
+
+    pub fn hear(&mut self, now: Moment) {
+        self.heard = now;
+    }
+
+    /// A member that waits for an answer sends no heartbeats, so its session cannot run out.
+    pub fn expiry(&self) -> Moment {
+        if self.held.is_some() { Moment::NEVER } else { self.heard + self.profile.session_timeout }
+    }
+
+    pub fn held(&self) -> Option<Ticket> {
+        self.held
+    }
+
+    pub fn hold(&mut self, ticket: Ticket, out: &mut Outbox) {
+        if let Some(abandoned) = self.held.replace(ticket) {
+            out.refuse(abandoned, GroupRefusal::RebalanceInProgress);
+        }
+    }
+
+    /// Answers the held request, if there is one.
+    pub fn answer(&mut self, now: Moment, reply: GroupReply, out: &mut Outbox) {
+        if let Some(ticket) = self.held.take() {
+            self.heard = now;
+            out.reply(ticket, reply);
+        }
+    }
+}
+
+impl From<&Join> for Profile {
+    fn from(join: &Join) -> Self {
+        // Copied, because a slice would keep the connection's whole read buffer alive.
+        let protocols = join.protocols.iter().map(|protocol| Protocol {
+            name: protocol.name.clone(),
+            metadata: Bytes::copy_from_slice(&protocol.metadata),
+        });
+        Self {
+            instance: join.instance.clone(),
+            client_id: join.client_id.clone(),
+            client_host: join.client_host.clone(),
+            session_timeout: join.session_timeout,
+            rebalance_timeout: join.rebalance_timeout.max(limits::LEAST_REBALANCE_TIMEOUT),
+            protocols: protocols.collect(),
+            assignment: Bytes::new(),
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! The members of one group, and who may speak for it.
+//!
+//! ```text
+//! Empty ──a join──► Gathering ──a lull──► Syncing ──the leader assigns──► Stable
+//!                                          ▲   │                            │
+//!                          all have joined │   ▼  someone joins, leaves     │
+//!                                         Joining ◄── or falls silent ──────┘
+//! ```
+//!
+//! Any phase leads back to `Empty` once nobody is left.
+//!
+//! Invariant: a request counts only if it names a current member and the current generation.
+
+mod admission;
+mod rebalance;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use weir_types::{Moment, Ticket};
+
+use crate::horizon::Horizon;
+use crate::member::Member;
+use crate::member_id::birth;
+use crate::outbox::Outbox;
+use crate::roster::Agreement;
+use crate::{Caller, ChangeId, GroupRefusal, GroupReply, GroupState, Leaver, Roster, limits};
+
+pub(crate) struct Membership {
+    pub name: Arc<str>,
+    /// The user whose share its members take.
+    pub owner: Arc<str>,
+    pub agreement: Agreement,
+    pub members: BTreeMap<String, Member>,
+    /// The static members' ids, by instance id.
+    holders: BTreeMap<String, String>,
+    phase: Phase,
+    save: Save,
+    /// The weight of the subscriptions and assignments that have arrived since the last roster.
+    received: usize,
+    /// The horizon of the last member that was expelled, and when its session would have ended.
+    /// aiokafka commits once more before it joins again, and then as an outsider.
+    expelled: Option<(Horizon, Moment)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Empty,
+    /// A group that was empty cannot know who is still to come, so it waits for a lull.
+    Gathering {
+        lull: Moment,
+        deadline: Moment,
+    },
+    Joining {
+        deadline: Moment,
+    },
+    Syncing {
+        deadline: Moment,
+    },
+    Stable,
+}
+
+/// Whether the log has the latest roster.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Save {
+    Done,
+    /// It has booked a turn, and is proposed then if the group is stable.
+    Booked(Moment),
+    Proposed(ChangeId),
+    RetryAt(Moment),
+}
+
+impl Membership {
+    /// Everyone on the roster gets a whole session in which to find this coordinator.
+    pub fn new(name: Arc<str>, owner: Arc<str>, roster: &Roster, now: Moment) -> Self {
+        let horizons = roster.horizons.iter().copied().chain(std::iter::repeat(Horizon::NONE));
+        let members: BTreeMap<_, _> = (roster.members.iter().zip(horizons))
+            .map(|((id, profile), horizon)| {
+                (id.clone(), Member::new(profile.clone(), horizon, now))
+            })
+            .collect();
+        let phase = if members.is_empty() { Phase::Empty } else { Phase::Stable };
+        let agreement = roster.agreement.clone();
+        let holder =
+            |(id, member): (&String, &Member)| Some((member.profile.instance.clone()?, id.clone()));
+        let holders = members.iter().filter_map(holder).collect();
+        Self {
+            name,
+            owner,
+            agreement,
+            members,
+            holders,
+            phase,
+            save: Save::Done,
+            received: 0,
+            expelled: None,
+        }
+    }
+
+    pub fn heartbeat(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
+        self.hear(now, caller)?;
+        if self.awaits_joins() { Err(GroupRefusal::RebalanceInProgress) } else { Ok(()) }
+    }
+
+    /// Members commit what they have read just before they rejoin, so the old generation counts
+    /// until the last of them has.
+    pub fn permit_commit(
+        &mut self,
+        now: Moment,
+        caller: Option<&Caller>,
+    ) -> Result<(), GroupRefusal> {
+        match caller {
+            Some(caller) => self.hear(now, caller)?,
+            None if self.members.is_empty() => {}
+            None => return Err(GroupRefusal::UnknownMember),
+        }
+        match self.phase {
+            Phase::Syncing { .. } => Err(GroupRefusal::RebalanceInProgress),
+            _ => Ok(()),
+        }
+    }
+
+    /// An outsider is taken at its word, unless it may be a member that has just been expelled.
+    pub fn horizon(&self, caller: Option<&Caller>) -> Horizon {
+        let member = caller.and_then(|caller| self.members.get(&caller.member));
+        let outsiders = self.expelled.map_or(Horizon::NONE, |(horizon, _)| horizon);
+        member.map_or(outsiders, |member| member.horizon)
+    }
+
+    /// Nothing less makes a cooperative consumer drop its positions, and ask where the group is.
+    pub fn expel(&mut self, now: Moment, id: &str, out: &mut Outbox) {
+        let Some(member) = self.members.get(id) else { return };
+        self.expelled = Some((member.horizon, now + member.profile.session_timeout));
+        self.remove(now, id, GroupRefusal::UnknownMember, out);
+        self.rebalance(now, out);
+    }
+
+    pub fn leave(
+        &mut self,
+        now: Moment,
+        leaver: &Leaver,
+        out: &mut Outbox,
+    ) -> Result<(), GroupRefusal> {
+        let instance = leaver.instance.as_deref();
+        let id = leaver.member.as_ref().or_else(|| self.holder(instance));
+        let id = id.ok_or(GroupRefusal::UnknownMember)?.clone();
+        self.identify(&id, instance)?;
+        self.remove(now, &id, GroupRefusal::UnknownMember, out);
+        self.rebalance(now, out);
+        Ok(())
+    }
+
+    pub fn state(&self) -> GroupState {
+        match self.phase {
+            Phase::Empty => GroupState::Empty,
+            Phase::Gathering { .. } | Phase::Joining { .. } => GroupState::PreparingRebalance,
+            Phase::Syncing { .. } => GroupState::CompletingRebalance,
+            Phase::Stable => GroupState::Stable,
+        }
+    }
+
+    /// Whether it holds nothing that the log does not.
+    pub fn is_spent(&self) -> bool {
+        self.phase == Phase::Empty && self.save == Save::Done && self.expelled.is_none()
+    }
+
+    pub fn weight(&self) -> usize {
+        let members = self.members.iter().map(|(id, member)| id.len() + member.profile.weight());
+        limits::LIVE_GROUP_OVERHEAD
+            + self.name.len()
+            + self.agreement.weight()
+            + members.sum::<usize>()
+    }
+
+    /// The requests that wait for an answer.
+    pub fn held(&self) -> impl Iterator<Item = Ticket> {
+        self.members.values().filter_map(Member::held)
+    }
+
+    /// `room` is the most that the group may weigh. What does not make it heavier always fits.
+    fn check_growth(&self, growth: usize, room: usize) -> Result<(), GroupRefusal> {
+        if growth > room.saturating_sub(self.weight()) { Err(GroupRefusal::Full) } else { Ok(()) }
+    }
+
+    fn awaits_joins(&self) -> bool {
+        matches!(self.phase, Phase::Gathering { .. } | Phase::Joining { .. })
+    }
+
+    fn hear(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
+        let generation = self.agreement.generation;
+        let member = self.identify(&caller.member, caller.instance.as_deref())?;
+        if caller.generation != generation {
+            return Err(GroupRefusal::IllegalGeneration);
+        }
+        member.hear(now);
+        Ok(())
+    }
+
+    fn identify(&mut self, id: &str, instance: Option<&str>) -> Result<&mut Member, GroupRefusal> {
+        let owns = |member: &Member| member.profile.instance.as_deref() == instance;
+        if instance.is_some() && !self.members.get(id).is_some_and(owns) {
+            // Being fenced ends a consumer, so only a later holder fences. An id later than the
+            // holder's came from a coordinator that died before it saved the roster.
+            let is_fenced = self.holder(instance).is_some_and(|holder| birth(holder) > birth(id));
+            return Err(if is_fenced {
+                GroupRefusal::FencedInstance
+            } else {
+                GroupRefusal::UnknownMember
+            });
+        }
+        self.members.get_mut(id).ok_or(GroupRefusal::UnknownMember)
+    }
+
+    /// The id of the static member that has this instance id.
+    fn holder(&self, instance: Option<&str>) -> Option<&String> {
+        self.holders.get(instance?)
+    }
+
+    fn insert(&mut self, id: String, member: Member) {
+        if let Some(instance) = &member.profile.instance {
+            let earlier = self.holders.insert(instance.clone(), id.clone());
+            assert_eq!(earlier, None, "instance {instance} of group {} has two holders", self.name);
+        }
+        self.members.insert(id, member);
+    }
+
+    fn remove(&mut self, now: Moment, id: &str, why: GroupRefusal, out: &mut Outbox) {
+        if let Some(mut member) = self.members.remove(id) {
+            if let Some(instance) = &member.profile.instance {
+                self.holders.remove(instance);
+            }
+            member.answer(now, GroupReply::Refused(why), out);
+        }
+    }
+}

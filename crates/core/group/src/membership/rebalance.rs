@@ -1,0 +1,285 @@
+//! A rebalance: collect everyone's join, let the leader assign, save the roster, hand it out.
+//!
+//! Eager and cooperative assignors differ only in what clients do between rebalances.
+//!
+//! Invariant: a sync is answered with an assignment only while the log has the latest roster.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_types::{Moment, Ticket};
+
+use super::{Membership, Phase, Save};
+use crate::horizon::Horizon;
+use crate::member::Member;
+use crate::outbox::{Awaited, Outbox};
+use crate::{
+    ChangeId, GroupChange, GroupGeneration, GroupOutcome, GroupRefusal, GroupReply, Joined,
+    JoinedMember, Roster, SyncGroup, Synced, Topics, limits, subscription,
+};
+
+/// A roster that outweighs what its members have sent by no more than this is saved at once.
+const UNPACED_BYTES: usize = 4 << 10;
+
+impl Membership {
+    /// The group may weigh `room` bytes. Unless it is refused, the ticket is held.
+    pub fn sync(
+        &mut self,
+        now: Moment,
+        ticket: Ticket,
+        sync: &SyncGroup,
+        topics: &dyn Topics,
+        room: usize,
+        out: &mut Outbox,
+    ) -> Result<(), GroupRefusal> {
+        self.heartbeat(now, &sync.caller)?;
+        if sync.protocol_type.as_ref().is_some_and(|name| *name != self.agreement.protocol_type)
+            || sync.protocol.as_ref().is_some_and(|name| *name != self.agreement.protocol)
+        {
+            return Err(GroupRefusal::InconsistentProtocol);
+        }
+        if matches!(self.phase, Phase::Syncing { .. })
+            && sync.caller.member == self.agreement.leader
+        {
+            self.assign(&sync.assignments, topics, room)?;
+            self.phase = Phase::Stable;
+            self.save(now, out);
+        }
+        self.identify(&sync.caller.member, None)?.hold(ticket, out);
+        Ok(())
+    }
+
+    /// Takes every step that the last event, or the time, has made possible.
+    pub fn advance(&mut self, now: Moment, out: &mut Outbox) {
+        self.expelled.take_if(|(_, until)| *until <= now);
+        self.evict(now, |member| member.expiry() <= now, out);
+        if let Phase::Syncing { deadline } = self.phase
+            && deadline <= now
+        {
+            self.evict(now, |member| member.held().is_none(), out);
+        }
+        if let Phase::Joining { deadline } = self.phase
+            && deadline <= now
+        {
+            // A static member keeps its place for as long as its session lasts.
+            self.evict(now, |m| m.held().is_none() && m.profile.instance.is_none(), out);
+        }
+        let all_joined = self.held().count() == self.members.len();
+        match self.phase {
+            Phase::Empty if matches!(self.save, Save::RetryAt(at) if at <= now) => {
+                self.save(now, out)
+            }
+            Phase::Empty => {}
+            _ if self.members.is_empty() => self.become_empty(now, out),
+            Phase::Gathering { lull, deadline } if lull.min(deadline) <= now => {
+                self.start_generation(now, out);
+            }
+            Phase::Joining { deadline } if all_joined || deadline <= now => {
+                self.start_generation(now, out);
+            }
+            Phase::Stable if matches!(self.save, Save::Booked(at) if at <= now) => {
+                self.save(now, out)
+            }
+            Phase::Stable if self.save == Save::Done => self.hand_out_assignments(now, out),
+            _ => {}
+        }
+    }
+
+    /// When `advance` next has something to do, unless an event comes first.
+    pub fn next_wake(&self) -> Moment {
+        let due = match (self.phase, self.save) {
+            (Phase::Gathering { lull, deadline }, _) => lull.min(deadline),
+            (Phase::Joining { deadline } | Phase::Syncing { deadline }, _) => deadline,
+            (Phase::Empty, Save::RetryAt(at)) | (Phase::Stable, Save::Booked(at)) => at,
+            (Phase::Empty | Phase::Stable, _) => Moment::NEVER,
+        };
+        let expelled = self.expelled.map(|(_, until)| until);
+        self.members.values().map(Member::expiry).chain(expelled).fold(due, Moment::min)
+    }
+
+    /// The log has applied or refused one of this group's rosters.
+    pub fn saved(&mut self, now: Moment, id: ChangeId, outcome: GroupOutcome, out: &mut Outbox) {
+        if self.save != Save::Proposed(id) {
+            return;
+        }
+        let GroupOutcome::Refused(refusal) = outcome else {
+            self.save = Save::Done;
+            return;
+        };
+        self.save = Save::RetryAt(now + limits::SAVE_RETRY);
+        if self.phase == Phase::Stable {
+            self.refuse_held(now, &refusal, out);
+            self.rebalance(now, out);
+        }
+    }
+
+    /// Asks everyone to join again, unless they have been asked already.
+    pub(super) fn rebalance(&mut self, now: Moment, out: &mut Outbox) {
+        if matches!(self.phase, Phase::Syncing { .. } | Phase::Stable) {
+            self.refuse_held(now, &GroupRefusal::RebalanceInProgress, out);
+            self.phase = Phase::Joining { deadline: now + self.rebalance_timeout() };
+        }
+    }
+
+    pub(super) fn save(&mut self, now: Moment, out: &mut Outbox) {
+        let at = match (self.weight().saturating_sub(self.received), self.save) {
+            (..=UNPACED_BYTES, _) => now,
+            (_, Save::Booked(at)) => at,
+            (excess, _) => out.roster_pace.book(now, &self.owner, excess),
+        };
+        if now < at {
+            self.save = Save::Booked(at);
+            return;
+        }
+        self.received = 0;
+        let members = self.members.iter().map(|(id, member)| (id.clone(), member.profile.clone()));
+        let roster = Arc::new(Roster {
+            agreement: self.agreement.clone(),
+            members: members.collect(),
+            horizons: self.members.values().map(|member| member.horizon).collect(),
+        });
+        let group = self.name.to_string();
+        let charge = out.charge(self.owner.to_string());
+        let change = GroupChange::Roster { group: group.clone(), charge, roster };
+        self.save = Save::Proposed(out.propose(change, Awaited::Roster { group }));
+    }
+
+    pub(super) fn joined(&self, id: &str) -> Joined {
+        let agreement = self.agreement.clone();
+        let describe = |(id, member): (&String, &Member)| JoinedMember {
+            member: id.clone(),
+            instance: member.profile.instance.clone(),
+            metadata: member.profile.metadata(&agreement.protocol).cloned().unwrap_or_default(),
+        };
+        let is_leader = agreement.leader == id;
+        let members =
+            if is_leader { self.members.iter().map(describe).collect() } else { Vec::new() };
+        Joined {
+            generation: agreement.generation,
+            protocol_type: agreement.protocol_type,
+            protocol: agreement.protocol,
+            leader: agreement.leader,
+            member: id.to_owned(),
+            members,
+            skip_assignment: false,
+        }
+    }
+
+    /// `is_gone` must spare members whose request is held.
+    fn evict(&mut self, now: Moment, is_gone: impl Fn(&Member) -> bool, out: &mut Outbox) {
+        let gone = self.members.iter().filter(|(_, member)| is_gone(member));
+        for id in Vec::from_iter(gone.map(|(id, _)| id.clone())) {
+            self.remove(now, &id, GroupRefusal::UnknownMember, out);
+            self.rebalance(now, out);
+        }
+    }
+
+    fn start_generation(&mut self, now: Moment, out: &mut Outbox) {
+        let deadline = now + self.rebalance_timeout();
+        let joined = self.members.iter().filter(|(_, member)| member.held().is_some());
+        let joined: Vec<String> = joined.map(|(id, _)| id.clone()).collect();
+        let Some(first) = joined.first() else {
+            // Only absent static members are left, and none of them can lead.
+            self.phase = Phase::Joining { deadline };
+            return;
+        };
+        if !joined.contains(&self.agreement.leader) {
+            self.agreement.leader.clone_from(first);
+        }
+        self.agreement.generation = next(self.agreement.generation);
+        self.agreement.protocol = self.elect_protocol().unwrap_or_default();
+        self.phase = Phase::Syncing { deadline };
+        for id in &joined {
+            let reply = GroupReply::Joined(self.joined(id));
+            if let Some(member) = self.members.get_mut(id) {
+                member.answer(now, reply, out);
+            }
+        }
+    }
+
+    /// Each member votes for its favourite among the protocols that all offer. The leader's order
+    /// breaks a tie.
+    fn elect_protocol(&self) -> Option<String> {
+        let profiles = || self.members.values().map(|member| &member.profile);
+        let leader = &self.members.get(&self.agreement.leader)?.profile;
+        let is_shared = |name: &&String| profiles().all(|profile| profile.metadata(name).is_some());
+        let shared: Vec<_> = leader.protocol_names().filter(is_shared).collect();
+
+        let mut votes = vec![0_usize; shared.len()];
+        for voter in profiles() {
+            let among_shared = |name| shared.iter().position(|&shared| shared == name);
+            if let Some(favourite) = voter.protocol_names().find_map(among_shared) {
+                votes[favourite] += 1;
+            }
+        }
+        let winner = (0..shared.len()).min_by_key(|&position| Reverse(votes[position]))?;
+        Some(shared[winner].clone())
+    }
+
+    /// Replaces every member's assignment. One that the leader leaves out gets an empty one.
+    fn assign(
+        &mut self,
+        assignments: &[(String, Bytes)],
+        topics: &dyn Topics,
+        room: usize,
+    ) -> Result<(), GroupRefusal> {
+        let assignments: BTreeMap<_, _> =
+            assignments.iter().map(|(id, it)| (id, &it[..])).collect();
+        let old =
+            self.members.values().map(|member| subscription::weight(&member.profile.assignment));
+        let new: usize =
+            assignments.values().map(|assignment| subscription::weight(assignment)).sum();
+        self.check_growth(new.saturating_sub(old.sum()), room)?;
+        self.received += new;
+        for (id, member) in &mut self.members {
+            let assigned = assignments.get(id).copied().unwrap_or_default();
+            member.horizon = match &*self.agreement.protocol_type {
+                subscription::CONSUMER => {
+                    member.horizon.after(&member.profile.assignment, assigned, topics)
+                }
+                _ => Horizon::NONE,
+            };
+            member.assign(Bytes::copy_from_slice(assigned));
+        }
+        Ok(())
+    }
+
+    fn hand_out_assignments(&mut self, now: Moment, out: &mut Outbox) {
+        for member in self.members.values_mut().filter(|member| member.held().is_some()) {
+            let synced = Synced {
+                protocol_type: self.agreement.protocol_type.clone(),
+                protocol: self.agreement.protocol.clone(),
+                assignment: member.profile.assignment.clone(),
+            };
+            member.answer(now, GroupReply::Synced(synced), out);
+        }
+    }
+
+    /// Saved too, or the next coordinator would wait out the sessions of members long gone.
+    fn become_empty(&mut self, now: Moment, out: &mut Outbox) {
+        self.phase = Phase::Empty;
+        self.agreement.generation = next(self.agreement.generation);
+        self.agreement.protocol.clear();
+        self.agreement.leader.clear();
+        self.save(now, out);
+    }
+
+    fn refuse_held(&mut self, now: Moment, refusal: &GroupRefusal, out: &mut Outbox) {
+        for member in self.members.values_mut() {
+            member.answer(now, GroupReply::Refused(refusal.clone()), out);
+        }
+    }
+
+    fn rebalance_timeout(&self) -> Duration {
+        let timeouts = self.members.values().map(|member| member.profile.rebalance_timeout);
+        timeouts.max().unwrap_or_default()
+    }
+}
+
+/// Clients take a negative generation for "not a member".
+fn next(generation: GroupGeneration) -> GroupGeneration {
+    GroupGeneration(generation.0.checked_add(1).unwrap_or(1))
+}

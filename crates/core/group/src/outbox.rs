@@ -1,0 +1,96 @@
+//! What a coordinator wants done, and what it has to do when the log answers.
+//!
+//! Invariant: every proposal has one entry here until it is applied or refused.
+
+use std::collections::BTreeMap;
+
+use weir_types::Ticket;
+
+use crate::roster_pace::RosterPace;
+use crate::{ChangeId, Charge, GroupChange, GroupOutcome, GroupRefusal, GroupReply};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum GroupEffect {
+    Reply(Ticket, GroupReply),
+    /// Proposals must enter the log in the order given: that order is what fences a commit.
+    Propose(ChangeId, GroupChange),
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    pub effects: Vec<GroupEffect>,
+    pub awaited: BTreeMap<ChangeId, Awaited>,
+    /// What the shard's groups may weigh.
+    pub limit: usize,
+    /// The weight of the rosters among `effects`.
+    pub roster_bytes: usize,
+    pub roster_pace: RosterPace,
+    proposals: u64,
+}
+
+/// Who waits for a proposal.
+pub(crate) enum Awaited {
+    Roster {
+        group: String,
+    },
+    Nobody,
+    Whole(Ticket),
+    /// The change begins with the items that are still `Ok` in `screened`.
+    Items {
+        ticket: Ticket,
+        screened: Vec<Result<(), GroupRefusal>>,
+    },
+}
+
+impl Outbox {
+    pub fn reply(&mut self, ticket: Ticket, reply: GroupReply) {
+        self.effects.push(GroupEffect::Reply(ticket, reply));
+    }
+
+    pub fn refuse(&mut self, ticket: Ticket, refusal: GroupRefusal) {
+        self.reply(ticket, GroupReply::Refused(refusal));
+    }
+
+    pub fn charge(&self, user: String) -> Charge {
+        Charge { user, limit: self.limit }
+    }
+
+    pub fn propose(&mut self, change: GroupChange, awaited: Awaited) -> ChangeId {
+        if let GroupChange::Roster { roster, .. } = &change {
+            self.roster_bytes += roster.weight();
+        }
+        self.proposals += 1;
+        let id = ChangeId(self.proposals);
+        self.awaited.insert(id, awaited);
+        self.effects.push(GroupEffect::Propose(id, change));
+        id
+    }
+
+    /// Answers a client that waited for a change.
+    pub fn conclude(&mut self, awaited: Awaited, outcome: GroupOutcome) {
+        match (awaited, outcome) {
+            (Awaited::Roster { .. } | Awaited::Nobody, _) => {}
+            (
+                Awaited::Whole(ticket) | Awaited::Items { ticket, .. },
+                GroupOutcome::Refused(refusal),
+            ) => self.refuse(ticket, refusal),
+            (Awaited::Whole(ticket), _) => self.reply(ticket, GroupReply::Done),
+            (Awaited::Items { ticket, mut screened }, outcome) => {
+                if let GroupOutcome::Each(results) = outcome {
+                    let proposed = screened.iter_mut().filter(|item| item.is_ok());
+                    proposed.zip(results).for_each(|(item, result)| *item = result);
+                }
+                self.reply(ticket, GroupReply::Each(screened));
+            }
+        }
+    }
+}
+
+impl Awaited {
+    pub fn ticket(&self) -> Option<Ticket> {
+        match self {
+            Self::Roster { .. } | Self::Nobody => None,
+            Self::Whole(ticket) | Self::Items { ticket, .. } => Some(*ticket),
+        }
+    }
+}

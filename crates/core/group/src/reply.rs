@@ -1,0 +1,169 @@
+//! What a coordinator answers. Kafka's error codes are chosen at the wire, not here.
+
+use bytes::Bytes;
+use weir_types::PartitionId;
+
+use crate::{Committed, GroupGeneration};
+
+/// The request's namesake, or `Refused` for the request as a whole.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum GroupReply {
+    Refused(GroupRefusal),
+    Joined(Joined),
+    Synced(Synced),
+    /// To a heartbeat, and to deleting a group.
+    Done,
+    /// To leaving, committing and deleting offsets: one result an item, in the request's order.
+    Each(Vec<Result<(), GroupRefusal>>),
+    /// In the request's order; sorted by partition if it asked for all.
+    Offsets(Vec<(PartitionId, Option<Committed>)>),
+    Described(Description),
+    /// Sorted. If there are [`crate::limits::LISTED_AT_ONCE`], more may follow.
+    Listed(Vec<Listing>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GroupRefusal {
+    #[error("the group id is empty or too long")]
+    InvalidGroupId,
+    #[error("the session timeout must be between 1 second and 30 minutes")]
+    InvalidSessionTimeout,
+    #[error("the member shares no protocol with the rest of the group")]
+    InconsistentProtocol,
+    #[error("join again as member {0}")]
+    MemberIdRequired(String),
+    #[error("the group has no such member; join it, or commit once it is empty")]
+    UnknownMember,
+    #[error("the group has moved to another generation; join it again")]
+    IllegalGeneration,
+    #[error("the group is rebalancing; join it again")]
+    RebalanceInProgress,
+    #[error("another member has taken this instance id; give each consumer its own")]
+    FencedInstance,
+    #[error("there is no such group")]
+    UnknownGroup,
+    #[error("the group has members; stop them first")]
+    NotEmpty,
+    #[error("a member subscribes to this topic; stop it first")]
+    Subscribed,
+    #[error("the offset's metadata is longer than 4096 bytes")]
+    MetadataTooLarge,
+    #[error(
+        "offsets never move backward; to replay, delete the group's offsets or use a new group"
+    )]
+    Backward,
+    #[error("the offset is beyond the end of its partition")]
+    BeyondEnd,
+    #[error("the partition's leader could not be asked where it ends; try again")]
+    EndUnknown,
+    #[error("a name or a list in the request is too long")]
+    TooLong,
+    #[error("the group belongs to a shard that was added; look its coordinator up again")]
+    OnAnotherShard,
+    #[error(
+        "this group, or its owner's groups on this shard, are at their size limit; delete some"
+    )]
+    Full,
+    #[error("the shard's log cannot take the change now; try again")]
+    Unavailable,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Joined {
+    pub generation: GroupGeneration,
+    pub protocol_type: String,
+    pub protocol: String,
+    pub leader: String,
+    pub member: String,
+    /// Empty except to the leader.
+    pub members: Vec<JoinedMember>,
+    /// To a static leader that has come back to a stable group. An older client that cannot be
+    /// told this assigns anyway, and its assignment is ignored.
+    pub skip_assignment: bool,
+}
+
+impl Joined {
+    /// Roughly what its members take in a response.
+    pub fn bytes(&self) -> usize {
+        let instance = |it: &JoinedMember| it.instance.as_ref().map_or(0, String::len);
+        self.members.iter().map(|it| it.member.len() + instance(it) + it.metadata.len()).sum()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct JoinedMember {
+    pub member: String,
+    pub instance: Option<String>,
+    pub metadata: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Synced {
+    pub protocol_type: String,
+    pub protocol: String,
+    pub assignment: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum GroupState {
+    Empty,
+    PreparingRebalance,
+    CompletingRebalance,
+    Stable,
+    /// There is no such group.
+    #[default]
+    Dead,
+}
+
+impl GroupState {
+    /// As Kafka's tools spell it.
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Empty => "Empty",
+            Self::PreparingRebalance => "PreparingRebalance",
+            Self::CompletingRebalance => "CompletingRebalance",
+            Self::Stable => "Stable",
+            Self::Dead => "Dead",
+        }
+    }
+}
+
+/// The protocol, metadata and assignments are empty unless the group is stable.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Description {
+    pub state: GroupState,
+    pub protocol_type: String,
+    pub protocol: String,
+    pub members: Vec<DescribedMember>,
+}
+
+impl Description {
+    /// Roughly what its members take in a response.
+    pub fn bytes(&self) -> usize {
+        let bytes = |it: &DescribedMember| {
+            let names = it.member.len() + it.client_id.len() + it.client_host.len();
+            names
+                + it.instance.as_ref().map_or(0, String::len)
+                + it.metadata.len()
+                + it.assignment.len()
+        };
+        self.members.iter().map(bytes).sum()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DescribedMember {
+    pub member: String,
+    pub instance: Option<String>,
+    pub client_id: String,
+    pub client_host: String,
+    pub metadata: Bytes,
+    pub assignment: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Listing {
+    pub group: String,
+    pub protocol_type: String,
+    pub state: GroupState,
+}

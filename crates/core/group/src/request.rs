@@ -1,0 +1,248 @@
+//! What clients ask of a coordinator.
+//!
+//! Kafka's `-1` and its empty member id are `None` here, and partitions are named by id.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_types::{Offset, PartitionId};
+
+use crate::{Commit, GroupRefusal, limits};
+
+/// Roughly what an item of a list takes in memory, besides its strings.
+const ITEM_BYTES: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum GroupRequest {
+    Join(Join),
+    Sync(SyncGroup),
+    Heartbeat(Heartbeat),
+    Leave(Leave),
+    Commit(Commit),
+    /// Without `partitions`, asks for the group's first [`limits::PARTITIONS_AT_ONCE`] offsets.
+    FetchOffsets {
+        group: String,
+        partitions: Option<Vec<PartitionId>>,
+    },
+    /// Asks for as many again.
+    FetchOffsetsAfter {
+        group: String,
+        after: PartitionId,
+    },
+    Describe {
+        group: String,
+    },
+    /// The groups whose names follow this one.
+    List {
+        after: Option<String>,
+    },
+    Delete {
+        group: String,
+    },
+    /// Each partition comes with its topic's name, because subscriptions are by name.
+    DeleteOffsets {
+        group: String,
+        partitions: Vec<(String, PartitionId)>,
+    },
+}
+
+impl GroupRequest {
+    pub fn group(&self) -> Option<&str> {
+        match self {
+            Self::Join(Join { group, .. })
+            | Self::Sync(SyncGroup { group, .. })
+            | Self::Heartbeat(Heartbeat { group, .. })
+            | Self::Leave(Leave { group, .. })
+            | Self::Commit(Commit { group, .. })
+            | Self::FetchOffsets { group, .. }
+            | Self::FetchOffsetsAfter { group, .. }
+            | Self::Describe { group }
+            | Self::Delete { group }
+            | Self::DeleteOffsets { group, .. } => Some(group),
+            Self::List { .. } => None,
+        }
+    }
+
+    /// Whether the answer can come from the leader's memory alone, so that the leader has to be
+    /// confirmed first (I4). A refusal to delete can: "the group has members".
+    pub fn is_read(&self) -> bool {
+        match self {
+            Self::FetchOffsets { .. }
+            | Self::FetchOffsetsAfter { .. }
+            | Self::Describe { .. }
+            | Self::List { .. }
+            | Self::Delete { .. }
+            | Self::DeleteOffsets { .. } => true,
+            Self::Join(_)
+            | Self::Sync(_)
+            | Self::Heartbeat(_)
+            | Self::Leave(_)
+            | Self::Commit(_) => false,
+        }
+    }
+
+    /// Bounds every string that a coordinator may keep or repeat, and every list that it walks.
+    pub fn check(&self) -> Result<(), GroupRefusal> {
+        let require = |holds: bool, refusal| if holds { Ok(()) } else { Err(refusal) };
+        let is_name = |name: &String| name.len() <= limits::NAME_BYTES;
+        let is_id = |id: &String| id.len() <= limits::ID_BYTES;
+        let group_bytes = self.group().map_or(0, str::len);
+        require(group_bytes <= limits::ID_BYTES, GroupRefusal::InvalidGroupId)?;
+        match self {
+            Self::Join(join) => {
+                require(join.member.iter().all(is_id), GroupRefusal::UnknownMember)?;
+                require(join.instance.iter().all(is_name), GroupRefusal::TooLong)?;
+                let fits = is_name(&join.protocol_type)
+                    && join.protocols.len() <= limits::PROTOCOLS
+                    && join.protocols.iter().all(|protocol| is_name(&protocol.name));
+                require(fits, GroupRefusal::InconsistentProtocol)
+            }
+            Self::Sync(SyncGroup { caller, .. })
+            | Self::Heartbeat(Heartbeat { caller, .. })
+            | Self::Commit(Commit { caller: Some(caller), .. })
+                if !is_id(&caller.member) || !caller.instance.iter().all(is_name) =>
+            {
+                Err(GroupRefusal::UnknownMember)
+            }
+            Self::Sync(_) => require(self.items() <= limits::MEMBERS, GroupRefusal::TooLong),
+            Self::Leave(Leave { members, .. }) => {
+                let fits =
+                    |it: &Leaver| it.member.iter().all(is_id) && it.instance.iter().all(is_name);
+                let fits = members.len() <= limits::MEMBERS && members.iter().all(fits);
+                require(fits, GroupRefusal::TooLong)
+            }
+            Self::Commit(_) | Self::FetchOffsets { .. } | Self::DeleteOffsets { .. } => {
+                require(self.items() <= limits::PARTITIONS_AT_ONCE, GroupRefusal::TooLong)
+            }
+            Self::Heartbeat(_)
+            | Self::FetchOffsetsAfter { .. }
+            | Self::Describe { .. }
+            | Self::List { .. }
+            | Self::Delete { .. } => Ok(()),
+        }
+    }
+
+    /// Who would own the group, if this request began it.
+    pub(crate) fn user(&self) -> &str {
+        match self {
+            Self::Join(Join { user, .. }) | Self::Commit(Commit { user, .. }) => user,
+            _ => "",
+        }
+    }
+
+    /// The length of its list.
+    pub(crate) fn items(&self) -> usize {
+        match self {
+            Self::Join(join) => join.protocols.len(),
+            Self::Sync(sync) => sync.assignments.len(),
+            Self::Leave(leave) => leave.members.len(),
+            Self::Commit(commit) => commit.offsets.len() + commit.resets.len(),
+            Self::FetchOffsets { partitions, .. } => partitions.as_ref().map_or(0, Vec::len),
+            Self::DeleteOffsets { partitions, .. } => partitions.len(),
+            Self::Heartbeat(_)
+            | Self::FetchOffsetsAfter { .. }
+            | Self::Describe { .. }
+            | Self::List { .. }
+            | Self::Delete { .. } => 0,
+        }
+    }
+
+    /// Roughly what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        let length = |text: &Option<String>| text.as_ref().map_or(0, String::len);
+        let strings: usize = match self {
+            Self::Join(join) => {
+                join.protocols.iter().map(|p| p.name.len() + p.metadata.len()).sum()
+            }
+            Self::Sync(sync) => {
+                let assignments = sync.assignments.iter().map(|(id, it)| id.len() + it.len());
+                length(&sync.protocol_type) + length(&sync.protocol) + assignments.sum::<usize>()
+            }
+            Self::Leave(leave) => {
+                leave.members.iter().map(|it| length(&it.member) + length(&it.instance)).sum()
+            }
+            Self::Commit(commit) => commit.offsets.iter().map(|(_, it)| it.metadata.len()).sum(),
+            Self::DeleteOffsets { partitions, .. } => partitions.iter().map(|it| it.0.len()).sum(),
+            _ => 0,
+        };
+        2 * limits::ID_BYTES + self.items() * ITEM_BYTES + strings
+    }
+}
+
+/// Counts a group's rebalances.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct GroupGeneration(pub i32);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Join {
+    pub group: String,
+    /// Who has logged in, if anybody.
+    pub user: String,
+    /// `None` from a newcomer, and from a static member that has restarted.
+    pub member: Option<String>,
+    /// Makes the member static.
+    pub instance: Option<String>,
+    /// The client understands [`crate::GroupRefusal::MemberIdRequired`]: JoinGroup v4 and later.
+    pub member_id_required: bool,
+    pub client_id: String,
+    pub client_host: String,
+    pub session_timeout: Duration,
+    /// JoinGroup v0 has none: pass the session timeout.
+    pub rebalance_timeout: Duration,
+    pub protocol_type: String,
+    /// Most preferred first.
+    pub protocols: Vec<Protocol>,
+}
+
+/// An assignor that a member offers, with the member's subscription in that assignor's terms.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Protocol {
+    pub name: String,
+    pub metadata: Bytes,
+}
+
+/// Who a request says it is from.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Caller {
+    pub member: String,
+    pub instance: Option<String>,
+    pub generation: GroupGeneration,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SyncGroup {
+    pub group: String,
+    pub caller: Caller,
+    pub protocol_type: Option<String>,
+    pub protocol: Option<String>,
+    /// By member id. Only the group's leader sends any.
+    pub assignments: Vec<(String, Bytes)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Heartbeat {
+    pub group: String,
+    pub caller: Caller,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Leave {
+    pub group: String,
+    pub members: Vec<Leaver>,
+}
+
+/// An operator removes a static member by its instance id alone.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Leaver {
+    pub member: Option<String>,
+    pub instance: Option<String>,
+}
+
+/// Where a group will resume in one partition.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Committed {
+    pub offset: Offset,
+    /// The client's own note of the last record's leader epoch, handed back as it came.
+    pub leader_epoch: Option<i32>,
+    pub metadata: String,
+}

@@ -1,0 +1,147 @@
+//! Who was in a group, and what each was assigned, when it was last stable.
+//!
+//! Invariant: no member learns its assignment before the roster that holds it is in the log. So a
+//! new coordinator knows everyone who can own a partition, and need not rebalance to find out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_types::format;
+
+use crate::horizon::Horizon;
+use crate::{GroupGeneration, Protocol, subscription};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Roster {
+    pub(crate) agreement: Agreement,
+    pub(crate) members: BTreeMap<String, Arc<Profile>>,
+    /// In the members' order.
+    pub(crate) horizons: Vec<Horizon>,
+}
+
+/// A roster with its encoding. Every cut puts all rosters in a checkpoint, and few have changed since
+/// the last, so each is encoded once and from then on only copied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct StoredRoster {
+    pub roster: Arc<Roster>,
+    pub encoded: Bytes,
+}
+
+/// What all members of one generation agree on.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Agreement {
+    pub generation: GroupGeneration,
+    pub protocol_type: String,
+    pub protocol: String,
+    pub leader: String,
+}
+
+/// The part of a member that outlives a coordinator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Profile {
+    pub instance: Option<String>,
+    pub client_id: String,
+    pub client_host: String,
+    pub session_timeout: Duration,
+    pub rebalance_timeout: Duration,
+    pub protocols: Vec<Protocol>,
+    pub assignment: Bytes,
+}
+
+impl Roster {
+    /// At least the bytes that it takes in a checkpoint, and the same on every replica.
+    pub(crate) fn weight(&self) -> usize {
+        let members = self.members.iter().map(|(id, profile)| id.len() + profile.weight());
+        self.agreement.weight() + members.sum::<usize>()
+    }
+}
+
+impl From<Arc<Roster>> for StoredRoster {
+    fn from(roster: Arc<Roster>) -> Self {
+        Self { encoded: format::encode(&roster), roster }
+    }
+}
+
+impl Default for StoredRoster {
+    fn default() -> Self {
+        Arc::<Roster>::default().into()
+    }
+}
+
+impl Agreement {
+    pub fn weight(&self) -> usize {
+        self.protocol_type.len() + self.protocol.len() + self.leader.len()
+    }
+}
+
+impl Profile {
+    pub fn weight(&self) -> usize {
+        let protocols =
+            self.protocols.iter().map(|p| 64 + p.name.len() + subscription::weight(&p.metadata));
+        256 + self.instance.as_ref().map_or(0, String::len)
+            + self.client_id.len()
+            + self.client_host.len()
+            + subscription::weight(&self.assignment)
+            + protocols.sum::<usize>()
+    }
+
+    /// Most preferred first.
+    pub fn protocol_names(&self) -> impl Iterator<Item = &String> {
+        self.protocols.iter().map(|protocol| &protocol.name)
+    }
+
+    pub fn metadata(&self, protocol: &str) -> Option<&Bytes> {
+        self.protocols.iter().find(|p| p.name == protocol).map(|p| &p.metadata)
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use weir_types::{Moment, TopicId};
+
+    use super::*;
+    use crate::Groups;
+    use crate::groups::Group;
+    use crate::membership::Membership;
+
+    pub fn roster() -> Arc<Roster> {
+        let profile = Profile {
+            instance: None,
+            client_id: "biller".into(),
+            client_host: "/10.0.0.1".into(),
+            session_timeout: Duration::from_secs(45),
+            rebalance_timeout: Duration::from_secs(300),
+            protocols: vec![Protocol { name: "range".into(), metadata: "scans".into() }],
+            assignment: "scans/0".into(),
+        };
+        let fixed = Profile { instance: Some("depot".into()), ..profile.clone() };
+        Arc::new(Roster {
+            agreement: Agreement {
+                generation: GroupGeneration(4),
+                protocol_type: "consumer".into(),
+                protocol: "range".into(),
+                leader: "m".into(),
+            },
+            members: [("m".into(), profile.into()), ("n".into(), fixed.into())].into(),
+            horizons: vec![Horizon::NONE, Horizon(Some(TopicId(8)))],
+        })
+    }
+
+    #[test]
+    fn a_checkpoint_copies_a_roster_without_walking_it() {
+        let hollow = StoredRoster { roster: Arc::default(), ..roster().into() };
+        let mut groups = Groups::default();
+        groups.insert("billing", Group { stored: hollow, ..Group::default() });
+        let read: Groups = format::decode(&format::encode(&groups)).unwrap();
+        assert_eq!(read.roster("billing"), Some(&*roster()));
+    }
+
+    #[test]
+    fn a_new_coordinator_copies_no_profile() {
+        let roster = roster();
+        let membership = Membership::new("billing".into(), "".into(), &roster, Moment::START);
+        assert!(Arc::ptr_eq(&membership.members["m"].profile, &roster.members["m"]));
+    }
+}

@@ -1,0 +1,96 @@
+//! What becomes of groups that nobody uses.
+
+use std::time::Duration;
+
+use weir_group::*;
+use weir_types::Offset;
+
+use crate::stage::*;
+
+const MINUTE: Duration = Duration::from_secs(60);
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+fn keep_beating(stage: &mut Stage, member: &Caller, minutes: u32) {
+    for _ in 0..minutes * 12 {
+        stage.wait(MINUTE / 12);
+        assert_eq!(stage.heartbeat(member), GroupReply::Done);
+    }
+}
+
+#[test]
+fn a_group_with_neither_members_nor_offsets_goes() {
+    let mut stage = Stage::new();
+    let [a] = stage.settle([newcomer()]);
+    stage.ask(leave(&a));
+    assert_eq!((stage.describe().state, stage.groups.weight()), (GroupState::Dead, 0));
+
+    stage.ask(commit(None, &[(SCANS, 1)]));
+    stage.groups.retain_topics(|_| false);
+    assert_eq!((stage.describe().state, stage.groups.weight()), (GroupState::Dead, 0));
+}
+
+#[test]
+fn by_default_an_offset_is_dropped_only_below_the_start_and_only_from_an_idle_group() {
+    let mut stage = Stage::new();
+    let [a] = stage.settle([newcomer()]);
+    stage.ask(commit(Some(&a), &[(SCANS, 6), (ROUTES, 7)]));
+    stage.topics.1 = [(SCANS, Offset(7)), (ROUTES, Offset(7))].into();
+    keep_beating(&mut stage, &a, 1);
+    stage.ask(leave(&a));
+    for _ in 0..12 {
+        stage.wait(MINUTE / 12);
+        stage.ask(commit(None, &[(ROUTES, 7)]));
+    }
+    assert_eq!(stage.committed(SCANS), Some(6));
+
+    stage.wait(DAY);
+    assert_eq!((stage.committed(SCANS), stage.committed(ROUTES)), (None, Some(7)));
+    stage.topics.1.insert(ROUTES, Offset(8));
+    stage.wait(MINUTE);
+    assert_eq!(stage.groups.names().len(), 0);
+}
+
+#[test]
+fn a_commit_that_is_in_the_log_before_an_expiry_is_kept() {
+    let mut stage = Stage::new();
+    stage.ask(commit(None, &[(SCANS, 6)]));
+    stage.topics.1.insert(SCANS, Offset(7));
+    stage.is_slow = true;
+    stage.send(commit(None, &[(SCANS, 8)]));
+    stage.wait(MINUTE);
+    assert!(matches!(stage.log.back(), Some((_, GroupChange::Expire { .. }))));
+    stage.is_slow = false;
+    stage.decide(true);
+    assert_eq!(stage.committed(SCANS), Some(8));
+}
+
+#[test]
+fn retention_is_never_early_and_outlasts_changes_of_leader() {
+    let mut stage = Stage::with(ExpiryRules { retention: Some(DAY), ..ExpiryRules::default() });
+    // Just before a tick, which is therefore nearly all time from before the commit.
+    stage.wait(MINUTE * 10 - Duration::from_secs(1));
+    stage.ask(commit(None, &[(SCANS, 6)]));
+    stage.wait(DAY - Duration::from_secs(1));
+    assert_eq!(stage.committed(SCANS), Some(6));
+
+    stage.ask(commit(None, &[(SCANS, 6)]));
+    for _ in 0..25 {
+        stage.fail_over();
+        assert_eq!(stage.committed(SCANS), Some(6));
+        stage.wait(MINUTE * 60);
+    }
+    assert_eq!(stage.groups.names().len(), 0);
+}
+
+#[test]
+fn retention_counts_from_when_the_last_member_left() {
+    let mut stage = Stage::with(ExpiryRules { retention: Some(MINUTE), ..ExpiryRules::default() });
+    let [a] = stage.settle([newcomer()]);
+    stage.ask(commit(Some(&a), &[(SCANS, 6)]));
+    keep_beating(&mut stage, &a, 5);
+    stage.ask(leave(&a));
+    stage.wait(MINUTE - Duration::from_secs(1));
+    assert_eq!(stage.committed(SCANS), Some(6));
+    stage.wait(MINUTE);
+    assert_eq!(stage.committed(SCANS), None);
+}

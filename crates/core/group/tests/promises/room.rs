@@ -1,0 +1,117 @@
+//! How much groups may take of their shard, and of each other's share.
+
+use weir_group::GroupRefusal::*;
+use weir_group::*;
+use weir_types::format::encode;
+use weir_types::{Offset, PartitionId, ShardId, TopicId};
+
+use crate::stage::*;
+
+/// With the longest encoding that an offset can have.
+fn commits(stage: &mut Stage, user: &str, group: &str, partitions: u32, metadata: usize) -> bool {
+    let (offset, leader_epoch) = (Offset(u64::MAX), Some(i32::MAX));
+    let committed = Committed { offset, leader_epoch, metadata: "x".repeat(metadata) };
+    let partition = |index| PartitionId::new(TopicId(u32::MAX), u32::MAX - 2 * index);
+    let offsets = (0..partitions).map(|index| (partition(index), committed.clone())).collect();
+    let commit = Commit { group: group.into(), user: user.into(), offsets, ..Commit::default() };
+    let reply = stage.ask_in_turn(GroupRequest::Commit(commit));
+    reply == GroupReply::Each(vec![Ok(()); partitions as usize])
+}
+
+/// Makes groups until one is refused, and then lets each grow until that is.
+fn take_all(stage: &mut Stage, user: &str, partitions: u32, metadata: usize) {
+    let name = |number| format!("{user}-{number}");
+    let groups =
+        (0..).take_while(|&n| commits(stage, user, &name(n), partitions, metadata)).count();
+    assert!(!(0..groups).all(|n| commits(stage, user, &name(n), 4 * partitions, metadata + 1000)));
+}
+
+#[test]
+fn at_the_cap_new_groups_are_refused_and_old_ones_carry_on() {
+    let mut stage = Stage::new();
+    stage.ask(commit(None, &[(SCANS, 1)]));
+    assert_eq!(stage.coordinator.trouble(&stage.groups), None);
+    take_all(&mut stage, "", 500, 3000);
+    assert!((47 << 20..=48 << 20).contains(&stage.groups.weight()));
+    let join = Join { group: "new".into(), ..newcomer() };
+    assert_eq!(stage.ask_in_turn(GroupRequest::Join(join)), refused(Full));
+    assert!(!commits(&mut stage, "", "new", 1, 0));
+    assert_eq!(stage.ask(commit(None, &[(SCANS, 2)])), accepted());
+    assert!(stage.coordinator.trouble(&stage.groups).unwrap().contains("new groups are refused"));
+}
+
+#[test]
+fn whatever_they_hold_the_groups_fit_in_their_part_of_a_checkpoint() {
+    const QUOTA: u64 = 3 << 20;
+    for (partitions, metadata) in [(1, 0), (100, 0), (2, 3000)] {
+        let mut stage = Stage::new();
+        stage.coordinator.set_quota(QUOTA);
+        stage.settle([newcomer(), instance("static")]);
+        for user in ["mallory", "a user whose name is long".repeat(8).as_str()] {
+            take_all(&mut stage, user, partitions, metadata);
+        }
+        assert!(encode(&stage.groups).len() <= stage.groups.weight());
+        assert!(stage.groups.weight() as u64 <= QUOTA / 24);
+    }
+}
+
+#[test]
+fn a_user_who_takes_all_it_can_leaves_room_for_the_others() {
+    let mut stage = Stage::new();
+    stage.coordinator.set_quota(24 << 20);
+    take_all(&mut stage, "mallory", 10, 100);
+    assert!(commits(&mut stage, "alice", "billing", 1000, 0));
+    assert!(stage.coordinator.trouble(&stage.groups).unwrap().contains("user mallory"));
+
+    let join = |user: &str, group: String, bytes| {
+        let protocols = vec![Protocol { name: "range".into(), metadata: vec![0; bytes].into() }];
+        GroupRequest::Join(Join { user: user.into(), group, protocols, ..newcomer() })
+    };
+    let mut stage = Stage::new();
+    for number in 0..100 {
+        stage.send(join("mallory", number.to_string(), 1 << 20));
+        stage.wait(LULL / 100);
+    }
+    assert!(stage.replies.values().any(|reply| *reply == refused(Full)));
+    let alice = stage.send(join("alice", GROUP.into(), 1 << 20));
+    stage.wait(LULL * 2);
+    stage.joined(alice);
+}
+
+#[test]
+fn many_groups_are_listed_a_page_at_a_time() {
+    let mut stage = Stage::new();
+    assert!((0..1500).all(|number| commits(&mut stage, "", &format!("{number:04}"), 1, 0)));
+    stage.send(GroupRequest::Join(Join { group: "0500-unsaved".into(), ..newcomer() }));
+    let mut page = |after: Option<&str>| match stage
+        .ask_in_turn(GroupRequest::List { after: after.map(Into::into) })
+    {
+        GroupReply::Listed(page) => (page.len(), page.last().unwrap().group.clone()),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(page(None), (limits::LISTED_AT_ONCE, "1022".into()));
+    assert_eq!(page(Some("1022")), (477, "1499".into()));
+}
+
+#[test]
+fn a_group_that_was_refused_its_members_does_not_go_on_saving_that_it_has_none() {
+    let mut stage = Stage::new();
+    stage.ask(commit(None, &[(SCANS, 1)]));
+    stage.coordinator.set_quota(0);
+    stage.settle([newcomer()]);
+    stage.wait(SESSION * 2);
+    stage.is_slow = true;
+    stage.wait(SESSION);
+    assert_eq!((stage.log.len(), stage.committed(SCANS)), (0, Some(1)));
+}
+
+#[test]
+fn the_names_that_a_split_keeps_take_room_even_when_their_groups_have_gone() {
+    let mut stage = Stage::new();
+    assert!((0..1000).all(|number| commits(&mut stage, "", &number.to_string(), 1, 0)));
+    stage.groups.apply(&GroupChange::Split { shard: ShardId(0), shards: 1024 });
+    for number in 1..1000 {
+        stage.groups.apply(&GroupChange::Delete { group: number.to_string() });
+    }
+    assert!(encode(&stage.groups).len() <= stage.groups.weight());
+}

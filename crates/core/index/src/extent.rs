@@ -1,0 +1,63 @@
+//! Extents, and reading them.
+//!
+//! A batch's own checksum leaves out its base offset, length and leader epoch, and says nothing of
+//! its partition. An extent's covers every byte, and is kept in the index beside the partition and
+//! offsets that it vouches for.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use weir_types::{BatchView, Offset, PartitionId, Timestamp};
+
+use crate::read::read_patiently;
+use crate::{Bucket, ObjectKey, Place, ReadFailure};
+
+/// Some of one partition's offsets, and where to go for them: to whole batches in a data object
+/// or, as a *pointer*, to a page of smaller extents in an index object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Extent {
+    pub partition: PartitionId,
+    pub base: Offset,
+    /// One past the last offset.
+    pub end: Offset,
+    /// Of its first record. Until that expires, retention need not look inside.
+    pub first_timestamp: Timestamp,
+    pub max_timestamp: Timestamp,
+    /// The size of its batches, however many pages lie in between.
+    pub bytes: u64,
+    pub object: ObjectKey,
+    pub place: Place,
+}
+
+impl Extent {
+    /// Where it lies in its object.
+    pub fn range(&self) -> Range<u64> {
+        self.place.range()
+    }
+
+    /// Whether one GET can fetch this extent and `next` with no waste.
+    pub fn adjoins(&self, next: &Self) -> bool {
+        self.object == next.object && self.range().end == next.range().start
+    }
+
+    /// This extent's batches, checked, out of the bytes that were fetched from `start` on.
+    pub fn batches_in(&self, fetched: &Bytes, start: u64) -> Result<Bytes, ReadFailure> {
+        let bytes = self.place.slice(fetched, start);
+        let base = BatchView::first_of(&bytes).map(BatchView::base_offset);
+        if self.place.holds(&bytes) && base == Some(self.base) {
+            Ok(bytes)
+        } else {
+            Err(ReadFailure::Corrupt(self.object))
+        }
+    }
+
+    /// Fetches and checks its batches, with retries. Consumers are served by `weir-cold` instead.
+    pub async fn read(&self, bucket: &dyn Bucket) -> Result<Bytes, ReadFailure> {
+        let open = |fetched: Bytes| self.batches_in(&fetched, self.range().start);
+        read_patiently(bucket, self.object, Some(self.range()), open).await
+    }
+
+    pub(crate) fn is_pointer(&self) -> bool {
+        self.object.kind.level() > 0
+    }
+}

@@ -1,0 +1,93 @@
+//! Folds roots into an index object, so that the catalog holds one root in place of many.
+//!
+//! The roots hold all that goes into the pages. So a fold reads nothing from the bucket, and
+//! the index objects of lower levels stay where they are.
+
+use std::sync::Arc;
+
+use weir_types::format::encode_versioned;
+use weir_types::{Generation, ShardId};
+
+use crate::history::{Root, RootName};
+use crate::index::{IndexContents, StoredPage, live_children, point_at};
+use crate::object::{Draft, Parts};
+use crate::table::Table;
+use crate::{Attempt, Bucket, BucketError, Extent, History, Kind, ObjectKey, RangeName, retry};
+
+/// How many roots of one level are folded into one of the next.
+pub const FANOUT: usize = 64;
+/// Never folded, so that no lookup takes a fourth read. One such root spans weeks at full load.
+const TOP_LEVEL: u8 = 3;
+
+/// An uploaded index object, for the catalog to record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fold {
+    pub(crate) inputs: Vec<RootName>,
+    pub(crate) root: Root,
+}
+
+impl Fold {
+    pub fn generation(&self) -> Generation {
+        self.root.name.range.generation
+    }
+}
+
+/// Uploads the shard's next index object, if some level has `fanout` roots.
+pub async fn fold(
+    bucket: &dyn Bucket,
+    history: &History,
+    shard: ShardId,
+    fanout: usize,
+    generation: Generation,
+    attempt: Attempt,
+) -> Result<Option<Fold>, BucketError> {
+    let Some(inputs) = next_inputs(history.roots(shard), fanout.max(2)) else { return Ok(None) };
+    fold_roots(bucket, history, inputs, generation, attempt).await.map(Some)
+}
+
+pub(crate) async fn fold_roots(
+    bucket: &dyn Bucket,
+    history: &History,
+    inputs: &[Root],
+    generation: Generation,
+    attempt: Attempt,
+) -> Result<Fold, BucketError> {
+    let (first, last) = (inputs[0].name, inputs[inputs.len() - 1].name);
+    let range = RangeName { generation, from: first.range.from, ..last.range };
+    let key = ObjectKey { range, attempt, kind: Kind::Index(first.level + 1) };
+
+    let below = merge(history, inputs);
+    let extents: Vec<Extent> = below.extents().collect();
+    let mut draft = Draft::new(key);
+    let mut pointers = Vec::new();
+    for page in extents.chunk_by(|a, b| a.partition == b.partition) {
+        let place = draft.push([encode_versioned(draft.format, &StoredPage(page.to_vec()))]);
+        pointers.push(point_at(page, key, place));
+    }
+    let pages = pointers.iter().map(|pointer| pointer.place).collect();
+    let contents = IndexContents { children: live_children(history, &below), pages };
+    let closed = draft.close(Parts::Index(contents));
+    retry(|| closed.store(bucket)).await?;
+
+    let table =
+        Table::new(vec![closed.object], pointers).expect("each pointer is into this object");
+    Ok(Fold {
+        inputs: inputs.iter().map(|root| root.name).collect(),
+        root: Root { name: key.into(), table: Arc::new(table) },
+    })
+}
+
+/// The oldest `fanout` roots in a row that share a level.
+fn next_inputs(roots: &[Root], fanout: usize) -> Option<&[Root]> {
+    (roots.chunk_by(|a, b| a.name.level == b.name.level))
+        .filter(|level| level[0].name.level < TOP_LEVEL)
+        .find_map(|level| level.get(..fanout))
+}
+
+/// Leaves out what has been swept, so that short-lived topics do not climb the levels.
+fn merge(history: &History, roots: &[Root]) -> Table {
+    let objects = roots.iter().flat_map(|root| root.table.objects()).copied();
+    let extents = roots.iter().flat_map(|root| root.table.extents());
+    Table::new(objects.collect(), extents.filter(|extent| !history.is_swept(extent)).collect())
+        .expect("each extent came with its object")
+}

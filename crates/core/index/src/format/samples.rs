@@ -1,0 +1,158 @@
+//! One value of everything that is stored, held against its checked-in encoding.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_types::format::{Format, decode_versioned, encode_versioned};
+use weir_types::sample::{check_sample, check_sample_bytes};
+use weir_types::*;
+
+use crate::history::{Holding, Root, RootName, ShardHistory};
+use crate::index::{Child, IndexContents, StoredPage};
+use crate::object::{Contents, Draft, Parts};
+use crate::table::Table;
+use crate::*;
+
+const RANGE: RangeName = RangeName {
+    cluster: ClusterId(0xfeed_face_cafe_f00d),
+    generation: Generation(2),
+    shard: ShardId(3),
+    incarnation: Incarnation(4),
+    from: LogIndex(5_000),
+    to: LogIndex(6_000),
+};
+const PLACE: Place = Place { position: 700, length: 80, checksum: 0xdead_beef };
+
+fn object(kind: Kind) -> ObjectRef {
+    ObjectRef { key: ObjectKey { range: RANGE, attempt: Attempt(77), kind }, contents: PLACE }
+}
+
+fn partition(topic: u32, index: u32) -> PartitionId {
+    PartitionId::new(TopicId(topic), index)
+}
+
+/// Its numbers fall as its topic rises, so that deltas of both signs occur.
+fn extent(topic: u32, kind: Kind) -> Extent {
+    let falling = 9 - topic;
+    Extent {
+        partition: partition(topic, falling),
+        base: Offset(u64::from(falling) * 1_000),
+        end: Offset(u64::from(falling) * 1_100),
+        first_timestamp: Timestamp(1_800_000_000_000 + i64::from(falling)),
+        max_timestamp: Timestamp(1_800_000_009_000 + i64::from(falling)),
+        bytes: if kind.level() == 0 { PLACE.length.into() } else { 1 << 40 },
+        object: object(kind).key,
+        place: Place { position: topic * 80, ..PLACE },
+    }
+}
+
+fn root(kinds: [Kind; 2]) -> Root {
+    let extents = vec![extent(1, kinds[1]), extent(2, kinds[0])];
+    let mut objects = kinds.map(object).to_vec();
+    objects.dedup();
+    let table = Arc::new(Table::new(objects, extents).unwrap());
+    Root { name: object(kinds[0]).key.into(), table }
+}
+
+const DATA: [Kind; 2] = [Kind::Data(0), Kind::Data(1)];
+const INDEX: [Kind; 2] = [Kind::Index(2); 2];
+
+fn history() -> History {
+    let shard = ShardHistory {
+        checkpoint: Some(object(Kind::Checkpoint)),
+        last_term: Term(9),
+        superseded: [object(Kind::Checkpoint).key].into(),
+        roots: vec![root(INDEX), root(DATA)],
+    };
+    let holding = |topic| Holding {
+        partition: extent(topic, DATA[0]).partition,
+        shard: RANGE.shard,
+        swept: Offset(40),
+        end: extent(topic, DATA[0]).end,
+    };
+    History {
+        shards: [(RANGE.shard, Arc::new(shard))].into(),
+        holdings: Arc::new(vec![holding(1), holding(2)]),
+    }
+}
+
+#[test]
+fn what_the_catalog_holds_and_is_told_keeps_its_encoding() {
+    check_sample("tier/history", &history());
+    let (checkpoint, cut_at) = (object(Kind::Checkpoint), Some(Timestamp(1_800_000_010_000)));
+    let (last_term, table) = (Term(9), root(DATA).table);
+    check_sample("tier/seal", &Seal { range: RANGE, last_term, checkpoint, cut_at, table });
+    let inputs: Vec<RootName> = vec![object(Kind::Index(1)).key.into()];
+    check_sample("tier/fold", &Fold { inputs: inputs.clone(), root: root(INDEX) });
+    let swept = Swept {
+        shard: RANGE.shard,
+        reached: vec![(partition(1, 8), Offset(50)), (partition(2, 7), Offset(60))],
+        deleted: vec![partition(2, 7)],
+        roots: inputs,
+        checkpoints_through: LogIndex(5_000),
+    };
+    check_sample("tier/swept", &swept);
+
+    let (partition, expected, found) = (partition(1, 8), Offset(5), Offset(7));
+    for (name, rejection) in [
+        ("not-at-end", HistoryRejection::NotAtEnd { end: LogIndex(9) }),
+        ("not-dense", HistoryRejection::NotDense { partition, expected, found }),
+        ("inputs-changed", HistoryRejection::InputsChanged),
+        ("malformed", HistoryRejection::Malformed),
+    ] {
+        check_sample(&format!("tier/rejection-{name}"), &rejection);
+    }
+}
+
+#[test]
+fn what_an_object_holds_keeps_its_encoding() {
+    let contents = |kind, parts| Contents { key: object(kind).key, parts };
+    let extents = vec![extent(1, DATA[1]), extent(2, DATA[1])];
+    check_sample("tier/data-contents", &contents(DATA[1], Parts::Data(extents)));
+
+    let child = |kind| Child { object: object(kind), witness: extent(1, kind) };
+    let index = IndexContents { children: DATA.map(child).to_vec(), pages: vec![PLACE] };
+    check_sample("tier/index-contents", &contents(Kind::Index(1), Parts::Index(index)));
+
+    let page = StoredPage(DATA.map(|kind| extent(1, kind)).to_vec());
+    let format = Draft::new(object(Kind::Index(1)).key).format;
+    for stored in check_sample_bytes("tier/page", &encode_versioned(format, &page)) {
+        assert_eq!(decode_versioned::<StoredPage>(Medium::Bucket, &stored).unwrap().0, page.0);
+    }
+}
+
+#[tokio::test]
+async fn a_whole_object_and_its_key_keep_their_encoding() {
+    let (bucket, state) = (MemoryBucket::new(0), Bytes::from("a shard's state"));
+    let seal = upload(&bucket, RANGE, Attempt(77), Layout::new(Vec::new(), None), state.clone());
+    let key = seal.await.unwrap().checkpoint.key;
+    let name = key.to_string();
+    for stored in check_sample_bytes("tier/object-key", name.as_bytes()) {
+        assert_eq!(ObjectKey::parse(&String::from_utf8(stored).unwrap()), Some(key));
+    }
+    for stored in check_sample_bytes("tier/checkpoint-object", &bucket.peek(&name).unwrap()) {
+        let trailer = &stored[stored.len() - 16..];
+        let number = |at: usize| u32::from_le_bytes(*trailer[4 * at..].first_chunk().unwrap());
+        let contents = Place { position: number(0), length: number(1), checksum: number(2) };
+        bucket.replace(&name, Some(stored.into()));
+        let read = download_checkpoint(&bucket, &ObjectRef { key, contents }).await;
+        assert_eq!(read, Ok(state.clone()));
+    }
+}
+
+#[test]
+fn a_table_that_breaks_an_invariant_is_refused() {
+    type Harm = fn(&mut weir_proto::tier::Extents);
+    let harms: [Harm; 5] = [
+        |table| table.offsets.truncate(1),
+        |table| table.offsets[0] = 0,
+        |table| table.offsets[0] = u64::MAX,
+        |table| table.object[0] = 2,
+        |table| table.partitions.as_mut().unwrap().topic_delta[1] = -1,
+    ];
+    for harm in harms {
+        let mut table = root(DATA).table.to_proto();
+        harm(table.extents.as_mut().unwrap());
+        assert!(Table::from_proto(table).is_err());
+    }
+}

@@ -1,0 +1,111 @@
+//! Works out where retention puts a partition's log start.
+//!
+//! The index says which extent the start falls in. To find the very record, that extent must be
+//! read, which costs far more. So these are two steps, and the second may come late or never.
+//!
+//! Invariant: after either step, every record that is to be kept lies at or after the start.
+
+use bytes::Bytes;
+use weir_types::{Offset, PartitionId, Timestamp, batches};
+
+use crate::{Bucket, Extent, History, IndexSource, ReadFailure, SizedStart};
+
+/// Records go from the front of a partition for as long as either rule lets them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Keep {
+    /// Everything from the first record of this time or later.
+    pub since: Option<Timestamp>,
+    /// The fewest batches that make up this many of the newest sealed bytes.
+    pub bytes: Option<u64>,
+}
+
+/// The oldest of a partition's records that are kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Front {
+    pub start: Offset,
+    /// The timestamp at the start, if it is known: nothing more expires before that does.
+    pub oldest: Option<Timestamp>,
+    edge: Option<Edge>,
+}
+
+/// An extent of which only a part is to be kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Edge {
+    extent: Extent,
+    since: Timestamp,
+    /// Batches that lie within this many of its first bytes may go.
+    surplus: u64,
+}
+
+impl History {
+    /// The first step, which moves `start` past whole extents.
+    pub async fn front(
+        &self,
+        index: &dyn IndexSource,
+        partition: PartitionId,
+        start: Offset,
+        keep: Keep,
+    ) -> Result<Front, ReadFailure> {
+        let SizedStart { start, surplus } = match keep.bytes {
+            Some(bytes) => self.start_for_size(index, partition, start, bytes).await?,
+            None => SizedStart { start, surplus: 0 },
+        };
+        let since = keep.since.unwrap_or(Timestamp::MIN);
+        let Some(extent) = self.find_time(index, partition, start, since).await? else {
+            let start = start.max(self.sealed_end(partition));
+            return Ok(Front { start, oldest: None, edge: None });
+        };
+        // The rule of time may have moved the start on, past the extent in which the surplus lay.
+        let surplus = if extent.base <= start { surplus } else { 0 };
+        let oldest = (extent.base >= start).then_some(extent.first_timestamp);
+        let may_have_expired = oldest.unwrap_or(Timestamp::MIN) < since;
+        let edge = (may_have_expired || surplus > 0).then_some(Edge { extent, since, surplus });
+        Ok(Front { start: start.max(extent.base), oldest, edge })
+    }
+}
+
+impl Front {
+    /// What the second step would have to read. `None` if the start is exact already.
+    pub fn unread_bytes(&self) -> Option<u64> {
+        self.edge.map(|edge| edge.extent.bytes)
+    }
+
+    /// The second step, which moves the start within its extent.
+    pub async fn exact(self, bucket: &dyn Bucket) -> Result<Self, ReadFailure> {
+        Ok(self.download(bucket).await?.open())
+    }
+
+    /// The second step's first half, for a caller that does the other on another thread.
+    pub async fn download(self, bucket: &dyn Bucket) -> Result<DownloadedFront, ReadFailure> {
+        let bytes = match self.edge {
+            Some(edge) => edge.extent.read(bucket).await?,
+            None => Bytes::new(),
+        };
+        Ok(DownloadedFront { front: self, bytes })
+    }
+}
+
+/// A front, with the extent that its start falls in.
+pub struct DownloadedFront {
+    front: Front,
+    bytes: Bytes,
+}
+
+impl DownloadedFront {
+    /// This may inflate a batch or two, of up to 64 MiB each.
+    pub fn open(self) -> Front {
+        let Self { front, bytes } = self;
+        let Some(Edge { extent, since, surplus }) = front.edge else { return front };
+        let mut bytes_so_far = 0;
+        let mut wanted = batches(&bytes).skip_while(|batch| {
+            bytes_so_far += batch.bytes().len() as u64;
+            bytes_so_far <= surplus
+        });
+        let first = wanted.find_map(|batch| batch.find_time(front.start, since));
+        Front {
+            start: first.map_or(extent.end, |record| record.offset),
+            oldest: first.map(|record| record.timestamp),
+            edge: None,
+        }
+    }
+}

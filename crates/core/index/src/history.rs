@@ -1,0 +1,261 @@
+//! The part of the index that lives in the catalog: a short list of roots for each shard.
+//!
+//! Invariants:
+//! - A shard's recorded ranges follow one another with no gap or overlap, and so do a partition's
+//!   extents, but for the holes that the catalog declares.
+//! - A shard's roots are in the order of its log, and a root's level never falls.
+//! - A refused change changes nothing.
+//!
+//! This is a pure state machine. It is changed on the thread that acknowledges produces, while
+//! readers hold older clones, so every change copies little: tables are shared and never edited.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use weir_types::{LogIndex, Offset, PartitionId, Position, ShardId, Term};
+
+use crate::table::Table;
+use crate::{Attempt, Extent, Fold, ObjectKey, ObjectRef, RangeName, Seal, Swept};
+
+/// Older ones are forgotten, which leaves them to be found as orphans.
+const SUPERSEDED_CHECKPOINTS: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct History {
+    pub(crate) shards: BTreeMap<ShardId, Arc<ShardHistory>>,
+    /// Sorted by partition, then shard. Flat, because every seal copies it.
+    pub(crate) holdings: Arc<Vec<Holding>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ShardHistory {
+    pub checkpoint: Option<ObjectRef>,
+    /// Of the entry at which that was taken.
+    pub last_term: Term,
+    /// Earlier checkpoints that no sweep has deleted yet, oldest first.
+    pub superseded: VecDeque<ObjectKey>,
+    pub roots: Vec<Root>,
+}
+
+/// One range and its extents (level 0), or one index object and a pointer for each partition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Root {
+    pub name: RootName,
+    pub table: Arc<Table>,
+}
+
+/// Two roots of a shard with the same name are the same root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RootName {
+    pub range: RangeName,
+    pub level: u8,
+    pub attempt: Attempt,
+}
+
+impl From<ObjectKey> for RootName {
+    fn from(key: ObjectKey) -> Self {
+        Self { range: key.range, level: key.kind.level(), attempt: key.attempt }
+    }
+}
+
+/// What one shard has sealed of one partition. A partition that has moved has one on each shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Holding {
+    pub partition: PartitionId,
+    pub shard: ShardId,
+    /// Extents that end at or before this keep no object alive, and a sweep has seen to it.
+    pub swept: Offset,
+    pub end: Offset,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HistoryRejection {
+    #[error("the shard's recorded history ends at entry {end}, and the range does not start there")]
+    NotAtEnd { end: LogIndex },
+    #[error("partition {partition} must continue at offset {expected}, not {found}")]
+    NotDense { partition: PartitionId, expected: Offset, found: Offset },
+    #[error("the fold's inputs have been folded or swept since it was made")]
+    InputsChanged,
+    #[error("the range is empty, or names objects of another range")]
+    Malformed,
+}
+
+impl History {
+    /// Where the shard's next range must start.
+    pub fn recorded_end(&self, shard: ShardId) -> LogIndex {
+        self.checkpoint(shard).map_or(LogIndex(0), |checkpoint| checkpoint.key.range.to)
+    }
+
+    /// The entry at the recorded end. It is committed, and so is all before it in a log that has it.
+    pub fn last_recorded(&self, shard: ShardId) -> Option<Position> {
+        let history = self.shards.get(&shard)?;
+        Some(Position { term: history.last_term, index: history.checkpoint?.key.range.to })
+    }
+
+    /// The shard's state at its recorded end.
+    pub fn checkpoint(&self, shard: ShardId) -> Option<ObjectRef> {
+        self.shards.get(&shard)?.checkpoint
+    }
+
+    /// The end of the partition's last extent, even if that has been released.
+    pub fn sealed_end(&self, partition: PartitionId) -> Offset {
+        last_end(self.holdings_of(partition))
+    }
+
+    /// Every partition that has sealed records, with its sealed end.
+    pub fn partitions(&self) -> impl Iterator<Item = (PartitionId, Offset)> {
+        let by_partition = self.holdings.chunk_by(|a, b| a.partition == b.partition);
+        by_partition.map(|holdings| (holdings[0].partition, last_end(holdings)))
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.keys().copied()
+    }
+
+    /// Records a range, whose generation and incarnation the caller has found current.
+    ///
+    /// Given where a partition's extents end, `next` says where they must go on: there, or past a
+    /// hole. It gives `None` for a deleted topic, whose last records may be sealed long after it
+    /// has been forgotten here.
+    pub fn record(
+        &mut self,
+        seal: Seal,
+        next: impl Fn(PartitionId, Offset) -> Option<Offset>,
+    ) -> Result<(), HistoryRejection> {
+        let range = seal.range;
+        let end = self.recorded_end(range.shard);
+        if range.from != end {
+            return Err(HistoryRejection::NotAtEnd { end });
+        }
+        let mut objects = seal.objects().iter().chain(std::iter::once(&seal.checkpoint));
+        if range.to <= range.from || objects.any(|object| object.key.range != range) {
+            return Err(HistoryRejection::Malformed);
+        }
+        let holdings = self.check_density(&seal, next)?;
+        self.extend_holdings(holdings);
+
+        let shard = Arc::make_mut(self.shards.entry(range.shard).or_default());
+        shard.last_term = seal.last_term;
+        if let Some(old) = shard.checkpoint.replace(seal.checkpoint) {
+            shard.superseded.push_back(old.key);
+        }
+        if shard.superseded.len() > SUPERSEDED_CHECKPOINTS {
+            shard.superseded.pop_front();
+        }
+        if !seal.objects().is_empty() {
+            shard.roots.push(Root { name: seal.checkpoint.key.into(), table: seal.table });
+        }
+        Ok(())
+    }
+
+    /// Puts an index object in place of the roots that it was made from, if all are still there.
+    pub fn fold(&mut self, fold: Fold) -> Result<(), HistoryRejection> {
+        let shard = fold.root.name.range.shard;
+        let names: Vec<RootName> = self.roots(shard).iter().map(|root| root.name).collect();
+        let first = (0..names.len())
+            .find(|&first| !fold.inputs.is_empty() && names[first..].starts_with(&fold.inputs))
+            .ok_or(HistoryRejection::InputsChanged)?;
+        let shard = Arc::make_mut(self.shards.entry(shard).or_default());
+        shard.roots.splice(first..first + fold.inputs.len(), [fold.root]);
+        Ok(())
+    }
+
+    /// Forgets what a sweep has deleted. Applied late or twice, it does no harm.
+    pub fn forget(&mut self, swept: &Swept) {
+        let Some(shard) = self.shards.get_mut(&swept.shard).map(Arc::make_mut) else { return };
+        shard.roots.retain(|root| !swept.roots.contains(&root.name));
+        shard.superseded.retain(|key| key.range.to > swept.checkpoints_through);
+
+        let holdings = Arc::make_mut(&mut self.holdings);
+        for &(partition, reached) in &swept.reached {
+            if let Ok(at) = find_holding(holdings, partition, swept.shard) {
+                holdings[at].swept = holdings[at].swept.max(reached);
+            }
+        }
+        holdings.retain(|holding| {
+            let is_spent = holding.shard == swept.shard && holding.swept >= holding.end;
+            !(is_spent && swept.deleted.binary_search(&holding.partition).is_ok())
+        });
+    }
+
+    pub(crate) fn roots(&self, shard: ShardId) -> &[Root] {
+        self.shards.get(&shard).map_or(&[], |shard| &shard.roots)
+    }
+
+    pub(crate) fn superseded_checkpoints(&self, shard: ShardId) -> Vec<ObjectKey> {
+        self.shards.get(&shard).map_or(Vec::new(), |shard| shard.superseded.clone().into())
+    }
+
+    pub(crate) fn holdings_in(&self, shard: ShardId) -> impl Iterator<Item = &Holding> {
+        self.holdings.iter().filter(move |holding| holding.shard == shard)
+    }
+
+    pub(crate) fn holdings_of(&self, partition: PartitionId) -> &[Holding] {
+        let rest = &self.holdings
+            [self.holdings.partition_point(|holding| holding.partition < partition)..];
+        &rest[..rest.iter().take_while(|holding| holding.partition == partition).count()]
+    }
+
+    /// Whether a sweep has been past the extent, or its whole topic has been forgotten.
+    pub(crate) fn is_swept(&self, extent: &Extent) -> bool {
+        match find_holding(&self.holdings, extent.partition, extent.object.range.shard) {
+            Ok(at) => extent.end <= self.holdings[at].swept,
+            Err(_) => true,
+        }
+    }
+
+    /// Checks that each extent goes on where its partition ends. Returns the holdings that the
+    /// seal would make if the shard had none yet.
+    fn check_density(
+        &self,
+        seal: &Seal,
+        next: impl Fn(PartitionId, Offset) -> Option<Offset>,
+    ) -> Result<Vec<Holding>, HistoryRejection> {
+        let mut holdings: Vec<Holding> = Vec::new();
+        for Extent { partition, base, end, .. } in seal.extents() {
+            let holding = holdings.last_mut().filter(|holding| holding.partition == partition);
+            let so_far =
+                holding.as_ref().map_or_else(|| self.sealed_end(partition), |holding| holding.end);
+            let swept = match next(partition, so_far) {
+                Some(expected) if expected == base => Offset(0),
+                Some(expected) => {
+                    return Err(HistoryRejection::NotDense { partition, expected, found: base });
+                }
+                // The topic is deleted. All before this extent may have been swept and forgotten.
+                None => base,
+            };
+            match holding {
+                Some(holding) => holding.end = end,
+                None => holdings.push(Holding { partition, shard: seal.range.shard, swept, end }),
+            }
+        }
+        Ok(holdings)
+    }
+
+    fn extend_holdings(&mut self, newer: Vec<Holding>) {
+        let holdings = Arc::make_mut(&mut self.holdings);
+        let mut first_holdings = Vec::new();
+        for holding in newer {
+            match find_holding(holdings, holding.partition, holding.shard) {
+                Ok(at) => holdings[at].end = holdings[at].end.max(holding.end),
+                Err(_) => first_holdings.push(holding),
+            }
+        }
+        if !first_holdings.is_empty() {
+            holdings.append(&mut first_holdings);
+            holdings.sort_by_key(|holding| (holding.partition, holding.shard));
+        }
+    }
+}
+
+fn find_holding(
+    holdings: &[Holding],
+    partition: PartitionId,
+    shard: ShardId,
+) -> Result<usize, usize> {
+    holdings.binary_search_by_key(&(partition, shard), |holding| (holding.partition, holding.shard))
+}
+
+fn last_end(holdings: &[Holding]) -> Offset {
+    holdings.iter().map(|holding| holding.end).max().unwrap_or_default()
+}

@@ -1,0 +1,123 @@
+//! Index objects: what one holds, and how it is read.
+//!
+//! An index object has a page for each partition, which lists that partition's extents in the
+//! roots that it was made from. The level above it holds one pointer to each page.
+//!
+//! Invariant: a pointer's offsets, timestamps and size sum up its page.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use weir_types::Timestamp;
+use weir_types::format::decode_versioned;
+
+use crate::object::{Parts, decode_part};
+use crate::read::read_patiently;
+use crate::table::Table;
+use crate::{Bucket, Extent, History, ObjectKey, ObjectRef, Place, ReadFailure, read_once};
+
+/// One partition's extents under a pointer, in the order of their offsets.
+pub type Page = Arc<[Extent]>;
+
+/// Where lookups get their pages. A page never changes, so it can be cached by its pointer.
+#[async_trait]
+pub trait IndexSource: Send + Sync {
+    async fn page(&self, pointer: &Extent) -> Result<Page, ReadFailure>;
+}
+
+/// Asks the bucket for every page, with retries.
+pub struct Uncached<'a>(pub &'a dyn Bucket);
+
+#[async_trait]
+impl IndexSource for Uncached<'_> {
+    async fn page(&self, pointer: &Extent) -> Result<Page, ReadFailure> {
+        let open = |bytes: Bytes| open_page(pointer, &bytes);
+        read_patiently(self.0, pointer.object, Some(pointer.range()), open).await
+    }
+}
+
+/// One ranged GET, tried once.
+pub async fn read_page(bucket: &dyn Bucket, pointer: &Extent) -> Result<Page, ReadFailure> {
+    open_page(pointer, &read_once(bucket, pointer.object, pointer.range()).await?)
+}
+
+/// A [`Page`] as a part of its object. It is read without the object's contents, so it has a version
+/// of its own.
+pub(crate) struct StoredPage(pub Vec<Extent>);
+
+/// The contents of an index object.
+pub(crate) struct IndexContents {
+    /// The objects that its pages point into, oldest first.
+    pub children: Vec<Child>,
+    pub pages: Vec<Place>,
+}
+
+/// An object under an index object, and one of its extents. While that extent is live so is the
+/// object, which spares the search for orphans from reading the pages.
+#[derive(Clone, Copy)]
+pub(crate) struct Child {
+    pub object: ObjectRef,
+    pub witness: Extent,
+}
+
+/// The table's objects that no sweep has finished with.
+pub(crate) fn live_children(history: &History, table: &Table) -> Vec<Child> {
+    let mut children = Vec::new();
+    for (object, extents) in table.by_object() {
+        if let Some(witness) = extents.into_iter().find(|extent| !history.is_swept(extent)) {
+            children.push(Child { object, witness });
+        }
+    }
+    children
+}
+
+/// The pointer that sums up a page, which must not be empty.
+pub(crate) fn point_at(page: &[Extent], object: ObjectKey, place: Place) -> Extent {
+    let timestamps = page.iter().map(|extent| extent.max_timestamp);
+    Extent {
+        partition: page[0].partition,
+        base: page[0].base,
+        end: page[page.len() - 1].end,
+        first_timestamp: page[0].first_timestamp,
+        max_timestamp: timestamps.max().unwrap_or(Timestamp::MIN),
+        bytes: page.iter().map(|extent| extent.bytes).fold(0, u64::saturating_add),
+        object,
+        place,
+    }
+}
+
+fn open_page(pointer: &Extent, bytes: &[u8]) -> Result<Page, ReadFailure> {
+    let page = decode_page(pointer.object, pointer.place, bytes)?;
+    if point_at(&page, pointer.object, pointer.place) != *pointer {
+        return Err(ReadFailure::Corrupt(pointer.object));
+    }
+    Ok(page.into())
+}
+
+fn decode_page(key: ObjectKey, place: Place, bytes: &[u8]) -> Result<Vec<Extent>, ReadFailure> {
+    let StoredPage(page) = decode_part(key, place, bytes, decode_versioned)?;
+    // Every step of a search goes down a level, so none can go round in circles.
+    let goes_down = |extent: &Extent| extent.object.kind.level() < key.kind.level();
+    if page.is_empty() || !page.iter().all(goes_down) {
+        return Err(ReadFailure::malformed(key));
+    }
+    Ok(page)
+}
+
+/// Reads all the pages of an index object, with one GET.
+pub(crate) async fn read_index(
+    bucket: &dyn Bucket,
+    object: &ObjectRef,
+) -> Result<Table, ReadFailure> {
+    let open = |parts, bytes: &Bytes| {
+        let Parts::Index(contents) = parts else { return Err(ReadFailure::malformed(object.key)) };
+        let mut extents = Vec::new();
+        for place in contents.pages {
+            extents.extend(decode_page(object.key, place, &place.slice(bytes, 0))?);
+        }
+        Table::new(contents.children.iter().map(|child| child.object).collect(), extents)
+            .ok_or(ReadFailure::malformed(object.key))
+    };
+    object.read_whole(bucket, open).await
+}

@@ -1,0 +1,106 @@
+//! The names of objects.
+//!
+//! A key says which cluster and range its object was made from, so that a listed object can be
+//! proved an orphan without being read, and another cluster's never is (I8).
+
+use std::fmt;
+
+use weir_types::{ClusterId, Generation, Incarnation, LogIndex, ShardId, Term, crc32c};
+
+/// The directory of every data, checkpoint and index object.
+pub const OBJECTS: &str = "objects/";
+/// They are spread over this many directories in it, each named by one hexadecimal digit. S3 limits
+/// requests per prefix, and a replay reads many neighbouring ranges at once.
+pub(crate) const SPREAD: u32 = 16;
+
+/// The entries `from + 1 ..= to` of a shard's log. A shard's indexes run on through new
+/// incarnations and generations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RangeName {
+    pub cluster: ClusterId,
+    pub generation: Generation,
+    pub shard: ShardId,
+    pub incarnation: Incarnation,
+    pub from: LogIndex,
+    pub to: LogIndex,
+}
+
+/// Unique to one upload: a range's is its leader's term and a count, and a fold's is random. A
+/// paused leader can wake and finish its upload after its successor has sealed the same range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Attempt(pub u64);
+
+impl Attempt {
+    pub fn of_leader(term: Term, count: u64) -> Self {
+        Self(term.0 << 32 | count)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Kind {
+    /// One of a range's objects of records, by number.
+    Data(u32),
+    Checkpoint,
+    /// An index object, by level. Level 1 points at data.
+    Index(u8),
+}
+
+impl Kind {
+    pub(crate) fn level(self) -> u8 {
+        match self {
+            Self::Data(_) | Self::Checkpoint => 0,
+            Self::Index(level) => level,
+        }
+    }
+}
+
+/// Displays as the object's key in the bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ObjectKey {
+    pub range: RangeName,
+    pub attempt: Attempt,
+    pub kind: Kind,
+}
+
+impl ObjectKey {
+    /// `None` for anything that Weir would not have written exactly so.
+    pub fn parse(text: &str) -> Option<Self> {
+        let mut fields = text.strip_prefix(OBJECTS)?.split(['/', '-', '.']).skip(1);
+        let mut field = |label: &str| fields.next()?.strip_prefix(label);
+        let range = RangeName {
+            cluster: ClusterId(field("c")?.parse().ok()?),
+            generation: Generation(field("g")?.parse().ok()?),
+            shard: ShardId(field("s")?.parse().ok()?),
+            incarnation: Incarnation(field("i")?.parse().ok()?),
+            from: LogIndex(field("")?.parse().ok()?),
+            to: LogIndex(field("")?.parse().ok()?),
+        };
+        let attempt = Attempt(u64::from_str_radix(field("")?, 16).ok()?);
+        let kind = match field("")? {
+            "data" => Kind::Data(field("")?.parse().ok()?),
+            "index" => Kind::Index(field("")?.parse().ok()?),
+            "checkpoint" => Kind::Checkpoint,
+            _ => return None,
+        };
+        Some(Self { range, attempt, kind }).filter(|key| key.to_string() == text)
+    }
+
+    /// How the key of every object of the same upload begins.
+    pub(crate) fn upload_prefix(&self) -> String {
+        let RangeName { cluster, generation, shard, incarnation, from, to } = self.range;
+        let (attempt, spread) = (self.attempt.0, crc32c(&self.attempt.0.to_le_bytes()) % SPREAD);
+        let log = format_args!("c{cluster}-g{generation}-s{shard}-i{incarnation}");
+        format!("{OBJECTS}{spread:x}/{log}/{from:014}-{to:014}-{attempt:016x}.")
+    }
+}
+
+impl fmt::Display for ObjectKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.upload_prefix())?;
+        match self.kind {
+            Kind::Data(number) => write!(f, "data-{number}"),
+            Kind::Checkpoint => write!(f, "checkpoint"),
+            Kind::Index(level) => write!(f, "index-{level}"),
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! The layout that every object shares.
+//!
+//! ```text
+//! part | part | ... | contents | trailer
+//! ```
+//!
+//! A part is an extent of record batches, a page of the index, or a checkpoint. Parts have no
+//! framing: whoever points at one holds its [`Place`], checksum included, so neighbours come in
+//! one GET. The contents give the object's own key and the place of every part
+//! (`tier.proto`). The trailer is the place of the contents, as three little-endian `u32`s,
+//! then `WEIR`. So an object can be understood, and checked to its last byte, with nothing else.
+
+use std::ops::Range;
+
+use bytes::{BufMut, Bytes};
+use crc_fast::{CrcAlgorithm, Digest};
+use weir_types::format::{Decoded, decode_versioned, encode_versioned};
+use weir_types::{ClusterVersion, Medium, crc32c};
+
+use crate::index::IndexContents;
+use crate::read::read_patiently;
+use crate::{Bucket, BucketError, Extent, ObjectKey, ReadFailure, retry};
+
+const MAGIC: &[u8; 4] = b"WEIR";
+const TRAILER_BYTES: u64 = 16;
+
+/// Where a part lies in its object, and the CRC32C of what must be there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Place {
+    pub position: u32,
+    pub length: u32,
+    pub checksum: u32,
+}
+
+impl Place {
+    pub(crate) fn range(self) -> Range<u64> {
+        let position = u64::from(self.position);
+        position..position + u64::from(self.length)
+    }
+
+    pub(crate) fn holds(self, bytes: &[u8]) -> bool {
+        bytes.len() == self.length as usize && crc32c(bytes) == self.checksum
+    }
+
+    /// This place's bytes, unchecked, out of those fetched from `start` on. Empty if they are not
+    /// all there.
+    pub(crate) fn slice(self, fetched: &Bytes, start: u64) -> Bytes {
+        let Range { start: from, end } = self.range();
+        if from < start || end - start > fetched.len() as u64 {
+            return Bytes::new();
+        }
+        fetched.slice((from - start) as usize..(end - start) as usize)
+    }
+}
+
+/// Names an object and, through the checksum of its contents, every byte of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ObjectRef {
+    pub key: ObjectKey,
+    pub(crate) contents: Place,
+}
+
+/// An object's table of contents.
+pub(crate) struct Contents {
+    pub key: ObjectKey,
+    pub parts: Parts,
+}
+
+pub(crate) enum Parts {
+    Data(Vec<Extent>),
+    Checkpoint(Place),
+    Index(IndexContents),
+}
+
+/// An object being put together. It holds its parts without copying them.
+pub(crate) struct Draft {
+    key: ObjectKey,
+    /// The version of the bucket's format in which it is written.
+    pub format: u8,
+    pieces: Vec<Bytes>,
+    size: usize,
+}
+
+impl Draft {
+    pub fn new(key: ObjectKey) -> Self {
+        let format = ClusterVersion::FIRST.format_of(Medium::Bucket);
+        Self { key, format, pieces: Vec::new(), size: 0 }
+    }
+
+    /// Appends one part, made of these pieces.
+    pub fn push(&mut self, pieces: impl IntoIterator<Item = Bytes>) -> Place {
+        let position = self.size;
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        for piece in pieces {
+            digest.update(&piece);
+            self.size += piece.len();
+            self.pieces.push(piece);
+        }
+        let narrow = |bytes| u32::try_from(bytes).expect("an object is far smaller than 4 GiB");
+        Place {
+            position: narrow(position),
+            length: narrow(self.size - position),
+            checksum: digest.finalize() as u32,
+        }
+    }
+
+    /// Closes the object with its contents and trailer.
+    pub fn close(mut self, parts: Parts) -> Closed {
+        let contents = Contents { key: self.key, parts };
+        let contents = self.push([encode_versioned(self.format, &contents)]);
+        let object = ObjectRef { key: self.key, contents };
+        self.pieces.push(object.trailer());
+        Closed { object, pieces: self.pieces }
+    }
+}
+
+/// An object that is ready to be stored.
+pub(crate) struct Closed {
+    pub object: ObjectRef,
+    pieces: Vec<Bytes>,
+}
+
+impl Closed {
+    /// One try. `AlreadyExists` means that the key holds something else.
+    pub async fn store(&self, bucket: &dyn Bucket) -> Result<(), BucketError> {
+        self.confirm(bucket, self.send(bucket).await).await
+    }
+
+    pub async fn send(&self, bucket: &dyn Bucket) -> Result<(), BucketError> {
+        bucket.create(&self.object.key.to_string(), self.pieces.clone()).await
+    }
+
+    /// Turns what became of [`send`](Self::send) into whether the bucket holds just these bytes.
+    pub async fn confirm(
+        &self,
+        bucket: &dyn Bucket,
+        sent: Result<(), BucketError>,
+    ) -> Result<(), BucketError> {
+        let (object, key) = (self.object, self.object.key.to_string());
+        match sent {
+            // Very likely our own write, whose reply was lost. But the log is truncated on the
+            // strength of this answer, so look.
+            Err(BucketError::AlreadyExists) => {
+                let trailer = object.contents.range().end..object.size();
+                let found = retry(|| bucket.get(&key, Some(trailer.clone()))).await?;
+                if found == object.trailer() { Ok(()) } else { Err(BucketError::AlreadyExists) }
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+impl ObjectRef {
+    pub fn size(&self) -> u64 {
+        self.contents.range().end + TRAILER_BYTES
+    }
+
+    fn trailer(&self) -> Bytes {
+        let mut trailer = Vec::new();
+        trailer.put_u32_le(self.contents.position);
+        trailer.put_u32_le(self.contents.length);
+        trailer.put_u32_le(self.contents.checksum);
+        trailer.put_slice(MAGIC);
+        trailer.into()
+    }
+
+    /// Reads the contents alone.
+    pub(crate) async fn read_contents(&self, bucket: &dyn Bucket) -> Result<Parts, ReadFailure> {
+        let range = Some(self.contents.range());
+        read_patiently(bucket, self.key, range, |bytes| self.decode_contents(&bytes)).await
+    }
+
+    /// Reads the whole object. `open` gets its checked contents, and must check the parts it uses.
+    pub(crate) async fn read_whole<T>(
+        &self,
+        bucket: &dyn Bucket,
+        open: impl Fn(Parts, &Bytes) -> Result<T, ReadFailure>,
+    ) -> Result<T, ReadFailure> {
+        read_patiently(bucket, self.key, None, |bytes| {
+            if bytes.len() as u64 != self.size() || !bytes.ends_with(&self.trailer()) {
+                return Err(ReadFailure::Corrupt(self.key));
+            }
+            open(self.decode_contents(&self.contents.slice(&bytes, 0))?, &bytes)
+        })
+        .await
+    }
+
+    fn decode_contents(&self, bytes: &[u8]) -> Result<Parts, ReadFailure> {
+        let Contents { key, parts } =
+            decode_part(self.key, self.contents, bytes, decode_versioned)?;
+        if key == self.key { Ok(parts) } else { Err(ReadFailure::Corrupt(self.key)) }
+    }
+}
+
+pub(crate) fn decode_part<T>(
+    key: ObjectKey,
+    place: Place,
+    bytes: &[u8],
+    decode: fn(Medium, &[u8]) -> Decoded<T>,
+) -> Result<T, ReadFailure> {
+    if !place.holds(bytes) {
+        return Err(ReadFailure::Corrupt(key));
+    }
+    decode(Medium::Bucket, bytes).map_err(|reason| ReadFailure::Unreadable(key, reason))
+}

@@ -1,0 +1,197 @@
+//! Finds the objects that retention and deleted topics have released.
+//!
+//! An object is released when every extent in it ends at or before its partition's log start. The
+//! history remembers how far each partition has been swept, so a sweep opens only the index objects
+//! that a log start has moved through since, however deep they lie.
+//!
+//! Invariants:
+//! - Any read error yields nothing to delete (I8).
+//! - An index object is deleted after all that it names. So a released one that is missing has
+//!   been dealt with, and a sweep that was cut short can simply be repeated.
+
+use std::collections::BTreeMap;
+
+use weir_types::{LogIndex, Offset, PartitionId, ShardId};
+
+use crate::history::{Root, RootName};
+use crate::index::read_index;
+use crate::table::Table;
+use crate::{Bucket, Extent, History, ObjectKey, ReadFailure};
+
+/// Each partition's log start, or `None` once its topic is deleted.
+pub type Starts<'a> = &'a (dyn Fn(PartitionId) -> Option<Offset> + Sync);
+
+pub(crate) fn is_released(starts: Starts<'_>, extent: &Extent) -> bool {
+    starts(extent.partition).is_none_or(|start| extent.end <= start)
+}
+
+/// What one step of deletion has to do.
+#[derive(Clone, Debug)]
+pub struct Sweep {
+    /// To be deleted one batch after the other: index objects come after what they name.
+    pub doomed: Vec<Vec<ObjectKey>>,
+    /// To be recorded once they are all gone.
+    pub swept: Swept,
+    /// Whether the budget ran out before the work did.
+    pub more: bool,
+}
+
+/// What the history may forget after a sweep.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Swept {
+    pub(crate) shard: ShardId,
+    /// How far each of these partitions has been swept.
+    pub(crate) reached: Vec<(PartitionId, Offset)>,
+    /// Partitions of deleted topics, sorted. Each is forgotten if it is swept to its end.
+    pub(crate) deleted: Vec<PartitionId>,
+    /// The roots in which nothing is left.
+    pub(crate) roots: Vec<RootName>,
+    /// The superseded checkpoints up to this cut are gone.
+    pub(crate) checkpoints_through: LogIndex,
+}
+
+/// One step of deletion for one shard, which opens at most `budget` index objects of the lowest
+/// level. `history` and `starts` must come from the *archived* catalog: a restore from an older one
+/// would want the objects back.
+pub async fn sweep(
+    bucket: &dyn Bucket,
+    history: &History,
+    shard: ShardId,
+    starts: Starts<'_>,
+    budget: usize,
+) -> Result<Option<Sweep>, ReadFailure> {
+    let checkpoints = history.superseded_checkpoints(shard);
+    let checkpoints_through = checkpoints.last().map_or(LogIndex(0), |key| key.range.to);
+    let mut walk = Walk {
+        bucket,
+        starts,
+        budget: budget.max(1),
+        due: due(history, shard, starts),
+        reached: BTreeMap::new(),
+        doomed: BTreeMap::from([(0, checkpoints)]),
+    };
+    let mut roots = Vec::new();
+    let more = walk.visit_roots(history.roots(shard), &mut roots).await? == Visit::OutOfBudget;
+
+    let partitions = history.holdings_in(shard).map(|holding| holding.partition);
+    let deleted: Vec<_> = partitions.filter(|&partition| starts(partition).is_none()).collect();
+    let reached: Vec<_> = walk.reached.into_iter().collect();
+    let doomed = lowest_level_first(walk.doomed);
+    let is_idle = doomed.is_empty() && reached.is_empty() && deleted.is_empty() && roots.is_empty();
+    let swept = Swept { shard, reached, deleted, roots, checkpoints_through };
+    Ok((!is_idle).then_some(Sweep { doomed, swept, more }))
+}
+
+fn lowest_level_first(doomed: BTreeMap<u8, Vec<ObjectKey>>) -> Vec<Vec<ObjectKey>> {
+    let mut levels: Vec<_> = doomed.into_values().filter(|keys| !keys.is_empty()).collect();
+    for keys in &mut levels {
+        keys.sort();
+        keys.dedup();
+    }
+    levels
+}
+
+/// A partition's offsets that have been released and not yet swept.
+struct Due {
+    swept: Offset,
+    start: Offset,
+}
+
+fn due(history: &History, shard: ShardId, starts: Starts<'_>) -> BTreeMap<PartitionId, Due> {
+    let mut due = BTreeMap::new();
+    for holding in history.holdings_in(shard) {
+        // A log start may lie in the tail. What is sealed below it later is due then.
+        let start = starts(holding.partition).map_or(holding.end, |start| start.min(holding.end));
+        if holding.swept < start {
+            due.insert(holding.partition, Due { swept: holding.swept, start });
+        }
+    }
+    due
+}
+
+struct Walk<'a> {
+    bucket: &'a dyn Bucket,
+    starts: Starts<'a>,
+    budget: usize,
+    due: BTreeMap<PartitionId, Due>,
+    /// Objects are visited in the order in which they were sealed, so all below this is done.
+    reached: BTreeMap<PartitionId, Offset>,
+    /// By level.
+    doomed: BTreeMap<u8, Vec<ObjectKey>>,
+}
+
+#[derive(PartialEq)]
+enum Visit {
+    Finished,
+    OutOfBudget,
+}
+
+impl Walk<'_> {
+    /// Adds to `released` the roots in which nothing is left.
+    async fn visit_roots(
+        &mut self,
+        roots: &[Root],
+        released: &mut Vec<RootName>,
+    ) -> Result<Visit, ReadFailure> {
+        for root in roots {
+            if self.visit(&root.table).await? == Visit::OutOfBudget {
+                return Ok(Visit::OutOfBudget);
+            }
+            if root.table.extents().all(|extent| is_released(self.starts, &extent)) {
+                released.push(root.name);
+                // A root that was folded during a sweep may have nothing due, and was not visited.
+                for object in root.table.objects() {
+                    self.doom(object.key);
+                }
+            }
+        }
+        self.reached = self.due.iter().map(|(&partition, due)| (partition, due.start)).collect();
+        Ok(Visit::Finished)
+    }
+
+    /// Dooms the released objects in and under a table, and opens only those with something due.
+    async fn visit(&mut self, table: &Table) -> Result<Visit, ReadFailure> {
+        for (object, extents) in table.by_object() {
+            let reaches: Vec<_> = extents.iter().filter_map(|extent| self.reach(extent)).collect();
+            if reaches.is_empty() {
+                continue;
+            }
+            let released = extents.iter().all(|extent| is_released(self.starts, extent));
+            let level = object.key.kind.level();
+            if level > 0 {
+                if self.budget == 0 {
+                    return Ok(Visit::OutOfBudget);
+                }
+                match read_index(self.bucket, &object).await {
+                    Ok(below) => {
+                        if Box::pin(self.visit(&below)).await? == Visit::OutOfBudget {
+                            return Ok(Visit::OutOfBudget);
+                        }
+                    }
+                    // An earlier sweep deleted it, and so all under it, but was cut short.
+                    Err(ReadFailure::Missing(_)) if released => {}
+                    Err(failure) => return Err(failure),
+                }
+                if level == 1 {
+                    self.budget -= 1;
+                }
+            }
+            self.reached.extend(reaches);
+            if released {
+                self.doom(object.key);
+            }
+        }
+        Ok(Visit::Finished)
+    }
+
+    /// How far the extent's partition is swept once it has been visited, if any of it is due.
+    fn reach(&self, extent: &Extent) -> Option<(PartitionId, Offset)> {
+        let due = self.due.get(&extent.partition)?;
+        let is_due = extent.base < due.start && extent.end > due.swept;
+        is_due.then_some((extent.partition, extent.end.min(due.start)))
+    }
+
+    fn doom(&mut self, key: ObjectKey) {
+        self.doomed.entry(key.kind.level()).or_default().push(key);
+    }
+}

@@ -1,0 +1,174 @@
+//! What the operator should do about a log that cannot elect a leader by itself.
+//!
+//! Invariant: following the advice loses nothing that could have been kept. So a revival is advised
+//! only when every broker that may hold the log has been heard, and they cannot repair it. While one
+//! is missing, the advice is to bring it back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use weir_raft::Remains;
+use weir_types::{BrokerId, CatalogVersion, LogId};
+use weir_wal::Standing;
+
+use crate::View;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advice {
+    pub log: LogId,
+    /// These are down or cut off. To start them on their own disks may mend the log, at no loss.
+    pub bring_back: Vec<BrokerId>,
+    /// What is left if there are none of those, or if they are gone for good.
+    pub last_resort: Remedy,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Remedy {
+    /// With these, a majority is up. It loses nothing, if none of their disks is an old copy.
+    Vouch(Vec<BrokerId>),
+    /// It loses what neither the best survivor nor the bucket has.
+    Revive { from: Option<BrokerId> },
+}
+
+/// What one broker holds of one log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holding {
+    pub remains: Remains,
+    /// Of the records that it knows to be committed.
+    pub unsealed_bytes: u64,
+}
+
+impl View {
+    /// The catalog's comes first, since no shard can be revived without it.
+    pub fn advice(&self) -> Vec<Advice> {
+        let shards = self.catalog.shards().iter();
+        let shards = shards.map(|(&id, info)| LogId::Shard(id, info.incarnation));
+        [LogId::Catalog].into_iter().chain(shards).filter_map(|log| self.advise(log)).collect()
+    }
+
+    /// The broker, of those that are up, that has most of the log.
+    pub fn best_survivor(&self, log: LogId) -> Option<BrokerId> {
+        let best = match log {
+            // Only what is committed is kept of the catalog, and versions rise across revivals.
+            LogId::Catalog => {
+                let copies = self.brokers.iter().map(|(&id, it)| (it.catalog_version, id));
+                copies.max().filter(|&(version, _)| version > CatalogVersion(0))?.1
+            }
+            LogId::Shard(..) => {
+                let rank = |(id, it): (_, &Remains)| Some((it.last?, it.committed, id));
+                self.remains_of(log).into_iter().filter_map(rank).max()?.2
+            }
+        };
+        Some(best)
+    }
+
+    pub fn holding(&self, broker: BrokerId, log: LogId) -> Option<&Holding> {
+        self.brokers.get(&broker)?.holdings.get(&log)
+    }
+
+    fn advise(&self, log: LogId) -> Option<Advice> {
+        if self.logs.get(&log).is_some_and(|report| report.leader.is_some()) {
+            return None;
+        }
+        let (copies, from) = (self.remains_of(log), self.best_survivor(log));
+        // Empty disks alone cannot tell a lost cluster from one that is yet to be founded.
+        if log == LogId::Catalog && from.is_none() {
+            return None;
+        }
+        let newest = copies.values().filter(|it| it.last.is_some()).max_by_key(|it| it.last);
+        let voters = newest.map(|it| it.voters.clone()).unwrap_or_default();
+        let missing = Vec::from_iter(voters.iter().copied().filter(|&voter| !self.is_up(voter)));
+        let standing = |wanted| {
+            let has_it = |id: &BrokerId| copies.get(id).is_some_and(|it| it.standing == wanted);
+            Vec::from_iter(voters.iter().copied().filter(has_it))
+        };
+        let (current, unproven) = (standing(Standing::Current), standing(Standing::Unproven));
+        let has_majority = current.len() + unproven.len() > voters.len() / 2;
+
+        let is_lost = copies.values().any(|it| it.is_beyond_repair)
+            || (newest.is_none() && self.has_been_seeded(log, &copies));
+        let bring_back = self.missing_holders(log, &voters);
+        let waits = match newest {
+            Some(_) => !missing.is_empty(),
+            None => !bring_back.is_empty() && !self.is_being_seeded(log),
+        };
+        // The catalog's only voter cannot tell whether its disk is from before others were added.
+        let is_alone = log == LogId::Catalog && voters.len() == 1 && !unproven.is_empty();
+        if is_lost || (waits && !has_majority) {
+            Some(Advice { log, bring_back, last_resort: Remedy::Revive { from } })
+        } else if waits && current.len() <= voters.len() / 2 {
+            Some(Advice { log, bring_back: missing, last_resort: Remedy::Vouch(unproven) })
+        } else if is_alone && !bring_back.is_empty() {
+            Some(Advice { log, bring_back, last_resort: Remedy::Vouch(unproven) })
+        } else {
+            None
+        }
+    }
+
+    /// Of the brokers that are down, those that may have the log.
+    fn missing_holders(&self, log: LogId, voters: &BTreeSet<BrokerId>) -> Vec<BrokerId> {
+        let mut holders = voters.clone();
+        holders.extend(self.logs.get(&log).into_iter().flat_map(|report| &report.members));
+        match log {
+            LogId::Shard(id, _) if !voters.is_empty() => holders.extend(self.replicas(id)),
+            // Every broker has the catalog. Of a shard, nobody is left to say where it was.
+            LogId::Catalog | LogId::Shard(..) => holders.extend(self.catalog.brokers().keys()),
+        }
+        holders.into_iter().filter(|&broker| !self.is_up(broker)).collect()
+    }
+
+    /// Whether the log has existed, and all the replicas that should hold it have said what they do.
+    fn has_been_seeded(&self, log: LogId, copies: &BTreeMap<BrokerId, &Remains>) -> bool {
+        let LogId::Shard(id, _) = log else { return true };
+        let info = &self.catalog.shards()[&id];
+        info.unseeded.is_empty() && info.replicas.iter().all(|broker| copies.contains_key(broker))
+    }
+
+    fn is_being_seeded(&self, log: LogId) -> bool {
+        let LogId::Shard(id, _) = log else { return false };
+        self.catalog.shards()[&id].unseeded.iter().any(|&broker| self.is_up(broker))
+    }
+
+    fn remains_of(&self, log: LogId) -> BTreeMap<BrokerId, &Remains> {
+        let of = |&broker| Some((broker, &self.holding(broker, log)?.remains));
+        self.brokers.keys().filter_map(of).collect()
+    }
+}
+
+impl fmt::Display for Advice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (name, which) = match self.log {
+            LogId::Catalog => ("the catalog".to_owned(), "--catalog".to_owned()),
+            LogId::Shard(id, _) => (format!("shard {id}"), format!("--shard {id}")),
+        };
+        match &self.bring_back[..] {
+            [] => write!(
+                f,
+                "{name} lost its majority: put the old disks back if they exist; only if not, "
+            )?,
+            missing => write!(
+                f,
+                "{name} needs broker {}: start or reconnect each on its own disk, which loses \
+                 nothing; only if that cannot be done, ",
+                list(missing)
+            )?,
+        }
+        match &self.last_resort {
+            Remedy::Vouch(brokers) => write!(
+                f,
+                "and the disk of broker {} was neither replaced nor rolled back, run `weir vouch \
+                 --broker N` for each",
+                list(brokers)
+            ),
+            Remedy::Revive { from } => {
+                let from = from.map_or("the bucket".into(), |id| format!("broker {id}'s copy"));
+                write!(f, "go on from {from}: `weir revive {which} --dry-run` says what is lost")
+            }
+        }
+    }
+}
+
+fn list(brokers: &[BrokerId]) -> String {
+    brokers.iter().map(BrokerId::to_string).collect::<Vec<_>>().join(", ")
+}

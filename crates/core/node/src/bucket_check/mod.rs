@@ -1,0 +1,345 @@
+//! Finds out whether this broker's bucket is the one that the other brokers use.
+//!
+//! A process looks for the end of the catalog's archive in its bucket, writes a marker there, and
+//! asks the others whether they find that in theirs. Any broker that is confirmed can settle that.
+//! If none answers, as after a power cut, a majority of the catalog's voters does. Settings last as long
+//! as the process, so this is done once, and costs a seal nothing.
+//!
+//! Invariant (I13): a broker uploads, offers a seal or runs the keeper only while it is confirmed.
+//! Nothing else waits for that, so brokers start and acknowledge while the bucket is down (I3).
+
+mod answering;
+pub(crate) mod jobs;
+pub(crate) mod marker;
+mod signs_of_life;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_catalog::{ArchiveError, Catalog};
+use weir_index::BucketError;
+use weir_types::{BrokerId, ClusterId, Incarnation, Life, LogId, Moment};
+
+use self::answering::Answering;
+use self::jobs::{CheckJob, Checked};
+use self::marker::Marker;
+use self::signs_of_life::SignsOfLife;
+use crate::directory::Directory;
+use crate::interface::job::Transfer;
+use crate::output::Output;
+
+/// No shard is handed back to a broker for this long, unless it is confirmed sooner.
+const FIRST_CHECK_TAKES: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+const RETRY_WRONG_AFTER: Duration = Duration::from_secs(3);
+/// A bucket can be swapped under a running process, by DNS or by putting back a copy.
+const RECHECK_EVERY: Duration = Duration::from_secs(30);
+/// How long the others may take to answer before that is a trouble.
+const ANSWERS_TAKE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum BucketStanding {
+    /// The process has only just started.
+    Checking,
+    /// The bucket is down, or the others have not answered. The broker leads as usual.
+    #[default]
+    Unconfirmed,
+    Confirmed,
+    /// It leads a log only if no other broker can.
+    Wrong,
+}
+
+/// What a broker announces of its check, and of the others'.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct BucketReport {
+    pub standing: BucketStanding,
+    /// It would have heard a roll call.
+    pub is_in_reach: bool,
+    pub(crate) question: Option<Question>,
+    /// Whether this broker found each marker that is asked about.
+    pub(crate) answers: Vec<(Question, bool)>,
+}
+
+impl BucketReport {
+    fn answer(&self, question: Question) -> Option<bool> {
+        self.answers.iter().find(|(asked, _)| *asked == question).map(|&(_, found)| found)
+    }
+}
+
+/// Is this marker in your bucket? It is asked only after the try to write it has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Question {
+    pub marker: Marker,
+    /// Counts the tries, so that an answer about an earlier one is not taken for this one's.
+    pub round: u32,
+}
+
+pub(crate) struct BucketCheck {
+    me: BrokerId,
+    life: Life,
+    report: BucketReport,
+    trouble: Option<String>,
+    stage: Stage,
+    rounds: u32,
+    /// When the first round began.
+    began: Option<Moment>,
+    /// The archive's end was in the bucket at the last look, so this broker's answers are of use.
+    has_archive: bool,
+    answering: Answering,
+    signs_of_life: SignsOfLife,
+    /// The report has changed, and should be announced at once.
+    pub has_news: bool,
+}
+
+enum Stage {
+    Resting {
+        until: Moment,
+    },
+    Reading,
+    /// The marker is written, and the others' answers are awaited.
+    Asking {
+        since: Moment,
+    },
+}
+
+impl BucketCheck {
+    pub fn new(me: BrokerId, life: Life) -> Self {
+        Self {
+            me,
+            life,
+            report: BucketReport { standing: BucketStanding::Checking, ..BucketReport::default() },
+            trouble: None,
+            stage: Stage::Resting { until: Moment::START },
+            rounds: 0,
+            began: None,
+            has_archive: false,
+            answering: Answering::default(),
+            signs_of_life: SignsOfLife::default(),
+            has_news: false,
+        }
+    }
+
+    pub fn is(&self, standing: BucketStanding) -> bool {
+        self.report.standing == standing
+    }
+
+    /// For a revival of the catalog, whose voters can confirm nobody: most of the brokers that
+    /// answer in good time, this one included, have its bucket.
+    pub fn is_right_by_those_left(&self, now: Moment, directory: &Directory) -> bool {
+        let answers =
+            |question| directory.brokers.values().filter_map(move |it| it.bucket.answer(question));
+        let count = |found| {
+            self.report.question.into_iter().flat_map(answers).filter(|&it| it == found).count()
+        };
+        match self.report.standing {
+            BucketStanding::Confirmed => true,
+            // One that was denied access, and is no longer, stays `Wrong` until it is confirmed.
+            BucketStanding::Unconfirmed | BucketStanding::Wrong => {
+                self.is_overdue(now) && 1 + count(true) > count(false)
+            }
+            BucketStanding::Checking => false,
+        }
+    }
+
+    /// Whether some other broker has the same bucket. Unlike a confirmation, this needs no leader.
+    pub fn is_shared(&self, directory: &Directory) -> bool {
+        let is_found = |question| {
+            directory.brokers.values().any(|it| it.bucket.answer(question) == Some(true))
+        };
+        self.is(BucketStanding::Confirmed)
+            || (!self.is(BucketStanding::Wrong) && self.report.question.is_some_and(is_found))
+    }
+
+    pub fn report(&self, now: Moment) -> BucketReport {
+        let is_in_reach = self.signs_of_life.is_in_reach(now) && !self.is(BucketStanding::Wrong);
+        BucketReport { is_in_reach, answers: self.answering.answers(), ..self.report.clone() }
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        let why = self.trouble.as_ref()?;
+        Some(match self.report.standing {
+            BucketStanding::Wrong => {
+                format!(
+                    "bucket: this broker cannot seal, and leads nothing that another can: {why}"
+                )
+            }
+            _ => format!("bucket: this broker cannot seal: {why}"),
+        })
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        catalog: &Arc<Catalog>,
+        directory: &Directory,
+        out: &mut Output,
+    ) {
+        // A broker with an empty disk does not know yet whose bucket it should be.
+        if catalog.cluster() == ClusterId(0) {
+            return;
+        }
+        let began = *self.began.get_or_insert(now);
+        if self.is(BucketStanding::Checking) && now - began >= FIRST_CHECK_TAKES {
+            self.report.standing = BucketStanding::Unconfirmed;
+        }
+        let mut start = |job| out.transfer(Transfer::Check(job));
+        let marker = self.marker(catalog);
+        match (&self.stage, self.verdict(now, catalog, directory)) {
+            (&Stage::Resting { until }, _) if now >= until => {
+                self.stage = Stage::Reading;
+                let to_write = (!self.is(BucketStanding::Confirmed)).then_some(marker);
+                start(CheckJob::Own(catalog.clone(), to_write));
+            }
+            (Stage::Asking { .. }, Some(true)) => {
+                self.stand(BucketStanding::Confirmed, None);
+                self.report.question = None;
+                self.stage = Stage::Resting { until: now + RECHECK_EVERY };
+                if catalog.is_writable() {
+                    start(CheckJob::DeleteEarlierMarkers(marker));
+                }
+            }
+            (Stage::Asking { .. }, Some(false)) => {
+                let why = "the other brokers do not find what it writes, so its bucket is a copy of \
+                           theirs or another one; give it their bucket.name, prefix and endpoint";
+                self.stand(BucketStanding::Wrong, Some(why.into()));
+                self.stage = Stage::Resting { until: now + RETRY_WRONG_AFTER };
+            }
+            (_, None) if self.is_overdue(now) && !catalog.shards().is_empty() => {
+                let why = "it waits for the other brokers to find what it writes; see that the \
+                           catalog's voters are up, and that all have the same bucket settings";
+                self.trouble.get_or_insert_with(|| why.into());
+            }
+            _ => {}
+        }
+        let others = directory.brokers.iter().filter(|&(&id, _)| id != self.me && self.has_archive);
+        let questions = others.filter_map(|(_, report)| report.bucket.question);
+        self.answering.poll(now, questions, |question| start(CheckJob::Peer(question)));
+        self.signs_of_life.answer_roll_call(now, catalog, self.me, &mut start);
+        if self.has_archive && !self.is(BucketStanding::Wrong) {
+            let may_delete = self.is(BucketStanding::Confirmed);
+            self.signs_of_life.heartbeat(now, catalog, self.me, may_delete, start);
+        }
+    }
+
+    pub fn finished(
+        &mut self,
+        now: Moment,
+        checked: Checked,
+        catalog: &Catalog,
+        directory: &Directory,
+    ) {
+        match checked {
+            Checked::Own(outcome) => {
+                self.stage = self.after_reading(now, outcome, catalog, directory)
+            }
+            Checked::Peer(question, found) => {
+                self.answering.looked(now, question, found);
+                self.has_news = true;
+            }
+            Checked::MarkersDeleted => {}
+            Checked::RollCall { is_in_reach } => self.signs_of_life.answered(now, is_in_reach),
+            Checked::Heartbeat { is_written } => self.signs_of_life.wrote(now, is_written),
+        }
+    }
+
+    fn after_reading(
+        &mut self,
+        now: Moment,
+        outcome: Result<(), ArchiveError>,
+        catalog: &Catalog,
+        directory: &Directory,
+    ) -> Stage {
+        use ArchiveError::{Bucket, Empty, Foreign, OldCopy};
+
+        let rest = |time| Stage::Resting { until: now + time };
+        match outcome {
+            Err(error @ (Empty | Foreign { .. } | OldCopy { .. })) => {
+                (self.has_archive, self.report.question) = (false, None);
+                self.stand(BucketStanding::Wrong, Some(error.to_string()));
+                rest(RETRY_WRONG_AFTER)
+            }
+            // An outage says nothing against what has been confirmed.
+            _ if self.is(BucketStanding::Confirmed) => rest(RECHECK_EVERY),
+            Ok(()) => {
+                self.has_archive = true;
+                self.trouble.take_if(|_| self.report.standing != BucketStanding::Wrong);
+                self.ask(catalog);
+                Stage::Asking { since: now }
+            }
+            Err(Bucket(error)) if !error.is_transient() => {
+                self.stand(BucketStanding::Wrong, Some(error.to_string()));
+                rest(RETRY_WRONG_AFTER)
+            }
+            Err(error) => {
+                // A wrong endpoint looks like an outage. But then the others' bucket has answered
+                // them between this failure and the one before.
+                let is_wrong = matches!(error, Bucket(BucketError::Unavailable(_)))
+                    && self.verdict(now, catalog, directory) == Some(false);
+                let standing = if is_wrong { BucketStanding::Wrong } else { self.report.standing };
+                self.stand(standing, Some(error.to_string()));
+                self.ask(catalog);
+                rest(RETRY_AFTER)
+            }
+        }
+    }
+
+    /// Whether those who decide have found the marker, once enough of them have answered.
+    fn verdict(&self, now: Moment, catalog: &Catalog, directory: &Directory) -> Option<bool> {
+        let question = self.report.question?;
+        let answer_of = |broker: &BrokerId| directory.brokers.get(broker)?.bucket.answer(question);
+        let is_confirmed =
+            |&id: &BrokerId| directory.bucket_standing(id) == BucketStanding::Confirmed;
+        let others = directory.brokers.keys().copied().filter(|&id| id != self.me);
+        let confirmed = Vec::from_iter(others.filter(is_confirmed));
+        let settled = confirmed.iter().filter_map(answer_of).min();
+        // One that is heard but does not hear must not keep the others from sealing.
+        if settled.is_some() || !(confirmed.is_empty() || self.is_overdue(now)) {
+            return settled;
+        }
+        // Until all of the first brokers have joined, the founder would decide alone.
+        if catalog.shards().is_empty() {
+            return None;
+        }
+        // This copy of the catalog may be from when this broker was the only voter.
+        let mut voters = catalog.voters();
+        // A revived catalog chose its voters from whoever was up. They may be too few to outvote
+        // one wrong bucket, or have died before they could be given their votes.
+        let up = voters.iter().filter(|id| directory.brokers.contains_key(id)).count();
+        if catalog.incarnation() > Incarnation(0) && up <= (voters.len() / 2).max(1) {
+            // A process that has just started has heard nobody yet, and would decide alone.
+            voters = match self.is_overdue(now) {
+                true => directory.brokers.keys().copied().collect(),
+                false => catalog.brokers().keys().copied().collect(),
+            };
+        }
+        voters.insert(directory.leader(LogId::Catalog)?.broker);
+        let answer_of = |id: &BrokerId| if *id == self.me { Some(true) } else { answer_of(id) };
+        let has_majority = |&found: &bool| {
+            voters.iter().filter(|id| answer_of(id) == Some(found)).count() > voters.len() / 2
+        };
+        [true, false].into_iter().find(has_majority)
+    }
+
+    fn is_overdue(&self, now: Moment) -> bool {
+        matches!(self.stage, Stage::Asking { since } if now - since >= ANSWERS_TAKE)
+    }
+
+    fn ask(&mut self, catalog: &Catalog) {
+        self.rounds += 1;
+        self.report.question = Some(Question { marker: self.marker(catalog), round: self.rounds });
+        self.has_news = true;
+    }
+
+    fn marker(&self, catalog: &Catalog) -> Marker {
+        Marker { cluster: catalog.cluster(), broker: self.me, life: self.life }
+    }
+
+    fn stand(&mut self, standing: BucketStanding, trouble: Option<String>) {
+        if standing == BucketStanding::Confirmed {
+            tracing::info!("the bucket is the cluster's");
+        }
+        (self.report.standing, self.trouble, self.has_news) = (standing, trouble, true);
+    }
+}

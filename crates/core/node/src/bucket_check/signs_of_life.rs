@@ -1,0 +1,67 @@
+//! What a broker does so that `weir restore` does not end its cluster by mistake: it answers a roll
+//! call, and leaves heartbeats in the bucket.
+
+use std::time::Duration;
+
+use weir_catalog::{ANSWER_ROLL_CALL_EVERY, Catalog, HEARTBEAT_EVERY};
+use weir_types::{BrokerId, Moment};
+
+use super::RETRY_AFTER;
+use super::jobs::CheckJob;
+
+/// Less than a roll call lasts, so a broker that was cut off all through one says so at its end.
+const IN_REACH_FOR: Duration = Duration::from_secs(10);
+
+/// A job that is under way is due `NEVER`.
+#[derive(Default)]
+pub(super) struct SignsOfLife {
+    answer_at: Moment,
+    heartbeat_at: Moment,
+    in_reach_until: Moment,
+}
+
+impl SignsOfLife {
+    /// Whether this broker would have heard a roll call.
+    pub fn is_in_reach(&self, now: Moment) -> bool {
+        now < self.in_reach_until
+    }
+
+    pub fn answer_roll_call(
+        &mut self,
+        now: Moment,
+        catalog: &Catalog,
+        me: BrokerId,
+        start: impl FnOnce(CheckJob),
+    ) {
+        if now >= self.answer_at {
+            self.answer_at = Moment::NEVER;
+            start(CheckJob::AnswerRollCall(catalog.roll_call(), me));
+        }
+    }
+
+    pub fn answered(&mut self, now: Moment, is_in_reach: bool) {
+        self.answer_at = now + ANSWER_ROLL_CALL_EVERY;
+        if is_in_reach {
+            self.in_reach_until = now + IN_REACH_FOR;
+        }
+    }
+
+    /// A cluster that is read-only has nothing to lose by a restore, and must delete nothing.
+    pub fn heartbeat(
+        &mut self,
+        now: Moment,
+        catalog: &Catalog,
+        me: BrokerId,
+        may_delete: bool,
+        start: impl FnOnce(CheckJob),
+    ) {
+        if now >= self.heartbeat_at && catalog.is_writable() {
+            self.heartbeat_at = Moment::NEVER;
+            start(CheckJob::Heartbeat { of: catalog.roll_call(), me, may_delete });
+        }
+    }
+
+    pub fn wrote(&mut self, now: Moment, is_written: bool) {
+        self.heartbeat_at = now + if is_written { HEARTBEAT_EVERY } else { RETRY_AFTER };
+    }
+}

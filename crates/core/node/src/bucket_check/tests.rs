@@ -1,0 +1,46 @@
+//! Who decides, when the catalog has just been revived with one voter.
+
+use weir_catalog::{BrokerInfo, Command, Founding, revive};
+use weir_index::MemoryBucket;
+use weir_types::ClusterVersion;
+
+use super::*;
+use crate::{BrokerReport, LogReport};
+
+const ME: BrokerId = BrokerId(0);
+
+/// A process that has just started, leads that catalog, and has written its marker.
+async fn survivor() -> (BucketCheck, Catalog, Directory) {
+    let (cluster, version) = (ClusterId(1), ClusterVersion::FIRST);
+    let mut lost =
+        Catalog::found(Founding { cluster, brokers: 3, shards: 1, replicas: 3, version });
+    for broker in (0..3).map(BrokerId) {
+        lost.apply(Command::Register { broker, info: BrokerInfo::default() }).unwrap();
+    }
+    let catalog = revive(&MemoryBucket::new(1), &lost, [ME].into(), Life(1)).await.unwrap();
+
+    let mut directory = Directory::default();
+    directory.brokers.insert(ME, BrokerReport::default());
+    directory.logs.insert(LogId::Catalog, LogReport { leader: Some(ME), ..LogReport::default() });
+    let mut check = BucketCheck::new(ME, Life(2));
+    check.finished(Moment::START, Checked::Own(Ok(())), &catalog, &directory);
+    (check, catalog, directory)
+}
+
+#[tokio::test]
+async fn the_only_voter_waits_for_the_other_brokers_and_they_outvote_it() {
+    let (check, catalog, mut directory) = survivor().await;
+    assert_eq!(check.verdict(Moment::START, &catalog, &directory), None);
+
+    let answers = vec![(check.report.question.unwrap(), false)];
+    let bucket = BucketReport { answers, ..BucketReport::default() };
+    let report = BrokerReport { bucket, ..BrokerReport::default() };
+    directory.brokers.extend([1, 2].map(|id| (BrokerId(id), report.clone())));
+    assert_eq!(check.verdict(Moment::START, &catalog, &directory), Some(false));
+}
+
+#[tokio::test]
+async fn the_only_broker_that_is_left_goes_on_alone() {
+    let (check, catalog, directory) = survivor().await;
+    assert_eq!(check.verdict(Moment::START + ANSWERS_TAKE, &catalog, &directory), Some(true));
+}

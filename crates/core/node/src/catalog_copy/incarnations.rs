@@ -1,0 +1,76 @@
+//! How a broker goes from one incarnation of the catalog's log to the next, after a revival.
+//!
+//! Invariant: replicas of two incarnations never hear each other. The old voters may come back with
+//! their disks, or never have stopped, and to Raft they would be members with a log as good as any.
+//! Whoever learns of a later incarnation drops its own log, and copies the new one.
+
+use weir_catalog::Catalog;
+use weir_raft::{Message, Replica, ReplicaConfig};
+use weir_types::{BrokerId, Incarnation, Life, LogId, LogIndex, Moment, Position};
+use weir_wal::{Checkpoint, Membership};
+
+use super::CatalogCopy;
+use crate::NodeConfig;
+use crate::output::Output;
+
+/// Each incarnation has indexes of its own, as it has terms, so that neither ever goes back.
+const INDEX_BITS: u32 = 40;
+
+impl CatalogCopy {
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    /// A message of an earlier incarnation is dropped.
+    pub fn receive(&mut self, now: Moment, from: BrokerId, of: Incarnation, message: Message) {
+        if of == self.incarnation {
+            self.replica.receive(now, from, message);
+        }
+    }
+
+    /// The last copy stays in memory, and is served, until the new one has arrived.
+    pub fn follow(
+        &mut self,
+        now: Moment,
+        config: &NodeConfig,
+        later: Incarnation,
+        out: &mut Output,
+    ) {
+        tracing::warn!(incarnation = %later, "the catalog has been revived; copying it afresh");
+        self.replica = Replica::open(self.drop_log(config, later, out), None, now);
+        self.replica.expect_peers(usize::MAX);
+    }
+
+    /// This broker has claimed the archive for `revived`. It is the only voter until it adds others.
+    pub fn begin(&mut self, now: Moment, config: &NodeConfig, revived: &Catalog, out: &mut Output) {
+        let incarnation = revived.incarnation();
+        tracing::warn!(%incarnation, "the catalog goes on from this broker's copy");
+        let index = LogIndex(u64::from(incarnation.0) << INDEX_BITS);
+        let checkpoint = Checkpoint {
+            position: Position { term: incarnation.first_term(), index },
+            membership: Membership { voters: [self.me].into(), ..Membership::default() },
+            state: revived.encode(),
+        };
+        self.replica = Replica::seed(self.drop_log(config, incarnation, out), checkpoint, now);
+        self.replica.campaign();
+        self.starts_its_log = true;
+    }
+
+    /// Returns what the next replica starts with.
+    fn drop_log(
+        &mut self,
+        config: &NodeConfig,
+        next: Incarnation,
+        out: &mut Output,
+    ) -> ReplicaConfig {
+        assert!(next > self.incarnation, "the catalog's incarnation only rises");
+        out.remove(LogId::Catalog);
+        self.incarnation = next;
+        self.since_checkpoint = 0;
+        self.decoding = Default::default();
+        config.replica(
+            Life(config.life.0.wrapping_add(next.0.into())),
+            crate::quotas::for_catalog(config.log_capacity),
+        )
+    }
+}

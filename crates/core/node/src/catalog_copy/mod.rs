@@ -1,0 +1,257 @@
+//! This broker's copy of the catalog, and the replica that keeps it up to date.
+//!
+//! The copy only ever shows committed facts, but may show old ones.
+
+mod contact;
+pub(crate) mod decoding;
+mod incarnations;
+pub(crate) mod producer_ids;
+pub(crate) mod proposals;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_catalog::{Catalog, Founding, Outcome, Rejection};
+use weir_raft::Replica;
+use weir_types::{
+    BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, LogIndex, Moment, Position, Term,
+    format,
+};
+use weir_wal::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote, footprint};
+
+use self::contact::Contact;
+use self::decoding::{Decoding, Ready};
+use self::proposals::{Forwarded, Proposal, Proposals, Purpose, Taken};
+use crate::interface::job::Work;
+use crate::interface::message::Body;
+use crate::output::Output;
+use crate::{LogReport, NodeConfig, Refusal, quotas};
+
+/// The catalog's log is dropped behind a checkpoint as often as this much has been added.
+const CHECKPOINT_EVERY: u64 = 16 << 20;
+/// Or sooner, once it holds this many new terms and changes of membership.
+const MOST_TERMS_AND_MEMBERSHIPS: u64 = 32;
+/// A larger checkpoint takes over a millisecond to decode.
+const DECODES_AT_ONCE: u64 = 256 << 10;
+/// A share of the quota. The rest is left for changes of membership and of leader.
+const TAKES_COMMANDS_BELOW: f64 = 0.9;
+
+/// Why a proposal was made, and what came of it: the catalog's answer, or why there is none.
+pub(crate) type Settled = (Purpose, Result<Result<Outcome, Rejection>, Refusal>);
+
+pub(crate) struct CatalogCopy {
+    pub replica: Replica,
+    /// Of the replica's log. While that is empty, `catalog` may be of an earlier one.
+    incarnation: Incarnation,
+    /// Empty, and of cluster 0, until a checkpoint has been read or received.
+    pub catalog: Arc<Catalog>,
+    pub proposals: Proposals,
+    /// The term that this broker leads, once it has applied all earlier ones.
+    pub leading: Option<Term>,
+    pub has_news: bool,
+    pub contact: Contact,
+    me: BrokerId,
+    /// The newest cluster version whose commands this build applies as every other does.
+    knows: ClusterVersion,
+    /// What this broker has proposed for others, in the term that it leads.
+    taken: Taken,
+    decoding: Decoding,
+    /// The next checkpoint is its own, from its disk or a revival, and nothing works without it.
+    starts_its_log: bool,
+    /// The replica's checkpoint, kept so that another thread can be the one to free it.
+    checkpoint: Bytes,
+    applied: Position,
+    /// The footprint of the entries applied since the last checkpoint was begun.
+    since_checkpoint: u64,
+}
+
+/// What founds a cluster, once written to the empty log of broker `me`: a catalog with one voter.
+pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
+    let position = Position { term: Term(1), index: LogIndex(1) };
+    let membership = Membership { voters: [me].into(), ..Membership::default() };
+    let checkpoint = Checkpoint { position, membership, state: catalog.encode() };
+    let vote = Vote { term: position.term, voted_for: None };
+    let changes = [
+        Change::Upgrade(catalog.cluster_version()),
+        Change::Reset(checkpoint),
+        Change::Vote(vote),
+        Change::Prove,
+    ];
+    changes.map(|change| (LogId::Catalog, change)).into()
+}
+
+impl CatalogCopy {
+    pub fn open(now: Moment, config: &NodeConfig, recovered: Option<Recovered>) -> Self {
+        let replica = config.replica(config.life, quotas::for_catalog(config.log_capacity));
+        let mut replica = Replica::open(replica, recovered, now);
+        // Until its checkpoint says how many brokers there are.
+        replica.expect_peers(usize::MAX);
+        let unknown = Founding {
+            cluster: ClusterId(0),
+            brokers: 0,
+            shards: 0,
+            replicas: 0,
+            version: ClusterVersion::NONE,
+        };
+        Self {
+            replica,
+            incarnation: Incarnation(0),
+            catalog: Arc::new(Catalog::found(unknown)),
+            proposals: Proposals::new(config.life),
+            leading: None,
+            has_news: true,
+            contact: Contact::default(),
+            me: config.me,
+            knows: config.info.knows,
+            taken: Taken::default(),
+            decoding: Decoding::default(),
+            starts_its_log: true,
+            checkpoint: Bytes::new(),
+            applied: Position::default(),
+            since_checkpoint: 0,
+        }
+    }
+
+    /// Applies what is committed, and returns the fates of this broker's own proposals.
+    pub fn poll(&mut self, now: Moment, out: &mut Output) -> Vec<Settled> {
+        let (mut settled, applied_before) = (Vec::new(), self.applied);
+        let at_once = match std::mem::take(&mut self.starts_its_log) {
+            true => usize::MAX,
+            false => (self.replica.smallest_wanted_quota() / 64).min(DECODES_AT_ONCE) as usize,
+        };
+        let mut committed =
+            out.poll_replica(now, LogId::Catalog, self.incarnation, &mut self.replica).into_iter();
+        loop {
+            if self.catalog.cluster_version() > self.knows {
+                return settled;
+            }
+            match self.decoding.pop() {
+                Some(Ready::Catalog(checkpoint, catalog)) => self.restore(checkpoint, *catalog),
+                Some(Ready::Entry(entry)) => settled.extend(self.apply(entry)),
+                None => match committed.next() {
+                    Some(next) => self.decoding.push(next, at_once, out),
+                    None => break,
+                },
+            }
+        }
+        for (purpose, why) in self.proposals.expire(now) {
+            // A checkpoint also ends proposals, and that is no silence.
+            self.contact.is_unanswered = self.applied == applied_before;
+            settled.push((purpose, Err(why)));
+        }
+
+        let leading = self.replica.leading().filter(|&term| term == self.applied.term);
+        if leading != self.leading {
+            self.leading = leading;
+            self.taken = Taken::default();
+            self.has_news = true;
+        }
+        if self.is_checkpoint_due() {
+            self.since_checkpoint = 0;
+            out.start(Work::EncodeCatalog { at: self.applied, catalog: self.catalog.clone() });
+        }
+        settled
+    }
+
+    /// A leader takes no command once the smallest voter is full, so it must not wait for more.
+    fn checkpoint_every(&self) -> u64 {
+        // A large catalog is not written again for so little.
+        let every = CHECKPOINT_EVERY.max(self.checkpoint.len() as u64 / 4);
+        every.min(self.replica.quota_for_ranges() / 4).max(1)
+    }
+
+    fn is_checkpoint_due(&mut self) -> bool {
+        let ends_damage = self.replica.take_checkpoint_wanted().is_some()
+            || self.replica.damage_to_outlive().is_some();
+        self.since_checkpoint >= self.checkpoint_every()
+            || (ends_damage && self.since_checkpoint > 0)
+    }
+
+    /// Sends the proposals that are due. Returns whether this broker's own replica took any.
+    pub fn forward(&mut self, now: Moment, report: &LogReport, out: &mut Output) -> bool {
+        let Some(leader) = report.leader else { return false };
+        let reported = Position { term: report.term, index: report.applied };
+        let due: Vec<_> = self.proposals.due(now, reported).collect();
+        let taken_here = leader == self.me && !due.is_empty();
+        for forwarded in due {
+            if leader == self.me {
+                self.take(forwarded);
+            } else {
+                out.send(leader, Body::Propose(forwarded));
+            }
+        }
+        taken_here
+    }
+
+    /// Proposes a command if we lead its term. If not, its origin will send it again.
+    pub fn take(&mut self, forwarded: Forwarded) {
+        let is_new = !self.taken.may_contain(&forwarded);
+        let Forwarded { term, id, entry, .. } = forwarded;
+        let leads = self.leading == Some(term) && self.replica.leading() == Some(term);
+        // An entry that could not be decoded would stop every broker, again at each restart.
+        let is_sound = || format::decode::<Proposal>(&entry).is_ok();
+        let has_room = self.replica.fullness() < TAKES_COMMANDS_BELOW;
+        if leads
+            && has_room
+            && is_new
+            && is_sound()
+            && let Ok(at) = self.replica.propose(entry)
+        {
+            self.taken.insert(at.index, id);
+        }
+    }
+
+    pub fn encoded(&mut self, at: Position, state: Bytes, out: &mut Output) {
+        self.replica.truncate(at, state.clone());
+        let last = std::mem::replace(&mut self.checkpoint, state);
+        if last.len() as u64 > CHECKPOINT_EVERY {
+            out.start(Work::Free(last));
+        }
+    }
+
+    pub fn decoded(&mut self, at: Position, catalog: Box<Catalog>) {
+        self.decoding.decoded(at, catalog);
+    }
+
+    /// In this life, the copy has had all that some leader had committed (P9).
+    pub fn caught_up(&self) -> bool {
+        self.replica.caught_up() && !self.decoding.is_under_way()
+    }
+
+    /// All registered brokers follow the catalog, and a few of them vote.
+    pub fn wanted_members(&self) -> Membership {
+        let voters = self.catalog.voters();
+        let others = self.catalog.brokers().keys().filter(|broker| !voters.contains(broker));
+        Membership { learners: others.copied().collect(), voters }
+    }
+
+    fn restore(&mut self, checkpoint: Checkpoint, catalog: Catalog) {
+        self.replica.expect_peers(usize::from(catalog.founding().brokers).saturating_sub(1));
+        self.incarnation = catalog.incarnation();
+        self.catalog = Arc::new(catalog);
+        self.checkpoint = checkpoint.state;
+        self.applied = checkpoint.position;
+        self.since_checkpoint = 0;
+        self.has_news = true;
+        self.proposals.lose_track();
+        self.proposals.reached(checkpoint.position);
+    }
+
+    fn apply(&mut self, entry: Entry) -> Option<Settled> {
+        self.proposals.reached(entry.position);
+        self.applied = entry.position;
+        self.contact.is_unanswered = false;
+        self.since_checkpoint += footprint(entry.data.len());
+        if entry.kind == EntryKind::Membership || entry.data.is_empty() {
+            // Every write of this broker's disk lists these, so they must not gather for months.
+            self.since_checkpoint += self.checkpoint_every() / MOST_TERMS_AND_MEMBERSHIPS;
+            return None;
+        }
+        let Proposal { id, command } = format::decode(&entry.data)
+            .unwrap_or_else(|error| panic!("catalog entry {} is {error}", entry.position.index));
+        let outcome = Arc::make_mut(&mut self.catalog).apply(command);
+        self.has_news = true;
+        let purpose = self.proposals.applied(id)?;
+        Some((purpose, Ok(outcome)))
+    }
+}

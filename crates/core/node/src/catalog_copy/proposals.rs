@@ -1,0 +1,247 @@
+//! Gets this broker's commands into the catalog's log, from wherever its leader is.
+//!
+//! Invariant: a command is applied at most once, so a late copy cannot bring back a deleted topic.
+//! It is offered to one term at a time, whose leader drops repeats. Only when the log has moved on
+//! to a later term without it is it offered to another.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_catalog::Command;
+use weir_types::{Life, LogId, LogIndex, Moment, Position, Term, Ticket, format};
+
+use crate::Refusal;
+
+const RESEND_AFTER: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_secs(3);
+const MOST_PENDING: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ProposalId {
+    pub origin: Life,
+    pub number: u64,
+}
+
+/// An entry of the catalog's log. Every broker applies it, so its origin sees the outcome there,
+/// and from then on reads its own write.
+pub(crate) struct Proposal {
+    pub id: ProposalId,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Forwarded {
+    pub term: Term,
+    pub id: ProposalId,
+    /// No copy of it is in the log up to here, so the leader need not remember that far back.
+    pub absent_through: LogIndex,
+    /// The encoded [`Proposal`].
+    pub entry: Bytes,
+}
+
+/// Who wants to know the outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Client(Ticket),
+    ProducerIds,
+    Seed(LogId),
+    Revival(LogId),
+    /// The planner makes no new plan while a step of the last may still take effect.
+    Plan,
+    /// The proposer watches the catalog, and proposes again if it must.
+    Unwatched,
+}
+
+pub(crate) struct Proposals {
+    life: Life,
+    last_number: u64,
+    /// The last entry applied.
+    reached: Position,
+    pending: BTreeMap<u64, Pending>,
+}
+
+struct Pending {
+    entry: Bytes,
+    purpose: Purpose,
+    /// The term, and how far its log had got beforehand.
+    offered_to: Option<Position>,
+    send_at: Moment,
+    deadline: Moment,
+    /// It may have been applied unseen. So it keeps its term, and expires with its fate unknown.
+    is_lost_track_of: bool,
+}
+
+impl Proposals {
+    pub fn new(life: Life) -> Self {
+        Self { life, last_number: 0, reached: Position::default(), pending: BTreeMap::new() }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.pending.len() >= MOST_PENDING
+    }
+
+    pub fn has(&self, purpose: Purpose) -> bool {
+        self.pending.values().any(|pending| pending.purpose == purpose)
+    }
+
+    pub fn propose(&mut self, now: Moment, command: Command, purpose: Purpose) {
+        self.last_number += 1;
+        let id = ProposalId { origin: self.life, number: self.last_number };
+        let entry = format::encode(&Proposal { id, command });
+        // A seed is granted only once, so its claim must not be given up while it may yet succeed.
+        let deadline =
+            if matches!(purpose, Purpose::Seed(_)) { Moment::NEVER } else { now + PATIENCE };
+        let pending = Pending {
+            entry,
+            purpose,
+            offered_to: None,
+            send_at: now,
+            deadline,
+            is_lost_track_of: false,
+        };
+        self.pending.insert(id.number, pending);
+    }
+
+    /// What to send now to a leader, given the last entry that it is known to have applied.
+    pub fn due(&mut self, now: Moment, leader: Position) -> impl Iterator<Item = Forwarded> {
+        let (origin, reached) = (self.life, self.reached);
+        // News of a leader can be older than the log, and an idle log would never say so again.
+        let is_over = leader.term < reached.term;
+        self.pending.iter_mut().filter_map(move |(&number, pending)| {
+            if is_over || now < pending.send_at || pending.is_lost_track_of {
+                return None;
+            }
+            let offered = *pending.offered_to.get_or_insert(leader);
+            if offered.term != leader.term {
+                return None;
+            }
+            pending.send_at = now + RESEND_AFTER;
+            Some(Forwarded {
+                term: leader.term,
+                id: ProposalId { origin, number },
+                absent_through: offered.index.max(reached.index),
+                entry: pending.entry.clone(),
+            })
+        })
+    }
+
+    /// This entry was applied, so nothing more of any earlier term will be.
+    pub fn reached(&mut self, entry: Position) {
+        self.reached = entry;
+        for pending in self.pending.values_mut().filter(|p| !p.is_lost_track_of) {
+            if pending.offered_to.take_if(|offered| offered.term < entry.term).is_some() {
+                pending.send_at = Moment::START;
+            }
+        }
+    }
+
+    /// Says who was waiting for it, if it is one of ours.
+    pub fn applied(&mut self, id: ProposalId) -> Option<Purpose> {
+        if id.origin != self.life {
+            return None;
+        }
+        self.pending.remove(&id.number).map(|pending| pending.purpose)
+    }
+
+    /// A checkpoint took the place of entries that may have held our proposals.
+    pub fn lose_track(&mut self) {
+        for pending in self.pending.values_mut().filter(|pending| pending.offered_to.is_some()) {
+            pending.is_lost_track_of = true;
+        }
+    }
+
+    pub fn expire(&mut self, now: Moment) -> impl Iterator<Item = (Purpose, Refusal)> {
+        let is_over = move |_: &u64, it: &mut Pending| it.is_lost_track_of || now >= it.deadline;
+        self.pending.extract_if(.., is_over).map(|(_, pending)| {
+            let was_offered = pending.offered_to.is_some();
+            let refusal = if was_offered { Refusal::FateUnknown } else { Refusal::NoMajority };
+            (pending.purpose, refusal)
+        })
+    }
+}
+
+/// The latest proposals that the leader of one term has taken, whoever sent them.
+#[derive(Default)]
+pub(crate) struct Taken {
+    ids: BTreeSet<ProposalId>,
+    in_order: VecDeque<(LogIndex, ProposalId)>,
+    forgotten_through: LogIndex,
+}
+
+impl Taken {
+    /// About a megabyte (I5).
+    const REMEMBERED: usize = 16 * MOST_PENDING;
+
+    /// Also true of a copy so old that it could be one of those that were forgotten.
+    pub fn may_contain(&self, forwarded: &Forwarded) -> bool {
+        forwarded.absent_through < self.forgotten_through || self.ids.contains(&forwarded.id)
+    }
+
+    pub fn insert(&mut self, at: LogIndex, id: ProposalId) {
+        self.ids.insert(id);
+        self.in_order.push_back((at, id));
+        if self.in_order.len() > Self::REMEMBERED
+            && let Some((at, oldest)) = self.in_order.pop_front()
+        {
+            self.ids.remove(&oldest);
+            self.forgotten_through = at;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Moment = Moment::START;
+
+    fn at(term: u64, index: u64) -> Position {
+        Position { term: Term(term), index: LogIndex(index) }
+    }
+
+    fn proposing(life: u64) -> Proposals {
+        let mut proposals = Proposals::new(Life(life));
+        proposals.propose(NOW, Command::Resume, Purpose::Unwatched);
+        proposals
+    }
+
+    #[test]
+    fn a_command_that_a_checkpoint_may_hold_is_never_called_unwritten() {
+        let mut proposals = proposing(1);
+        assert_eq!(proposals.due(NOW, at(1, 1)).count(), 1);
+        proposals.lose_track();
+        proposals.reached(at(2, 9));
+        assert!(proposals.expire(NOW).eq([(Purpose::Unwatched, Refusal::FateUnknown)]));
+    }
+
+    #[test]
+    fn old_news_of_a_leader_does_not_strand_a_command() {
+        let mut proposals = proposing(1);
+        proposals.reached(at(3, 9));
+        assert_eq!(proposals.due(NOW, at(2, 5)).count(), 0);
+        assert_eq!(proposals.due(NOW, at(3, 9)).count(), 1);
+    }
+
+    #[test]
+    fn a_leader_forgets_old_lives_and_still_takes_no_command_twice() {
+        let (mut taken, end) = (Taken::default(), 3 * Taken::REMEMBERED as u64);
+        let mut unheard = proposing(end);
+        assert_eq!(unheard.due(NOW, at(1, 0)).count(), 1);
+        for life in 0..end {
+            let forwarded = proposing(life).due(NOW, at(1, life)).next().unwrap();
+            assert!(!taken.may_contain(&forwarded));
+            taken.insert(LogIndex(life + 1), forwarded.id);
+        }
+        assert_eq!(taken.ids.len(), Taken::REMEMBERED);
+
+        let resend = |it: &mut Proposals| it.due(NOW + RESEND_AFTER, at(1, end)).next().unwrap();
+        for life in 0..end {
+            let mut origin = proposing(life);
+            let late_copy = origin.due(NOW, at(1, life)).next().unwrap();
+            assert!(taken.may_contain(&late_copy) && taken.may_contain(&resend(&mut origin)));
+        }
+        unheard.reached(at(1, end));
+        assert!(!taken.may_contain(&resend(&mut unheard)));
+    }
+}

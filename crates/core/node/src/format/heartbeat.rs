@@ -1,0 +1,227 @@
+//! Converts a broker's announcement, and the reports in it.
+//!
+//! Invariant: no field or enum value that a later build adds makes an announcement undecodable. Its
+//! sender would be taken for dead, in the middle of an upgrade.
+
+use weir_proto::node as proto;
+use weir_types::PartitionId;
+use weir_types::format::Undecodable::Malformed;
+use weir_types::format::{Decoded, Format, live, required};
+use weir_types::format_as_enum;
+use weir_wal::Standing;
+
+use super::each;
+use crate::bucket_check::marker::Marker;
+use crate::bucket_check::{BucketReport, Question};
+use crate::directory::Announcement;
+use crate::lead::traffic::Traffic;
+use crate::{BrokerReport, BucketStanding, Holding, LogReport};
+
+format_as_enum!(BucketStanding, proto::BucketStanding, [Checking, Unconfirmed, Confirmed, Wrong]);
+
+impl Format for Announcement {
+    type Proto = proto::BrokerHeartbeat;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { broker, incarnation, leading, awaited } = self;
+        let leading = leading.iter().map(|(log, report)| proto::LedLog {
+            log: Some(log.to_proto()),
+            report: Some(report.to_proto()),
+        });
+        let awaited = awaited.iter().map(|(log, broker)| proto::AwaitedVoter {
+            log: Some(log.to_proto()),
+            broker: broker.to_proto(),
+        });
+        proto::BrokerHeartbeat {
+            broker: Some(broker.to_proto()),
+            catalog_incarnation: incarnation.to_proto(),
+            leading: leading.collect(),
+            awaited: awaited.collect(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            broker: required(proto.broker)?,
+            incarnation: live(proto.catalog_incarnation)?,
+            leading: each(proto.leading, |it| Ok((required(it.log)?, required(it.report)?)))?,
+            awaited: each(proto.awaited, |it| Ok((required(it.log)?, live(it.broker)?)))?,
+        })
+    }
+}
+
+impl Format for LogReport {
+    type Proto = proto::LogReport;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self {
+            leader,
+            term,
+            applied,
+            adopted,
+            members,
+            in_sync,
+            unsealed_bytes,
+            unsealed_ms,
+            fullness,
+            traffic,
+        } = self;
+        proto::LogReport {
+            leader: leader.to_proto(),
+            term: term.to_proto(),
+            applied_index: applied.to_proto(),
+            assignment_version: adopted.to_proto(),
+            members: members.to_proto(),
+            in_sync: in_sync.to_proto(),
+            unsealed_bytes: *unsealed_bytes,
+            unsealed_ms: *unsealed_ms,
+            fullness: *fullness,
+            traffic: traffic.to_proto(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            leader: live(proto.leader)?,
+            term: live(proto.term)?,
+            applied: live(proto.applied_index)?,
+            adopted: live(proto.assignment_version)?,
+            members: live(proto.members)?,
+            in_sync: live(proto.in_sync)?,
+            unsealed_bytes: proto.unsealed_bytes,
+            unsealed_ms: proto.unsealed_ms,
+            fullness: proto.fullness,
+            traffic: live(proto.traffic)?,
+        })
+    }
+}
+
+impl Format for Traffic {
+    type Proto = proto::Traffic;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { rate, busiest } = self;
+        proto::Traffic {
+            bytes_per_second: *rate,
+            busiest_topics: busiest.iter().map(|(id, _)| id.topic.to_proto()).collect(),
+            busiest_indexes: busiest.iter().map(|(id, _)| id.index).collect(),
+            busiest_bytes_per_second: busiest.iter().map(|&(_, rate)| rate).collect(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let (topics, indexes) = (proto.busiest_topics, proto.busiest_indexes);
+        let rates = proto.busiest_bytes_per_second;
+        if topics.len() != rates.len() || indexes.len() != rates.len() {
+            return Err(Malformed);
+        }
+        let row = |((topic, index), rate)| Ok((PartitionId::new(live(topic)?, index), rate));
+        let busiest = topics.into_iter().zip(indexes).zip(rates).map(row);
+        Ok(Self { rate: proto.bytes_per_second, busiest: busiest.collect::<Decoded<_>>()? })
+    }
+}
+
+impl Format for BrokerReport {
+    type Proto = proto::BrokerReport;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self {
+            ready,
+            catching_up,
+            catalog_version,
+            reaches_catalog,
+            bucket,
+            troubles,
+            holdings,
+            reviving,
+        } = self;
+        let holdings =
+            holdings.iter().map(|(log, Holding { remains, unsealed_bytes })| proto::Holding {
+                log: Some(log.to_proto()),
+                remains: Some(remains.to_proto()),
+                unsealed_bytes: *unsealed_bytes,
+            });
+        let reviving = reviving.iter().map(|(log, obstacle)| proto::Revival {
+            log: Some(log.to_proto()),
+            obstacle: obstacle.clone(),
+        });
+        proto::BrokerReport {
+            is_ready: *ready,
+            catching_up: catching_up.to_proto(),
+            catalog_version: catalog_version.to_proto(),
+            reaches_catalog: *reaches_catalog,
+            bucket: Some(bucket.to_proto()),
+            troubles: troubles.clone(),
+            holdings: holdings.collect(),
+            reviving: reviving.collect(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            ready: proto.is_ready,
+            catching_up: live(proto.catching_up)?,
+            catalog_version: live(proto.catalog_version)?,
+            reaches_catalog: proto.reaches_catalog,
+            bucket: required(proto.bucket)?,
+            troubles: proto.troubles,
+            holdings: each(proto.holdings, |it| Ok((required(it.log)?, holding_from_proto(it)?)))?,
+            reviving: each(proto.reviving, |it| Ok((required(it.log)?, it.obstacle)))?,
+        })
+    }
+}
+
+/// An unproven log is never a reason to advise a revival, and its own broker decides on a vouch.
+fn holding_from_proto(proto: proto::Holding) -> Decoded<Holding> {
+    let mut remains = proto.remains.ok_or(Malformed)?;
+    remains.standing = live(remains.standing).unwrap_or(Standing::Unproven).to_proto();
+    Ok(Holding { remains: live(remains)?, unsealed_bytes: proto.unsealed_bytes })
+}
+
+impl Format for BucketReport {
+    type Proto = proto::BucketReport;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { standing, is_in_reach, question, answers } = self;
+        let answers = answers.iter().map(|&(question, is_found)| proto::MarkerAnswer {
+            query: Some(question.to_proto()),
+            is_found,
+        });
+        proto::BucketReport {
+            standing: standing.to_proto(),
+            is_in_reach: *is_in_reach,
+            query: question.to_proto(),
+            answers: answers.collect(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            standing: live(proto.standing).unwrap_or(BucketStanding::Unconfirmed),
+            is_in_reach: proto.is_in_reach,
+            question: live(proto.query)?,
+            answers: each(proto.answers, |it| Ok((required(it.query)?, it.is_found)))?,
+        })
+    }
+}
+
+impl Format for Question {
+    type Proto = proto::MarkerQuery;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { marker: Marker { cluster, broker, life }, round } = *self;
+        proto::MarkerQuery {
+            cluster_id: cluster.to_proto(),
+            broker: broker.to_proto(),
+            boot_id: life.to_proto(),
+            round,
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let proto::MarkerQuery { cluster_id, broker, boot_id, round } = proto;
+        let marker =
+            Marker { cluster: live(cluster_id)?, broker: live(broker)?, life: live(boot_id)? };
+        Ok(Self { marker, round })
+    }
+}

@@ -1,0 +1,180 @@
+//! Converts peers' messages and the catalog's entries to and from their messages in `node.proto`.
+
+mod heartbeat;
+#[cfg(test)]
+mod samples;
+
+use bytes::{Buf, BufMut, Bytes};
+use prost::Message as _;
+use weir_proto::node as proto;
+use weir_proto::node::peer_message::Body as Kind;
+use weir_raft::Message;
+use weir_types::format::Undecodable::Malformed;
+use weir_types::format::{Decoded, Format, live, required};
+use weir_types::{ClusterVersion, LogId};
+
+use crate::PeerMessage;
+use crate::catalog_copy::proposals::{Forwarded, Proposal, ProposalId};
+use crate::commits::{EndsRequest, EndsResponse, RequestId};
+use crate::interface::message::Body;
+
+impl PeerMessage {
+    /// Appends the frame's parts to `out`. A replica's entries are among them, and are not copied.
+    pub fn encode(self, out: &mut Vec<Bytes>) {
+        let Self { version, body } = self;
+        let head = proto::PeerMessage { body: Some(head_of(&body)) };
+        let size = head.encoded_len();
+        let mut bytes = Vec::with_capacity(8 + size);
+        bytes.put_u32_le(version.0);
+        bytes.put_u32_le(size as u32);
+        head.encode(&mut bytes).expect("a vector grows as needed");
+        out.push(bytes.into());
+        if let Body::Replica(_, _, message) = body {
+            message.encode(out);
+        }
+    }
+
+    pub fn decode(mut bytes: Bytes) -> Decoded<Self> {
+        // Every protocol that there will ever be begins so.
+        let version = ClusterVersion(bytes.try_get_u32_le().map_err(|_| Malformed)?);
+        if version > ClusterVersion::NEWEST {
+            return Ok(Self { version, body: Body::Unread });
+        }
+        let size = bytes.try_get_u32_le().map_err(|_| Malformed)? as usize;
+        let head = proto::PeerMessage::decode(bytes.get(..size).ok_or(Malformed)?);
+        bytes.advance(size);
+        let body = match head.map_err(|_| Malformed)?.body {
+            Some(Kind::Replica(proto::ReplicaHeader { log, catalog_incarnation })) => {
+                let log = required(log)?;
+                let incarnation = match log {
+                    LogId::Catalog => live(catalog_incarnation)?,
+                    LogId::Shard(_, incarnation) => incarnation,
+                };
+                Body::Replica(log, incarnation, Message::decode(bytes)?)
+            }
+            Some(Kind::Heartbeat(heartbeat)) => Body::Announce(live(heartbeat)?),
+            Some(Kind::Proposal(forwarded)) => Body::Propose(live(forwarded)?),
+            Some(Kind::BoundsRequest(proto::BoundsRequest { log, id, partitions })) => {
+                let request = EndsRequest { id: required(id)?, partitions: live(partitions)? };
+                Body::AskEnds(required(log)?, request)
+            }
+            Some(Kind::BoundsResponse(response)) => Body::Ends(live(response)?),
+            None => Body::Unread,
+        };
+        Ok(Self { version, body })
+    }
+}
+
+fn head_of(body: &Body) -> Kind {
+    match body {
+        Body::Replica(log, incarnation, _) => Kind::Replica(proto::ReplicaHeader {
+            log: Some(log.to_proto()),
+            catalog_incarnation: if *log == LogId::Catalog { incarnation.to_proto() } else { 0 },
+        }),
+        Body::Announce(announcement) => Kind::Heartbeat(announcement.to_proto()),
+        Body::Propose(forwarded) => Kind::Proposal(forwarded.to_proto()),
+        Body::AskEnds(log, EndsRequest { id, partitions }) => {
+            Kind::BoundsRequest(proto::BoundsRequest {
+                log: Some(log.to_proto()),
+                id: Some(id.to_proto()),
+                partitions: partitions.to_proto(),
+            })
+        }
+        Body::Ends(response) => Kind::BoundsResponse(response.to_proto()),
+        Body::Unread => unreachable!("it is only ever received"),
+    }
+}
+
+impl Format for Proposal {
+    type Proto = proto::Proposal;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { id, command } = self;
+        proto::Proposal { id: Some(id.to_proto()), command: Some(command.to_proto()) }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { id: required(proto.id)?, command: required(proto.command)? })
+    }
+}
+
+impl Format for ProposalId {
+    type Proto = proto::ProposalId;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { origin, number } = *self;
+        proto::ProposalId { boot_id: origin.to_proto(), number }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { origin: live(proto.boot_id)?, number: proto.number })
+    }
+}
+
+impl Format for Forwarded {
+    type Proto = proto::ForwardedProposal;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { term, id, absent_through, entry } = self;
+        proto::ForwardedProposal {
+            term: term.to_proto(),
+            id: Some(id.to_proto()),
+            absent_through: absent_through.to_proto(),
+            entry: entry.clone(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            term: live(proto.term)?,
+            id: required(proto.id)?,
+            absent_through: live(proto.absent_through)?,
+            entry: proto.entry,
+        })
+    }
+}
+
+impl Format for RequestId {
+    type Proto = proto::BoundsRequestId;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { life, serial, shard } = *self;
+        proto::BoundsRequestId { boot_id: life.to_proto(), number: serial, shard: shard.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { life: live(proto.boot_id)?, serial: proto.number, shard: live(proto.shard)? })
+    }
+}
+
+impl Format for EndsResponse {
+    type Proto = proto::BoundsResponse;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { id, bounds, is_complete, is_read_only } = self;
+        let partitions = bounds.iter().map(|(partition, start, end)| proto::PartitionBounds {
+            partition: Some(partition.to_proto()),
+            log_start_offset: start.to_proto(),
+            high_watermark: end.to_proto(),
+        });
+        proto::BoundsResponse {
+            id: Some(id.to_proto()),
+            partitions: partitions.collect(),
+            is_complete: *is_complete,
+            is_read_only: *is_read_only,
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let proto::BoundsResponse { id, partitions, is_complete, is_read_only } = proto;
+        let bounds = each(partitions, |it| {
+            Ok((required(it.partition)?, live(it.log_start_offset)?, live(it.high_watermark)?))
+        })?;
+        Ok(Self { id: required(id)?, bounds, is_complete, is_read_only })
+    }
+}
+
+/// Converts every row of a repeated field.
+fn each<P, T, C: FromIterator<T>>(rows: Vec<P>, convert: impl Fn(P) -> Decoded<T>) -> Decoded<C> {
+    rows.into_iter().map(convert).collect()
+}

@@ -1,0 +1,149 @@
+//! One of each message, held against `fixtures/`.
+
+use bytes::Bytes;
+use prost::Message as _;
+use weir_catalog::Command;
+use weir_proto::node as proto;
+use weir_raft::{Effect, Remains, Replica, ReplicaConfig, Timing};
+use weir_types::format::{Format, encode};
+use weir_types::sample::{check_sample, check_sample_bytes};
+use weir_types::*;
+use weir_wal::Standing;
+
+use crate::bucket_check::marker::Marker;
+use crate::bucket_check::{BucketReport, Question};
+use crate::catalog_copy::proposals::{Forwarded, Proposal, ProposalId};
+use crate::commits::{EndsRequest, EndsResponse, RequestId};
+use crate::directory::Announcement;
+use crate::interface::message::Body;
+use crate::lead::traffic::Traffic;
+use crate::{BrokerReport, BucketStanding, Holding, LogReport, PeerMessage};
+
+const LOG: LogId = LogId::Shard(ShardId(3), Incarnation(2));
+const PARTITION: PartitionId = PartitionId::new(TopicId(7), 300);
+const PROPOSAL: ProposalId = ProposalId { origin: Life(0xfeed_f00d_0000_0001), number: 12 };
+
+fn proposal() -> Proposal {
+    Proposal { id: PROPOSAL, command: Command::DeleteTopic { name: "scans".into() } }
+}
+
+fn announcement(standing: BucketStanding) -> Announcement {
+    let position = |index| Position { term: Term(5), index: LogIndex(index) };
+    let marker = Marker { cluster: ClusterId(77), broker: BrokerId(1), life: Life(u64::MAX) };
+    let question = Question { marker, round: 2 };
+    let remains = Remains {
+        voters: [BrokerId(0), BrokerId(1)].into(),
+        standing: Standing::Incomplete,
+        committed: position(900),
+        last: Some(position(910)),
+        cut_off: 4,
+        is_beyond_repair: true,
+    };
+    let broker = BrokerReport {
+        ready: true,
+        catching_up: vec![LogId::Catalog, LOG],
+        catalog_version: CatalogVersion(41),
+        reaches_catalog: true,
+        bucket: BucketReport {
+            standing,
+            is_in_reach: true,
+            question: Some(question),
+            answers: vec![(question, true)],
+        },
+        troubles: vec!["disk: it has 0 MiB free".into()],
+        holdings: [(LOG, Holding { remains, unsealed_bytes: 5000 })].into(),
+        reviving: [(LogId::Catalog, None), (LOG, Some("the bucket is down".into()))].into(),
+    };
+    let report = LogReport {
+        leader: Some(BrokerId(1)),
+        term: Term(5),
+        applied: LogIndex(900),
+        adopted: CatalogVersion(40),
+        members: vec![BrokerId(0), BrokerId(1), BrokerId(2)],
+        in_sync: vec![BrokerId(0), BrokerId(1)],
+        unsealed_bytes: 5000,
+        unsealed_ms: 1200,
+        fullness: 0.25,
+        traffic: Some(Traffic { rate: 9000, busiest: vec![(PARTITION, 8000)] }),
+    };
+    let (leading, awaited) = ([(LOG, report)].into(), vec![(LOG, BrokerId(2))]);
+    Announcement { broker, incarnation: Incarnation(1), leading, awaited }
+}
+
+/// The first thing that a replica with no log says.
+fn replica_message() -> weir_raft::Message {
+    let config =
+        ReplicaConfig { me: BrokerId(1), life: Life(9), timing: Timing::default(), quota: 1 << 20 };
+    let (mut replica, mut effects) = (Replica::open(config, None, Moment::START), Vec::new());
+    replica.set_contacts([BrokerId(0)].into());
+    replica.poll(Moment::START, &mut effects);
+    let sent = |effect| if let Effect::Send(_, message) = effect { Some(message) } else { None };
+    effects.into_iter().find_map(sent).expect("it looks for its peers")
+}
+
+fn parts_of(body: Body) -> Vec<Bytes> {
+    let mut parts = Vec::new();
+    PeerMessage { version: ClusterVersion::FIRST, body }.encode(&mut parts);
+    parts
+}
+
+/// A replica's own message has its samples in that crate, so only what goes before it is kept here.
+#[track_caller]
+fn check_frame(name: &str, body: Body) {
+    let (expected, parts) = (format!("{body:?}"), parts_of(body));
+    for stored in check_sample_bytes(&format!("node/{name}"), &parts[0]) {
+        let read = PeerMessage::decode([&stored[..], &parts[1..].concat()].concat().into());
+        let read = read.unwrap_or_else(|error| panic!("a sample of {name} is {error}"));
+        assert!(stored != parts[0] || format!("{:?}", read.body) == expected, "{read:?}");
+    }
+}
+
+#[test]
+fn every_message_encodes_as_its_sample_does() {
+    check_sample("node/proposal", &proposal());
+    let entry = encode(&proposal());
+    let forwarded = Forwarded { term: Term(5), id: PROPOSAL, absent_through: LogIndex(88), entry };
+    check_frame("forwarded-proposal", Body::Propose(forwarded));
+
+    check_frame("to-shard-replica", Body::Replica(LOG, Incarnation(2), replica_message()));
+    let to_catalog = Body::Replica(LogId::Catalog, Incarnation(1), replica_message());
+    check_frame("to-catalog-replica", to_catalog);
+
+    let id = RequestId { life: Life(9), serial: 6, shard: ShardId(3) };
+    check_frame(
+        "bounds-request",
+        Body::AskEnds(LOG, EndsRequest { id, partitions: vec![PARTITION] }),
+    );
+    let bounds = vec![(PARTITION, Offset(10), Offset(2000))];
+    let response = EndsResponse { id, bounds, is_complete: true, is_read_only: true };
+    check_frame("bounds-response", Body::Ends(response));
+
+    check_frame("broker-heartbeat", Body::Announce(announcement(BucketStanding::Confirmed)));
+}
+
+/// A frame whose head has a field that this build does not know, after whatever it does know.
+fn from_a_later_build(head: proto::PeerMessage) -> Body {
+    let mut head = head.encode_to_vec();
+    prost::encoding::string::encode(99, &"news".to_owned(), &mut head);
+    let lengths = [ClusterVersion::FIRST.0, head.len() as u32].map(u32::to_le_bytes);
+    PeerMessage::decode([lengths.as_flattened(), &head].concat().into()).unwrap().body
+}
+
+#[test]
+fn an_announcement_is_heard_whatever_a_later_build_adds_to_it() {
+    let mut later = announcement(BucketStanding::Wrong).to_proto();
+    let broker = later.broker.as_mut().unwrap();
+    broker.bucket.as_mut().unwrap().standing = 99;
+    broker.holdings[0].remains.as_mut().unwrap().standing = 99;
+    let body = Some(proto::peer_message::Body::Heartbeat(later));
+    let Body::Announce(heard) = from_a_later_build(proto::PeerMessage { body }) else { panic!() };
+
+    let mut expected = announcement(BucketStanding::Unconfirmed);
+    expected.broker.holdings.get_mut(&LOG).unwrap().remains.standing = Standing::Unproven;
+    assert_eq!((heard.broker, heard.leading), (expected.broker, expected.leading));
+}
+
+#[test]
+fn a_kind_of_message_that_a_later_build_adds_is_dropped_and_closes_no_connection() {
+    assert!(matches!(from_a_later_build(proto::PeerMessage::default()), Body::Unread));
+}

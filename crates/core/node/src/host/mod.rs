@@ -1,0 +1,232 @@
+//! One shard on this broker: its replica, its state, and the batches on their way through it.
+//!
+//! A batch goes into the log in `proposing`, and comes out of it in `applying`. What only the
+//! shard's leader needs is kept apart, in a [`Lead`].
+
+mod applying;
+mod draining;
+mod in_flight;
+pub(crate) mod lost_checkpoint;
+mod proposing;
+
+use std::time::Duration;
+
+use weir_group::GroupRequest;
+use weir_raft::{DamagedPart, Replica, Trouble};
+use weir_shard::{Intake, Shard};
+use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
+use weir_wal::{Damage, ReadError};
+
+use self::draining::Draining;
+use self::in_flight::InFlight;
+use self::lost_checkpoint::CheckpointDownload;
+use crate::commits::EndsRequest;
+use crate::context::Context;
+use crate::interface::job::{ForLead, ReadBackError};
+use crate::lead::{Lead, Reader};
+use crate::produces::Asker;
+use crate::reads::ReadKey;
+use crate::{Holding, LogReport, NodeConfig, Refusal, Reply};
+
+/// A shard is busy for this long after its pace has allowed the next entry.
+const BUSY_FOR: Duration = Duration::from_millis(2);
+
+pub(crate) struct Host {
+    pub id: ShardId,
+    pub incarnation: Incarnation,
+    pub replica: Replica,
+    /// Something changed that the other brokers should hear of at once.
+    pub has_news: bool,
+    shard: Shard,
+    lead: Option<Lead>,
+    draining: Draining,
+    intake: Intake<Asker>,
+    in_flight: InFlight,
+    /// When `entry_pace` allows the next entry.
+    next_entry_at: Moment,
+    stepped_down_at: Moment,
+    /// A term that it won with a log that ends before the shard's recorded history.
+    outdated_in: Option<Term>,
+    download: CheckpointDownload,
+}
+
+impl Host {
+    pub fn new(id: ShardId, incarnation: Incarnation, replica: Replica) -> Self {
+        Self {
+            id,
+            incarnation,
+            replica,
+            has_news: false,
+            // A stand-in: the replica hands over its checkpoint before its first entry.
+            shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
+            lead: None,
+            draining: Draining::NotNeeded,
+            intake: Intake::default(),
+            in_flight: InFlight::default(),
+            next_entry_at: Moment::START,
+            stepped_down_at: Moment::START,
+            outdated_in: None,
+            download: CheckpointDownload::default(),
+        }
+    }
+
+    pub fn log(&self) -> LogId {
+        LogId::Shard(self.id, self.incarnation)
+    }
+
+    /// As far as this replica has applied its log.
+    pub fn shard(&self) -> &Shard {
+        &self.shard
+    }
+
+    /// The shard's state and its lead, if this broker leads it.
+    pub fn led(&mut self) -> Option<(&Shard, &mut Lead)> {
+        Some((&self.shard, self.lead.as_mut()?))
+    }
+
+    pub fn leading_since(&self) -> Option<Moment> {
+        self.lead.as_ref().map(|lead| lead.since)
+    }
+
+    /// False if this broker does not lead, so that no confirmation will come. A read `is_patient`
+    /// if it would be held until its beat anyway.
+    pub fn confirm_read(&mut self, now: Moment, is_patient: bool, key: ReadKey) -> bool {
+        let may_wait = is_patient || self.is_busy(now);
+        let Some(lead) = &mut self.lead else { return false };
+        lead.confirmations.wait(now, may_wait, Reader::Records(key));
+        true
+    }
+
+    pub fn group(&mut self, cx: &mut Context, ticket: Ticket, request: GroupRequest) {
+        let is_busy = self.is_busy(cx.now);
+        match &mut self.lead {
+            Some(lead) => lead.group(cx, is_busy, &self.shard, ticket, request),
+            None => cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
+        }
+    }
+
+    /// Answers once a quorum has confirmed this leader. A broker that does not lead says nothing.
+    pub fn tell_ends(&mut self, now: Moment, asker: BrokerId, request: EndsRequest) {
+        let is_busy = self.is_busy(now);
+        if let Some(lead) = &mut self.lead {
+            lead.confirmations.wait(now, is_busy, Reader::Ends(asker, Box::new(request)));
+        }
+    }
+
+    /// Apart from [`Self::trouble`], since the shard itself is well.
+    pub fn trouble_with_groups(&self) -> Option<String> {
+        let trouble = self.lead.as_ref()?.coordination.trouble(&self.shard)?;
+        Some(format!("on shard {}, {trouble}", self.id))
+    }
+
+    pub fn finished(&mut self, now: Moment, term: Term, finished: ForLead) {
+        if let ForLead::ReadBack { contents: Err(ReadBackError::Log(error)), .. } = finished
+            && let ReadError::Damaged { first, last } = error
+        {
+            self.replica.report_damage(now, Damage::of_entries(first, last));
+        }
+        if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) {
+            lead.finished(now, finished);
+        } else {
+            self.draining.finished(now, term, finished);
+        }
+    }
+
+    /// Applies twice, because polling the replica is also what sends the entries just proposed.
+    pub fn poll(&mut self, cx: &mut Context) {
+        self.download_checkpoint_if_damaged(cx);
+        self.apply_committed(cx);
+        self.step_down_if_outdated(cx);
+        self.drop_sealed_ranges(cx);
+        self.seal_if_nobody_leads(cx);
+        if let Some(lead) = &mut self.lead {
+            // Before any batch, so that a partition exists by the time that its first one applies.
+            lead.poll(cx, &self.shard, &mut self.replica);
+            self.propose_batches(cx);
+            self.apply_committed(cx);
+        }
+        self.refuse_the_overdue(cx);
+    }
+
+    pub fn next_wake(&self, now: Moment) -> Moment {
+        let lead = self.lead.as_ref().map_or(Moment::NEVER, |lead| lead.next_wake(&self.replica));
+        self.replica.next_wake().min(lead).min(self.next_entry_wake(now))
+    }
+
+    /// What to announce, if this broker leads.
+    pub fn report(&self, now: Moment, config: &NodeConfig) -> Option<LogReport> {
+        let lead = self.lead.as_ref()?;
+        Some(LogReport {
+            adopted: self.shard.adopted(),
+            unsealed_bytes: self.unsealed_bytes(),
+            unsealed_ms: lead.unsealed_for(now).as_millis() as u64,
+            traffic: lead.gauge.traffic.clone(),
+            ..LogReport::of(now, config.me, lead.term, &self.replica)
+        })
+    }
+
+    pub fn holding(&self) -> Holding {
+        let mut remains = self.replica.remains();
+        // The bucket has a copy of that.
+        remains.is_beyond_repair &= !self.replica.damage().checkpoint;
+        remains.is_beyond_repair |= self.is_outdated();
+        Holding { remains, unsealed_bytes: self.shard.unsealed_bytes() }
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        if self.is_outdated() {
+            let why = "its log ends before what the bucket holds, so its disks are old copies";
+            return Some(format!("{why}; put the newer ones back, or else revive the shard"));
+        }
+        match self.replica.trouble() {
+            Some(Trouble::NoGoodCopy { part: part @ DamagedPart::Checkpoint(_), .. }) => {
+                let why = self.download.failure.as_ref().map(|failure| format!(": {failure}"));
+                let why = why.unwrap_or_default();
+                Some(format!(
+                    "its log is damaged in {part}, and it waits for the bucket's copy{why}"
+                ))
+            }
+            Some(trouble) => Some(trouble.to_string()),
+            None => self.lead.as_ref()?.trouble(&self.shard, self.replica.fullness()),
+        }
+    }
+
+    /// This broker no longer holds the replica.
+    pub fn close(mut self, cx: &mut Context) {
+        self.step_down(cx);
+        self.in_flight.lose_track(cx);
+        cx.produces.refuse(self.intake.expire(cx.now, Duration::ZERO), Refusal::NotLeader, cx.out);
+        cx.out.disown_writes(self.log());
+    }
+
+    /// A true leader has applied every cut that was recorded. One that has not was deposed, or was
+    /// elected by disks that all went back in time, and would hand out sealed offsets again (P3).
+    fn step_down_if_outdated(&mut self, cx: &mut Context) {
+        if self.lead.is_some() && cx.catalog.recorded_end(self.id) > self.shard.last_cut() {
+            tracing::warn!(log = %self.log(), "stops serving: its log ends before what is sealed");
+            self.outdated_in = self.replica.leading();
+            self.step_down(cx);
+        }
+    }
+
+    fn is_outdated(&self) -> bool {
+        self.outdated_in.is_some() && self.outdated_in == self.replica.leading()
+    }
+
+    fn step_down(&mut self, cx: &mut Context) {
+        let Some(lead) = self.lead.take() else { return };
+        lead.abdicate(cx);
+        self.stepped_down_at = cx.now;
+        self.has_news = true;
+    }
+
+    /// Whether another entry is likely soon, whose commit would confirm a read at no cost.
+    fn is_busy(&self, now: Moment) -> bool {
+        now - self.next_entry_at < BUSY_FOR
+    }
+
+    /// Counts what is in flight too, so that the news travels ahead of the acknowledgement.
+    fn unsealed_bytes(&self) -> u64 {
+        self.shard.unsealed_bytes() + self.in_flight.bytes()
+    }
+}

@@ -1,0 +1,262 @@
+//! Keeps the shard replicas on this broker in step with where the catalog wants them.
+//!
+//! Invariant (P9): a replica starts with an empty log and a vote only if the catalog has just
+//! granted this very process that shard's seed, which it does once. Any other empty replica may
+//! have voted in a life that its disk has forgotten, so it starts mute and rejoins.
+
+pub(crate) mod seeds;
+mod tombstones;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_catalog::{Catalog, ShardInfo};
+use weir_raft::{Replica, ReplicaConfig, TransferReason};
+use weir_types::{BrokerId, Incarnation, Life, LogId, Moment, ShardId};
+use weir_wal::{Membership, Recovered};
+
+use self::seeds::{Claim, Seeds};
+use self::tombstones::Tombstones;
+use crate::context::Context;
+use crate::host::Host;
+use crate::output::Output;
+use crate::{BucketStanding, NodeConfig, quotas};
+
+/// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
+const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
+/// Each new leader reads a range back from its disk, so shards are handed back one at a time.
+const BETWEEN_HAND_OVERS: Duration = Duration::from_secs(1);
+
+pub(crate) type Hosts = BTreeMap<ShardId, Host>;
+
+#[derive(Default)]
+pub(crate) struct Hosting {
+    pub hosts: Hosts,
+    pub seeds: Seeds,
+    tombstones: Tombstones,
+    /// How many replicas share the budget: those that run, and those that are about to.
+    shares: usize,
+    /// What each broker gives a shard replica, as far as the catalog can tell.
+    configured_quotas: BTreeMap<BrokerId, u64>,
+    replicas_started: u64,
+    next_hand_over: Moment,
+}
+
+impl Hosting {
+    /// Starts the replicas that the disk holds. They need no catalog to rejoin their shards.
+    pub fn open(
+        now: Moment,
+        config: &NodeConfig,
+        recovered: BTreeMap<LogId, Recovered>,
+        out: &mut Output,
+    ) -> Self {
+        let mut hosting = Self::default();
+        for (log, recovered) in recovered {
+            let LogId::Shard(id, incarnation) = log else { continue };
+            if let Some(earlier) = hosting.hosts.remove(&id) {
+                out.remove(earlier.log());
+            }
+            let Some(recovered) = hosting.tombstones.keep_if_one(log, recovered) else { continue };
+            if let Some(recovered) = hosting.seeds.keep_if_seed(log, incarnation, recovered) {
+                hosting.start(config, id, incarnation, |c| Replica::open(c, Some(recovered), now));
+            }
+        }
+        hosting
+    }
+
+    pub fn host_of(&mut self, log: LogId) -> Option<&mut Host> {
+        let LogId::Shard(id, incarnation) = log else { return None };
+        self.hosts.get_mut(&id).filter(|host| host.incarnation == incarnation)
+    }
+
+    /// Call only with a catalog that has caught up. `may_seed` says that it is safely replicated.
+    pub fn reconcile(&mut self, cx: &mut Context, may_seed: bool) {
+        self.seeds.drop_replaced(cx.catalog, cx.out);
+        self.tombstones.drop_replaced(cx.catalog, cx.out);
+        self.count_shares(cx);
+        self.configured_quotas = quotas::for_shard_by_broker(cx.catalog);
+        for (&id, info) in cx.catalog.shards() {
+            self.drop_if_dismissed(cx, id, info);
+            let log = LogId::Shard(id, info.incarnation);
+            if self.hosts.contains_key(&id) {
+                self.steer(cx, id, info);
+            } else if info.unseeded.contains(&cx.config.me) {
+                self.seeds.advance(cx, log, info, may_seed);
+            } else if !self.seeds.is_claiming(log) {
+                self.start_mute_if_needed(cx, id, info);
+            }
+        }
+    }
+
+    /// A broker that will not answer clients must not keep a shard from them. The preferred leader
+    /// comes first, since any other would soon have to hand over again.
+    pub fn hand_over_all(&mut self, cx: &Context, why: TransferReason) {
+        for host in self.hosts.values_mut().filter(|host| host.replica.takes_proposals()) {
+            if let Some(preferred) = ready_preferred_leader(cx, host) {
+                host.replica.hand_over(Some(preferred), why);
+            }
+            // This does nothing if the hand-over above has begun.
+            host.replica.hand_over(None, why);
+        }
+    }
+
+    /// For a broker that is out of touch with the catalog.
+    pub fn hand_over_to_better_connected(&mut self, cx: &Context) {
+        for host in self.hosts.values_mut().filter(|host| host.replica.takes_proposals()) {
+            let is_better = |&voter: &BrokerId| {
+                cx.directory.is_ready(voter)
+                    && cx.directory.reaches_catalog(voter)
+                    && host.replica.is_fit_to_lead(voter, cx.now)
+            };
+            if let Some(voter) = host.replica.in_sync(cx.now).into_iter().find(is_better) {
+                host.replica.hand_over(Some(voter), TransferReason::Unfit);
+            }
+        }
+    }
+
+    /// The brokers whose answers or votes this one's replicas are waiting for.
+    pub fn awaited(&self) -> Vec<(LogId, BrokerId)> {
+        let awaited = |host: &Host| {
+            let log = host.log();
+            host.replica.awaited().into_iter().map(move |broker| (log, broker))
+        };
+        self.hosts.values().flat_map(awaited).collect()
+    }
+
+    /// Starts the replica with a vote, if the catalog has granted it its seed.
+    pub fn claimed(&mut self, cx: &mut Context, log: LogId, claim: Claim) {
+        let LogId::Shard(id, incarnation) = log else { return };
+        let info = cx.catalog.shards().get(&id).filter(|info| info.incarnation == incarnation);
+        let (Claim::Granted, Some(info)) = (claim, info) else {
+            return self.seeds.not_granted(cx.now, log, claim);
+        };
+        let Some(Recovered { checkpoint, .. }) = self.seeds.take(log) else {
+            return;
+        };
+        let host = self.start(cx.config, id, incarnation, |c| Replica::seed(c, checkpoint, cx.now));
+        if info.replicas.first() == Some(&cx.config.me) {
+            host.replica.campaign();
+        }
+    }
+
+    pub fn troubles(&self) -> impl Iterator<Item = String> {
+        let trouble = |host: &Host| Some(format!("shard {}: {}", host.id, host.trouble()?));
+        let groups = self.hosts.values().filter_map(Host::trouble_with_groups);
+        self.hosts.values().filter_map(trouble).chain(self.seeds.troubles()).chain(groups)
+    }
+
+    fn drop_if_dismissed(&mut self, cx: &mut Context, id: ShardId, info: &ShardInfo) {
+        if self.hosts.get(&id).is_some_and(|host| is_dismissed(cx, host, info)) {
+            let host = self.hosts.remove(&id).expect("just found");
+            let (log, dismissed_at) = (host.log(), host.replica.dismissed_at());
+            host.close(cx);
+            self.tombstones.bury(log, dismissed_at, cx.out);
+        }
+    }
+
+    /// For a shard that has no replica here, and no seed left for this broker to claim.
+    fn start_mute_if_needed(&mut self, cx: &mut Context, id: ShardId, info: &ShardInfo) {
+        let log = LogId::Shard(id, info.incarnation);
+        let seed = self.seeds.take_claimed(log, cx.out);
+        let is_needed =
+            seed.is_some() || info.replicas.contains(&cx.config.me) || is_awaited(cx, log);
+        if !is_needed {
+            return;
+        }
+        let tombstone = self.tombstones.take(log);
+        self.start(cx.config, id, info.incarnation, |config| match (seed, tombstone) {
+            (None, Some(dismissed_at)) => Replica::after_dismissal(config, dismissed_at, cx.now),
+            (seed, _) => Replica::open(config, seed, cx.now),
+        });
+        self.steer(cx, id, info);
+    }
+
+    /// How many replicas share the log.
+    pub fn shares(&self) -> usize {
+        self.shares.max(self.hosts.len())
+    }
+
+    fn count_shares(&mut self, cx: &Context) {
+        let is_here = |&(&id, info): &(&ShardId, &ShardInfo)| {
+            self.hosts.contains_key(&id)
+                || info.replicas.contains(&cx.config.me)
+                || info.unseeded.contains(&cx.config.me)
+                || is_awaited(cx, LogId::Shard(id, info.incarnation))
+        };
+        self.shares = cx.catalog.shards().iter().filter(is_here).count();
+    }
+
+    /// Moves the shard's membership and leadership toward what the catalog wants.
+    fn steer(&mut self, cx: &Context, id: ShardId, info: &ShardInfo) {
+        let Some(host) = self.hosts.get_mut(&id).filter(|h| h.incarnation == info.incarnation)
+        else {
+            return;
+        };
+        let voters = info.replicas.iter().copied().collect();
+        host.replica.set_contacts(cx.catalog.brokers().keys().copied().collect());
+        host.replica.set_configured_quotas(self.configured_quotas.clone());
+        host.replica.set_wanted(Membership { voters, ..Membership::default() });
+
+        if host.leading_since().is_some_and(|since| cx.now - since >= LEAD_AT_LEAST)
+            && cx.now >= self.next_hand_over
+            && let Some(preferred) = ready_preferred_leader(cx, host)
+        {
+            host.replica.hand_over(Some(preferred), TransferReason::Preferred);
+            self.next_hand_over = cx.now + BETWEEN_HAND_OVERS;
+        }
+    }
+
+    fn start(
+        &mut self,
+        config: &NodeConfig,
+        id: ShardId,
+        incarnation: Incarnation,
+        replica: impl FnOnce(ReplicaConfig) -> Replica,
+    ) -> &mut Host {
+        // A replica that is removed and later started again must not be taken for its former self.
+        self.replicas_started += 1;
+        let life = Life(config.life.0.wrapping_add(self.replicas_started << 32));
+        let quota = quotas::for_shard(config.log_capacity, self.shares.max(self.hosts.len() + 1));
+        let replica = replica(config.replica(life, quota));
+        self.hosts.insert(id, Host::new(id, incarnation, replica));
+        self.hosts.get_mut(&id).expect("just inserted")
+    }
+}
+
+/// Whether the catalog has started a later incarnation of the log's shard.
+pub(crate) fn is_replaced(catalog: &Catalog, log: &LogId) -> bool {
+    let LogId::Shard(id, ours) = *log else { return false };
+    catalog.shards().get(&id).is_some_and(|info| info.incarnation > ours)
+}
+
+/// The broker that the catalog wants to lead the shard, if that is another, and it could do so now.
+fn ready_preferred_leader(cx: &Context, host: &Host) -> Option<BrokerId> {
+    let preferred = *cx.catalog.shards().get(&host.id)?.replicas.first()?;
+    let is_ready = preferred != cx.config.me
+        && cx.directory.is_ready(preferred)
+        && (cx.directory.reaches_catalog(preferred) || !cx.directory.reaches_catalog(cx.config.me))
+        && cx.directory.bucket_standing(preferred) != BucketStanding::Checking
+        && host.replica.is_fit_to_lead(preferred, cx.now)
+        && !host.replica.has_a_shorter_disk(preferred);
+    is_ready.then_some(preferred)
+}
+
+/// A broker that lost its disk while a shard was moving away from it may still be a voter there.
+/// Without a leader to remove it, no mute replica can rejoin until it has said that it has nothing,
+/// and an election may need its vote.
+fn is_awaited(cx: &Context, log: LogId) -> bool {
+    cx.directory.leader(log).is_none() && cx.directory.is_awaited(log, cx.config.me)
+}
+
+/// A log is dropped only if the catalog has replaced it, or if both the catalog and the shard's
+/// leader say that this broker is no longer a member. An announcement alone may be old, or tell of a
+/// removal that never commits.
+fn is_dismissed(cx: &Context, host: &Host, info: &ShardInfo) -> bool {
+    let me = cx.config.me;
+    let report = cx.directory.logs.get(&host.log()).filter(|report| report.leader.is_some());
+    let ruled_in = host.replica.dismissed_at().term;
+    let leader_agrees =
+        report.is_some_and(|report| report.term >= ruled_in && !report.members.contains(&me));
+    let is_removed = host.replica.is_dismissed() && leader_agrees && !info.replicas.contains(&me);
+    host.incarnation < info.incarnation || (host.incarnation == info.incarnation && is_removed)
+}

@@ -1,0 +1,38 @@
+//! What a node is told at start.
+
+use std::time::Duration;
+
+use weir_catalog::BrokerInfo;
+use weir_group::ExpiryRules;
+use weir_raft::{ReplicaConfig, Timing};
+use weir_shard::SealRules;
+use weir_types::{BrokerId, Life};
+
+use crate::PlanRules;
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub me: BrokerId,
+    pub info: BrokerInfo,
+    /// Also the seed of everything that the node draws at random.
+    pub life: Life,
+    pub log_capacity: u64,
+    /// How many bytes of the log are read each second in search of damage.
+    pub scrub_rate: u64,
+    pub seal: SealRules,
+    pub timing: Timing,
+    pub plan: PlanRules,
+    pub group_expiry: ExpiryRules,
+    /// A busy shard proposes an entry at most this often. An idle one does not wait.
+    pub entry_pace: Duration,
+    /// A consumer that keeps up with a busy partition is answered at most this often.
+    pub fetch_pace: Duration,
+    /// The most pairs of producer and partition that a shard remembers, if its log has room for them.
+    pub max_producers: usize,
+}
+
+impl NodeConfig {
+    pub(crate) fn replica(&self, life: Life, quota: u64) -> ReplicaConfig {
+        ReplicaConfig { me: self.me, life, timing: self.timing, quota }
+    }
+}

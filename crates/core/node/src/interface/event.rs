@@ -1,0 +1,32 @@
+//! Everything that can happen to a node.
+
+use weir_types::{BrokerId, LogId, Ticket};
+use weir_wal::Space;
+
+use crate::{Done, FlushId, PeerMessage, Request};
+
+pub enum Event {
+    /// The reply will carry the same ticket.
+    Request(Ticket, Request),
+    Message(BrokerId, PeerMessage),
+    /// Messages can now be sent to this peer.
+    PeerUp(BrokerId),
+    /// The peer's socket closed, which usually means that its process has ended.
+    PeerClosed(BrokerId),
+    /// Every flush up to this one is durable.
+    Flushed(FlushId),
+    /// What the log can take, with every flush that has been reported. Until told, it takes nothing.
+    Space(Space),
+    Done(Done),
+    /// Something outside the node, named by the first field, has gone wrong or come right.
+    Alarm(&'static str, Option<String>),
+    /// Whether some peer hears another process under this broker's id, and so turns this one away.
+    Duplicate(bool),
+    /// The operator says that this broker's disk is current, for one log or for all.
+    Vouch(Option<LogId>),
+    /// The operator gives up the log's other replicas. It is to go on from what this broker has of
+    /// it, and from the bucket.
+    Revive(LogId),
+    /// The process is about to stop, and should first hand over whatever it leads.
+    Leave,
+}

@@ -1,0 +1,142 @@
+//! The cluster as one broker saw it at one moment, for other threads to read.
+//!
+//! A view may lag, so it only ever directs a client somewhere. Whether a broker really leads is
+//! decided by the shard's quorum.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use weir_catalog::Catalog;
+use weir_raft::Replica;
+use weir_types::{
+    BrokerId, CatalogVersion, ClusterVersion, LeaderEpoch, LogId, LogIndex, Moment, PartitionId,
+    ShardId, Term,
+};
+use weir_wal::Membership;
+
+use crate::{BucketReport, BucketStanding, Holding, Traffic};
+
+#[derive(Clone)]
+pub struct View {
+    pub catalog: Arc<Catalog>,
+    /// Until this is true the catalog may be empty or ancient, and no client may be answered (P9).
+    pub caught_up: bool,
+    /// Another disk or process has this broker's id, so even open connections get no answers (P9).
+    pub superseded: bool,
+    /// The cluster is at this version, which this build does not know. The process must end.
+    pub too_old_for: Option<ClusterVersion>,
+    /// Some replica is mute, and would not be if the proof of the last clean stop were claimed.
+    pub awaits_clean_stop: bool,
+    /// What each log's latest leader said of it.
+    pub logs: BTreeMap<LogId, LogReport>,
+    /// The brokers that are up.
+    pub brokers: BTreeMap<BrokerId, BrokerReport>,
+    /// The brokers whose sockets closed a few seconds ago. They are down, but clients are still
+    /// told of them: librdkafka's group calls can hang for good if their coordinator is withdrawn
+    /// before they have connected to another broker. A silent broker does not linger, because
+    /// trying it would cost a client a timeout.
+    pub lingering: BTreeSet<BrokerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leader {
+    pub broker: BrokerId,
+    pub term: Term,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct LogReport {
+    /// `None` once the leader of `term` has stepped down or fallen silent.
+    pub leader: Option<BrokerId>,
+    pub term: Term,
+    pub applied: LogIndex,
+    /// The version of the last brief that it applied. Zero for the catalog.
+    pub adopted: CatalogVersion,
+    /// Voters and learners.
+    pub members: Vec<BrokerId>,
+    pub in_sync: Vec<BrokerId>,
+    pub unsealed_bytes: u64,
+    /// The age of the oldest unsealed record.
+    pub unsealed_ms: u64,
+    /// The share of its quota that the log takes.
+    pub fullness: f32,
+    /// `None` for the catalog, and until a new leader has measured it.
+    pub traffic: Option<Traffic>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct BrokerReport {
+    /// It has caught up with the catalog, and is not shutting down.
+    pub ready: bool,
+    /// The logs that would miss another voter, because this broker's replica has not caught up.
+    pub catching_up: Vec<LogId>,
+    pub catalog_version: CatalogVersion,
+    /// Its copy of the catalog keeps up, and its proposals are answered.
+    pub reaches_catalog: bool,
+    pub bucket: BucketReport,
+    /// What is wrong, in plain words.
+    pub troubles: Vec<String>,
+    pub holdings: BTreeMap<LogId, Holding>,
+    /// The logs that it is reviving, each with what holds that up, if anything does.
+    pub reviving: BTreeMap<LogId, Option<String>>,
+}
+
+impl LogReport {
+    pub(crate) fn of(now: Moment, me: BrokerId, term: Term, replica: &Replica) -> Self {
+        let Membership { voters, learners } = replica.membership();
+        Self {
+            leader: Some(me),
+            term,
+            applied: replica.applied(),
+            members: voters.union(learners).copied().collect(),
+            in_sync: replica.in_sync(now),
+            fullness: replica.fullness() as f32,
+            ..Self::default()
+        }
+    }
+}
+
+impl View {
+    pub fn leader(&self, shard: ShardId) -> Option<Leader> {
+        let report = self.shard(shard)?;
+        Some(Leader { broker: report.leader?, term: report.term })
+    }
+
+    /// The highest term that is known to have had a leader.
+    pub fn term(&self, shard: ShardId) -> Term {
+        let first = || self.catalog.shards().get(&shard).map(|info| info.incarnation.first_term());
+        self.shard(shard).map(|report| report.term).or_else(first).unwrap_or_default()
+    }
+
+    /// The partition's leader epoch. It never falls, not even when the partition changes shards.
+    pub fn epoch(&self, partition: PartitionId) -> Option<LeaderEpoch> {
+        let term = self.term(self.catalog.shard_of(partition)?);
+        Some(self.catalog.tenure(partition)?.shift.epoch(term))
+    }
+
+    pub fn replicas(&self, shard: ShardId) -> &[BrokerId] {
+        self.catalog.shards().get(&shard).map_or(&[], |info| &info.replicas)
+    }
+
+    pub fn in_sync(&self, shard: ShardId) -> &[BrokerId] {
+        self.shard(shard).map_or(&[], |report| &report.in_sync)
+    }
+
+    pub fn is_up(&self, broker: BrokerId) -> bool {
+        self.brokers.contains_key(&broker)
+    }
+
+    pub fn catalog_leader(&self) -> Option<BrokerId> {
+        self.logs.get(&LogId::Catalog)?.leader
+    }
+
+    /// Whether this broker should run the keeper (I13).
+    pub fn is_keeper(&self, me: BrokerId) -> bool {
+        let is_confirmed = |own: &BrokerReport| own.bucket.standing == BucketStanding::Confirmed;
+        self.catalog_leader() == Some(me) && self.brokers.get(&me).is_some_and(is_confirmed)
+    }
+
+    pub fn shard(&self, shard: ShardId) -> Option<&LogReport> {
+        self.logs.get(&LogId::Shard(shard, self.catalog.shards().get(&shard)?.incarnation))
+    }
+}

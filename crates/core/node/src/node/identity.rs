@@ -1,0 +1,70 @@
+//! Whether this disk and this process still speak for their broker (I12), where that concerns the
+//! whole node. Each replica guards its own votes.
+
+use weir_index::BucketError;
+use weir_types::Moment;
+
+use super::Node;
+use crate::Proofs;
+
+impl Node {
+    /// If any replica was superseded then so was the whole disk, with its copy of the catalog (P9).
+    pub(super) fn note_supersession(&mut self, now: Moment) {
+        let heard = self.replicas().filter_map(|(log, it)| it.take_superseded().then_some(log));
+        if heard.last().is_some() {
+            (self.caught_up, self.superseded) = (false, true);
+            self.copy.replica.catch_up_again();
+            self.copy.has_news = true;
+            self.announce_at = now;
+        }
+    }
+
+    /// Also once every replica has rejoined: a log with one voter has no peer to shut a copy out.
+    pub(super) fn claim_clean_stop(&mut self, now: Moment) {
+        let Some(claim) = &mut self.clean_stop else { return };
+        // A copy of the bucket has the proof too, and would grant a second claim.
+        if self.bucket_check.is_shared(&self.directory)
+            && let Some(proofs) = Proofs::of(&self.copy.catalog, self.config.me)
+        {
+            claim.try_if_due(now, proofs, self.config.life, &mut self.out);
+        } else if self.bucket_check.trouble().is_some() {
+            claim.failure = Some("no other broker is known to have the same bucket".into());
+            self.expect_claim_until(now);
+        }
+    }
+
+    pub(super) fn clean_stop_claimed(&mut self, now: Moment, claimed: Result<bool, BucketError>) {
+        let mut claim = self.clean_stop.take().expect("one claim is under way at a time");
+        match claimed {
+            Ok(true) => self.replicas().for_each(|(_, replica)| replica.claimed(claim.stop)),
+            Ok(false) => tracing::warn!(
+                "the proof of this disk's clean stop is spent, or is in another bucket; it rejoins"
+            ),
+            Err(why) => {
+                claim.failed(now, why);
+                self.clean_stop = Some(claim);
+            }
+        }
+        self.expect_claim_until(now);
+        self.announce_at = now;
+    }
+
+    pub(super) fn expect_claim_until(&mut self, due: Moment) {
+        self.replicas().for_each(|(_, replica)| replica.expect_claim_until(due));
+    }
+
+    pub(super) fn awaits_clean_stop(&self) -> bool {
+        let Some(claim) = &self.clean_stop else { return false };
+        let shards = self.hosting.hosts.values().map(|host| &host.replica);
+        shards.chain([&self.copy.replica]).any(|replica| replica.awaits_claim_of(claim.stop))
+    }
+
+    pub(super) fn identity_troubles(&self) -> impl Iterator<Item = String> {
+        let superseded = self.superseded.then(|| {
+            let what = "another disk or process has rejoined under this broker's id";
+            format!("superseded: {what}, so this one serves no client until it has rejoined")
+        });
+        let claim = self.clean_stop.as_ref().filter(|_| self.awaits_clean_stop());
+        superseded.into_iter().chain(claim.and_then(|claim| claim.trouble()))
+    }
+}

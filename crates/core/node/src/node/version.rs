@@ -1,0 +1,55 @@
+//! The cluster version as this broker knows it (docs/upgrades.md).
+//!
+//! A shard's entries can reach a broker before its copy of the catalog says that the version rose.
+//! So every message carries its sender's version, which spreads as Raft's term does.
+//!
+//! Invariant: the disk records a version before it holds anything of that version, and from the
+//! moment that a build hears of a version that it does not know, it changes nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_catalog::Command;
+use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
+use weir_wal::Change;
+
+use super::Node;
+use crate::catalog_copy::proposals::Purpose;
+
+const REPEAT_UPGRADE_EVERY: Duration = Duration::from_secs(1);
+
+impl Node {
+    /// A version that is too new stops this broker, and a stray process on the peer port must not be
+    /// able to. One that has not caught up may know none of the cluster's brokers, and believes anybody.
+    pub(super) fn believes_version(&self, from: BrokerId, version: ClusterVersion) -> bool {
+        version <= self.config.info.knows
+            || !self.caught_up
+            || self.copy.catalog.brokers().contains_key(&from)
+    }
+
+    /// Returns whether this build can take part in a cluster of that version.
+    pub(super) fn hear_of_version(&mut self, version: ClusterVersion) -> bool {
+        if version > self.config.info.knows {
+            self.too_old_for = Some(version);
+            self.out.outbox.view = Some(Arc::new(self.view()));
+            return false;
+        }
+        if version > self.out.version {
+            tracing::info!(%version, "writes the formats of this cluster version from now on");
+            self.out.version = version;
+            self.out.write(LogId::Catalog, Change::Upgrade(version));
+        }
+        true
+    }
+
+    /// A revival can lose an upgrade that was not archived, though the shards have acted on it. An
+    /// older build would then take the bucket for one that it can restore.
+    pub(super) fn repeat_lost_upgrade(&mut self, now: Moment) {
+        let to = self.out.version;
+        let is_lost = self.copy.leading.is_some() && self.copy.catalog.cluster_version() < to;
+        if is_lost && now >= self.upgrade_at {
+            self.upgrade_at = now + REPEAT_UPGRADE_EVERY;
+            self.copy.proposals.propose(now, Command::Upgrade { to }, Purpose::Unwatched);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Plans which replica of each shard should lead it, so that the brokers lead equal numbers.
+//!
+//! The broker that leads too many may share no shard with the one that leads too few. Then the lead
+//! is passed along a chain of brokers, each of which gives up one shard and takes another.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use weir_catalog::Command;
+use weir_types::{BrokerId, ShardId};
+
+use crate::View;
+
+/// One chain, if any makes the counts more even.
+pub(super) fn even_out(view: &View, fit: &BTreeSet<BrokerId>) -> Vec<Command> {
+    let mut leads: BTreeMap<_, Vec<ShardId>> = fit.iter().map(|&it| (it, Vec::new())).collect();
+    for (&shard, info) in view.catalog.shards() {
+        leads.entry(info.replicas[0]).and_modify(|shards| shards.push(shard));
+    }
+    let fewest = leads.values().map(Vec::len).min().unwrap_or(0);
+    let mut givers = leads.keys().filter(|giver| leads[giver].len() > fewest + 1);
+    givers.find_map(|&giver| chain_from(view, &leads, giver)).unwrap_or_default()
+}
+
+/// The shortest chain to a broker that leads at least two fewer than `giver`.
+fn chain_from(
+    view: &View,
+    leads: &BTreeMap<BrokerId, Vec<ShardId>>,
+    giver: BrokerId,
+) -> Option<Vec<Command>> {
+    let mut reached = BTreeSet::from([giver]);
+    let mut queue = VecDeque::from([(giver, Vec::new())]);
+    while let Some((broker, chain)) = queue.pop_front() {
+        if leads[&broker].len() + 1 < leads[&giver].len() {
+            return Some(chain);
+        }
+        for &shard in &leads[&broker] {
+            for (seat, taker) in view.replicas(shard).iter().enumerate() {
+                let can_lead = leads.contains_key(taker) && view.in_sync(shard).contains(taker);
+                if can_lead && reached.insert(*taker) {
+                    let mut replicas = view.replicas(shard).to_vec();
+                    replicas.swap(0, seat);
+                    let step = Command::Place { shard, replicas };
+                    queue.push_back((*taker, [&chain[..], &[step]].concat()));
+                }
+            }
+        }
+    }
+    None
+}

@@ -1,0 +1,152 @@
+//! Decides where replicas, votes, leaders and partitions should be. Only the catalog's leader plans.
+//!
+//! A plan is a few commands for the catalog, worked out afresh from a view. The planner remembers
+//! nothing but how long things have been as they are, so any broker can take over at any step.
+//!
+//! Invariant: no plan, however stale or mistaken, can lose a record. It only says what is wanted,
+//! and each log gets there by its own quorum, adding a member before it removes one.
+
+mod leaders;
+mod load;
+mod replicas;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use weir_catalog::Command;
+use weir_types::{BrokerId, Moment};
+
+use self::load::Balancer;
+use self::replicas::Layout;
+use crate::View;
+
+const PLAN_EVERY: Duration = Duration::from_millis(250);
+/// A new leader may have been the one that was cut off. It first listens for this long.
+const LISTEN_FIRST: Duration = Duration::from_secs(2);
+/// A broker is given its share only once it has been ready for this long.
+const STEADY_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug)]
+pub struct PlanRules {
+    /// How long a broker is gone before its replicas are rebuilt elsewhere.
+    pub repair_after: Duration,
+    pub moves_partitions: bool,
+    /// How long a broker carries too much before partitions are moved.
+    pub balance_after: Duration,
+    /// In bytes a second. A broker that leads no more than this never carries too much.
+    pub balance_above: u64,
+}
+
+impl Default for PlanRules {
+    fn default() -> Self {
+        Self {
+            repair_after: Duration::from_secs(5 * 60),
+            moves_partitions: true,
+            balance_after: Duration::from_secs(5 * 60),
+            balance_above: 5_000_000,
+        }
+    }
+}
+
+pub(crate) struct Planner {
+    me: BrokerId,
+    rules: PlanRules,
+    plan_at: Moment,
+    leading_since: Option<Moment>,
+    /// Whether each broker is ready, and since when. Kept by every broker, so that the loss of the
+    /// catalog's leader does not start the wait for a repair again.
+    readiness: BTreeMap<BrokerId, (bool, Moment)>,
+    balancer: Balancer,
+}
+
+/// The registered brokers, by what they are good for.
+#[derive(Default)]
+struct Health {
+    /// Ready and not draining: it can be given a replica that must go somewhere.
+    fit: BTreeSet<BrokerId>,
+    /// Not ready for `repair_after`.
+    gone: BTreeSet<BrokerId>,
+    /// Some broker has lately come or gone, so what looks uneven now may soon look otherwise.
+    is_unsteady: bool,
+}
+
+impl Planner {
+    pub fn new(me: BrokerId, rules: PlanRules) -> Self {
+        Self {
+            me,
+            rules,
+            plan_at: Moment::START,
+            leading_since: None,
+            readiness: BTreeMap::new(),
+            balancer: Balancer::default(),
+        }
+    }
+
+    pub fn is_due(&self, now: Moment) -> bool {
+        now >= self.plan_at
+    }
+
+    /// Call only when the steps of the last plan are in the view, or have been given up.
+    pub fn plan(&mut self, now: Moment, view: &View) -> Vec<Command> {
+        self.plan_at = now + PLAN_EVERY;
+        let health = self.health(now, view);
+        let leads = view.caught_up && view.catalog_leader() == Some(self.me);
+        self.leading_since = leads.then(|| self.leading_since.unwrap_or(now));
+        if self.leading_since.is_none_or(|since| now - since < LISTEN_FIRST) || is_cut_off(view) {
+            self.balancer = Balancer::default();
+            return Vec::new();
+        }
+
+        let mut layout = Layout::of(view, &health);
+        layout.repair();
+        if !health.is_unsteady {
+            layout.spread();
+        }
+        let is_calm = !health.is_unsteady && layout.is_at_rest();
+        let mut steps = layout.steps;
+        if is_calm {
+            steps.extend(leaders::even_out(view, &health.fit));
+        }
+        if is_calm && steps.is_empty() && self.rules.moves_partitions {
+            steps.extend(self.balancer.plan(now, view, &self.rules));
+        }
+        steps
+    }
+
+    fn health(&mut self, now: Moment, view: &View) -> Health {
+        let catalog = &view.catalog;
+        let mut health = Health::default();
+        self.readiness.retain(|broker, _| catalog.brokers().contains_key(broker));
+        for &broker in catalog.brokers().keys() {
+            let is_ready = view.brokers.get(&broker).is_some_and(|report| report.ready);
+            let (was_ready, since) = self.readiness.entry(broker).or_insert((is_ready, now));
+            if *was_ready != is_ready {
+                *was_ready = is_ready;
+                *since = now;
+            }
+            let age = now - *since;
+            if is_ready {
+                if !catalog.is_draining(broker) {
+                    health.fit.insert(broker);
+                }
+                health.is_unsteady |= age < STEADY_AFTER;
+            } else if age >= self.rules.repair_after {
+                health.gone.insert(broker);
+            } else {
+                health.is_unsteady |= catalog.relies_on(broker);
+            }
+        }
+        health
+    }
+}
+
+/// Two of three voters can keep a leader in a corner of a large cluster. If it misses half of the
+/// brokers that matter, the fault is more likely here than there.
+fn is_cut_off(view: &View) -> bool {
+    let catalog = &view.catalog;
+    let relied_on = catalog.brokers().keys().filter(|&&broker| catalog.relies_on(broker));
+    let (up, down): (Vec<BrokerId>, Vec<_>) = relied_on.partition(|&&broker| view.is_up(broker));
+    up.len() <= down.len()
+}

@@ -1,0 +1,195 @@
+//! Plans which brokers hold each log: the shards' replicas and the catalog's votes.
+//!
+//! First what must move does, off brokers that are gone or draining. Then replicas are spread, over
+//! racks before brokers. Invariant: every step of spreading leaves the racks less crowded, or as
+//! crowded and the brokers more even, so it comes to an end and never undoes itself.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_catalog::Command;
+use weir_types::{BrokerId, LogId};
+
+use super::Health;
+use crate::{LogReport, View};
+
+/// Each copies the unsealed tail of a shard, beside the live traffic.
+const REPAIRS_AT_ONCE: usize = 4;
+const SPREADS_AT_ONCE: usize = 2;
+/// One more replica shrinks the quotas of a broker's others. That is not worth it for neatness
+/// while any log is fuller than this.
+const SPREAD_BELOW_FULLNESS: f32 = 0.5;
+
+pub(super) struct Layout<'a> {
+    pub steps: Vec<Command>,
+    view: &'a View,
+    health: &'a Health,
+    /// Those that have a leader. The others have no majority, and could not change anyway.
+    logs: Vec<Log<'a>>,
+    /// How many shard replicas each broker should have.
+    held: BTreeMap<BrokerId, usize>,
+}
+
+struct Log<'a> {
+    id: LogId,
+    wanted: Vec<BrokerId>,
+    /// How many it should have.
+    size: usize,
+    report: &'a LogReport,
+}
+
+impl Log<'_> {
+    /// It has the voters that it should have, all in sync, and a shard has no other member.
+    fn is_whole(&self) -> bool {
+        let LogReport { in_sync, members, .. } = self.report;
+        let present = if self.id == LogId::Catalog { in_sync } else { members };
+        present.len() == self.wanted.len() && self.wanted.iter().all(|it| in_sync.contains(it))
+    }
+}
+
+impl<'a> Layout<'a> {
+    pub fn of(view: &'a View, health: &'a Health) -> Self {
+        let catalog = &view.catalog;
+        let replicas = catalog.founding().replicas.into();
+        let shards = catalog.shards().iter().map(|(&id, info)| {
+            (LogId::Shard(id, info.incarnation), info.replicas.clone(), replicas)
+        });
+        let own = (LogId::Catalog, Vec::from_iter(catalog.voters()), catalog.voters_wanted());
+        let logs = [own].into_iter().chain(shards).filter_map(|(id, wanted, size)| {
+            let report = view.logs.get(&id).filter(|report| report.leader.is_some())?;
+            Some(Log { id, wanted, size, report })
+        });
+        let mut held = BTreeMap::new();
+        for &broker in catalog.shards().values().flat_map(|info| &info.replicas) {
+            *held.entry(broker).or_default() += 1;
+        }
+        Self { steps: Vec::new(), view, health, logs: logs.collect(), held }
+    }
+
+    pub fn repair(&mut self) {
+        for at in 0..self.logs.len() {
+            let log = &self.logs[at];
+            if self.copies_under_way() >= REPAIRS_AT_ONCE && !self.is_copying(log) {
+                continue;
+            }
+            let out = self.must_leave(log);
+            if out.is_some() && log.wanted.len() > log.size {
+                self.replace(at, out, None);
+            } else if (out.is_some() || log.wanted.len() < log.size)
+                && let Some(spare) = self.best_spare(log, out)
+            {
+                self.replace(at, out, Some(spare));
+            }
+        }
+        self.retire_the_drained();
+    }
+
+    pub fn spread(&mut self) {
+        let is_roomy = self.logs.iter().all(|log| log.report.fullness < SPREAD_BELOW_FULLNESS);
+        while is_roomy && self.copies_under_way() < SPREADS_AT_ONCE {
+            let whole = self.logs.iter().enumerate().filter(|(_, log)| log.is_whole());
+            let swaps = whole.flat_map(|(at, log)| log.wanted.iter().map(move |&out| (at, out)));
+            let best = swaps.filter_map(|(at, out)| {
+                let spare = self.best_spare(&self.logs[at], Some(out))?;
+                // Moving a follower costs no client anything.
+                let follows = self.logs[at].wanted[0] != out;
+                Some((self.gain(&self.logs[at], out, spare)?, follows, at, out, spare))
+            });
+            let Some((_, _, at, out, spare)) = best.max() else { return };
+            self.replace(at, Some(out), Some(spare));
+        }
+    }
+
+    /// Nothing was planned, and nothing is under way.
+    pub fn is_at_rest(&self) -> bool {
+        self.steps.is_empty() && self.copies_under_way() == 0
+    }
+
+    /// One of the log's brokers that is gone, or else one that is draining.
+    fn must_leave(&self, log: &Log) -> Option<BrokerId> {
+        // The log's own leader must miss the broker too: only our link to it may be broken.
+        let is_lost =
+            |it: &BrokerId| self.health.gone.contains(it) && !log.report.in_sync.contains(it);
+        let is_draining = |it: &BrokerId| self.view.catalog.is_draining(*it);
+        let members = || log.wanted.iter().copied();
+        members().find(is_lost).or_else(|| members().find(is_draining))
+    }
+
+    /// How much less crowded the racks get, and then how much more even the brokers.
+    fn gain(&self, log: &Log, out: BrokerId, spare: BrokerId) -> Option<(usize, usize)> {
+        let rack_mates = |of| self.rack_mates(log, Some(out), of);
+        let racks = rack_mates(out).checked_sub(rack_mates(spare))?;
+        let brokers = match log.id {
+            LogId::Catalog => 0,
+            LogId::Shard(..) => self.held(out).saturating_sub(self.held(spare) + 1),
+        };
+        (racks > 0 || brokers > 0).then_some((racks, brokers))
+    }
+
+    fn best_spare(&self, log: &Log, out: Option<BrokerId>) -> Option<BrokerId> {
+        let spares = self.health.fit.iter().copied().filter(|it| !log.wanted.contains(it));
+        spares.min_by_key(|&spare| {
+            let has_the_log = log.report.in_sync.contains(&spare);
+            (self.rack_mates(log, out, spare), Reverse(has_the_log), self.held(spare))
+        })
+    }
+
+    /// How many of the log's brokers, `out` aside, are in the same rack as `broker`.
+    fn rack_mates(&self, log: &Log, out: Option<BrokerId>, broker: BrokerId) -> usize {
+        let rack = |id| self.view.catalog.brokers().get(&id).map(|info| &info.rack);
+        log.wanted.iter().filter(|&&it| Some(it) != out && rack(it) == rack(broker)).count()
+    }
+
+    fn held(&self, broker: BrokerId) -> usize {
+        self.held.get(&broker).copied().unwrap_or(0)
+    }
+
+    /// Whether a newcomer is fetching the log. One that is down does not count, or it would hold up
+    /// every other repair.
+    fn is_copying(&self, log: &Log) -> bool {
+        let LogReport { members, in_sync, .. } = log.report;
+        let is_changing = !members.iter().eq(BTreeSet::from_iter(&log.wanted));
+        let is_behind = |it: &BrokerId| self.view.is_up(*it) && !in_sync.contains(it);
+        log.id != LogId::Catalog && is_changing && log.wanted.iter().any(is_behind)
+    }
+
+    fn copies_under_way(&self) -> usize {
+        self.logs.iter().filter(|log| self.is_copying(log)).count()
+    }
+
+    fn replace(&mut self, at: usize, out: Option<BrokerId>, spare: Option<BrokerId>) {
+        let log = &mut self.logs[at];
+        // The newcomer goes last, so that whoever is first has the log and can lead.
+        log.wanted.retain(|&broker| Some(broker) != out);
+        log.wanted.extend(spare);
+        let LogId::Shard(shard, _) = log.id else {
+            return self.steps.push(Command::ChooseVoters(log.wanted.iter().copied().collect()));
+        };
+        self.steps.push(Command::Place { shard, replicas: log.wanted.clone() });
+        if let Some(out) = out {
+            *self.held.entry(out).or_default() -= 1;
+        }
+        if let Some(spare) = spare {
+            *self.held.entry(spare).or_default() += 1;
+        }
+    }
+
+    /// The operator will switch a retired broker off, so every log must be heard to do without it.
+    fn retire_the_drained(&mut self) {
+        let catalog = &self.view.catalog;
+        let does_without = |log: &Log, broker: &BrokerId| match log.id {
+            LogId::Catalog => log.is_whole(),
+            LogId::Shard(..) => !log.report.members.contains(broker),
+        };
+        let every_log_has_a_leader = self.logs.len() > catalog.shards().len();
+        for &broker in catalog.brokers().keys() {
+            if catalog.is_draining(broker)
+                && !catalog.relies_on(broker)
+                && every_log_has_a_leader
+                && self.logs.iter().all(|log| does_without(log, &broker))
+            {
+                self.steps.push(Command::Retire(broker));
+            }
+        }
+    }
+}

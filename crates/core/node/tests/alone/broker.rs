@@ -1,0 +1,257 @@
+//! A node with its log and a bucket, turned by hand. It has no keeper: a test archives if it needs to.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_catalog::{BrokerInfo, Catalog, Command, Founding, Rejection, SlotNumber};
+use weir_group::{Commit, Committed, GroupReply, GroupRequest};
+use weir_index::{Faults, MemoryBucket};
+use weir_node::*;
+use weir_types::*;
+use weir_wal::{Change, Log, LogConfig, MemoryDisk, Space};
+
+pub const ME: BrokerId = BrokerId(0);
+pub const CAPACITY: u64 = 1 << 20;
+pub const SHARD: ShardId = ShardId(0);
+pub const SCANS: PartitionId = PartitionId::new(TopicId(0), 0);
+
+pub struct Broker {
+    pub disk: MemoryDisk,
+    pub log: Log,
+    node: Node,
+    now: Moment,
+    pub view: Option<Arc<View>>,
+    pub written: Vec<(LogId, Change)>,
+    replies: BTreeMap<Ticket, Reply>,
+    /// No upload ends, and no read of the log.
+    pub jobs_hang: bool,
+    has_archived: bool,
+    /// What the node is told in place of the log's own word.
+    pub pretended_space: Option<Space>,
+    /// While this is `Some`, the bucket is down, and uploads wait here.
+    pub held_uploads: Option<VecDeque<BucketJob>>,
+}
+
+pub fn open(disk: &MemoryDisk, life: Life) -> (Log, BTreeMap<LogId, weir_wal::Recovered>) {
+    Log::open(
+        Arc::new(disk.clone()),
+        LogConfig { broker: ME, capacity: CAPACITY, life, knows: ClusterVersion::NEWEST },
+    )
+    .unwrap()
+}
+
+pub fn founding() -> Vec<(LogId, Change)> {
+    let founding = Founding {
+        cluster: ClusterId(1),
+        brokers: 1,
+        shards: 1,
+        replicas: 1,
+        version: ClusterVersion::NEWEST,
+    };
+    first_changes(ME, &Catalog::found(founding))
+}
+
+pub fn founded_disk() -> MemoryDisk {
+    let disk = MemoryDisk::new(1);
+    open(&disk, Life(1)).0.write(&founding()).unwrap();
+    disk
+}
+
+pub fn creation(name: &str, partitions: u32) -> Request {
+    let (name, settings) = (name.into(), Vec::new());
+    Request::Catalog(Command::CreateTopic { name, partitions, settings, validate_only: false })
+}
+
+impl Broker {
+    pub async fn found() -> Self {
+        let mut broker = Self::start(founded_disk(), Life(2)).await;
+        broker.create("scans", 1).await;
+        broker
+    }
+
+    pub async fn start(disk: MemoryDisk, life: Life) -> Self {
+        let mut broker = Self::new(disk, life);
+        broker.run().await;
+        broker
+    }
+
+    /// It has not run yet.
+    pub fn new(disk: MemoryDisk, life: Life) -> Self {
+        Self::knowing(ClusterVersion::NEWEST, disk, life)
+    }
+
+    /// Likewise, of a build that knows no later cluster version.
+    pub fn knowing(knows: ClusterVersion, disk: MemoryDisk, life: Life) -> Self {
+        let (log, recovered) = open(&disk, life);
+        let config = NodeConfig {
+            me: ME,
+            info: BrokerInfo { knows, ..BrokerInfo::default() },
+            life,
+            log_capacity: CAPACITY,
+            seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
+            timing: Timing::default(),
+            plan: weir_node::PlanRules::default(),
+            group_expiry: ExpiryRules::default(),
+            entry_pace: Duration::ZERO,
+            fetch_pace: Duration::ZERO,
+            max_producers: 500_000,
+            scrub_rate: 0,
+        };
+        Self {
+            disk,
+            log,
+            node: Node::new(Moment::START, config, recovered),
+            now: Moment::START,
+            view: None,
+            written: Vec::new(),
+            replies: BTreeMap::new(),
+            jobs_hang: false,
+            has_archived: false,
+            pretended_space: None,
+            held_uploads: None,
+        }
+    }
+
+    /// For long enough that every request is answered, and every range recorded.
+    pub async fn run(&mut self) {
+        for _ in 0..500 {
+            self.turn().await;
+        }
+    }
+
+    pub async fn turn(&mut self) {
+        self.now = self.now + Duration::from_millis(10);
+        let outbox = std::mem::take(self.node.poll(self.now));
+        self.view = outbox.view.or(self.view.take());
+        self.replies.extend(outbox.replies);
+        if let Some(flush) = outbox.flush {
+            self.log.write(&flush.changes).unwrap();
+            self.written.extend(flush.changes);
+            self.node.handle(self.now, Event::Flushed(flush.id));
+        }
+        if (self.now - Moment::START).as_millis().is_multiple_of(250) {
+            self.log.look_at_disk().unwrap();
+        }
+        while self.log.tidy().unwrap() {}
+        self.node.handle(self.now, Event::Space(self.pretended_space.unwrap_or(self.log.space())));
+        if self.jobs_hang {
+            return;
+        }
+        for job in outbox.blocking_jobs {
+            self.node.handle(self.now, Event::Done(job.run(&self.log.reader())));
+        }
+        for job in outbox.bucket_jobs {
+            match &mut self.held_uploads {
+                Some(held) if job.is_upload() => held.push_back(job),
+                _ => self.upload(job).await,
+            }
+        }
+    }
+
+    async fn upload(&mut self, job: BucketJob) {
+        // An archive that is only pretended must not be looked for.
+        let (bucket, denied) = (MemoryBucket::new(1), self.has_archived && !job.is_upload());
+        bucket.set_faults(Faults { denied, ..Faults::default() });
+        self.node.handle(self.now, Event::Done(job.run(&bucket, Timestamp(0)).await));
+    }
+
+    /// The oldest that is held.
+    pub async fn finish_an_upload(&mut self) {
+        let job = self.held_uploads.as_mut().and_then(VecDeque::pop_front).expect("one is held");
+        self.upload(job).await;
+        self.run().await;
+    }
+
+    pub async fn revive(&mut self, log: LogId) {
+        self.node.handle(self.now, Event::Revive(log));
+        self.run().await;
+    }
+
+    /// The bucket comes back, and so slowly that each range is archived before the next is recorded.
+    pub async fn seal_one_by_one(&mut self) {
+        while self.held_uploads.as_ref().is_some_and(|held| !held.is_empty()) {
+            self.finish_an_upload().await;
+            self.archive().await;
+        }
+    }
+
+    /// Like `run`, with a keeper that archives at once.
+    pub async fn run_and_archive(&mut self) {
+        self.has_archived = true;
+        let mut slot = SlotNumber(0);
+        for _ in 0..100 {
+            let through = self.view.as_ref().unwrap().catalog.version();
+            self.tell(Request::Catalog(Command::Archived { slot, through }));
+            for _ in 0..10 {
+                self.turn().await;
+            }
+            let reply = self.replies.remove(&Ticket(1));
+            if let Some(Reply::Catalog(Ok(Err(Rejection::WrongSlot { next })))) = reply {
+                slot = next;
+            }
+        }
+    }
+
+    async fn archive(&mut self) {
+        self.has_archived = true;
+        let through = self.view.as_ref().unwrap().catalog.version();
+        let archived = |slot| Request::Catalog(Command::Archived { slot, through });
+        let reply = self.ask(archived(SlotNumber(0))).await;
+        if let Reply::Catalog(Ok(Err(Rejection::WrongSlot { next }))) = reply {
+            self.ask(archived(next)).await;
+        }
+    }
+
+    /// Nobody waits for the reply.
+    pub fn tell(&mut self, request: Request) {
+        self.node.handle(self.now, Event::Request(Ticket(1), request));
+    }
+
+    pub async fn turns_to_answer(&mut self, request: Request) -> usize {
+        self.node.handle(self.now, Event::Request(Ticket(0), request));
+        let mut turns = 0;
+        while self.replies.remove(&Ticket(0)).is_none() {
+            self.turn().await;
+            turns += 1;
+        }
+        turns
+    }
+
+    pub async fn ask(&mut self, request: Request) -> Reply {
+        self.node.handle(self.now, Event::Request(Ticket(0), request));
+        self.run().await;
+        self.replies.remove(&Ticket(0)).expect("every request is answered")
+    }
+
+    pub async fn create(&mut self, name: &str, partitions: u32) {
+        assert!(matches!(self.ask(creation(name, partitions)).await, Reply::Catalog(Ok(Ok(_)))));
+    }
+
+    /// Whether an outsider's commit is stored. Each partition has so many bytes of metadata.
+    pub async fn commit(&mut self, partitions: &[PartitionId], metadata: usize) -> bool {
+        let committed = Committed { metadata: "m".repeat(metadata), ..Committed::default() };
+        let offsets = partitions.iter().map(|&id| (id, committed.clone())).collect();
+        let commit =
+            GroupRequest::Commit(Commit { group: "readers".into(), offsets, ..Commit::default() });
+        let reply = self.ask(Request::Group(SHARD, commit)).await;
+        matches!(reply, Reply::Group(Ok(GroupReply::Each(each))) if each.iter().all(Result::is_ok))
+    }
+
+    pub async fn produce(&mut self) -> Result<Offset, Refusal> {
+        self.send(BatchBuilder::default().record(Timestamp(1), b"scan").build()).await
+    }
+
+    pub async fn produce_as(&mut self, id: u64, epoch: i16, first: i32) -> Result<Offset, Refusal> {
+        let sequence = Sequence { producer: ProducerId(id), epoch, first };
+        self.send(BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build())
+            .await
+    }
+
+    pub async fn send(&mut self, batch: Batch) -> Result<Offset, Refusal> {
+        match self.ask(Request::Produce(vec![(SCANS, batch)])).await {
+            Reply::Produced(results) => results[0].map(|appended| appended.base),
+            other => panic!("{other:?}"),
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! A log that was lost or rolled back is not taken for the current one (P1, P9).
+
+use weir_node::*;
+use weir_types::*;
+use weir_wal::Change;
+
+use crate::broker::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_whose_every_log_ends_before_its_recorded_history_stops() {
+    let mut broker = Broker::found().await;
+    let old_log = broker.written.iter().filter(|(log, _)| *log != LogId::Catalog);
+    let old_log: Vec<_> = old_log.cloned().collect();
+    assert_eq!(broker.produce().await, Ok(Offset(0)));
+    assert_eq!(broker.produce().await, Ok(Offset(1)));
+    assert!(broker.view.as_ref().unwrap().catalog.recorded_end(SHARD) > LogIndex(0));
+
+    broker.log.write(&old_log).unwrap();
+    let mut broker = Broker::start(broker.disk, Life(3)).await;
+    assert_eq!(broker.produce().await, Err(Refusal::NoMajority));
+    let bounds = broker.ask(Request::Lookup(vec![(SCANS, Lookup::Bounds)])).await;
+    assert!(matches!(&bounds, Reply::Found(found) if found[0].is_err()), "{bounds:?}");
+    assert!(broker.view.unwrap().brokers[&ME].troubles.concat().contains("revive"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fresh_seed_does_not_pass_for_a_log_that_was_lost() {
+    let written = Broker::found().await.written;
+    let catalog: Vec<_> = written.into_iter().filter(|(log, _)| *log == LogId::Catalog).collect();
+    // The hint of what is committed may be lost, and the catalog then shows the seed as unclaimed.
+    let ends = catalog.iter().filter_map(|(_, change)| match change {
+        Change::Append(entries) => entries.last().map(|entry| entry.position.index.0),
+        _ => None,
+    });
+    for hint in (1..=ends.max().unwrap()).map(LogIndex) {
+        let disk = founded_disk();
+        let is_hint = |(_, change): &(LogId, Change)| matches!(change, Change::Commit(_));
+        let entries = catalog.iter().filter(|change| !is_hint(change)).cloned();
+        let changes = Vec::from_iter(entries.chain([(LogId::Catalog, Change::Commit(hint))]));
+        open(&disk, Life(3)).0.write(&changes).unwrap();
+        let mut broker = Broker::start(disk, Life(4)).await;
+        assert!(broker.produce().await.is_err(), "with the catalog committed to {hint}");
+    }
+}

@@ -1,0 +1,72 @@
+//! How many producers a shard remembers.
+
+use weir_node::{Refusal, Reply, Request};
+use weir_types::{BatchBuilder, Offset, PartitionId, ProducerId, Sequence, Timestamp, TopicId};
+
+use crate::broker::{Broker, SCANS};
+
+/// Each writes its first batch.
+async fn arrive(broker: &mut Broker, producers: std::ops::Range<u64>) {
+    arrive_at(broker, producers.map(|id| (id, SCANS))).await;
+}
+
+async fn arrive_at(broker: &mut Broker, pairs: impl Iterator<Item = (u64, PartitionId)>) {
+    let first_batch = |(id, partition)| {
+        let sequence = Sequence { producer: ProducerId(id), epoch: 0, first: 0 };
+        (partition, BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build())
+    };
+    let reply = broker.ask(Request::Produce(pairs.map(first_batch).collect())).await;
+    assert!(matches!(reply, Reply::Produced(results) if results.iter().all(Result::is_ok)));
+}
+
+#[tokio::test]
+async fn a_flood_of_producers_pushes_out_only_the_oldest_and_only_beyond_the_bound() {
+    let mut broker = Broker::found().await;
+    broker.jobs_hang = true;
+    let is_forgotten = |result| matches!(result, Err(Refusal::UnknownProducer));
+
+    // So small a log has the least bound, of 10,000.
+    arrive(&mut broker, 0..10_000).await;
+    assert!(broker.produce_as(0, 0, 1).await.is_ok());
+
+    arrive(&mut broker, 10_000..10_500).await;
+    assert!(is_forgotten(broker.produce_as(1, 0, 1).await));
+    assert!(broker.produce_as(5_000, 0, 1).await.is_ok());
+
+    arrive(&mut broker, 10_500..15_000).await;
+    assert!(is_forgotten(broker.produce_as(4_000, 0, 1).await));
+    assert!(broker.produce_as(14_999, 0, 1).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_few_producers_in_thousands_of_partitions_do_not_fill_the_log_with_forgetting() {
+    let mut broker = Broker::found().await;
+    broker.create("parcels", 2_600).await;
+    broker.jobs_hang = true;
+
+    // That is 400 over the bound.
+    let everywhere = |id| (0..2_600).map(move |index| (id, PartitionId::new(TopicId(1), index)));
+    arrive_at(&mut broker, (0..4).flat_map(everywhere)).await;
+    let written = broker.written.len();
+    broker.run().await;
+    assert_eq!(broker.written.len(), written, "an idle shard went on writing");
+
+    arrive_at(&mut broker, everywhere(4)).await;
+    let sequence = Sequence { producer: ProducerId(0), epoch: 0, first: 1 };
+    let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
+    let reply = broker.ask(Request::Produce(vec![(PartitionId::new(TopicId(1), 0), batch)])).await;
+    let Reply::Produced(results) = reply else { panic!("{reply:?}") };
+    assert!(matches!(results[0], Err(Refusal::UnknownProducer)), "the bound still holds");
+}
+
+#[tokio::test]
+async fn a_flood_of_producers_on_one_topic_evicts_none_of_anothers() {
+    let mut broker = Broker::found().await;
+    broker.create("parcels", 100).await;
+    broker.jobs_hang = true;
+
+    arrive(&mut broker, 0..100).await;
+    let anywhere = |id| (id, PartitionId::new(TopicId(1), id as u32 % 100));
+    arrive_at(&mut broker, (100..12_000).map(anywhere)).await;
+    assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)), "a retry is still a duplicate");
+}

@@ -1,0 +1,126 @@
+//! Whatever fills a log, there is room for the entries that empty it (I11).
+
+use std::collections::VecDeque;
+
+use weir_catalog::Command;
+use weir_node::*;
+use weir_types::*;
+use weir_wal::Space;
+
+use crate::broker::*;
+
+const WIDE: TopicId = TopicId(1);
+
+/// The bucket is down, and each brief takes between 5% and 6% of the shard's quota.
+async fn with_large_briefs_and_no_bucket() -> Broker {
+    let mut broker = Broker::found().await;
+    broker.create("wide", 10_000).await;
+    broker.held_uploads = Some(VecDeque::new());
+    broker
+}
+
+fn batch(size: usize) -> Batch {
+    BatchBuilder::default().record(Timestamp(1), &vec![0; size]).build()
+}
+
+async fn fill_with_records(broker: &mut Broker) {
+    for size in [50_000, 2000] {
+        while broker.send(batch(size)).await.is_ok() {}
+    }
+}
+
+async fn assert_that_it_drains(mut broker: Broker) {
+    broker.seal_one_by_one().await;
+    let sent = broker.send(batch(300_000)).await;
+    assert!(sent.is_ok(), "{sent:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn topics_that_are_created_while_the_bucket_is_down_do_not_fill_the_log_for_good() {
+    let mut broker = with_large_briefs_and_no_bucket().await;
+    for topic in 0..20 {
+        broker.create(&format!("more-{topic}"), 1).await;
+    }
+    let newest = [PartitionId::new(WIDE + 20, 0)];
+    assert!(!broker.commit(&newest, 0).await, "it would be ahead of its topic's brief");
+    assert_that_it_drains(broker).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn briefs_that_free_less_than_they_take_do_not_fill_the_log_for_good() {
+    let mut broker = with_large_briefs_and_no_bucket().await;
+    // Each new leader cuts a small range.
+    for life in 3..8 {
+        broker.produce().await.unwrap();
+        broker = Broker::new(broker.disk, Life(life));
+        broker.held_uploads = Some(VecDeque::new());
+        broker.run().await;
+    }
+    fill_with_records(&mut broker).await;
+    assert_that_it_drains(broker).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_large_commit_does_not_fill_the_log_for_good() {
+    let mut broker = with_large_briefs_and_no_bucket().await;
+    fill_with_records(&mut broker).await;
+    let partitions: Vec<_> = (0..12).map(|index| PartitionId::new(WIDE, index)).collect();
+    broker.commit(&partitions, 4000).await;
+    assert!(broker.commit(&partitions[..1], 0).await, "a small one still has room");
+    assert_that_it_drains(broker).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_brief_that_does_not_fit_in_the_log_stops_nothing_else() {
+    let mut broker = Broker::found().await;
+    for topic in 0..16 {
+        broker.create(&format!("wide-{topic}"), 10_000).await;
+    }
+    assert!(!broker.commit(&[PartitionId::new(WIDE + 15, 0)], 0).await, "its brief has fitted");
+    assert_eq!(broker.produce().await, Ok(Offset(0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_could_never_fit_in_the_log_is_refused_for_good_and_holds_up_no_other() {
+    let mut broker = Broker::found().await;
+    let batches = [700_000, 590_000].map(|size| (SCANS, batch(size)));
+    let Reply::Produced(results) = broker.ask(Request::Produce(batches.into())).await else {
+        panic!("a produce got another kind of reply")
+    };
+    assert!(matches!(results[..], [Err(Refusal::TooLarge), Ok(_)]), "{results:?}");
+}
+
+/// Each segment that is removed or made costs the log's thread a sync or two, while producers wait.
+#[tokio::test(start_paused = true)]
+async fn an_idle_broker_on_a_short_disk_neither_gives_up_segments_nor_makes_them_again() {
+    let disk = founded_disk();
+    disk.set_size(CAPACITY);
+    let mut broker = Broker::start(disk, Life(2)).await;
+    assert!(broker.log.space().short_at.is_some());
+    let settled = broker.log.space();
+    for _ in 0..1000 {
+        broker.turn().await;
+        assert_eq!(broker.log.space(), settled);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_partition_is_added_while_checkpoints_crowd_the_log() {
+    let mut broker = Broker::found().await;
+    let space = broker.log.space();
+    let grow = Command::GrowTopic { name: "scans".into(), partitions: 2, validate_only: false };
+    let Request::Catalog(create) = creation("more", 1) else { unreachable!() };
+    for command in [create, grow] {
+        broker.pretended_space = Some(Space { checkpoints: CAPACITY / 3, ..space });
+        broker.run().await;
+        let reply = broker.ask(Request::Catalog(command.clone())).await;
+        assert!(matches!(reply, Reply::Catalog(Err(Refusal::LogFull))), "{reply:?}");
+        let troubles = &broker.view.as_ref().unwrap().brokers[&ME].troubles;
+        assert!(troubles.iter().any(|it| it.starts_with("disk: checkpoints take")), "{troubles:?}");
+        assert!(broker.produce().await.is_ok());
+
+        broker.pretended_space = None;
+        broker.run().await;
+        assert!(matches!(broker.ask(Request::Catalog(command)).await, Reply::Catalog(Ok(Ok(_)))));
+    }
+}

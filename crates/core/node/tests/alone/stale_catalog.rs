@@ -1,0 +1,67 @@
+//! A shard's leader may have a copy of the catalog that is older than its own log. It must refuse
+//! what it would otherwise get wrong.
+
+use weir_catalog::Command;
+use weir_group::GroupRequest;
+use weir_node::*;
+use weir_types::*;
+use weir_wal::Change;
+
+use crate::broker::*;
+
+fn catalog_so_far(broker: &Broker) -> Vec<(LogId, Change)> {
+    let written = broker.written.iter().filter(|(log, _)| *log == LogId::Catalog);
+    founding().into_iter().chain(written.cloned()).collect()
+}
+
+/// It comes back with its shards' logs as they are, and that catalog.
+async fn restart_with(mut broker: Broker, catalog: &[(LogId, Change)]) -> Broker {
+    broker.log.write(catalog).unwrap();
+    Broker::start(broker.disk, Life(3)).await
+}
+
+async fn move_scans(broker: &mut Broker, to: ShardId) {
+    broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to })).await;
+    broker.run_and_archive().await;
+    let catalog = &broker.view.as_ref().unwrap().catalog;
+    assert!(catalog.shard_of(SCANS) == Some(to) && catalog.moves().is_empty());
+}
+
+async fn bounds(broker: &mut Broker) -> Result<(Offset, Offset), Refusal> {
+    match broker.ask(Request::Lookup(vec![(SCANS, Lookup::Bounds)])).await {
+        Reply::Found(mut found) => found.remove(0).map(|found| (found.start, found.end)),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_that_has_left_and_come_back_is_not_read_by_a_catalog_from_before() {
+    let mut broker = Broker::found().await;
+    broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;
+    broker.run_and_archive().await;
+    let before = catalog_so_far(&broker);
+    move_scans(&mut broker, ShardId(1)).await;
+    assert_eq!(broker.produce().await, Ok(Offset(0)));
+    move_scans(&mut broker, SHARD).await;
+    assert_eq!(bounds(&mut broker).await, Ok((Offset(0), Offset(1))));
+
+    // That catalog has neither the partition's leader epoch nor what the other shard sealed.
+    let mut broker = restart_with(broker, &before).await;
+    assert_eq!(broker.view.as_ref().unwrap().shard(SHARD).unwrap().leader, Some(ME));
+    assert_eq!(bounds(&mut broker).await, Err(Refusal::NotLeader));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_is_not_read_by_a_catalog_that_lacks_one_of_its_topics() {
+    let mut broker = Broker::found().await;
+    let before = catalog_so_far(&broker);
+    for topic in 1..=9 {
+        broker.create(&format!("topic-{topic}"), 1).await;
+    }
+    assert!(broker.commit(&[PartitionId::new(TopicId(9), 0)], 0).await);
+
+    let mut broker = restart_with(broker, &before).await;
+    let fetch = GroupRequest::FetchOffsets { group: "readers".into(), partitions: None };
+    let reply = broker.ask(Request::Group(SHARD, fetch)).await;
+    assert!(matches!(reply, Reply::Group(Err(Refusal::CatchingUp))), "{reply:?}");
+}

@@ -1,0 +1,78 @@
+//! A revived shard keeps all that its survivor holds, and reuses no offset (P1, P3).
+
+use std::collections::VecDeque;
+
+use weir_types::*;
+use weir_wal::Change;
+
+use crate::broker::*;
+
+const LOG: LogId = LogId::Shard(SHARD, Incarnation(0));
+
+/// Three ranges of one record each, none of them uploaded. Returns the writes to the shard's log.
+async fn three_unsealed_ranges() -> (Broker, Vec<Change>) {
+    let mut broker = Broker::found().await;
+    broker.held_uploads = Some(VecDeque::new());
+    for offset in 0..3 {
+        assert_eq!(broker.produce().await, Ok(Offset(offset)));
+    }
+    let writes = broker.written.iter().filter(|(log, _)| *log == LOG);
+    let writes = writes.map(|(_, change)| change.clone()).collect();
+    (broker, writes)
+}
+
+/// The broker restarts, and so leads in a later term, in which it seals the first range alone.
+async fn seal_the_first_range_in_a_later_term(broker: Broker) -> Broker {
+    let mut broker = Broker::new(broker.disk, Life(3));
+    broker.held_uploads = Some(VecDeque::new());
+    broker.run().await;
+    broker.finish_an_upload().await;
+    assert_eq!(broker.view.as_ref().unwrap().catalog.history().sealed_end(SCANS), Offset(1));
+    broker
+}
+
+/// Starts on the log of a follower that made these writes, but heard of no commit, and whose two
+/// peers are gone. Returns the sealed end once it has revived the shard.
+async fn revive_from(mut broker: Broker, mut writes: Vec<Change>) -> Offset {
+    writes.retain(|change| !matches!(change, Change::Commit(_)));
+    for change in &mut writes {
+        if let Change::Reset(checkpoint) = change {
+            checkpoint.membership.voters.extend([BrokerId(1), BrokerId(2)]);
+        }
+    }
+    broker.log.write(&[(LOG, Change::Remove)]).unwrap();
+    broker.log.write(&Vec::from_iter(writes.into_iter().map(|change| (LOG, change)))).unwrap();
+
+    let mut broker = Broker::start(broker.disk, Life(4)).await;
+    broker.revive(LOG).await;
+    let catalog = &broker.view.as_ref().unwrap().catalog;
+    assert_eq!(catalog.shards()[&SHARD].incarnation, Incarnation(1));
+    catalog.history().sealed_end(SCANS)
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_may_not_have_been_committed_are_kept_beyond_the_hole() {
+    let (broker, writes) = three_unsealed_ranges().await;
+    assert_eq!(revive_from(broker, writes).await, Offset(UNSEALED_OFFSET_LIMIT + 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_after_a_seal_are_kept_though_the_survivor_never_heard_of_its_leader() {
+    let (broker, writes) = three_unsealed_ranges().await;
+    let broker = seal_the_first_range_in_a_later_term(broker).await;
+    assert_eq!(revive_from(broker, writes).await, Offset(UNSEALED_OFFSET_LIMIT + 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_was_replaced_before_the_last_seal_adds_nothing() {
+    let (broker, mut writes) = three_unsealed_ranges().await;
+    let broker = seal_the_first_range_in_a_later_term(broker).await;
+    for change in &mut writes {
+        match change {
+            Change::Append(entries) => entries.iter_mut().for_each(|it| it.position.term.0 += 1),
+            Change::Vote(vote) => vote.term.0 += 1,
+            _ => {}
+        }
+    }
+    assert_eq!(revive_from(broker, writes).await, Offset(1));
+}

@@ -1,0 +1,147 @@
+//! What a replica is told by its node, and the bounds in bytes that follow from it (I5).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use weir_types::{BrokerId, Life, Moment};
+use weir_wal::Membership;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicaConfig {
+    pub me: BrokerId,
+    /// Never used before for this log on this broker. It also seeds the timeouts.
+    pub life: Life,
+    pub timing: Timing,
+    /// Its share of `log.capacity`, until the node sets a [`Quota`].
+    pub quota: u64,
+}
+
+/// How much a replica's entries may take, as `weir_wal::footprint` counts (I11).
+///
+/// The first two are soft: a leader holds producers back by them, but a follower takes what it is
+/// sent. The others are hard, since the disk has no more.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Quota {
+    /// Its share of `log.capacity`.
+    pub configured: u64,
+    /// Its share of the disk that is really there, which is no more than that.
+    pub available: u64,
+    /// What its entries may come to until the node says otherwise.
+    pub limit: u64,
+    pub largest_checkpoint: u64,
+    /// What a checkpoint that has grown must leave free, beside the room for its successor.
+    pub left_to_others: u64,
+}
+
+impl Quota {
+    /// For a replica that has a disk of this size to itself.
+    pub fn of(bytes: u64) -> Self {
+        Self {
+            configured: bytes,
+            available: bytes,
+            limit: bytes,
+            largest_checkpoint: u64::MAX,
+            left_to_others: 0,
+        }
+    }
+}
+
+/// What a replica takes of the disk, and would like to.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub used: u64,
+    /// The part of that which has yet to reach the disk.
+    pub unwritten: u64,
+    /// The size of what it last had no room for.
+    pub lacks: u64,
+}
+
+/// What the node has told it since it started. `Replica`'s setters say what each is for.
+#[derive(Default)]
+pub(crate) struct Orders {
+    /// It has no voters until the node has said.
+    pub wanted: Membership,
+    pub contacts: BTreeSet<BrokerId>,
+    pub expected_peers: usize,
+    /// Until then the node may yet claim the proof of a clean stop.
+    pub claim_due: Moment,
+    pub configured_quotas: BTreeMap<BrokerId, u64>,
+    /// Its broker is shutting down.
+    pub is_leaving: bool,
+    /// Any other voter should lead in its place.
+    pub avoids_leading: bool,
+}
+
+/// These only decide when something is tried. No setting of them is unsafe.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub heartbeat: Duration,
+    /// A follower stands once its leader has been silent for a time between these two.
+    pub election_min: Duration,
+    pub election_max: Duration,
+    /// A disk that takes this long over one write has stalled.
+    pub stall: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(50),
+            election_min: Duration::from_millis(300),
+            election_max: Duration::from_millis(450),
+            stall: Duration::from_millis(400),
+        }
+    }
+}
+
+impl Timing {
+    /// Ample for a round trip between two healthy brokers.
+    pub(crate) fn round_trip(&self) -> Duration {
+        self.heartbeat / 5
+    }
+
+    /// A download of a checkpoint that has not moved for so long is over.
+    pub(crate) fn part_patience(&self) -> Duration {
+        self.election_max * 4
+    }
+
+    /// A leader that can commit nothing for so long gives up, so that its clients get an answer.
+    /// Where room is short, they may have waited for it already.
+    pub(crate) fn commit_patience(&self, is_a_voter_full: bool) -> Duration {
+        self.stall * if is_a_voter_full { 10 } else { 15 }
+    }
+
+    /// Ample for a write to a healthy disk.
+    pub(crate) fn quick_write(&self) -> Duration {
+        self.stall / 8
+    }
+}
+
+const MIB: u64 = 1 << 20;
+
+/// What may wait for a follower's disk before it drops appends.
+pub(crate) const FOLLOWER_BACKLOG_BYTES: u64 = 64 * MIB;
+/// What may wait for a leader's disk. It has normally handed over long before.
+pub(crate) const LEADER_BACKLOG_BYTES: u64 = 256 * MIB;
+
+impl ReplicaConfig {
+    /// The most in one piece: of an append, a read or a copy. A larger entry travels alone.
+    pub(crate) fn piece_bytes(&self) -> u64 {
+        (self.quota / 16).min(2 * MIB)
+    }
+
+    /// The most of a checkpoint in one message. It shares a write with entries that producers wait for.
+    pub(crate) fn part_bytes(&self) -> usize {
+        (self.quota / 64).clamp(1, MIB / 2) as usize
+    }
+
+    /// Entries stay in memory up to this while someone is still waiting for them.
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        (self.quota / 8).min(32 * MIB)
+    }
+
+    /// And up to this regardless, so that a new leader has what its followers lack.
+    pub(crate) fn idle_cache_bytes(&self) -> u64 {
+        (self.quota / 32).min(2 * MIB)
+    }
+}

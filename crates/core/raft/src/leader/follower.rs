@@ -1,0 +1,59 @@
+//! What a leader knows of one life of one follower, beside the library's `Progress`.
+
+use std::time::Duration;
+
+use weir_types::{LogIndex, Moment};
+
+use super::window::Window;
+use crate::Round;
+use crate::message::Report;
+
+pub(super) struct Follower {
+    /// What it said of itself in its last answer to a heartbeat.
+    pub report: Report,
+    /// The latest round of confirmation that it has answered.
+    pub round: Round,
+    /// The highest commit index that it has been sent.
+    pub told_commit: LogIndex,
+    /// The earliest that it may be sent the checkpoint again.
+    pub install_at: Moment,
+    pub window: Window,
+    heard_at: Option<Moment>,
+    kept_up_at: Option<Moment>,
+}
+
+impl Follower {
+    pub fn new(now: Moment) -> Self {
+        Self {
+            // Until it has said, only what the catalog knows of its quota holds anybody back.
+            report: Report { quota: u64::MAX, available: u64::MAX, ..Report::default() },
+            round: Round::default(),
+            told_commit: LogIndex(0),
+            install_at: now,
+            window: Window::new(now),
+            heard_at: None,
+            kept_up_at: None,
+        }
+    }
+
+    /// To keep up is both to hold the recent entries and to be ready to serve them.
+    pub fn heard(&mut self, now: Moment, holds_recent: bool) {
+        self.heard_at = Some(now);
+        if holds_recent && self.is_ready() {
+            self.kept_up_at = Some(now);
+        }
+    }
+
+    /// If it were elected now, it could serve at once.
+    pub fn is_ready(&self) -> bool {
+        !self.report.is_applying_from_disk && !self.report.is_damaged
+    }
+
+    pub fn was_heard_within(&self, time: Duration, now: Moment) -> bool {
+        self.heard_at.is_some_and(|at| now - at < time)
+    }
+
+    pub fn kept_up_within(&self, time: Duration, now: Moment) -> bool {
+        self.kept_up_at.is_some_and(|at| now - at <= time)
+    }
+}

@@ -1,0 +1,92 @@
+//! A leader's account of the other members for one term, and what it can tell from that.
+//! It sends nothing: `replication` does.
+
+use std::collections::BTreeMap;
+
+use weir_types::{BrokerId, LogIndex, Moment};
+
+use super::follower::Follower;
+use crate::Round;
+use crate::local::Local;
+
+/// Every other member, voter or learner.
+#[derive(Default)]
+pub(super) struct Followers(BTreeMap<BrokerId, Follower>);
+
+impl Followers {
+    /// Makes them those of the membership in force.
+    pub fn enrol(&mut self, local: &Local) {
+        let members = local.store().membership();
+        self.0.retain(|&peer, _| members.includes(peer));
+        for &peer in members.voters.union(&members.learners).filter(|&&it| it != local.config.me) {
+            self.0.entry(peer).or_insert_with(|| Follower::new(local.now));
+        }
+    }
+
+    pub fn get(&self, peer: BrokerId) -> Option<&Follower> {
+        self.0.get(&peer)
+    }
+
+    pub fn get_mut(&mut self, peer: BrokerId) -> Option<&mut Follower> {
+        self.0.get_mut(&peer)
+    }
+
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Follower> {
+        self.0.values_mut()
+    }
+
+    pub fn ids(&self) -> Vec<BrokerId> {
+        self.0.keys().copied().collect()
+    }
+
+    pub fn voters(&self, local: &Local) -> impl Iterator<Item = (BrokerId, &Follower)> {
+        local.store().voters().iter().filter_map(|&voter| Some((voter, self.get(voter)?)))
+    }
+
+    /// It has answered lately.
+    pub fn is_live(&self, local: &Local, peer: BrokerId) -> bool {
+        let timeout = local.config.timing.election_max;
+        self.get(peer).is_some_and(|follower| follower.was_heard_within(timeout, local.now))
+    }
+
+    pub fn live_voters(&self, local: &Local) -> impl Iterator<Item = (BrokerId, &Follower)> {
+        self.voters(local).filter(|&(voter, _)| self.is_live(local, voter))
+    }
+
+    /// One whose broker is shutting down still votes, but it will not stand. And an operator who
+    /// restarts the brokers in turn must not be told that it is still here.
+    pub fn staying_voters(&self, local: &Local) -> impl Iterator<Item = (BrokerId, &Follower)> {
+        self.voters(local).filter(|(_, follower)| !follower.report.is_leaving)
+    }
+
+    /// The voters that would stand if they were asked to.
+    pub fn heirs(&self, local: &Local) -> impl Iterator<Item = (BrokerId, &Follower)> {
+        let willing = self.staying_voters(local).filter(|(_, it)| !it.report.avoids_leading);
+        willing.filter(|&(voter, it)| !it.report.is_damaged && self.is_live(local, voter))
+    }
+
+    /// The voters that have kept up lately, and the leader itself, in order. None is damaged.
+    pub fn in_sync(&self, local: &Local, now: Moment) -> Vec<BrokerId> {
+        let lately = local.config.timing.election_max * 2;
+        let others = self.staying_voters(local).filter(|(_, it)| it.kept_up_within(lately, now));
+        let me = local.store().damage.is_empty().then_some(local.config.me);
+        let mut voters: Vec<_> = others.map(|(voter, _)| voter).chain(me).collect();
+        voters.sort_unstable();
+        voters
+    }
+
+    pub fn have_answered(&self, local: &Local, round: Round) -> bool {
+        is_quorum(local, self.voters(local).filter(|(_, it)| it.round >= round).count())
+    }
+
+    /// How far every live follower has the log.
+    pub fn replicated_everywhere(&self, local: &Local) -> Option<LogIndex> {
+        let live = self.0.keys().filter(|&&peer| self.is_live(local, peer));
+        live.map(|&peer| local.library.matched(peer)).min()
+    }
+}
+
+/// Whether this many voters and the leader are a majority.
+pub(super) fn is_quorum(local: &Local, followers: usize) -> bool {
+    followers >= local.store().voters().len() / 2
+}

@@ -1,0 +1,54 @@
+//! The newest entries of a log, in memory. Invariant: they are consecutive and end where it ends.
+
+use std::collections::VecDeque;
+
+use weir_types::LogIndex;
+use weir_wal::Entry;
+
+#[derive(Default)]
+pub(crate) struct Cache {
+    entries: VecDeque<Entry>,
+    bytes: u64,
+}
+
+impl Cache {
+    pub fn get(&self, index: LogIndex) -> Option<&Entry> {
+        self.entries.get(self.place_of(index)?)
+    }
+
+    /// At least the entry at `from`, or `None` if that is only on disk.
+    pub fn piece(&self, from: LogIndex, through: LogIndex, max_bytes: u64) -> Option<Vec<Entry>> {
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            bytes += entry.footprint();
+            let index = entry.position.index;
+            index == from || (index <= through && bytes <= max_bytes)
+        };
+        Some(self.entries.range(self.place_of(from)?..).take_while(fits).cloned().collect())
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        self.bytes += entry.footprint();
+        self.entries.push_back(entry);
+    }
+
+    pub fn cut_after(&mut self, index: LogIndex) {
+        while let Some(entry) = self.entries.pop_back_if(|entry| entry.position.index > index) {
+            self.bytes -= entry.footprint();
+        }
+    }
+
+    /// Drops the oldest entries down to `bytes`, but none after `through`.
+    pub fn shrink(&mut self, bytes: u64, through: LogIndex) {
+        while self.bytes > bytes
+            && let Some(entry) = self.entries.pop_front_if(|entry| entry.position.index <= through)
+        {
+            self.bytes -= entry.footprint();
+        }
+    }
+
+    fn place_of(&self, index: LogIndex) -> Option<usize> {
+        let place = index.0.checked_sub(self.entries.front()?.position.index.0)?;
+        usize::try_from(place).ok().filter(|&place| place < self.entries.len())
+    }
+}

@@ -1,0 +1,89 @@
+//! I4: a leader answers a read only after a quorum has confirmed it since it was asked, and it has
+//! applied all that it had been given by then.
+//!
+//! One round serves all who ask before it starts. Under load it is the next entry: a quorum that
+//! commits it has confirmed the leader. Otherwise it is a heartbeat, one at a time. Only a leader
+//! ends rounds, but they are counted across terms.
+
+use std::collections::VecDeque;
+
+use weir_types::LogIndex;
+
+/// Rounds only grow, and a confirmed round vouches for all before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Round(pub u64);
+
+#[derive(Default)]
+pub(crate) struct Confirmation {
+    started: Round,
+    confirmed: Round,
+    /// Someone waits for the round that has not started yet, and for this much to be applied.
+    wanted: Option<LogIndex>,
+    /// Rounds that end when the entry at that index is applied.
+    by_entry: VecDeque<(LogIndex, Round)>,
+    /// The round that ends when a quorum has answered a heartbeat.
+    by_heartbeat: Option<Round>,
+}
+
+impl Confirmation {
+    pub fn started(&self) -> Round {
+        self.started
+    }
+
+    pub fn confirmed(&self) -> Round {
+        self.confirmed
+    }
+
+    /// Returns the round to wait for, which will not end before `last` is applied.
+    pub fn ask(&mut self, last: LogIndex) -> Round {
+        self.wanted = Some(last);
+        Round(self.started.0 + 1)
+    }
+
+    /// What an earlier term left unfinished ends with this term's first entry.
+    pub fn begin_term(&mut self, first: LogIndex) {
+        self.by_entry.clear();
+        self.by_heartbeat = None;
+        self.wanted = Some(first);
+        self.ride_on(first);
+    }
+
+    /// If a round is wanted, starts one that ends when this new entry is applied.
+    pub fn ride_on(&mut self, index: LogIndex) {
+        if self.wanted.take().is_some() {
+            self.started.0 += 1;
+            self.by_entry.push_back((index, self.started));
+        }
+    }
+
+    /// Only for the leader that proposed them, whose entries nobody has replaced.
+    pub fn end_entry_rounds(&mut self, applied: LogIndex) {
+        while let Some((_, round)) = self.by_entry.pop_front_if(|(index, _)| *index <= applied) {
+            self.confirmed = self.confirmed.max(round);
+        }
+    }
+
+    /// Returns whether it did, and heartbeats must go out. It does not while entries are in flight:
+    /// they have to be waited for anyway, and by then another may have come to ride on.
+    pub fn start_heartbeat_round(&mut self, applied: LogIndex) -> bool {
+        let is_due =
+            self.by_heartbeat.is_none() && self.wanted.take_if(|last| *last <= applied).is_some();
+        if is_due {
+            self.started.0 += 1;
+            self.by_heartbeat = Some(self.started);
+        }
+        is_due
+    }
+
+    pub fn heartbeat_round(&self) -> Option<Round> {
+        self.by_heartbeat
+    }
+
+    /// Ends it if a quorum has answered it, or if a later round has overtaken it.
+    pub fn end_heartbeat_round(&mut self, has_quorum: bool) {
+        let is_over = |round: &mut Round| has_quorum || *round <= self.confirmed;
+        if let Some(round) = self.by_heartbeat.take_if(is_over) {
+            self.confirmed = self.confirmed.max(round);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Whether the disk has room for something (I11). What does not fit is noted, so that the node can
+//! have the log grow.
+
+use bytes::Bytes;
+use weir_types::Position;
+use weir_wal::{Change, Checkpoint, Entry};
+
+use super::{Fit, Local, Store};
+use crate::Quota;
+
+impl Local {
+    pub fn set_quota(&mut self, quota: Quota) {
+        self.config.quota = quota.configured;
+        self.library.store_mut().space.quota = quota;
+    }
+
+    pub fn has_room_to_propose(&mut self, footprint: u64) -> bool {
+        let space = &self.store().space;
+        self.note_fit(footprint + space.reserve(), space.room())
+    }
+
+    pub fn has_room_for(&mut self, checkpoint: &Checkpoint) -> bool {
+        let size = checkpoint.state.len() as u64;
+        self.parts == Some((checkpoint.position, size)) || self.has_room_for_state(size)
+    }
+
+    /// A checkpoint that has grown must leave room for the next one, which may be the one that empties
+    /// the log, and for the catalog to record the seals on the way there. Otherwise it waits for a
+    /// truncation that frees more.
+    pub fn has_room_to_truncate(&mut self, checkpoint: &Checkpoint) -> bool {
+        let Store { checkpoint: last, space, .. } = self.store();
+        let (size, last_size) = (checkpoint.state.len() as u64, last.state.len() as u64);
+        let freed = last_size + space.through(checkpoint.position.index);
+        let needed_after = if size > last_size { size + space.quota.left_to_others } else { 0 };
+        self.has_room_for_state(size + needed_after.saturating_sub(freed))
+    }
+
+    pub fn has_room_for_state(&mut self, bytes: u64) -> bool {
+        self.note_fit(bytes, self.store().space.quota.largest_checkpoint)
+    }
+
+    pub fn write_part(&mut self, position: Position, offset: u64, bytes: Bytes) {
+        self.parts = Some((position, offset + bytes.len() as u64));
+        self.write(Change::CheckpointPart { position, offset, bytes });
+    }
+
+    /// Frees the room of parts that no checkpoint has taken over.
+    pub fn drop_parts(&mut self) {
+        if let Some((position, _)) = self.parts.take() {
+            self.write(Change::CheckpointPart { position, offset: 0, bytes: Bytes::new() });
+        }
+    }
+
+    /// See [`Store::fit`].
+    pub fn fit(&mut self, entries: &[Entry], spare: u64) -> Fit {
+        let fit = self.store().fit(entries, spare);
+        self.is_full = fit.fitting < entries.len();
+        if self.is_full {
+            self.note_lack(entries[fit.held..].iter().map(Entry::footprint).sum());
+        }
+        fit
+    }
+
+    fn note_fit(&mut self, bytes: u64, room: u64) -> bool {
+        if bytes > room {
+            self.note_lack(bytes);
+        }
+        bytes <= room
+    }
+
+    fn note_lack(&mut self, bytes: u64) {
+        self.lacks = self.lacks.max(bytes + self.writes.backlog());
+    }
+}

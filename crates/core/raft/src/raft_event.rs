@@ -1,0 +1,233 @@
+//! Each vote, change of role or membership, and snapshot, with its reason. The node logs them, so
+//! that an election can be explained afterwards from the brokers' logs alone.
+//!
+//! They are only told: nothing decides anything by them.
+
+use std::collections::VecDeque;
+use std::fmt::{self, Display, Formatter};
+
+use weir_types::{BrokerId, LogIndex, Position, Term};
+use weir_wal::Membership;
+
+use crate::trouble::list;
+
+/// More than a log's members can cause under one leader without repeating themselves.
+const REMEMBERED: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RaftEvent {
+    PreVoting(CampaignReason),
+    Campaigning(CampaignReason),
+    Voted { candidate: BrokerId },
+    RefusedVote { candidate: BrokerId, is_pre_vote: bool, why: VoteRefusal },
+    Elected { last: LogIndex },
+    Following { leader: BrokerId },
+    SteppedDown(StepDownReason),
+    Transferring { to: BrokerId, why: TransferReason },
+    TransferFailed { to: BrokerId },
+    MembershipChanged(Membership),
+    SentSnapshot { to: BrokerId, through: LogIndex, why: SnapshotReason },
+    InstalledSnapshot { from: BrokerId, through: LogIndex },
+    Mute(MuteReason),
+    Rejoined { last: LogIndex },
+    ClaimedCleanStop,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CampaignReason {
+    NoLeader,
+    LeaderSilent(BrokerId),
+    SocketClosed(BrokerId),
+    WonPreVote,
+    Transfer(BrokerId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VoteRefusal {
+    DiskUnproven,
+    HasLeader,
+    OldTerm(Term),
+    ShorterLog { theirs: Position, ours: Position },
+    VotedFor(BrokerId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StepDownReason {
+    HigherTerm(BrokerId),
+    LostQuorum { silent: Vec<BrokerId> },
+    CommitStalled,
+    Superseded,
+    Damage,
+}
+
+/// Why a leader transfers its leadership.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransferReason {
+    Preferred,
+    Stopping,
+    /// Its broker cannot answer clients.
+    Unfit,
+    Removed,
+    DiskStalled,
+    LogFull,
+    /// Its broker could neither seal nor serve history.
+    WrongBucket,
+    DiskShort,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SnapshotReason {
+    EntriesGone,
+    FollowerFull,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MuteReason {
+    NoLog,
+    Unproven,
+    Incomplete,
+    Superseded,
+    /// From this one on, which is damaged.
+    GaveUpEntries(LogIndex),
+}
+
+/// What has been told under the present leader. A replica that is cut off asks for pre-votes
+/// several times a second for as long as that lasts, and saying so once is enough.
+#[derive(Default)]
+pub(crate) struct Told(VecDeque<(Term, RaftEvent)>);
+
+impl Told {
+    pub fn is_news(&mut self, term: Term, event: &RaftEvent) -> bool {
+        if matches!(event, RaftEvent::Elected { .. } | RaftEvent::Following { .. }) {
+            self.0.clear();
+        }
+        if self.0.iter().any(|told| told.0 == term && told.1 == *event) {
+            return false;
+        }
+        if self.0.len() == REMEMBERED {
+            self.0.pop_front();
+        }
+        self.0.push_back((term, event.clone()));
+        true
+    }
+}
+
+impl Display for RaftEvent {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::PreVoting(why) => write!(f, "asks for pre-votes: {why}"),
+            Self::Campaigning(why) => write!(f, "campaigns: {why}"),
+            Self::Voted { candidate } => write!(f, "votes for broker {candidate}"),
+            Self::RefusedVote { candidate, is_pre_vote, why } => {
+                let vote = if *is_pre_vote { "pre-vote" } else { "vote" };
+                write!(f, "refuses broker {candidate} its {vote}: {why}")
+            }
+            Self::Elected { last } => write!(f, "is elected, with a log through entry {last}"),
+            Self::Following { leader } => write!(f, "follows broker {leader}"),
+            Self::SteppedDown(why) => write!(f, "steps down: {why}"),
+            Self::Transferring { to, why } => {
+                write!(f, "transfers leadership to broker {to}: {why}")
+            }
+            Self::TransferFailed { to } => {
+                write!(f, "goes on leading: broker {to} did not take over in time")
+            }
+            Self::MembershipChanged(Membership { voters, learners }) => {
+                write!(f, "has voters [{}] and learners [{}]", list(voters), list(learners))
+            }
+            Self::SentSnapshot { to, through, why } => {
+                write!(f, "sends broker {to} a snapshot through entry {through}: {why}")
+            }
+            Self::InstalledSnapshot { from, through } => {
+                write!(f, "installs a snapshot through entry {through} from broker {from}")
+            }
+            Self::Mute(why) => write!(f, "is mute until it has rejoined: {why}"),
+            Self::ClaimedCleanStop => f.write_str("has its voice back: it was stopped cleanly"),
+            Self::Rejoined { last } => write!(f, "has rejoined, with a log through entry {last}"),
+        }
+    }
+}
+
+impl Display for CampaignReason {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NoLeader => f.write_str("it knows of no leader"),
+            Self::LeaderSilent(leader) => write!(f, "its leader, broker {leader}, has gone silent"),
+            Self::SocketClosed(leader) => {
+                write!(f, "the connection to its leader, broker {leader}, has closed")
+            }
+            Self::WonPreVote => f.write_str("a majority granted its pre-vote"),
+            Self::Transfer(leader) => write!(f, "broker {leader} transfers leadership to it"),
+        }
+    }
+}
+
+impl Display for VoteRefusal {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::DiskUnproven => f.write_str("its own disk is not proved current"),
+            Self::HasLeader => f.write_str("it has a live leader"),
+            Self::OldTerm(term) => write!(f, "term {term} is over"),
+            Self::ShorterLog { theirs, ours } => write!(
+                f,
+                "that log ends at entry {} of term {}, and its own at entry {} of term {}",
+                theirs.index, theirs.term, ours.index, ours.term
+            ),
+            Self::VotedFor(other) => write!(f, "it has voted for broker {other}"),
+        }
+    }
+}
+
+impl Display for StepDownReason {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::HigherTerm(peer) => write!(f, "broker {peer} has a higher term"),
+            Self::LostQuorum { silent } => {
+                write!(f, "it has lost its quorum, as broker {} went silent", list(silent))
+            }
+            Self::CommitStalled => f.write_str("a majority answers, but stores no more entries"),
+            Self::Superseded => f.write_str("its disk has been superseded"),
+            Self::Damage => f.write_str("its log is damaged"),
+        }
+    }
+}
+
+impl Display for TransferReason {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Preferred => "that is the preferred leader",
+            Self::Stopping => "this broker is stopping",
+            Self::Unfit => "this broker cannot serve clients",
+            Self::Removed => "this replica is to be removed",
+            Self::DiskStalled => "this broker's disk has stalled",
+            Self::LogFull => "this replica's log is full",
+            Self::WrongBucket => "this broker has the wrong bucket",
+            Self::DiskShort => "this broker's disk has less space than the others",
+        })
+    }
+}
+
+impl Display for SnapshotReason {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::EntriesGone => "the entries that it lacks have left the log",
+            Self::FollowerFull => "its log is full, and the snapshot frees it",
+        })
+    }
+}
+
+impl Display for MuteReason {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::NoLog => "its disk has no such log",
+            Self::Unproven => "it cannot prove its disk current",
+            Self::Superseded => "another disk or process has superseded this one",
+            Self::Incomplete => "its log is incomplete",
+            Self::GaveUpEntries(first) => {
+                return write!(
+                    f,
+                    "it has dropped entry {first}, which was damaged and which no majority had"
+                );
+            }
+        })
+    }
+}

@@ -1,0 +1,152 @@
+//! What a mute replica has heard from its peers, and what follows from it (I12).
+//!
+//! Its own log cannot say who the voters are, since that may be an old copy. So every answer
+//! carries memberships, and the voters are those of the newest one that anybody knows to be
+//! committed, together with those of any later one that may be.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_types::{BrokerId, LogIndex, Position, Term};
+
+use crate::local::Store;
+
+/// One replica's account of its disk.
+#[derive(Clone, Debug)]
+pub(crate) struct Testimony {
+    pub term: Term,
+    /// `None` if it has no log.
+    pub last: Option<Position>,
+    /// It knows of nothing that it has lost.
+    pub is_complete: bool,
+    /// The voters of its newest membership that is certainly committed, and of any later one.
+    pub settled: Electorate,
+    pub pending: Option<Electorate>,
+    /// A committed entry, which this replica was told of when it was dismissed.
+    pub dismissed_at: Position,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Electorate {
+    pub as_of: LogIndex,
+    pub voters: BTreeSet<BrokerId>,
+}
+
+impl Testimony {
+    pub fn of(store: &Store, term: Term, is_complete: bool, dismissed_at: Position) -> Self {
+        let at = |as_of| Electorate { as_of, voters: store.membership_at(as_of).voters.clone() };
+        Self {
+            term: term.max(store.last.term),
+            last: store.exists().then_some(store.last),
+            is_complete,
+            settled: at(store.settled_through()),
+            pending: store.pending_membership().map(at),
+            dismissed_at,
+        }
+    }
+}
+
+/// The answers to one round of asking, and the asker's own.
+#[derive(Default)]
+pub(crate) struct Census {
+    answers: BTreeMap<BrokerId, Testimony>,
+    /// Kept from round to round, since what was committed stays so.
+    settled: Electorate,
+}
+
+impl Census {
+    pub fn record(&mut self, from: BrokerId, testimony: Testimony) {
+        let rank = |electorate: &Electorate| (!electorate.voters.is_empty(), electorate.as_of);
+        if rank(&testimony.settled) > rank(&self.settled) {
+            self.settled = testimony.settled.clone();
+        }
+        self.answers.insert(from, testimony);
+    }
+
+    /// Forgets the answers, and returns who gave them.
+    pub fn next_round(&mut self) -> BTreeSet<BrokerId> {
+        std::mem::take(&mut self.answers).into_keys().collect()
+    }
+
+    /// The asker's own counts too.
+    pub fn answers(&self) -> usize {
+        self.answers.len()
+    }
+
+    pub fn has_answered(&self, broker: BrokerId) -> bool {
+        self.answers.contains_key(&broker)
+    }
+
+    /// Empty until someone with a log has answered.
+    pub fn voters(&self) -> BTreeSet<BrokerId> {
+        self.electorates().flatten().copied().collect()
+    }
+
+    pub fn missing(&self) -> Vec<BrokerId> {
+        self.voters().into_iter().filter(|&voter| !self.has_answered(voter)).collect()
+    }
+
+    /// The empty and damaged voters, if they are enough to have committed something by themselves.
+    ///
+    /// Two of four are. They are a majority of the three that remain once another is removed, and
+    /// nobody else need have heard of that.
+    pub fn lost_majority(&self) -> Option<Vec<BrokerId>> {
+        self.electorates().find_map(|voters| {
+            let is_lost =
+                |voter: &_| self.answers.get(voter).is_some_and(|answer| !answer.is_complete);
+            let lost: Vec<_> = voters.iter().copied().filter(is_lost).collect();
+            let fewest = if voters.len() > 2 { voters.len() - 1 } else { voters.len() };
+            (lost.len() > fewest / 2).then_some(lost)
+        })
+    }
+
+    /// Its promotion may not have reached the old voters, who can settle that without it. A sole
+    /// voter cannot, but is its own majority.
+    pub fn is_promoting(&self, broker: BrokerId) -> bool {
+        let old = &self.settled.voters;
+        old.len() > 1 && !old.contains(&broker) && self.voters().contains(&broker)
+    }
+
+    /// A log that is vouched for must go on above every dismissal, or it would stay outdated.
+    pub fn highest_term(&self) -> Term {
+        let dismissals = self.answers.values().map(|answer| answer.dismissed_at.term);
+        self.counted().map(|(_, answer)| answer.term).chain(dismissals).max().unwrap_or_default()
+    }
+
+    pub fn best_log(&self) -> Option<(Position, BrokerId)> {
+        self.counted().filter_map(|(&voter, answer)| Some((answer.last?, voter))).max()
+    }
+
+    /// Whether the log has gone on without the voters that are known. One that was removed has
+    /// dropped its log, and would otherwise pass for a voter that has nothing newer.
+    pub fn is_outdated(&self, best: Position) -> bool {
+        self.answers.values().any(|answer| answer.dismissed_at > best)
+    }
+
+    /// Removed members never count.
+    fn counted(&self) -> impl Iterator<Item = (&BrokerId, &Testimony)> {
+        let voters = self.voters();
+        self.answers.iter().filter(move |(broker, _)| voters.contains(broker))
+    }
+
+    fn electorates(&self) -> impl Iterator<Item = &BTreeSet<BrokerId>> {
+        let pending = self.answers.values().filter_map(|answer| answer.pending.as_ref());
+        let undecided = pending.filter(|pending| pending.as_of > self.settled.as_of);
+        undecided.chain([&self.settled]).map(|electorate| &electorate.voters)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_entry_after_a_vouch_is_not_outdated() {
+        let dismissed_at = Position { term: Term(9), index: LogIndex(50) };
+        let tombstone = Testimony::of(&Store::empty(1), Term(0), false, dismissed_at);
+        let mut census = Census::default();
+        census.record(BrokerId(1), tombstone);
+        let first_of = |term| Position { term, index: LogIndex(1) };
+        assert!(census.is_outdated(first_of(Term(9))));
+        assert!(!census.is_outdated(first_of(Term(census.highest_term().0 + 1))));
+    }
+}

@@ -1,0 +1,103 @@
+//! A replica that is far behind, on a link that has little room to spare. Times are simulated.
+
+use bytes::Bytes;
+use weir_raft::Lane;
+
+use crate::cluster::{A, B, C, Cluster, D, id, membership};
+use crate::uplink::Uplink;
+
+const ENTRY_BYTES: usize = 20_000;
+const BACKLOG_ENTRIES: usize = 1500;
+/// An entry every 5 ms is 4 MB/s for each follower.
+const ENTRY_EVERY_MS: u64 = 5;
+const LINK_BYTES_PER_MS: usize = 14_000;
+
+/// A leads B, and C is dead. The log holds 30 MB.
+fn with_a_backlog() -> Cluster {
+    let mut cluster = Cluster::with_quota(1, 4, &[A, B, C], 1 << 30);
+    cluster.kill(C);
+    (0..BACKLOG_ENTRIES).for_each(|_| load(&mut cluster, 1));
+    cluster.run(100);
+    cluster.brokers[A].uplink = Some(Uplink::new(LINK_BYTES_PER_MS));
+    cluster
+}
+
+fn load(cluster: &mut Cluster, then_ms: u64) {
+    cluster.replica(A).propose(Bytes::from_static(&[0; ENTRY_BYTES])).unwrap();
+    cluster.run(then_ms);
+}
+
+fn uplink(cluster: &Cluster) -> &Uplink {
+    cluster.brokers[A].uplink.as_ref().unwrap()
+}
+
+fn sent_to(cluster: &Cluster, peer: usize) -> usize {
+    uplink(cluster).accepted(peer, Lane::Data) + uplink(cluster).accepted(peer, Lane::Bulk)
+}
+
+/// It gains at least 4 MB/s, which is the backlog in 7.5 s.
+#[track_caller]
+fn expect_to_catch_up_under_load(mut cluster: Cluster, laggard: usize) {
+    let mut entries = BACKLOG_ENTRIES;
+    for _ in 0..8000 / ENTRY_EVERY_MS {
+        load(&mut cluster, ENTRY_EVERY_MS);
+        entries += 1;
+        let queued = uplink(&cluster).queued(laggard, Lane::Data);
+        assert!(queued < 1 << 20, "other logs' entries would wait behind {queued} bytes");
+        let queued = uplink(&cluster).queued(laggard, Lane::Bulk);
+        assert!(queued < 1 << 20, "it floods the link with {queued} bytes");
+    }
+    let (sent, needed) = (sent_to(&cluster, laggard), entries * ENTRY_BYTES);
+    assert!(sent < needed + needed / 100, "{sent} bytes were sent, for a log of {needed}");
+    let now = cluster.now();
+    assert_eq!(cluster.replica(A).in_sync(now), [A, B, laggard].map(id));
+
+    let late = uplink(&cluster).accepted(laggard, Lane::Bulk);
+    (0..100).for_each(|_| load(&mut cluster, ENTRY_EVERY_MS));
+    assert_eq!(uplink(&cluster).accepted(laggard, Lane::Bulk), late, "it is no longer late");
+}
+
+#[test]
+fn a_new_replica_catches_up_under_load_and_is_sent_each_entry_once() {
+    let mut cluster = with_a_backlog();
+    cluster.want(membership(&[A, B, D], &[]));
+    expect_to_catch_up_under_load(cluster, D);
+}
+
+#[test]
+fn a_voter_that_is_back_catches_up_under_load_and_is_sent_each_entry_once() {
+    let mut cluster = with_a_backlog();
+    cluster.start(C);
+    expect_to_catch_up_under_load(cluster, C);
+}
+
+#[test]
+fn a_laggard_that_the_commits_wait_for_gets_the_whole_link() {
+    let mut cluster = with_a_backlog();
+    cluster.brokers[A].uplink = Some(Uplink::new(200_000));
+    cluster.start(C);
+    cluster.run(20);
+    cluster.kill(B);
+    let x = cluster.propose(A, 10).unwrap();
+    cluster.run_until(400, |cluster| cluster.has_applied(A, x));
+}
+
+#[test]
+fn entries_that_are_lost_on_their_way_to_a_laggard_are_sent_again() {
+    let mut cluster = with_a_backlog();
+    cluster.start(C);
+    cluster.run(500);
+    cluster.lost_lane = Some(Lane::Bulk);
+    cluster.run(1000);
+    cluster.lost_lane = None;
+    let x = cluster.commit(10);
+    cluster.run_until(3000, |cluster| cluster.has_applied(C, x));
+}
+
+#[test]
+fn a_follower_with_a_stalled_disk_is_sent_nothing_twice() {
+    let mut cluster = with_a_backlog();
+    cluster.brokers[B].stalled_until = cluster.millis + 5000;
+    (0..100).for_each(|_| load(&mut cluster, 60));
+    assert!(sent_to(&cluster, B) < 101 * ENTRY_BYTES + 20_000);
+}

@@ -1,0 +1,57 @@
+//! What the entries of a shard's log say, and how they are laid out.
+//!
+//! An entry is empty, or a tag and a body. Nearly all hold batches, as `packing` lays them out.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_catalog::Brief;
+use weir_group::GroupChange;
+use weir_types::format::Undecodable;
+use weir_types::{PartitionId, format};
+
+use crate::Rows;
+
+const COMMAND: u8 = 1;
+/// Tag 0 held batches with whole headers, before any release.
+pub(crate) const BATCHES: u8 = 2;
+
+/// Everything that a shard's leader proposes, other than batches.
+#[derive(Debug)]
+pub enum Command {
+    /// Ends the open range, which has been open for `age`.
+    Cut {
+        age: Duration,
+    },
+    /// Brings the catalog's facts into the log, so that all replicas learn them at the same index.
+    Adopt(Brief),
+    Group(GroupChange),
+    /// Stops the partitions that are leaving, and ends the open range.
+    Freeze,
+    /// Lets those go on that are not yet sealed.
+    Thaw,
+    /// Each of these partitions evicts rows about its producers, until so many are left.
+    EvictProducers(Vec<(PartitionId, Rows)>),
+}
+
+impl Command {
+    pub fn encode(&self) -> Bytes {
+        [&[COMMAND][..], &format::encode(self)].concat().into()
+    }
+}
+
+pub(crate) enum Decoded<'a> {
+    NewLeader,
+    Batches(&'a [u8]),
+    Command(Command),
+}
+
+pub(crate) fn decode(data: &[u8]) -> Result<Decoded<'_>, Undecodable> {
+    match data.split_first() {
+        None => Ok(Decoded::NewLeader),
+        Some((&BATCHES, body)) => Ok(Decoded::Batches(body)),
+        Some((&COMMAND, body)) => format::decode(body).map(Decoded::Command),
+        Some((0, _)) => Err(Undecodable::Malformed),
+        Some((&tag, _)) => Err(Undecodable::OtherFormat(tag)),
+    }
+}

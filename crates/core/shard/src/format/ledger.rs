@@ -1,0 +1,142 @@
+//! The format of a checkpoint. Every one is taken at a cut, so it holds nothing of an open range.
+
+use weir_catalog::{MoveId, Tenure, pack_unarchived_topics, unpack_unarchived_topics};
+use weir_proto::records::Unit;
+use weir_proto::shard as proto;
+use weir_proto::shard::departure::Stage;
+use weir_types::format::Undecodable::Malformed;
+use weir_types::format::{Decoded, Format, live, required};
+use weir_types::{PartitionId, TopicId};
+
+use super::require;
+use crate::ledger::Ledger;
+use crate::ledger::allowance::Allowance;
+use crate::ledger::partition::{Partition, Span};
+use crate::ledger::producers::Uptime;
+use crate::{Departure, Departures, Rows};
+
+impl Format for Ledger {
+    type Proto = proto::Ledger;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self {
+            adopted,
+            writable,
+            groups,
+            producer_rows: _,
+            departures,
+            topics,
+            unarchived,
+            partitions,
+            uptime,
+            odd_millis,
+            allowance,
+        } = self;
+        let mut partitions = Vec::from_iter(partitions);
+        partitions.sort_unstable_by_key(|&(id, _)| id);
+        proto::Ledger {
+            catalog_version: adopted.to_proto(),
+            is_writable: *writable,
+            topics: topics.to_proto(),
+            unarchived_topics: pack_unarchived_topics(unarchived),
+            partitions: partitions.into_iter().map(pack_partition).collect(),
+            departures: departures.0.iter().map(pack_departure).collect(),
+            groups: Some(groups.to_proto()),
+            uptime_millis: u64::from(uptime.0) * 1000 + u64::from(*odd_millis),
+            allowance: Some(allowance.to_proto()),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let topics: Vec<TopicId> = live(proto.topics)?;
+        require(topics.is_sorted())?;
+        let mut ledger = Self {
+            adopted: live(proto.catalog_version)?,
+            writable: proto.is_writable,
+            groups: required(proto.groups)?,
+            producer_rows: Rows::default(),
+            departures: Departures(unpack_map(proto.departures, unpack_departure)?),
+            topics,
+            unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
+            partitions: unpack_map(proto.partitions, unpack_partition)?,
+            uptime: Uptime((proto.uptime_millis / 1000).try_into().map_err(|_| Malformed)?),
+            odd_millis: (proto.uptime_millis % 1000) as u16,
+            allowance: required(proto.allowance)?,
+        };
+        ledger.count_producers();
+        Ok(ledger)
+    }
+}
+
+/// The keys must rise, so that none comes twice.
+fn unpack_map<P, K: Ord, V, M: FromIterator<(K, V)>>(
+    protos: Vec<P>,
+    unpack: fn(P) -> Decoded<(K, V)>,
+) -> Decoded<M> {
+    let pairs = protos.into_iter().map(unpack).collect::<Decoded<Vec<_>>>()?;
+    require(pairs.is_sorted_by(|a, b| a.0 < b.0))?;
+    Ok(pairs.into_iter().collect())
+}
+
+fn pack_partition((id, partition): (&PartitionId, &Partition)) -> proto::Partition {
+    let Partition { start, open, producers, tenure, bytes_taken: _ } = partition;
+    proto::Partition {
+        id: Some(id.to_proto()),
+        log_start_offset: start.to_proto(),
+        log_end_offset: open.end.to_proto(),
+        placement_epoch: (*tenure != Tenure::default()).then(|| tenure.to_proto()),
+        producers: Some(producers.to_proto()),
+    }
+}
+
+fn unpack_partition(proto: proto::Partition) -> Decoded<(PartitionId, Partition)> {
+    let partition = Partition {
+        start: live(proto.log_start_offset)?,
+        open: Span::empty(live(proto.log_end_offset)?),
+        producers: required(proto.producers)?,
+        tenure: proto.placement_epoch.map_or(Ok(Tenure::default()), live)?,
+        bytes_taken: 0,
+    };
+    Ok((required(proto.id)?, partition))
+}
+
+fn pack_departure(
+    (partition, (id, stage)): (&PartitionId, &(MoveId, Departure)),
+) -> proto::Departure {
+    let stage = match stage {
+        Departure::Open => Stage::Open(Unit {}),
+        Departure::Frozen(cut) => Stage::FrozenAtIndex(cut.to_proto()),
+        Departure::Final => Stage::Sealed(Unit {}),
+    };
+    let partition = Some(partition.to_proto());
+    proto::Departure { partition, move_id: id.to_proto(), stage: Some(stage) }
+}
+
+fn unpack_departure(proto: proto::Departure) -> Decoded<(PartitionId, (MoveId, Departure))> {
+    let stage = match proto.stage.ok_or(Malformed)? {
+        Stage::Open(Unit {}) => Departure::Open,
+        Stage::FrozenAtIndex(cut) => Departure::Frozen(live(cut)?),
+        Stage::Sealed(Unit {}) => Departure::Final,
+    };
+    Ok((required(proto.partition)?, (live(proto.move_id)?, stage)))
+}
+
+impl Format for Allowance {
+    type Proto = proto::Allowance;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { taken, sealed, at_cuts } = self;
+        let cuts = at_cuts.iter();
+        let cuts = cuts.map(|&(at, records)| proto::allowance::Cut { index: at.0, records });
+        proto::Allowance { sealed_records: *sealed, cuts: cuts.collect(), records: *taken }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let proto::Allowance { sealed_records: sealed, cuts, records: taken } = proto;
+        // The counts must only rise, and leave room to go on rising.
+        let at_cuts = cuts.iter().map(|cut| cut.records);
+        require([sealed].into_iter().chain(at_cuts).chain([taken, u64::MAX / 2]).is_sorted())?;
+        let at_cuts = cuts.into_iter().map(|cut| Ok((live(cut.index)?, cut.records)));
+        Ok(Self { taken, sealed, at_cuts: at_cuts.collect::<Decoded<_>>()? })
+    }
+}

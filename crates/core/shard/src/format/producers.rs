@@ -1,0 +1,173 @@
+//! The format of a partition's producers. A shard may have half a million, so their rows are packed
+//! by hand. As columns of tagged numbers they took nearly three times as long.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use weir_proto::shard as proto;
+use weir_types::format::Undecodable::Malformed;
+use weir_types::format::{Decoded, Format, live};
+use weir_types::varint::{put, put_signed, take, take_signed};
+use weir_types::{Offset, ProducerId};
+
+use super::require;
+use crate::ledger::producers::earlier::{Change, EarlierLeaders};
+use crate::ledger::producers::gaps::{Gap, Gaps};
+use crate::ledger::producers::producer::{Producer, REMEMBERED, Table};
+use crate::ledger::producers::{Producers, Uptime};
+
+const LEAST_ROW_BYTES: usize = 7;
+const USUAL_ROW_BYTES: usize = 32;
+
+impl Format for Producers {
+    type Proto = proto::Producers;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { known, all_seen_since: _, leader_began, earlier, gaps } = self;
+        proto::Producers {
+            known: pack_table(known),
+            leader_start_offset: leader_began.to_proto(),
+            leader_changes: earlier.0.to_proto(),
+            gaps: pack_table(&gaps.0),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            known: unpack_table(proto.known)?,
+            all_seen_since: Uptime::default(),
+            leader_began: live(proto.leader_start_offset)?,
+            earlier: EarlierLeaders(live(proto.leader_changes)?),
+            gaps: Gaps(unpack_table(proto.gaps)?),
+        })
+    }
+}
+
+impl Format for Change {
+    type Proto = proto::LeaderChange;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { at, before, moved_from } = self;
+        proto::LeaderChange {
+            uptime_seconds: at.map(|at| at.0),
+            before: pack_table(before),
+            moved_from_offsets: moved_from.to_proto(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            at: proto.uptime_seconds.map(Uptime),
+            before: unpack_table(proto.before)?,
+            moved_from: live(proto.moved_from_offsets)?,
+        })
+    }
+}
+
+/// A row of one of the tables, without its producer's id.
+trait Row: Sized {
+    fn pack(&self, before: &mut Before, out: &mut Vec<u8>);
+
+    fn unpack(before: &mut Before, bytes: &mut &[u8]) -> Option<Self>;
+}
+
+impl Row for Producer {
+    fn pack(&self, before: &mut Before, out: &mut Vec<u8>) {
+        let &Self { epoch, last_seen, next, ref counts, base, ref steps_back } = self;
+        put_signed(out, epoch.into());
+        put(out, next.cast_unsigned().into());
+        before.put(last_seen, base, out);
+        put(out, counts[0].into());
+        let earlier = counts[1..].iter().take_while(|&&count| count > 0).count();
+        put(out, earlier as u64);
+        for at in 0..earlier {
+            put(out, counts[at + 1].into());
+            put(out, steps_back[at].into());
+        }
+    }
+
+    fn unpack(before: &mut Before, bytes: &mut &[u8]) -> Option<Self> {
+        let (epoch, next) = (signed(bytes)?, unsigned(bytes)?);
+        let (last_seen, base) = before.take(bytes)?;
+        let (mut counts, mut steps_back) = ([0; REMEMBERED], [0; REMEMBERED - 1]);
+        let record_count = |bytes: &mut &[u8]| unsigned(bytes).filter(|&count| count > 0);
+        counts[0] = record_count(bytes)?;
+        for at in 0..unsigned(bytes).filter(|&earlier| earlier < REMEMBERED)? {
+            (counts[at + 1], steps_back[at]) = (record_count(bytes)?, unsigned(bytes)?);
+        }
+        Some(Self { epoch, last_seen, next, counts, base, steps_back })
+    }
+}
+
+impl Row for Gap {
+    fn pack(&self, before: &mut Before, out: &mut Vec<u8>) {
+        let &Self { epoch, lowest, attempts, latest, end, found } = self;
+        put_signed(out, epoch.into());
+        put_signed(out, lowest.into());
+        put(out, attempts.into());
+        put_signed(out, latest.into());
+        before.put(found, end, out);
+    }
+
+    fn unpack(before: &mut Before, bytes: &mut &[u8]) -> Option<Self> {
+        let (epoch, lowest) = (signed(bytes)?, signed(bytes)?);
+        let (attempts, latest) = (unsigned(bytes)?, signed(bytes)?);
+        let (found, end) = before.take(bytes)?;
+        Some(Self { epoch, lowest, attempts, latest, end, found })
+    }
+}
+
+/// The uptime and the offset in the row before. Those of the next are stored as differences.
+#[derive(Default)]
+struct Before(Uptime, Offset);
+
+impl Before {
+    fn put(&mut self, time: Uptime, offset: Offset, out: &mut Vec<u8>) {
+        put_signed(out, i64::from(time.0) - i64::from(self.0.0));
+        put_signed(out, offset.0.wrapping_sub(self.1.0).cast_signed());
+        *self = Self(time, offset);
+    }
+
+    fn take(&mut self, bytes: &mut &[u8]) -> Option<(Uptime, Offset)> {
+        let time = take_signed(bytes)?.checked_add(self.0.0.into())?.try_into().ok()?;
+        *self = Self(Uptime(time), Offset(self.1.0.wrapping_add_signed(take_signed(bytes)?)));
+        Some((self.0, self.1))
+    }
+}
+
+fn pack_table<T: Row>(table: &Table<T>) -> Option<proto::Table> {
+    let mut rows = Vec::from_iter(table.iter().map(|(id, row)| (id.0, row)));
+    rows.sort_unstable_by_key(|&(id, _)| id);
+    let mut out = Vec::with_capacity(rows.len() * USUAL_ROW_BYTES);
+    let (mut last_id, mut before) = (0, Before::default());
+    for (id, row) in rows {
+        put(&mut out, id - std::mem::replace(&mut last_id, id));
+        row.pack(&mut before, &mut out);
+    }
+    (!table.is_empty()).then(|| proto::Table { row_count: table.len() as u32, rows: out.into() })
+}
+
+fn unpack_table<T: Row>(table: Option<proto::Table>) -> Decoded<Table<T>> {
+    let proto::Table { row_count, rows } = table.unwrap_or_default();
+    let (count, mut bytes) = (row_count as usize, &rows[..]);
+    // A false count must not make us ask for more memory than the rows could fill.
+    require(count <= bytes.len() / LEAST_ROW_BYTES)?;
+    let mut table = FxHashMap::with_capacity_and_hasher(count, Default::default());
+    let (mut id, mut before) = (0u64, Before::default());
+    for _ in 0..count {
+        id = take(&mut bytes).and_then(|step| id.checked_add(step)).ok_or(Malformed)?;
+        table.insert(ProducerId(id), T::unpack(&mut before, &mut bytes).ok_or(Malformed)?);
+    }
+    require(bytes.is_empty() && table.len() == count)?;
+    Ok(Arc::new(table))
+}
+
+#[inline(always)]
+fn unsigned<T: TryFrom<u64>>(bytes: &mut &[u8]) -> Option<T> {
+    take(bytes)?.try_into().ok()
+}
+
+#[inline(always)]
+fn signed<T: TryFrom<i64>>(bytes: &mut &[u8]) -> Option<T> {
+    take_signed(bytes)?.try_into().ok()
+}

@@ -1,0 +1,213 @@
+//! One value of everything that a shard stores, held against the bytes that are checked in.
+//!
+//! The checkpoint is made by applying the entries, so it also holds the ledger's rules to what they were.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::prelude::*;
+use weir_catalog::{Brief, MoveId, PartitionBrief, Passage, Tenure};
+use weir_group::GroupChange;
+use weir_types::sample::{check_sample, check_sample_bytes};
+use weir_types::*;
+use weir_wal::{Entry, EntryKind};
+
+use super::*;
+use crate::command::BATCHES;
+use crate::ledger::Ledger;
+use crate::ledger::producers::Producers;
+use crate::packing::Packer;
+use crate::{Shard, Verdict};
+
+fn partition(index: u32) -> PartitionId {
+    PartitionId::new(TopicId(7), index)
+}
+
+/// Partition 0 has moved here, and so many of the other three are leaving.
+fn adopt(version: u64, sealed: u64, leaving: u32) -> Command {
+    let shift = live(-2).unwrap();
+    let arrived = Tenure { moves: 2, from: Offset(900), shift };
+    let told = |index| {
+        let tenure = if index == 0 { arrived } else { Tenure::default() };
+        PartitionBrief {
+            id: partition(index),
+            start: Offset(tenure.from.0 / 2),
+            floor: Offset(0),
+            tenure,
+        }
+    };
+    let leaves = |index| (partition(index), Passage::Leaving(MoveId(CatalogVersion(30))));
+    Command::Adopt(Brief {
+        version: CatalogVersion(version),
+        incarnation: Incarnation(1),
+        sealed: LogIndex(sealed),
+        writable: true,
+        topics: vec![TopicId(3), TopicId(7)],
+        partitions: (0..4).map(told).collect(),
+        passages: (1..=leaving).map(leaves).collect(),
+        unarchived: [(TopicId(5), None)].into(),
+    })
+}
+
+/// Each batch is its producer, epoch and base sequence, and its number of records.
+fn batches(index: u32, batches: &[(u64, i16, i32, i64)]) -> Bytes {
+    let mut packer = Packer::new(BATCHES, 0);
+    for &(producer, epoch, first, records) in batches {
+        let sequence = Sequence { producer: ProducerId(producer), epoch, first };
+        let add = |batch: BatchBuilder, at| batch.record(Timestamp(5000 + at), b"scan");
+        let batch = (0..records).fold(BatchBuilder::default().sequence(sequence), add).build();
+        packer.push(partition(index), &batch);
+    }
+    packer.finish().into()
+}
+
+fn cut(millis: u64) -> Command {
+    Command::Cut { age: Duration::from_millis(millis) }
+}
+
+fn evict(known: usize, temporary: usize) -> Command {
+    let all = Rows { known: NO_LIMIT, temporary: NO_LIMIT };
+    Command::EvictProducers(vec![(partition(0), Rows { known, temporary }), (partition(1), all)])
+}
+
+fn tick() -> Command {
+    Command::Group(GroupChange::Tick(Duration::from_secs(600)))
+}
+
+fn empty_shard() -> Shard {
+    Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap()
+}
+
+fn apply(shard: &mut Shard, index: u64, data: Bytes) -> Vec<Verdict> {
+    let position = Position { term: Term(1), index: LogIndex(index) };
+    let (entry, mut verdicts) = (Entry { position, kind: EntryKind::Command, data }, Vec::new());
+    shard.apply(&entry, |_, _, verdict| verdicts.push(verdict)).unwrap();
+    verdicts
+}
+
+fn shard() -> Shard {
+    let steady = |producer| (0..6).map(move |at| (producer, 3, at * 2, 2));
+    let entries = [
+        adopt(40, 0, 1).encode(),
+        batches(0, &[(5, 0, 0, 1), (1 << 40, 1, 0, 3)]),
+        batches(0, &Vec::from_iter(steady(9).chain(steady(8)))),
+        Command::Freeze.encode(),
+        cut(61_250).encode(),
+        adopt(41, 4, 2).encode(),
+        Bytes::new(),
+        batches(0, &[(9, 3, 12, 1), (1 << 40, 1, 3, 1)]),
+        evict(3, 9).encode(),
+        tick().encode(),
+        Command::Freeze.encode(),
+        adopt(42, 4, 3).encode(),
+    ];
+    let mut shard = empty_shard();
+    (1..).zip(entries).for_each(|(index, data)| drop(apply(&mut shard, index, data)));
+    shard.skip_a_hole([(partition(0), Offset(920))].into_iter());
+    apply(
+        &mut shard,
+        13,
+        batches(
+            0,
+            &[
+                (9, 3, 0, 1),
+                (22, 4, 0, 1),
+                (22, 4, 1, 2),
+                (20, 2, 7, 1),
+                (20, 2, 8, 1),
+                (21, 0, 0, 4),
+            ],
+        ),
+    );
+    apply(&mut shard, 14, cut(2000).encode());
+    shard
+}
+
+#[test]
+fn entries_and_checkpoints_are_read_as_they_were_written() {
+    let commands = [
+        ("cut", cut(61_250)),
+        ("adopt", adopt(40, 4, 3)),
+        ("group", tick()),
+        ("freeze", Command::Freeze),
+        ("thaw", Command::Thaw),
+        ("evict-producers", evict(3, 0)),
+    ];
+    let commands = commands.map(|(name, command)| {
+        let read: Command = format::decode(&format::encode(&command)).unwrap();
+        assert_eq!(format!("{read:?}"), format!("{command:?}"));
+        (name, command.encode())
+    });
+    for (name, entry) in commands {
+        for stored in check_sample_bytes(&format!("shard/{name}"), &entry) {
+            apply(&mut empty_shard(), 1, stored.into());
+        }
+    }
+    for stored in check_sample_bytes("shard/batches", &batches(0, &[(5, 1, 0, 2), (9, 0, 7, 1)])) {
+        assert_eq!(apply(&mut empty_shard(), 1, stored.into()).len(), 2);
+    }
+
+    let shard = shard();
+    let checkpoint = shard.checkpoint().bytes();
+    check_sample("shard/checkpoint", &format::decode::<Ledger>(&checkpoint).unwrap());
+    check_sample_bytes("shard/checkpoint", &checkpoint);
+    let (_, producers) = shard.to_hand_over(partition(0)).unwrap();
+    check_sample("shard/producers", &format::decode::<Producers>(&producers).unwrap());
+}
+
+#[test]
+fn a_replica_that_starts_from_each_checkpoint_judges_every_batch_as_one_that_never_did() {
+    let mut dice = StdRng::seed_from_u64(1);
+    let (mut steady, mut restarting, mut next) = (empty_shard(), empty_shard(), [0; 12]);
+    for index in 1..5000 {
+        let entry = match dice.random_range(0..100) {
+            _ if index == 1 => adopt(1, 0, 0).encode(),
+            0..2 => Bytes::new(),
+            2 => evict(dice.random_range(0..12), dice.random_range(0..12)).encode(),
+            3..10 => cut(dice.random_range(0..300_000)).encode(),
+            _ => {
+                let producer = dice.random_range(0..next.len());
+                let first = (next[producer]
+                    + [0, 0, 0, 0, -1, -4, -7, 1].choose(&mut dice).unwrap())
+                .max(0);
+                next[producer] += i32::from(first == next[producer]);
+                batches(0, &[((producer as u64) << 30, 0, first * 2, 2)])
+            }
+        };
+        assert_eq!(apply(&mut steady, index, entry.clone()), apply(&mut restarting, index, entry));
+        if let Some(range) = restarting.range(LogIndex(index)) {
+            assert_eq!(range.after.bytes(), steady.checkpoint().bytes(), "at entry {index}");
+            restarting = Shard::restore(LogIndex(index), range.after.bytes()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_that_breaks_an_invariant_is_refused() {
+    fn table(ledger: &mut proto::Ledger) -> &mut proto::Table {
+        ledger.partitions[0].producers.as_mut().unwrap().known.as_mut().unwrap()
+    }
+    fn rows(rows: &[[u8; 7]]) -> proto::Table {
+        proto::Table { row_count: rows.len() as u32, rows: rows.concat().into() }
+    }
+    let flaws: [fn(&mut proto::Ledger); 9] = [
+        |it| *it = proto::Ledger::default(),
+        |it| it.partitions.push(it.partitions[0].clone()),
+        |it| it.topics.reverse(),
+        |it| it.allowance.as_mut().unwrap().records = 0,
+        |it| table(it).row_count = u32::MAX,
+        |it| table(it).row_count -= 1,
+        |it| *table(it) = rows(&[[1, 0, 1, 0, 0, 1, 0], [0, 0, 1, 0, 0, 1, 0]]),
+        |it| *table(it) = rows(&[[1, 0, 1, 0, 0, 0, 0]]),
+        |it| *table(it) = rows(&[[1, 0, 1, 1, 0, 1, 0]]),
+    ];
+    let sound = format::decode::<Ledger>(&shard().checkpoint().bytes()).unwrap().to_proto();
+    for (at, flaw) in flaws.into_iter().enumerate() {
+        let mut flawed = sound.clone();
+        flaw(&mut flawed);
+        assert!(Ledger::from_proto(flawed).is_err(), "flaw {at}");
+    }
+    let mut least = sound;
+    *table(&mut least) = rows(&[[1, 0, 1, 0, 0, 1, 0], [1, 0, 1, 0, 0, 1, 0]]);
+    assert!(Ledger::from_proto(least).is_ok());
+}

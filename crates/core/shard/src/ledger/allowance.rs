@@ -1,0 +1,39 @@
+//! How many more records a shard may take before it must seal some. A part of the ledger.
+//!
+//! After a disaster nobody knows which offsets the lost log had used, so each partition skips
+//! [`UNSEALED_OFFSET_LIMIT`] of them. Invariant (P3): a shard never has more records than that
+//! unsealed, so the skip is always enough.
+
+use std::collections::VecDeque;
+
+use weir_types::{LogIndex, UNSEALED_OFFSET_LIMIT};
+
+/// How many records the shard had taken: by now, by its sealed end, and by each later cut.
+#[derive(Clone, Default)]
+pub(crate) struct Allowance {
+    pub taken: u64,
+    pub sealed: u64,
+    pub at_cuts: VecDeque<(LogIndex, u64)>,
+}
+
+impl Allowance {
+    #[inline]
+    pub fn covers(&self, records: u32) -> bool {
+        self.taken - self.sealed + u64::from(records) <= UNSEALED_OFFSET_LIMIT
+    }
+
+    #[inline]
+    pub fn take(&mut self, records: u32) {
+        self.taken += u64::from(records);
+    }
+
+    pub fn cut(&mut self, at: LogIndex) {
+        self.at_cuts.push_back((at, self.taken));
+    }
+
+    pub fn sealed(&mut self, through: LogIndex) {
+        while let Some((_, taken)) = self.at_cuts.pop_front_if(|(cut, _)| *cut <= through) {
+            self.sealed = taken;
+        }
+    }
+}

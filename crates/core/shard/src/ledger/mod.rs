@@ -1,0 +1,247 @@
+//! A shard's small state: next offsets, producers and group offsets. Encoded, it is a checkpoint.
+//!
+//! Invariant (I1): the ledger is a pure function of the committed log. So every replica, and a
+//! read-back days later, gives each batch the same offset.
+
+pub(crate) mod allowance;
+pub(crate) mod departures;
+pub(crate) mod eviction;
+pub(crate) mod partition;
+pub(crate) mod producers;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use weir_catalog::{Brief, Tenure, UnarchivedTopics};
+use weir_group::Groups;
+use weir_types::{
+    CatalogVersion, LogIndex, Offset, PartitionId, Stripped, TopicId, UNSEALED_OFFSET_LIMIT, format,
+};
+
+use self::allowance::Allowance;
+use self::eviction::Rows;
+use self::partition::{Partition, Span};
+pub(crate) use self::producers::precedes;
+use self::producers::{Admission, Uptime};
+use crate::{Appended, Bounds, Departures, Refusal, Verdict};
+
+/// A range counts for no more uptime than this, so that no one pause makes a shard forget.
+const LONGEST_AGE: Duration = Duration::from_secs(3600);
+/// A partition's producers move with it, through the catalog. This many are under 1 MB.
+const PRODUCERS_MOVED: Rows = Rows { known: 8192, temporary: 8192 };
+/// How many batches [`Ledger::warm_up`] takes at a time.
+pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
+
+#[derive(Clone, Default)]
+pub(crate) struct Ledger {
+    /// The version of the last brief.
+    pub adopted: CatalogVersion,
+    pub writable: bool,
+    pub groups: Groups,
+    /// Summed over the partitions.
+    pub producer_rows: Rows,
+    pub departures: Departures,
+    /// The whole cluster's, sorted.
+    pub topics: Vec<TopicId>,
+    /// As of the last brief.
+    pub unarchived: UnarchivedTopics,
+    pub partitions: FxHashMap<PartitionId, Partition>,
+    pub uptime: Uptime,
+    /// What the ranges' ages have come to beyond whole seconds.
+    pub odd_millis: u16,
+    pub allowance: Allowance,
+}
+
+impl Ledger {
+    pub fn bounds(&self, id: PartitionId) -> Option<Bounds> {
+        let partition = self.partitions.get(&id)?;
+        Some(Bounds { start: partition.start, end: partition.open.end })
+    }
+
+    pub fn open_span(&self, id: PartitionId) -> Option<Span> {
+        self.partitions.get(&id).map(|partition| partition.open)
+    }
+
+    /// Brings what these batches will need into the processor's cache, and changes nothing.
+    ///
+    /// One append waits for memory four times in a row. In these short loops nothing depends on the
+    /// step before, so the processor waits for many batches at once.
+    pub fn warm_up(&self, batches: &[(PartitionId, Stripped)]) {
+        let mut partitions = [None; LOOKED_UP_TOGETHER];
+        for (partition, (id, _)) in partitions.iter_mut().zip(batches) {
+            *partition = self.partitions.get(id);
+        }
+        for (partition, (_, batch)) in partitions.iter().zip(batches) {
+            if let (Some(partition), Some(sequence)) = (partition, batch.sequence()) {
+                std::hint::black_box((partition.open.end, partition.bytes_taken));
+                partition.producers.warm_up(sequence.producer);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn append(&mut self, id: PartitionId, batch: &Stripped) -> Verdict {
+        let Some(partition) = self.partitions.get_mut(&id) else {
+            // If its topic is alive, it has moved away or is about to arrive.
+            let is_alive = self.topics.binary_search(&id.topic).is_ok();
+            let refusal = if is_alive { Refusal::NotLeader } else { Refusal::UnknownPartition };
+            return Verdict::Refused(refusal);
+        };
+        let (start, base) = (partition.start, partition.open.end);
+        let count = batch.record_count();
+        let unjudged = if self.departures.is_frozen(id) {
+            Some(Refusal::NotLeader)
+        } else if !self.writable {
+            Some(Refusal::ReadOnly)
+        } else {
+            (!self.allowance.covers(count)).then_some(Refusal::LogFull)
+        };
+        let rows = &mut self.producer_rows;
+        if let Some(refusal) = unjudged {
+            if let Some(sequence) = batch.sequence() {
+                partition.producers.passed_over(sequence.producer, rows);
+            }
+            return Verdict::Refused(refusal);
+        }
+        if let Some(sequence) = batch.sequence() {
+            match partition.producers.admit(sequence, count, base, self.uptime, rows) {
+                Admission::New => {}
+                Admission::Duplicate(base) => return Verdict::Duplicate(Appended { base, start }),
+                Admission::Refused(refusal) => return Verdict::Refused(refusal),
+            }
+        }
+        partition.open.end = base + count.into();
+        partition.open.newest = partition.open.newest.max(batch.header.max_timestamp);
+        self.allowance.take(count);
+        partition.bytes_taken += batch.size() as u64;
+        Verdict::Appended(Appended { base, start }, partition.tenure.shift)
+    }
+
+    pub fn leader_changed(&mut self) {
+        for partition in self.partitions.values_mut() {
+            partition.producers.leader_changed(partition.open.end);
+        }
+        self.count_producers();
+    }
+
+    pub fn bytes_taken(&self) -> impl Iterator<Item = (PartitionId, u64)> {
+        self.partitions.iter().map(|(&id, partition)| (id, partition.bytes_taken))
+    }
+
+    pub fn tenure(&self, id: PartitionId) -> Option<Tenure> {
+        self.partitions.get(&id).map(|partition| partition.tenure)
+    }
+
+    pub fn can_move(&self, id: PartitionId) -> bool {
+        self.partitions
+            .get(&id)
+            .is_some_and(|it| it.producers.rows().known <= PRODUCERS_MOVED.known)
+    }
+
+    pub fn to_hand_over(&self, id: PartitionId) -> Option<(Offset, Bytes)> {
+        let partition = self.partitions.get(&id)?;
+        let mut producers = partition.producers.clone();
+        producers.keep_only(PRODUCERS_MOVED);
+        Some((partition.open.end, format::encode(&producers)))
+    }
+
+    pub fn freeze(&mut self, cut: LogIndex) {
+        let mut departures = std::mem::take(&mut self.departures);
+        departures.freeze(cut, |id| self.can_move(id));
+        self.departures = departures;
+    }
+
+    /// Ends the open range at `index`, and says what it holds.
+    pub fn cut(&mut self, index: LogIndex, age: Duration) -> FxHashMap<PartitionId, Span> {
+        self.allowance.cut(index);
+        let millis = age.min(LONGEST_AGE).as_millis() as u32 + u32::from(self.odd_millis);
+        self.uptime.0 = self.uptime.0.saturating_add(millis / 1000);
+        self.odd_millis = (millis % 1000) as u16;
+        self.partitions.values_mut().for_each(|partition| partition.producers.expire(self.uptime));
+        self.count_producers();
+
+        let written = self.partitions.iter_mut().filter(|(_, p)| p.open.end > p.open.base);
+        let close = |span: &mut Span| std::mem::replace(span, Span::empty(span.end));
+        written.map(|(&id, partition)| (id, close(&mut partition.open))).collect()
+    }
+
+    pub fn plan_eviction(&self, most: usize) -> Vec<(PartitionId, Rows)> {
+        let mut held: Vec<_> =
+            self.partitions.iter().map(|(&id, p)| (id, p.producers.rows())).collect();
+        held.sort_unstable_by_key(|&(id, _)| id);
+        eviction::plan(&held, most)
+    }
+
+    pub fn evict_producers(&mut self, plan: &[(PartitionId, Rows)]) {
+        for &(id, most) in plan {
+            if let Some(partition) = self.partitions.get_mut(&id) {
+                partition.producers.keep_only(most);
+            }
+        }
+        self.count_producers();
+    }
+
+    pub fn count_producers(&mut self) {
+        self.producer_rows = self.partitions.values().map(|p| p.producers.rows()).sum();
+    }
+
+    /// Ignores an older brief than the last, which a leader whose catalog lags may propose.
+    pub fn adopt(&mut self, brief: Brief) {
+        if brief.version <= self.adopted {
+            return;
+        }
+        self.adopted = brief.version;
+        self.writable = brief.writable;
+        self.allowance.sealed(brief.sealed);
+        self.departures.adopt(&brief.passages, brief.sealed);
+        self.adopt_partitions(&brief);
+        self.adopt_topics(brief.topics);
+        self.unarchived = brief.unarchived;
+    }
+
+    /// Each partition's records from that offset on are put after a hole. One that is not here has
+    /// been deleted.
+    pub fn skip_a_hole(&mut self, moved: impl Iterator<Item = (PartitionId, Offset)>) {
+        for (id, from) in moved {
+            if let Some(partition) = self.partitions.get_mut(&id) {
+                partition.open = Span::empty(partition.open.end + UNSEALED_OFFSET_LIMIT);
+                partition.producers.records_moved(from, partition.open.end);
+            }
+        }
+        self.count_producers();
+    }
+
+    /// Forgets the groups' offsets in the topics that have been deleted.
+    fn adopt_topics(&mut self, topics: Vec<TopicId>) {
+        // A commit can be ahead of the briefs, so a topic that is newer than any in them may exist.
+        let newest = self.topics.last().max(topics.last()).copied();
+        let live = |topic| Some(topic) > newest || topics.binary_search(&topic).is_ok();
+        if !self.topics.iter().copied().all(live) {
+            self.groups.retain_topics(live);
+        }
+        self.topics = topics;
+    }
+
+    fn adopt_partitions(&mut self, brief: &Brief) {
+        // One with another tenure has left and come back, between two briefs or two checkpoints.
+        self.partitions.retain(|id, partition| {
+            let told = brief.partitions.binary_search_by_key(id, |told| told.id);
+            told.is_ok_and(|at| brief.partitions[at].tenure == partition.tenure)
+        });
+        for told in &brief.partitions {
+            let new = || Partition::new(told, brief.passages.get(&told.id), self.uptime);
+            let partition = self.partitions.entry(told.id).or_insert_with(new);
+            // A hole: a log that was lost may have used the offsets up to the floor.
+            if told.floor > partition.open.end {
+                partition.open = Span::empty(told.floor);
+                partition.producers.records_lost(told.floor);
+            }
+            partition.start = partition.start.max(told.start.min(partition.open.end));
+        }
+        self.count_producers();
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,90 @@
+//! The last five batches that each producer wrote under each of a partition's earlier leaders.
+//!
+//! Java's limit of five requests in flight is for each connection. While it waits for the old
+//! leader's answers it goes on at the new one, so a batch that it retries when that wait ends can
+//! lie any distance back. But it is always among the last five that its leader took.
+//!
+//! Invariant: a producer's row is copied here before a batch under a new leader is added to it.
+
+use std::sync::Arc;
+
+use weir_types::{Offset, ProducerId, Sequence, UNSEALED_OFFSET_LIMIT};
+
+use super::Uptime;
+use super::producer::{Producer, Table, newest_to_evict, retain};
+
+/// Every duplicate is looked for under each of them.
+const MOST_LEADERS: usize = 32;
+
+/// One for each recent change of leader, oldest first.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct EarlierLeaders(pub Vec<Change>);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Change {
+    /// The uptime at the first cut after it. An earlier one could be a whole range too early.
+    pub at: Option<Uptime>,
+    /// The producers that have written since, as they were then.
+    pub before: Table<Producer>,
+    /// For each revival since, the offset from which it moved their batches past its hole.
+    pub moved_from: Vec<Offset>,
+}
+
+impl Change {
+    fn find(&self, batch: Sequence, count: u32) -> Option<Offset> {
+        let base = self.before.get(&batch.producer)?.find(batch, count)?;
+        let moved =
+            |base: Offset, &from| if base >= from { base + UNSEALED_OFFSET_LIMIT } else { base };
+        Some(self.moved_from.iter().fold(base, moved))
+    }
+}
+
+impl EarlierLeaders {
+    /// `before` has the rows that are to be kept whether or not their producers write again.
+    pub fn leader_changed(&mut self, before: Table<Producer>) {
+        self.0.retain(|change| !change.before.is_empty());
+        self.0.push(Change { at: None, before, moved_from: Vec::new() });
+        self.0.drain(..self.0.len().saturating_sub(MOST_LEADERS));
+    }
+
+    /// Whether a client may still have requests with an earlier leader.
+    pub fn is_leader_new(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    /// The producer is about to write its first batch under the present leader.
+    #[cold]
+    pub fn keep(&mut self, id: ProducerId, producer: &Producer, now: Uptime) {
+        if let Some(change) = self.0.last_mut().filter(|_| producer.last_seen.may_be_recent(now)) {
+            Arc::make_mut(&mut change.before).insert(id, producer.clone());
+        }
+    }
+
+    pub fn find(&self, batch: Sequence, count: u32) -> Option<Offset> {
+        self.0.iter().find_map(|change| change.find(batch, count))
+    }
+
+    pub fn records_moved(&mut self, from: Offset) {
+        self.0.iter_mut().for_each(|change| change.moved_from.push(from));
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|change| change.before.len()).sum()
+    }
+
+    pub fn keep_only(&mut self, most: usize) {
+        let ages = self.0.iter().flat_map(|it| it.before.iter().map(|(&id, row)| (row.base, id)));
+        let Some(age) = newest_to_evict(ages, self.len(), most) else { return };
+        for change in &mut self.0 {
+            retain(&mut change.before, |id, row| (row.base, id) > age);
+        }
+    }
+
+    pub fn expire(&mut self, now: Uptime) {
+        self.0.retain_mut(|change| change.at.get_or_insert(now).is_recent(now));
+    }
+
+    pub fn restart_clocks(&mut self) {
+        self.0.iter_mut().for_each(|change| change.at = None);
+    }
+}

@@ -1,0 +1,232 @@
+//! What a partition remembers of its idempotent producers, to tell a retry from a new batch.
+//!
+//! Invariant (I2): a batch is a duplicate only if it exactly matches one of the last five that its
+//! producer wrote under some leader. It is new only if it continues the producer's last one, or has
+//! sequence 0, or is the lowest that a producer which is not known keeps sending.
+//!
+//! | module | holds |
+//! |---|---|
+//! | `producer` | a producer's last five batches |
+//! | `earlier` | those that it had written when the leader changed |
+//! | `gaps` | its attempts at a batch that seems to skip ahead |
+
+pub(crate) mod earlier;
+pub(crate) mod gaps;
+pub(crate) mod producer;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use weir_types::{Offset, ProducerId, Sequence};
+
+use self::earlier::EarlierLeaders;
+use self::gaps::Gaps;
+pub(crate) use self::producer::precedes;
+use self::producer::{Producer, Table, newest_to_evict, retain};
+use super::LONGEST_AGE;
+use super::eviction::Rows;
+use crate::Refusal;
+
+/// A day, as in Kafka.
+const PRODUCER_LIFETIME: u32 = 24 * 60 * 60;
+/// How long a client may go on retrying a batch: twice librdkafka's default, and five times Java's.
+const RETRIES_LAST: u32 = 10 * 60;
+
+/// A batch that is sent again is its producer's oldest.
+const ATTEMPTS: u8 = 2;
+/// Except that librdkafka, when an old leader's refusal reaches it, can send the next batch once
+/// more before the refused one is back in its queue.
+const ATTEMPTS_AT_A_NEW_LEADER: u8 = 3;
+
+/// The seconds for which a shard has been taking writes, summed from its cuts. Unlike a wall
+/// clock it cannot jump, and so cannot make a shard forget a producer that is still retrying.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Uptime(pub u32);
+
+impl Uptime {
+    fn is_recent(self, now: Self) -> bool {
+        now.0.saturating_sub(self.0) <= RETRIES_LAST
+    }
+
+    /// A batch is given the uptime at which its range began, though it may have come at the very end.
+    fn may_be_recent(self, now: Self) -> bool {
+        Self(self.0.saturating_add(LONGEST_AGE.as_secs() as u32)).is_recent(now)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Producers {
+    pub known: Table<Producer>,
+    /// None of them was last seen before this. It spares most cuts a look at every producer.
+    pub all_seen_since: Uptime,
+    /// The partition's end when its present leader took over, unless that is its first.
+    pub leader_began: Option<Offset>,
+    pub earlier: EarlierLeaders,
+    pub gaps: Gaps,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    New,
+    Duplicate(Offset),
+    Refused(Refusal),
+}
+
+impl Producers {
+    /// Judges a batch of `count` records and, if it is new, remembers that it went to `base`.
+    /// `rows` counts the rows of all the shard's partitions.
+    #[inline]
+    pub fn admit(
+        &mut self,
+        batch: Sequence,
+        count: u32,
+        base: Offset,
+        now: Uptime,
+        rows: &mut Rows,
+    ) -> Admission {
+        if let Some(producer) = Arc::make_mut(&mut self.known).get_mut(&batch.producer)
+            && (producer.epoch, producer.next) == (batch.epoch, batch.first)
+            && Some(producer.base) >= self.leader_began
+        {
+            producer.remember(count, base, now);
+            return Admission::New;
+        }
+        *rows -= self.rows();
+        let admission = self.admit_rarer(batch, count, base, now);
+        *rows += self.rows();
+        admission
+    }
+
+    /// Every batch but one that continues what its producer has written under the present leader.
+    fn admit_rarer(&mut self, batch: Sequence, count: u32, base: Offset, now: Uptime) -> Admission {
+        let id = batch.producer;
+        if let Some(producer) = Arc::make_mut(&mut self.known).get_mut(&id)
+            && (producer.epoch, producer.next) == (batch.epoch, batch.first)
+        {
+            self.earlier.keep(id, producer, now);
+            self.gaps.remove(id);
+            producer.remember(count, base, now);
+            return Admission::New;
+        }
+        let known = self.known.get(&id);
+        let first_copy = known.and_then(|producer| producer.find(batch, count));
+        if let Some(first_copy) = first_copy.or_else(|| self.earlier.find(batch, count)) {
+            return Admission::Duplicate(first_copy);
+        }
+        let refusal = match known {
+            Some(producer) if producer.epoch > batch.epoch => Some(Refusal::StaleProducerEpoch),
+            Some(producer) if producer.epoch == batch.epoch => {
+                let is_stale = precedes(batch.first, producer.next);
+                Some(if is_stale {
+                    Refusal::StaleSequence
+                } else {
+                    self.name_gap(batch, base, now)
+                })
+            }
+            _ if batch.first == 0 => None,
+            Some(_) => Some(self.name_gap(batch, base, now)),
+            None => (!self.is_oldest(batch, base, now)).then_some(Refusal::UnknownProducer),
+        };
+        if let Some(refusal) = refusal {
+            return Admission::Refused(refusal);
+        }
+        self.gaps.remove(id);
+        Arc::make_mut(&mut self.known).insert(id, Producer::new(batch, count, base, now));
+        Admission::New
+    }
+
+    /// Whether a producer that is not known has shown that it will send nothing before this batch.
+    ///
+    /// Kafka takes any batch from such a producer. But if that has overtaken one which was refused
+    /// or is still at an old leader, the retry of that one is out of order for good.
+    fn is_oldest(&mut self, batch: Sequence, end: Offset, now: Uptime) -> bool {
+        let needed = if self.earlier.is_leader_new() { ATTEMPTS_AT_A_NEW_LEADER } else { ATTEMPTS };
+        self.gaps.attempt(batch, None, end, now) >= needed
+    }
+
+    /// What to tell a known producer whose batch skips ahead.
+    ///
+    /// Told that it is out of order, librdkafka starts a new epoch for all its partitions, and so
+    /// writes again whatever had committed without its knowing. So it is asked to retry for as long
+    /// as the missing batch may be on its way back from an old leader.
+    fn name_gap(&mut self, batch: Sequence, end: Offset, now: Uptime) -> Refusal {
+        let producer = &self.known[&batch.producer];
+        // One that has sent this leader five batches has none left with the old one.
+        let may_overtake = producer.fifth_last() < self.leader_began;
+        if may_overtake
+            && self.gaps.attempt(batch, Some(producer.base), end, now) < ATTEMPTS_AT_A_NEW_LEADER
+        {
+            return Refusal::Overtaking;
+        }
+        Refusal::OutOfOrder
+    }
+
+    /// One of its batches was refused unjudged, so no other has shown itself to be the oldest.
+    #[cold]
+    pub fn passed_over(&mut self, id: ProducerId, rows: &mut Rows) {
+        *rows -= self.rows();
+        self.gaps.remove(id);
+        *rows += self.rows();
+    }
+
+    #[inline]
+    pub fn warm_up(&self, id: ProducerId) {
+        let both_ends = |producer: &Producer| (producer.epoch, producer.base);
+        std::hint::black_box((self.known.get(&id).map(both_ends), self.leader_began));
+    }
+
+    pub fn leader_changed(&mut self, end: Offset) {
+        self.begin_again(end, Table::default());
+    }
+
+    /// Each shard has an uptime of its own, so producers that come from another start afresh.
+    pub fn arrived(&mut self, end: Offset, now: Uptime) {
+        Arc::make_mut(&mut self.known).values_mut().for_each(|producer| producer.last_seen = now);
+        self.all_seen_since = now;
+        self.earlier.restart_clocks();
+        self.leader_changed(end);
+    }
+
+    /// After unsealed records were lost, any producer may have written batches that we never saw.
+    /// So none is known any more, though a retry of a batch that was sealed is still a duplicate.
+    pub fn records_lost(&mut self, end: Offset) {
+        let sealed = std::mem::take(&mut self.known);
+        self.begin_again(end, sealed);
+    }
+
+    /// Likewise, but the records at `from` and later were saved, and lie after the hole.
+    pub fn records_moved(&mut self, from: Offset, end: Offset) {
+        self.records_lost(end);
+        self.earlier.records_moved(from);
+    }
+
+    fn begin_again(&mut self, end: Offset, before: Table<Producer>) {
+        self.leader_began = Some(end);
+        self.earlier.leader_changed(before);
+        self.gaps.clear();
+    }
+
+    pub fn rows(&self) -> Rows {
+        Rows { known: self.known.len(), temporary: self.earlier.len() + self.gaps.len() }
+    }
+
+    pub fn expire(&mut self, now: Uptime) {
+        self.earlier.expire(now);
+        self.gaps.expire(now);
+        let oldest_kept = Uptime(now.0.saturating_sub(PRODUCER_LIFETIME));
+        if self.all_seen_since < oldest_kept {
+            retain(&mut self.known, |_, producer| producer.last_seen >= oldest_kept);
+            self.all_seen_since = self.known.values().map(|it| it.last_seen).min().unwrap_or(now);
+        }
+    }
+
+    pub fn keep_only(&mut self, most: Rows) {
+        let ages = self.known.iter().map(|(&id, producer)| (producer.base, id));
+        if let Some(age) = newest_to_evict(ages, self.known.len(), most.known) {
+            retain(&mut self.known, |id, producer| (producer.base, id) > age);
+        }
+        self.gaps.keep_only(most.temporary);
+        self.earlier.keep_only(most.temporary - self.gaps.len());
+    }
+}

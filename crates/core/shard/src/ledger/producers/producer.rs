@@ -1,0 +1,121 @@
+//! One producer's last five batches in one partition.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use weir_types::{Offset, ProducerId, Sequence};
+
+use super::Uptime;
+
+/// As many batches as a Kafka producer may have in flight on one connection.
+pub(crate) const REMEMBERED: usize = 5;
+
+/// Shared with a checkpoint until that is encoded. A write before then copies the table.
+pub(crate) type Table<T> = Arc<FxHashMap<ProducerId, T>>;
+
+/// Orders a partition's rows by their last use, the same way on every replica.
+pub(super) type Age = (Offset, ProducerId);
+
+/// If only `most` of these `count` rows may stay, those up to this age must go.
+pub(super) fn newest_to_evict(
+    ages: impl Iterator<Item = Age>,
+    count: usize,
+    most: usize,
+) -> Option<Age> {
+    let last = count.checked_sub(most)?.checked_sub(1)?;
+    Some(*Vec::from_iter(ages).select_nth_unstable(last).1)
+}
+
+/// Copies a shared table only if it loses a row.
+pub(super) fn retain<T: Clone>(table: &mut Table<T>, keeps: impl Fn(ProducerId, &T) -> bool) {
+    if !table.iter().all(|(&id, row)| keeps(id, row)) {
+        let rows = Arc::make_mut(table);
+        rows.retain(|&id, row| keeps(id, row));
+        rows.shrink_to(rows.len() * 2);
+    }
+}
+
+/// With its id it takes 64 bytes, for there may be half a million.
+#[derive(Clone, Debug)]
+pub(crate) struct Producer {
+    pub epoch: i16,
+    pub last_seen: Uptime,
+    /// The sequence number at which its next batch must begin.
+    pub next: i32,
+    /// How many records each of its last batches had, newest first. Unused places have zero.
+    pub counts: [u32; REMEMBERED],
+    /// Where the newest went.
+    pub base: Offset,
+    /// How far each of the others lies before the one after it.
+    pub steps_back: [u32; REMEMBERED - 1],
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Written {
+    first: i32,
+    count: u32,
+    base: Offset,
+}
+
+impl Producer {
+    pub fn new(batch: Sequence, count: u32, base: Offset, now: Uptime) -> Self {
+        let (counts, steps_back) = Default::default();
+        let mut producer = Self {
+            epoch: batch.epoch,
+            last_seen: now,
+            next: batch.first,
+            counts,
+            base,
+            steps_back,
+        };
+        producer.remember(count, base, now);
+        producer
+    }
+
+    /// Its next batch went to `base`.
+    #[inline]
+    pub fn remember(&mut self, count: u32, base: Offset, now: Uptime) {
+        let [a, b, c, d, _] = self.counts;
+        let [p, q, r, _] = self.steps_back;
+        (self.counts, self.steps_back) = match u32::try_from(base.0.wrapping_sub(self.base.0)) {
+            Ok(step) => ([count, a, b, c, d], [step, p, q, r]),
+            // Four billion records have come since the earlier ones. No retry is that late.
+            Err(_) => ([count, 0, 0, 0, 0], [0; REMEMBERED - 1]),
+        };
+        self.next = wrapped(self.next.wrapping_add_unsigned(count));
+        (self.base, self.last_seen) = (base, now);
+    }
+
+    /// Where this very batch went, if it is one of the last five.
+    pub fn find(&self, batch: Sequence, count: u32) -> Option<Offset> {
+        let is_same = |it: &Written| (it.first, it.count) == (batch.first, count);
+        self.recent().find(is_same).filter(|_| self.epoch == batch.epoch).map(|it| it.base)
+    }
+
+    /// Where the oldest of its last five batches went, if it has written so many.
+    pub fn fifth_last(&self) -> Option<Offset> {
+        Some(self.recent().nth(REMEMBERED - 1)?.base)
+    }
+
+    /// Its last batches, newest first.
+    fn recent(&self) -> impl Iterator<Item = Written> {
+        let (mut first, mut base) = (self.next, self.base);
+        let steps = [0].into_iter().chain(self.steps_back);
+        let used = self.counts.into_iter().take_while(|&count| count > 0);
+        used.zip(steps).map(move |(count, step)| {
+            first = wrapped(first.wrapping_sub_unsigned(count));
+            base = Offset(base.0.saturating_sub(step.into()));
+            Written { first, count, base }
+        })
+    }
+}
+
+/// Sequence numbers wrap from 2³¹ - 1 to zero.
+fn wrapped(sequence: i32) -> i32 {
+    sequence & i32::MAX
+}
+
+/// Whether one sequence number comes before another, by the shorter way round.
+pub(crate) fn precedes(one: i32, other: i32) -> bool {
+    wrapped(one.wrapping_sub(other)) > i32::MAX / 2
+}

@@ -1,0 +1,107 @@
+//! Reads what a surviving replica's log holds, a range at a time, so that it can be sealed.
+//!
+//! Entries that the replica knows to be committed give the records that clients saw, at the same
+//! offsets (I1). Later ones were probably acknowledged too, but a leader that this replica never
+//! heard of may have replaced them. Invariant (P3): their records are kept only beyond the hole.
+
+use std::collections::BTreeMap;
+
+use weir_catalog::UnarchivedTopics;
+use weir_types::format::Undecodable;
+use weir_types::{LogIndex, Position, Term, UNSEALED_OFFSET_LIMIT};
+use weir_wal::Entry;
+
+use crate::{Appended, Applied, Checkpoint, Contents, Shard, Verdict};
+
+/// The next range of a survivor's log.
+#[derive(Clone, Debug)]
+pub struct Salvage {
+    pub from: LogIndex,
+    /// The checkpoint at `from`.
+    pub before: Checkpoint,
+    /// It ends here, or if it is committed, at any earlier cut.
+    pub through: LogIndex,
+    pub certainty: Certainty,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Certainty {
+    Committed,
+    /// The records take the leader epoch of this term, since clients may have seen a higher one
+    /// than their own.
+    Uncertain(Term),
+}
+
+pub struct Salvaged {
+    pub to: Position,
+    pub end: RangeEnd,
+    pub contents: Contents,
+    /// The checkpoint at `to`.
+    pub after: Checkpoint,
+    /// As of the last brief up to there.
+    pub unarchived: UnarchivedTopics,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RangeEnd {
+    /// Every replica ends a range here.
+    Cut,
+    /// It is where the salvage was to stop.
+    Limit,
+    /// The next entry cannot be read.
+    Damage,
+}
+
+impl Salvage {
+    /// `read` gives entries of the log from an index on, and none if the first is damaged.
+    pub fn run<E: From<Undecodable>>(
+        self,
+        mut read: impl FnMut(LogIndex) -> Result<Vec<Entry>, E>,
+    ) -> Result<Salvaged, E> {
+        let mut shard = Shard::restore(self.from, self.before.bytes())?;
+        let (mut contents, mut firsts) = (Contents::default(), BTreeMap::new());
+        let mut last = Position { index: self.from, ..Position::default() };
+        let end = 'range: loop {
+            if last.index >= self.through {
+                break RangeEnd::Limit;
+            }
+            let entries = read(last.index.next())?;
+            if entries.is_empty() {
+                break RangeEnd::Damage;
+            }
+            for entry in entries.iter().filter(|entry| entry.position.index <= self.through) {
+                last = entry.position;
+                let applied = shard.apply(entry, |partition, batch, verdict| {
+                    if let Verdict::Appended(at, _) = verdict {
+                        firsts.entry(partition).or_insert(at.base);
+                    }
+                    let (verdict, term) = self.certainty.place(verdict, last.term);
+                    contents.keep(partition, batch, verdict, term);
+                })?;
+                if matches!(applied, Applied::Cut(_)) && self.certainty == Certainty::Committed {
+                    break 'range RangeEnd::Cut;
+                }
+            }
+        };
+        if shard.last_cut() < last.index {
+            shard.cut_at(last);
+        }
+        if self.certainty != Certainty::Committed {
+            shard.skip_a_hole(firsts.into_iter());
+        }
+        let (after, unarchived) = (shard.checkpoint(), shard.unarchived_topics().clone());
+        Ok(Salvaged { to: last, end, contents: contents.finish(), after, unarchived })
+    }
+}
+
+impl Certainty {
+    fn place(self, verdict: Verdict, term: Term) -> (Verdict, Term) {
+        match (self, verdict) {
+            (Self::Uncertain(term), Verdict::Appended(at, shift)) => {
+                let base = at.base + UNSEALED_OFFSET_LIMIT;
+                (Verdict::Appended(Appended { base, ..at }, shift), term)
+            }
+            _ => (verdict, term),
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! Sees a leader's ranges into the bucket: decides when to cut, what to upload and what to record.
+//!
+//! The sealer keeps nothing that matters. What is still to do follows from the shard's unsealed
+//! ranges and the catalog's recorded end, so a new leader simply starts over. Its uploads then get
+//! new names, and the catalog records whichever `Seal` reaches it first.
+//!
+//! Only the newest range goes up at a [`Pace`], and only if the sealer cut it itself. So a backlog
+//! drains as fast as the bucket allows, and a partition that is moving never waits for a pace.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_index::{FinishedRun, Pace, Seal};
+use weir_types::{LogIndex, Moment, TopicId};
+
+use crate::{Command, Range, Shard, Tail};
+
+/// A backlog drains several ranges at a time, within two ranges' worth of memory.
+const UPLOADS_AT_ONCE: usize = 8;
+/// A small range takes as long as a large one, the slowest of its PUTs, so more must go at once.
+const LEAST_UPLOAD_MEMORY: u64 = 4 << 20;
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// In bytes a second. So little harms nobody, and a slower upload would only put off the seal.
+const SLOWEST_UPLOAD: f64 = 16e6;
+
+#[derive(Clone, Copy, Debug)]
+pub struct SealRules {
+    pub size: u64,
+    pub interval: Duration,
+}
+
+impl SealRules {
+    /// The most that a pace adds to the wait for a seal.
+    pub fn longest_pace(self) -> Duration {
+        self.interval / 8
+    }
+
+    /// The upload of a range that took `age` to fill ends before the next cut, unless traffic
+    /// rises by a third meanwhile.
+    fn pace(self, bytes: u64, age: Duration) -> Pace {
+        let at_slowest = Duration::from_secs_f64(bytes as f64 / SLOWEST_UPLOAD);
+        Pace::new(bytes, (age * 3 / 4).min(at_slowest).min(self.longest_pace()))
+    }
+}
+
+pub struct Sealer {
+    rules: SealRules,
+    /// When the open range took its first record.
+    dirty_since: Option<Moment>,
+    /// Likewise for each closed range, by its cut, as far as this leader knows.
+    unsealed_since: BTreeMap<LogIndex, Moment>,
+    /// When the cut that is on its way through the log was proposed.
+    cut_proposed: Option<Moment>,
+    /// Likewise for each closed range that this sealer cut.
+    cut_at: BTreeMap<LogIndex, Moment>,
+    /// The open range is not to wait until it is large or old.
+    is_urgent: bool,
+    /// How far each range has come, by the cut that ends it.
+    stages: BTreeMap<LogIndex, Stage>,
+    /// The pace of the newest range's upload. Each earlier one has been hurried.
+    pace: Pace,
+}
+
+enum Stage {
+    Uploading(Vec<FinishedRun>),
+    UploadFailed { runs: Vec<FinishedRun>, retry_at: Moment },
+    Uploaded { seal: Seal, record_at: Moment },
+}
+
+pub enum SealStep<'a> {
+    Upload(&'a Range, Vec<FinishedRun>, Pace),
+    Record(Seal),
+}
+
+impl Sealer {
+    pub fn new(now: Moment, rules: SealRules, shard: &Shard) -> Self {
+        let unsealed_since = shard.unsealed().iter().map(|range| (range.to.index, now)).collect();
+        Self {
+            rules,
+            dirty_since: None,
+            unsealed_since,
+            cut_proposed: None,
+            cut_at: BTreeMap::new(),
+            is_urgent: false,
+            stages: BTreeMap::new(),
+            pace: Pace::none(),
+        }
+    }
+
+    /// A cut, if one is due. The caller must propose it.
+    pub fn cut_if_due(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        quota: u64,
+        a_brief_waits: bool,
+    ) -> Option<Command> {
+        if shard.is_dirty() {
+            self.dirty_since.get_or_insert(now);
+        }
+        let age = self.dirty_since.map(|since| now - since);
+        // Several ranges must fit in the quota, so that some can fill while others upload.
+        let large = shard.open_footprint(a_brief_waits) >= self.rules.size.min(quota / 16);
+        // Behind a backlog, cutting by age would only pile up small ranges and their checkpoints.
+        let old = age.is_some_and(|age| age >= self.rules.interval) && shard.unsealed().is_empty();
+        if self.cut_proposed.is_some() || !(large || old || self.is_urgent) {
+            return None;
+        }
+        self.cut_proposed = Some(now);
+        Some(Command::Cut { age: age.unwrap_or_default() })
+    }
+
+    /// Makes the next cut due at once.
+    pub fn cut_soon(&mut self) {
+        self.is_urgent = true;
+    }
+
+    /// The log had no room for it.
+    pub fn cut_refused(&mut self) {
+        self.cut_proposed = None;
+    }
+
+    pub fn cut_applied(&mut self, now: Moment, shard: &Shard, to: LogIndex) {
+        let since = self.dirty_since.take().unwrap_or(now);
+        self.unsealed_since.insert(to, since);
+        self.pace.hurry();
+        self.is_urgent = false;
+        if let Some(proposed) = self.cut_proposed.take() {
+            self.cut_at.insert(to, proposed);
+            let bytes = shard.range(to).map_or(0, |range| range.record_bytes);
+            self.pace = self.rules.pace(bytes, now - since);
+        }
+    }
+
+    pub fn sealed(&mut self, through: LogIndex) {
+        self.unsealed_since.retain(|&to, _| to > through);
+        self.cut_at.retain(|&to, _| to > through);
+        self.stages.retain(|&to, _| to > through);
+    }
+
+    /// A time by which the shard had acknowledged nothing beyond this cut.
+    pub fn cut_at(&self, to: LogIndex) -> Option<Moment> {
+        self.cut_at.get(&to).copied()
+    }
+
+    /// When the oldest unsealed record arrived.
+    pub fn unsealed_since(&self) -> Option<Moment> {
+        self.unsealed_since.values().next().copied().or(self.dirty_since)
+    }
+
+    /// The next thing to do for the ranges beyond `recorded`. Call until it gives `None`.
+    pub fn poll<'a>(
+        &mut self,
+        now: Moment,
+        shard: &'a Shard,
+        tail: &mut Tail,
+        recorded: LogIndex,
+        retention_class: impl Fn(TopicId) -> u64,
+    ) -> Option<SealStep<'a>> {
+        let mut memory = 0;
+        let unrecorded = shard.unsealed().iter().filter(|range| range.to.index > recorded);
+        for range in unrecorded.take(UPLOADS_AT_ONCE) {
+            let to = range.to.index;
+            let runs = match self.stages.get_mut(&to) {
+                Some(Stage::Uploaded { seal, record_at }) => {
+                    if range.from == recorded && now >= *record_at {
+                        *record_at = now + RETRY_AFTER;
+                        return Some(SealStep::Record(seal.clone()));
+                    }
+                    continue;
+                }
+                Some(Stage::UploadFailed { runs, retry_at }) if now >= *retry_at => {
+                    std::mem::take(runs)
+                }
+                Some(Stage::Uploading(_) | Stage::UploadFailed { .. }) => {
+                    memory += range.record_bytes;
+                    continue;
+                }
+                None if memory > LEAST_UPLOAD_MEMORY.max(self.rules.size * 3 / 2) => return None,
+                None => {
+                    let contents = tail.contents_to_upload(now, to).ok()?;
+                    contents.assert_is(range);
+                    contents.runs(&retention_class)
+                }
+            };
+            self.stages.insert(to, Stage::Uploading(runs.clone()));
+            let pace = if to == shard.last_cut() { self.pace.clone() } else { Pace::none() };
+            return Some(SealStep::Upload(range, runs, pace));
+        }
+        None
+    }
+
+    /// `seal` is `None` if the upload failed.
+    pub fn uploaded(&mut self, now: Moment, to: LogIndex, seal: Option<Seal>) {
+        let Some(stage) = self.stages.get_mut(&to) else { return };
+        let Stage::Uploading(runs) = stage else { return };
+        *stage = match seal {
+            Some(seal) => Stage::Uploaded { seal, record_at: now },
+            None => Stage::UploadFailed { runs: std::mem::take(runs), retry_at: now + RETRY_AFTER },
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_types::{Position, Term};
+    use weir_wal::{Entry, EntryKind};
+
+    use super::*;
+
+    const RULES: SealRules = SealRules { size: 256 << 20, interval: Duration::from_secs(60) };
+
+    fn seconds_to_upload(megabytes: u64, seconds_to_fill: u64) -> f64 {
+        let pace = RULES.pace(megabytes * 1_000_000, Duration::from_secs(seconds_to_fill));
+        pace.time_left().as_secs_f64()
+    }
+
+    #[test]
+    fn an_upload_ends_before_the_next_cut_and_puts_off_no_seal_for_long() {
+        assert_eq!(seconds_to_upload(256, 8), 6.0);
+        assert_eq!(seconds_to_upload(256, 60), 7.5);
+        assert_eq!(seconds_to_upload(4, 60), 0.25);
+    }
+
+    #[test]
+    fn a_shard_that_takes_no_records_is_still_cut_after_many_terms() {
+        let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
+        for term in 1..=100 {
+            let position = Position { term: Term(term), index: LogIndex(term) };
+            let first = Entry { position, kind: EntryKind::Command, data: Default::default() };
+            shard.apply(&first, |_, _, _| {}).unwrap();
+        }
+        let cuts = Vec::from_iter(shard.unsealed().iter().map(|range| range.to.index.0));
+        assert_eq!(cuts, [32, 64, 96]);
+    }
+
+    #[test]
+    fn any_later_cut_hurries_an_upload() {
+        let shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
+        let mut sealer = Sealer::new(Moment::START, RULES, &shard);
+        let under_way = RULES.pace(256 << 20, Duration::from_secs(8));
+        sealer.pace = under_way.clone();
+        sealer.cut_applied(Moment::START, &shard, LogIndex(1));
+        assert_eq!(under_way.time_left(), Duration::ZERO);
+    }
+}

@@ -1,0 +1,329 @@
+//! The state machine that every replica of a shard runs: the ledger, and the ranges that have been
+//! cut but are not yet sealed.
+//!
+//! Invariant (I6): a range is given up only once the catalog, or a brief, says that it is sealed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use weir_catalog::{Brief, Tenure, UnarchivedTopics};
+use weir_group::{GroupOutcome, Groups};
+use weir_types::format::Undecodable;
+use weir_types::{CatalogVersion, LogIndex, Offset, PartitionId, Position, Stripped, format};
+use weir_wal::{Entry, EntryKind, footprint};
+
+use crate::command::{self, Decoded};
+use crate::ledger::partition::Span;
+use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
+use crate::packing::Unpacker;
+use crate::{Bounds, Checkpoint, Command, Departure, Departures, Rows, Verdict};
+
+pub struct Shard {
+    ledger: Ledger,
+    /// Oldest first.
+    unsealed: VecDeque<Range>,
+    open: OpenRange,
+}
+
+/// The entries after `from`, up to and including the cut at `to`.
+#[derive(Clone)]
+pub struct Range {
+    pub from: LogIndex,
+    pub to: Position,
+    /// The checkpoint at `from`, from which the range's offsets can be worked out again.
+    pub before: Checkpoint,
+    /// The checkpoint at `to`.
+    pub after: Checkpoint,
+    pub record_bytes: u64,
+    /// How long it took to fill. Only the sealer's own cuts say.
+    pub age: Option<Duration>,
+    pub(crate) spans: FxHashMap<PartitionId, Span>,
+}
+
+/// Every write to a replica's disk lists its log's terms and memberships, so an idle shard must not
+/// gather them for months.
+const MOST_TERMS_AND_MEMBERSHIPS: u32 = 32;
+
+struct OpenRange {
+    from: LogIndex,
+    before: Checkpoint,
+    record_bytes: u64,
+    footprint: u64,
+    /// The part of that which its latest brief takes.
+    last_brief: u64,
+    /// It holds something that a restore would miss. Briefs do not count: sealing a range brings a
+    /// new brief, so an idle shard would seal for ever.
+    dirty: bool,
+    terms_and_memberships: u32,
+}
+
+impl OpenRange {
+    fn after(from: LogIndex, before: Checkpoint) -> Self {
+        Self {
+            from,
+            before,
+            record_bytes: 0,
+            footprint: 0,
+            last_brief: 0,
+            dirty: false,
+            terms_and_memberships: 0,
+        }
+    }
+
+    fn count_term_or_membership(&mut self) {
+        self.terms_and_memberships += 1;
+        self.dirty |= self.terms_and_memberships >= MOST_TERMS_AND_MEMBERSHIPS;
+    }
+}
+
+/// What an entry did, beyond the verdicts on its batches.
+pub enum Applied {
+    Nothing,
+    Cut(LogIndex),
+    /// The log may now be dropped through this range.
+    Sealed(Range),
+    Group(GroupOutcome),
+    Evicted,
+}
+
+impl Shard {
+    /// The checkpoint of a shard that has never held anything.
+    pub fn first_checkpoint() -> Bytes {
+        format::encode(&Ledger::default())
+    }
+
+    /// The first checkpoint of a log that continues from a sealed one. It takes no record before
+    /// its own first brief, which says how many offsets to skip.
+    pub fn first_checkpoint_after(sealed: &[u8]) -> Result<Bytes, Undecodable> {
+        let mut ledger: Ledger = format::decode(sealed)?;
+        ledger.writable = false;
+        Ok(format::encode(&ledger))
+    }
+
+    pub fn restore(at: LogIndex, checkpoint: Bytes) -> Result<Self, Undecodable> {
+        let ledger = format::decode(&checkpoint)?;
+        let open = OpenRange::after(at, Checkpoint::encoded(checkpoint));
+        Ok(Self { ledger, unsealed: VecDeque::new(), open })
+    }
+
+    /// Applies the next committed entry, and shows `judged` each of its batches in order.
+    pub fn apply(
+        &mut self,
+        entry: &Entry,
+        mut judged: impl FnMut(PartitionId, &Stripped, Verdict),
+    ) -> Result<Applied, Undecodable> {
+        self.open.footprint += footprint(entry.data.len());
+        if entry.kind == EntryKind::Membership {
+            self.open.count_term_or_membership();
+            return Ok(Applied::Nothing);
+        }
+        Ok(match command::decode(&entry.data)? {
+            Decoded::Batches(body) => {
+                self.append_all(Unpacker::new(body)?, &mut judged)?;
+                Applied::Nothing
+            }
+            Decoded::NewLeader => self.leader_changed(entry.position),
+            Decoded::Command(Command::Cut { age }) => self.cut(entry.position, age),
+            Decoded::Command(Command::Adopt(brief)) => {
+                self.open.last_brief = footprint(entry.data.len());
+                self.adopt(brief)
+            }
+            Decoded::Command(Command::Group(change)) => {
+                self.open.dirty = true;
+                Applied::Group(self.ledger.groups.apply(&change))
+            }
+            Decoded::Command(Command::Freeze) => {
+                self.ledger.freeze(entry.position.index);
+                self.cut(entry.position, Duration::ZERO)
+            }
+            Decoded::Command(Command::Thaw) => {
+                self.ledger.departures.thaw();
+                Applied::Nothing
+            }
+            Decoded::Command(Command::EvictProducers(plan)) => {
+                self.ledger.evict_producers(&plan);
+                Applied::Evicted
+            }
+        })
+    }
+
+    /// A new leader has no records in memory. Cutting here means that a range is either wholly in
+    /// its memory or wholly on its disk.
+    fn leader_changed(&mut self, at: Position) -> Applied {
+        self.ledger.leader_changed();
+        self.open.count_term_or_membership();
+        if self.open.dirty { self.cut(at, Duration::ZERO) } else { Applied::Nothing }
+    }
+
+    fn append_all(
+        &mut self,
+        mut unpacker: Unpacker,
+        judged: &mut impl FnMut(PartitionId, &Stripped, Verdict),
+    ) -> Result<(), Undecodable> {
+        let mut batches = Vec::with_capacity(LOOKED_UP_TOGETHER);
+        while !unpacker.is_done() {
+            while batches.len() < LOOKED_UP_TOGETHER && !unpacker.is_done() {
+                batches.push(unpacker.next().ok_or(Undecodable::Malformed)?);
+            }
+            self.ledger.warm_up(&batches);
+            for (partition, batch) in &batches {
+                let verdict = self.ledger.append(*partition, batch);
+                if let Verdict::Appended(..) = verdict {
+                    self.open.record_bytes += batch.size() as u64;
+                    self.open.dirty = true;
+                }
+                judged(*partition, batch, verdict);
+            }
+            batches.clear();
+        }
+        Ok(())
+    }
+
+    fn adopt(&mut self, brief: Brief) -> Applied {
+        let sealed = brief.sealed;
+        self.ledger.adopt(brief);
+        self.release(sealed)
+    }
+
+    /// Gives up the ranges that are sealed. The ledger does not change, so the replicas need not do
+    /// this at the same entry (I1), and a log can be emptied while it commits nothing.
+    pub fn release(&mut self, sealed: LogIndex) -> Applied {
+        let mut applied = Applied::Nothing;
+        while let Some(range) = self.unsealed.pop_front_if(|range| range.to.index <= sealed) {
+            applied = Applied::Sealed(range);
+        }
+        applied
+    }
+
+    fn cut(&mut self, to: Position, age: Duration) -> Applied {
+        let spans = self.ledger.cut(to.index, age);
+        let after = Checkpoint::of(self.ledger.clone());
+        let OpenRange { from, before, record_bytes, .. } =
+            std::mem::replace(&mut self.open, OpenRange::after(to.index, after.clone()));
+        let age = Some(age).filter(|age| !age.is_zero());
+        self.unsealed.push_back(Range { from, to, before, after, record_bytes, age, spans });
+        Applied::Cut(to.index)
+    }
+
+    /// Ends the open range where no entry does, as only a survivor's last one may end.
+    pub(crate) fn cut_at(&mut self, to: Position) {
+        self.cut(to, Duration::ZERO);
+    }
+
+    /// Just after a cut, moves these partitions' records from those offsets on, by the length of a hole.
+    pub(crate) fn skip_a_hole(&mut self, moved: impl Iterator<Item = (PartitionId, Offset)>) {
+        self.ledger.skip_a_hole(moved);
+    }
+
+    pub(crate) fn checkpoint(&self) -> Checkpoint {
+        assert!(!self.open.dirty, "a checkpoint is taken at a cut, for it holds no open range");
+        Checkpoint::of(self.ledger.clone())
+    }
+
+    /// As of the last brief.
+    pub fn unarchived_topics(&self) -> &UnarchivedTopics {
+        &self.ledger.unarchived
+    }
+
+    pub fn bounds(&self, partition: PartitionId) -> Option<Bounds> {
+        self.ledger.bounds(partition)
+    }
+
+    /// Which of the partition's stays on this shard the ledger holds, if any. `None` also once its
+    /// departure is final, since another shard may then have later records.
+    pub fn tenure(&self, partition: PartitionId) -> Option<Tenure> {
+        let is_final = matches!(self.departures().get(partition), Some((_, Departure::Final)));
+        self.ledger.tenure(partition).filter(|_| !is_final)
+    }
+
+    pub fn departures(&self) -> &Departures {
+        &self.ledger.departures
+    }
+
+    pub fn takes_records_of(&self, partition: PartitionId) -> bool {
+        self.bounds(partition).is_some() && !self.departures().is_frozen(partition)
+    }
+
+    /// False if it has too many producers to carry along.
+    pub fn can_move(&self, partition: PartitionId) -> bool {
+        self.ledger.can_move(partition)
+    }
+
+    /// What a partition takes to another shard: its next offset and its producers.
+    pub fn to_hand_over(&self, partition: PartitionId) -> Option<(Offset, Bytes)> {
+        self.ledger.to_hand_over(partition)
+    }
+
+    /// A count for each partition that only rises, from no particular start.
+    pub fn bytes_taken(&self) -> impl Iterator<Item = (PartitionId, u64)> {
+        self.ledger.bytes_taken()
+    }
+
+    /// The partition's first offset that is still in the log.
+    pub fn sealed_end(&self, partition: PartitionId) -> Offset {
+        self.spans(partition).next().map_or(Offset(0), |(_, span)| span.base)
+    }
+
+    pub fn producer_rows(&self) -> Rows {
+        self.ledger.producer_rows
+    }
+
+    /// The next step toward holding at most so many of each kind of row.
+    pub fn plan_eviction(&self, most: usize) -> Vec<(PartitionId, Rows)> {
+        self.ledger.plan_eviction(most)
+    }
+
+    pub fn groups(&self) -> &Groups {
+        &self.ledger.groups
+    }
+
+    pub fn adopted(&self) -> CatalogVersion {
+        self.ledger.adopted
+    }
+
+    /// In the whole cluster, as of the last brief.
+    pub fn topic_count(&self) -> usize {
+        self.ledger.topics.len()
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.ledger.writable
+    }
+
+    /// Where the open range begins.
+    pub fn last_cut(&self) -> LogIndex {
+        self.open.from
+    }
+
+    pub fn unsealed(&self) -> &VecDeque<Range> {
+        &self.unsealed
+    }
+
+    pub fn range(&self, to: LogIndex) -> Option<&Range> {
+        self.unsealed.iter().find(|range| range.to.index == to)
+    }
+
+    pub fn unsealed_bytes(&self) -> u64 {
+        self.open.record_bytes + self.unsealed.iter().map(|range| range.record_bytes).sum::<u64>()
+    }
+
+    /// Without the latest brief, unless the next one waits for its room. Every seal brings a new
+    /// brief, so a large one would make an idle shard seal for ever.
+    pub(crate) fn open_footprint(&self, a_brief_waits: bool) -> u64 {
+        self.open.footprint - if a_brief_waits { 0 } else { self.open.last_brief }
+    }
+
+    pub(crate) fn is_dirty(&self) -> bool {
+        self.open.dirty
+    }
+
+    /// The partition's unsealed offsets, oldest first, each with the cut that ends its range. The
+    /// open range has none.
+    pub(crate) fn spans(&self, id: PartitionId) -> impl Iterator<Item = (Option<LogIndex>, Span)> {
+        let closed = self.unsealed.iter();
+        let closed = closed.filter_map(move |r| Some((Some(r.to.index), *r.spans.get(&id)?)));
+        closed.chain(self.ledger.open_span(id).map(|span| (None, span)))
+    }
+}

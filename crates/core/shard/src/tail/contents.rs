@@ -1,0 +1,63 @@
+//! The records of one range, in memory and by partition.
+
+use rustc_hash::FxHashMap;
+use weir_index::FinishedRun;
+use weir_types::{PartitionId, Stripped, Term, TopicId};
+
+use super::run::Run;
+use super::stock::Stock;
+use crate::{Range, Verdict};
+
+#[derive(Default)]
+pub struct Contents {
+    runs: FxHashMap<PartitionId, Run>,
+    bytes: u64,
+    pub(crate) stock: Stock,
+}
+
+impl Contents {
+    /// Keeps the batch if it was appended, in an entry of `term`.
+    #[inline]
+    pub(crate) fn keep(&mut self, id: PartitionId, batch: &Stripped, verdict: Verdict, term: Term) {
+        if let Verdict::Appended(appended, shift) = verdict {
+            let run = self.runs.entry(id).or_default();
+            run.append(batch, appended.base, shift.epoch(term), &mut self.stock);
+            self.bytes += batch.size() as u64;
+        }
+    }
+
+    /// The range has been cut, and takes nothing more.
+    pub(crate) fn finish(mut self) -> Self {
+        self.runs.values_mut().for_each(Run::finish_chunk);
+        self
+    }
+
+    pub(crate) fn run(&self, partition: PartitionId) -> Option<&Run> {
+        self.runs.get(&partition)
+    }
+
+    /// The ledger gave the offsets, and these records will be served and sealed under them (I1).
+    pub(crate) fn assert_is(&self, range: &Range) {
+        assert_eq!(self.bytes, range.record_bytes, "the records in memory are those of the range");
+        for (partition, span) in &range.spans {
+            let end = self.run(*partition).map(Run::end);
+            assert_eq!(end, Some(span.end), "partition {partition} ends where the ledger says");
+        }
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// A finished range, as the tier uploads it. The records are shared, not copied.
+    pub fn runs(&self, retention_class: impl Fn(TopicId) -> u64) -> Vec<FinishedRun> {
+        let run = |(&partition, run): (&PartitionId, &Run)| FinishedRun {
+            partition,
+            retention_class: retention_class(partition.topic),
+            chunks: run.chunks().to_vec(),
+        };
+        let mut runs: Vec<_> = self.runs.iter().map(run).collect();
+        runs.sort_by_key(|run| run.partition);
+        runs
+    }
+}

@@ -1,0 +1,50 @@
+//! For tests: holds an encoding against the samples that are checked in under `fixtures/`.
+//!
+//! `WEIR_WRITE_FIXTURES=1` writes the samples of the newest cluster version. Those of a version that
+//! has been released never change (CONTRIBUTING.md).
+
+#![expect(clippy::disallowed_methods, reason = "only tests come here")]
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use prost::Message;
+
+use crate::ClusterVersion;
+use crate::format::{Format, decode, encode};
+
+/// The value encodes as it did, and what any version wrote for it can still be read.
+#[track_caller]
+pub fn check_sample<T: Format<Proto: Message + Default>>(name: &str, value: &T) {
+    let bytes = encode(value);
+    for stored in check_sample_bytes(name, &bytes) {
+        let read: T =
+            decode(&stored).unwrap_or_else(|error| panic!("a sample of {name} is {error}"));
+        assert!(
+            stored != bytes || encode(&read) == bytes,
+            "{name} loses something when it is read"
+        );
+    }
+}
+
+/// Likewise for what is packed by hand. Returns every version's sample, for the caller to read.
+#[track_caller]
+pub fn check_sample_bytes(name: &str, bytes: &[u8]) -> Vec<Vec<u8>> {
+    if std::env::var("WEIR_WRITE_FIXTURES").is_ok() {
+        let path = path_of(ClusterVersion::NEWEST.0, name);
+        fs::create_dir_all(path.parent().expect("it is in a folder")).expect("a writable checkout");
+        fs::write(path, bytes).expect("a writable checkout");
+    }
+    let versions = ClusterVersion::FIRST.0..=ClusterVersion::NEWEST.0;
+    let stored: Vec<_> = versions.filter_map(|it| fs::read(path_of(it, name)).ok()).collect();
+    assert!(
+        stored.last().is_some_and(|newest| newest == bytes),
+        "the encoding of {name} has changed, so it needs a new cluster version: see CONTRIBUTING.md"
+    );
+    stored
+}
+
+fn path_of(version: u32, name: &str) -> PathBuf {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../fixtures");
+    fixtures.join(format!("v{version}/samples/{name}.bin"))
+}

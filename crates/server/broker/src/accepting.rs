@@ -1,0 +1,132 @@
+//! Accepts Kafka connections, logs them in, and deals them out to the threads that serve them.
+//!
+//! Invariant (P9): the port does not listen until the broker has caught up. A client that is
+//! refused tries another broker at once, where one that was told "no such topic" might believe it.
+//!
+//! Invariant: a stranger, who has yet to log in, never reaches a thread that acknowledges. Strangers
+//! have seats of their own, so they can put out only each other.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+use weir_kafka::{Arrival, Closed, ConnectionId, Security, log_in};
+use weir_node::Event;
+
+use crate::client_threads::{Seated, report};
+use crate::descriptors;
+use crate::node_thread::NodeHandle;
+use crate::seats::Seats;
+use crate::security::ClientTls;
+use crate::socket::{Socket, Tcp};
+
+const BACKLOG: u32 = 4096;
+/// Each may hold 64 KiB of a TLS handshake.
+const MOST_STRANGERS: usize = 4096;
+/// A full house turns over about a thousand strangers a second. If it were faster, a storm of honest
+/// logins would put each other out. If it were slower, silent sockets would keep them waiting.
+const GRACE_PER_SEAT: Duration = Duration::from_millis(1);
+const LEAST_GRACE: Duration = Duration::from_millis(100);
+/// In seconds.
+const ALARM_LASTS: u32 = 10;
+
+pub(crate) struct Entrance {
+    node: NodeHandle,
+    tls: Option<ClientTls>,
+    security: Option<Arc<Security>>,
+    strangers: Seats,
+    clients: Seats,
+    threads: Vec<mpsc::Sender<Seated>>,
+}
+
+impl Entrance {
+    pub fn new(
+        node: NodeHandle,
+        tls: Option<ClientTls>,
+        security: Option<Arc<Security>>,
+        threads: Vec<mpsc::Sender<Seated>>,
+    ) -> Self {
+        let files = descriptors::for_clients();
+        let strangers = (files / 16).clamp(1, MOST_STRANGERS);
+        let grace = (GRACE_PER_SEAT * strangers as u32).max(LEAST_GRACE);
+        let clients = Seats::new(files - strangers, Duration::ZERO);
+        Self { node, tls, security, strangers: Seats::new(strangers, grace), clients, threads }
+    }
+
+    /// Run it on the threads for logins: a handshake takes as much processor as hundreds of produces.
+    pub async fn accept(self, socket: TcpSocket) -> io::Result<()> {
+        self.node.wait_for(|view| view.caught_up).await;
+        let listener = socket.listen(BACKLOG)?;
+        tracing::info!(address = %listener.local_addr()?, "serving Kafka clients");
+
+        let entrance = Arc::new(self);
+        tokio::spawn(entrance.clone().watch_evictions());
+        for id in (0..).map(ConnectionId) {
+            let Ok((stream, from)) = listener.accept().await else {
+                sleep(descriptors::ACCEPT_AGAIN_AFTER).await;
+                continue;
+            };
+            if entrance.node.views.borrow().superseded {
+                continue;
+            }
+            let mut seat = entrance.strangers.take(id, from.ip().to_string()).await;
+            let entrance = entrance.clone();
+            tokio::spawn(async move {
+                match seat.during(entrance.log_in(stream, id, from)).await {
+                    Some(Ok(arrival)) => entrance.seat(arrival, id, from).await,
+                    Some(Err(why)) => report(from, why),
+                    None => report(from, Closed::Evicted),
+                }
+            });
+        }
+        Ok(())
+    }
+
+    async fn log_in(
+        &self,
+        stream: TcpStream,
+        id: ConnectionId,
+        from: SocketAddr,
+    ) -> Result<Arrival<Socket>, Closed> {
+        stream.set_nodelay(true)?;
+        // A van that drives into a tunnel never says goodbye.
+        let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(300));
+        socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+        let socket = match &self.tls {
+            Some(tls) => tls.accept(Tcp::new(stream)).await?,
+            None => Socket::Plain(Tcp::new(stream)),
+        };
+        let view = || self.node.view();
+        let mut arrival = log_in(self.security.as_deref(), view, socket, id, from).await?;
+        arrival.stream.tcp().leave_thread()?;
+        Ok(arrival)
+    }
+
+    async fn seat(&self, mut arrival: Arrival<Socket>, id: ConnectionId, from: SocketAddr) {
+        let seat = self.clients.take(id, arrival.user()).await;
+        arrival.stream.tcp().last_heard = Some(seat.last_heard.clone());
+        let thread = &self.threads[id.0 as usize % self.threads.len()];
+        let _ = thread.send(Seated { arrival, from, seat }).await;
+    }
+
+    async fn watch_evictions(self: Arc<Self>) {
+        let (mut seen, mut quiet_seconds) = (0, ALARM_LASTS);
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            let was_raised = quiet_seconds < ALARM_LASTS;
+            let before = std::mem::replace(&mut seen, self.clients.evictions());
+            quiet_seconds = if seen > before { 0 } else { quiet_seconds.saturating_add(1) };
+            if was_raised != (quiet_seconds < ALARM_LASTS) {
+                let limit = self.clients.limit;
+                let advice = format!(
+                    "closing the idlest to stay within {limit}; raise the limit on open files"
+                );
+                self.node.tell(Event::Alarm("connections", (!was_raised).then_some(advice)));
+            }
+        }
+    }
+}

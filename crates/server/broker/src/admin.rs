@@ -1,0 +1,222 @@
+//! The admin port: what an operator may see, and the few decisions that only an operator can make.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use weir_catalog::Command;
+use weir_node::{Event, Reply, Request};
+use weir_types::{BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, PartitionId, ShardId};
+
+use crate::Status;
+use crate::node_thread::NodeHandle;
+
+/// Longer than an election takes, or than a broker that has just started needs to hear of a leader.
+const LEADERLESS_BEFORE_A_REVIVAL: Duration = Duration::from_secs(1);
+
+/// The operator's word that a broker's disk is current.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vouch {
+    /// Any other refuses, since an address may lead to another broker than was meant.
+    pub broker: BrokerId,
+    /// `None` for every log on the disk.
+    pub log: Option<LogId>,
+}
+
+/// The operator's word that a log's majority is gone for good. It goes on from this broker's copy.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Revive {
+    /// `None` for the catalog.
+    pub shard: Option<ShardId>,
+    /// The one that is given up, so that asking twice revives once.
+    pub incarnation: Incarnation,
+    /// As in [`Vouch`].
+    pub broker: Option<BrokerId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Drain {
+    pub broker: BrokerId,
+    #[serde(default)]
+    pub undo: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AddShards {
+    pub total: u16,
+    /// The brokers that may be given them. If there are none, all may.
+    #[serde(default)]
+    pub among: BTreeSet<BrokerId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MovePartition {
+    pub topic: String,
+    pub partition: u32,
+    /// `None` cancels the partition's move.
+    pub to: Option<ShardId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Upgrade {
+    pub to: ClusterVersion,
+}
+
+type Answer = (StatusCode, String);
+
+pub(crate) fn routes(node: NodeHandle) -> Router {
+    Router::new()
+        .route("/healthz", get(|| async { "ok\n" }))
+        .route("/readyz", get(ready))
+        .route("/v1/status", get(status))
+        .route("/v1/resume", post(resume))
+        .route("/v1/revive", post(revive))
+        .route("/v1/vouch", post(vouch))
+        .route("/v1/drain", post(drain))
+        .route("/v1/upgrade", post(upgrade))
+        .route("/v1/shards", post(add_shards))
+        .route("/v1/move", post(move_partition))
+        .route("/v1/topics/{topic}/shards", get(shards_of))
+        .with_state(node)
+}
+
+/// The broker serves clients, and the next one may be stopped.
+async fn ready(State(node): State<NodeHandle>) -> Answer {
+    let view = node.view();
+    let why_not = match view.brokers.get(&node.me).filter(|own| own.ready) {
+        Some(own) if own.catching_up.is_empty() => return (StatusCode::OK, "ok\n".into()),
+        Some(own) => {
+            let logs: Vec<_> = own.catching_up.iter().map(LogId::to_string).collect();
+            format!("catching up with {}", logs.join(", "))
+        }
+        None => "catching up with the catalog, or stopping".into(),
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{why_not}; see /v1/status\n"))
+}
+
+async fn status(State(node): State<NodeHandle>) -> Json<Status> {
+    Json(Status::of(node.me, &node.view()))
+}
+
+async fn resume(State(node): State<NodeHandle>) -> Answer {
+    propose(&node, Command::Resume).await
+}
+
+async fn revive(State(node): State<NodeHandle>, Json(revive): Json<Revive>) -> Answer {
+    let Revive { shard, incarnation, broker } = revive;
+    if let Some(refusal) = broker.and_then(|broker| misdirected(&node, broker)) {
+        return refusal;
+    }
+    let log = shard.map_or(LogId::Catalog, |shard| LogId::Shard(shard, incarnation));
+    let is_led = node.wait_for(|view| view.logs.get(&log).is_some_and(|it| it.leader.is_some()));
+    if timeout(LEADERLESS_BEFORE_A_REVIVAL, is_led).await.is_ok() {
+        return (StatusCode::CONFLICT, format!("{log} has a leader, and needs no revival"));
+    }
+    let catalog = node.view().catalog.clone();
+    let present = match shard {
+        Some(shard) => catalog.shards().get(&shard).map(|info| info.incarnation),
+        None => (catalog.cluster() != ClusterId(0)).then(|| catalog.incarnation()),
+    };
+    if present != Some(incarnation) {
+        let advice = format!("this broker's catalog has no such {log}; see `weir status`");
+        return (StatusCode::CONFLICT, advice);
+    }
+    node.tell(Event::Revive(log));
+    (StatusCode::OK, String::new())
+}
+
+fn misdirected(node: &NodeHandle, broker: BrokerId) -> Option<Answer> {
+    let me = node.me;
+    let advice = format!("this is broker {me}; give --admin the admin port of broker {broker}");
+    (broker != me).then_some((StatusCode::CONFLICT, advice))
+}
+
+async fn vouch(State(node): State<NodeHandle>, Json(Vouch { broker, log }): Json<Vouch>) -> Answer {
+    if let Some(refusal) = misdirected(&node, broker) {
+        return refusal;
+    }
+    // Each replica knows whether to heed it.
+    node.tell(Event::Vouch(log));
+    let view = node.view();
+    let holdings = view.brokers.get(&broker).into_iter().flat_map(|own| &own.holdings);
+    let refusals: Vec<_> = holdings
+        .filter(|&(&held, it)| {
+            log.is_none_or(|log| log == held) && it.remains.is_damaged_voter(broker)
+        })
+        .map(|(&log, _)| refusal_to_vouch(broker, log))
+        .collect();
+    (if refusals.is_empty() { StatusCode::OK } else { StatusCode::CONFLICT }, refusals.join("\n"))
+}
+
+fn refusal_to_vouch(broker: BrokerId, log: LogId) -> String {
+    let (name, which) = match log {
+        LogId::Catalog => ("the catalog".to_owned(), "--catalog".to_owned()),
+        LogId::Shard(id, _) => (format!("shard {id}"), format!("--shard {id}")),
+    };
+    format!(
+        "broker {broker}'s copy of {name} is known to be damaged or incomplete, and was not vouched \
+         for. Start the other brokers, and it is repaired at no loss. Only if they are gone for \
+         good, `weir revive {which} --dry-run` says what would be given up"
+    )
+}
+
+async fn drain(
+    State(node): State<NodeHandle>,
+    Json(Drain { broker, undo }): Json<Drain>,
+) -> Answer {
+    propose(&node, if undo { Command::Undrain(broker) } else { Command::Drain(broker) }).await
+}
+
+async fn upgrade(State(node): State<NodeHandle>, Json(Upgrade { to }): Json<Upgrade>) -> Answer {
+    propose(&node, Command::Upgrade { to }).await
+}
+
+async fn add_shards(State(node): State<NodeHandle>, Json(add): Json<AddShards>) -> Answer {
+    propose(&node, Command::AddShards { total: add.total, among: add.among }).await
+}
+
+async fn move_partition(
+    State(node): State<NodeHandle>,
+    Json(asked): Json<MovePartition>,
+) -> Answer {
+    let catalog = node.view().catalog.clone();
+    let topic = catalog.topic(&asked.topic);
+    let partition = topic.map(|topic| PartitionId::new(topic.id, asked.partition));
+    let Some(partition) = partition.filter(|&id| catalog.shard_of(id).is_some()) else {
+        let missing = format!("there is no partition {}/{}", asked.topic, asked.partition);
+        return (StatusCode::NOT_FOUND, missing);
+    };
+    match (asked.to, catalog.moves().get(&partition)) {
+        (Some(to), _) => propose(&node, Command::Move { partitions: vec![partition], to }).await,
+        (None, Some(under_way)) => {
+            propose(&node, Command::CancelMove { partition, id: under_way.id }).await
+        }
+        (None, None) => (StatusCode::OK, String::new()),
+    }
+}
+
+/// The shard of each of the topic's partitions, in order.
+async fn shards_of(
+    State(node): State<NodeHandle>,
+    Path(topic): Path<String>,
+) -> Result<Json<Vec<ShardId>>, StatusCode> {
+    let view = node.view();
+    let topic = view.catalog.topic(&topic).ok_or(StatusCode::NOT_FOUND)?;
+    Ok(Json(topic.shards.clone()))
+}
+
+async fn propose(node: &NodeHandle, command: Command) -> Answer {
+    match node.ask(Request::Catalog(command)).await {
+        Reply::Catalog(Ok(Ok(_))) => (StatusCode::OK, String::new()),
+        Reply::Catalog(Ok(Err(rejection))) => (StatusCode::CONFLICT, rejection.to_string()),
+        _ => {
+            let advice = "the catalog did not answer; see `weir status`, then ask again";
+            (StatusCode::SERVICE_UNAVAILABLE, advice.into())
+        }
+    }
+}

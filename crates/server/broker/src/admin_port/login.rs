@@ -1,0 +1,165 @@
+//! Who may use the admin port of a secured cluster, beyond its health and its metrics.
+//!
+//! The port is plain HTTP, so the secret must not cross it. Commands and brokers are refused with a
+//! challenge, and call again with the challenge and their call signed. A browser cannot do that, so it
+//! may give a user's password instead, which is good only for looking.
+//!
+//! Invariant: a signature admits one change, once, or one page for two minutes at most.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use axum::body::to_bytes;
+use axum::extract::{ConnectInfo, Request, State};
+use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use subtle::ConstantTimeEq;
+use weir_access::{Purpose, Secret};
+use weir_kafka::Security;
+
+use super::{HEALTH, LARGEST_BODY};
+use crate::node_thread::NodeHandle;
+
+const AFTER_A_WRONG_PASSWORD: Duration = Duration::from_millis(100);
+const TO_CHANGE: &str =
+    "this call needs the cluster's secret; give --secret-file the brokers' file";
+const TO_LOOK: &str = "this cluster is secured; give --secret-file the brokers' file, or in a browser \
+                       log in as a user who may describe the cluster";
+
+pub(crate) struct Logins {
+    secret: Secret,
+    passwords: Arc<Security>,
+    node: NodeHandle,
+    /// Only a call that is admitted changes it, so strangers can neither spoil it nor use memory.
+    to_change: Mutex<String>,
+    /// Many look at once, so their challenge is this and the number of the minute.
+    to_look: String,
+    started: Instant,
+}
+
+/// Sends the request, and if that is met with a challenge, sends it again signed.
+pub async fn send_signed(
+    request: reqwest::RequestBuilder,
+    secret: Option<&Secret>,
+) -> reqwest::Result<reqwest::Response> {
+    let (client, request) = request.build_split();
+    let mut request = request?;
+    let response = client.execute(request.try_clone().expect("its body is in memory")).await?;
+    let challenge = response.headers().get(WWW_AUTHENTICATE).and_then(|it| it.to_str().ok());
+    let Some((secret, challenge)) = secret.zip(challenge) else { return Ok(response) };
+    let (url, body) = (request.url(), request.body().and_then(|body| body.as_bytes()));
+    let call = Call {
+        method: request.method(),
+        path: url.path(),
+        query: url.query(),
+        body: body.unwrap_or_default(),
+    };
+    let signature = HeaderValue::try_from(call.signed(secret, challenge)).expect("it is ASCII");
+    request.headers_mut().insert(AUTHORIZATION, signature);
+    client.execute(request).await
+}
+
+/// Goes by the method and a list of what is open, so that a new route is guarded by default.
+pub(super) async fn check(
+    State(logins): State<Arc<Logins>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let (path, only_looks) = (request.uri().path(), request.method().is_safe());
+    if only_looks && (HEALTH.contains(&path) || path == "/metrics") {
+        return next.run(request).await;
+    }
+    let (head, body) = request.into_parts();
+    let Ok(body) = to_bytes(body, LARGEST_BODY).await else {
+        return StatusCode::PAYLOAD_TOO_LARGE.into_response();
+    };
+    let given = head.headers.get(AUTHORIZATION).map_or(&[][..], |header| header.as_bytes());
+    let call =
+        Call { method: &head.method, path: head.uri.path(), query: head.uri.query(), body: &body };
+    let admitted = match only_looks {
+        true => logins.admit_a_look(&call, given, from).await,
+        false => logins.admit_a_change(&call, given),
+    };
+    match admitted {
+        Ok(()) => next.run(Request::from_parts(head, body.into())).await,
+        Err(challenge) => {
+            let basic = only_looks.then(|| "Basic realm=\"Weir\", charset=\"UTF-8\"".to_owned());
+            let ways = [challenge].into_iter().chain(basic).map(|way| (WWW_AUTHENTICATE, way));
+            let advice = if only_looks { TO_LOOK } else { TO_CHANGE };
+            (StatusCode::UNAUTHORIZED, AppendHeaders(ways), advice).into_response()
+        }
+    }
+}
+
+struct Call<'a> {
+    method: &'a Method,
+    path: &'a str,
+    query: Option<&'a str>,
+    body: &'a [u8],
+}
+
+impl Call<'_> {
+    /// Its `Authorization` header, after it was refused with `challenge` in `WWW-Authenticate`.
+    fn signed(&self, secret: &Secret, challenge: &str) -> String {
+        let lines =
+            [challenge, self.method.as_str(), self.path, self.query.unwrap_or_default(), ""];
+        let signature =
+            secret.sign(Purpose::AdminCalls, &[lines.join("\n").as_bytes(), self.body].concat());
+        format!("Weir {}", signature.map(|byte| format!("{byte:02x}")).concat())
+    }
+
+    fn is_signed(&self, secret: &Secret, challenge: &str, given: &[u8]) -> bool {
+        self.signed(secret, challenge).as_bytes().ct_eq(given).into()
+    }
+}
+
+impl Logins {
+    pub fn new(secret: Secret, passwords: Arc<Security>, node: NodeHandle) -> Self {
+        let (to_change, to_look) = (new_challenge().into(), new_challenge());
+        Self { secret, passwords, node, to_change, to_look, started: Instant::now() }
+    }
+
+    fn admit_a_change(&self, call: &Call, given: &[u8]) -> Result<(), String> {
+        let mut challenge = self.to_change.lock().expect("a panic ends the process");
+        if !call.is_signed(&self.secret, &challenge, given) {
+            return Err(challenge.clone());
+        }
+        *challenge = new_challenge();
+        Ok(())
+    }
+
+    async fn admit_a_look(
+        &self,
+        call: &Call<'_>,
+        given: &[u8],
+        from: SocketAddr,
+    ) -> Result<(), String> {
+        let minute = self.started.elapsed().as_secs() / 60;
+        let [current, last] =
+            [minute, minute.saturating_sub(1)].map(|n| format!("{}-{n}", self.to_look));
+        let is_signed = [&current, &last].iter().any(|it| call.is_signed(&self.secret, it, given));
+        if is_signed || self.has_a_password(given, from).await { Ok(()) } else { Err(current) }
+    }
+
+    async fn has_a_password(&self, given: &[u8], from: SocketAddr) -> bool {
+        let basic = given.strip_prefix(b"Basic ").and_then(|it| BASE64.decode(it).ok());
+        let basic = basic.and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
+        let Some((user, password)) = basic.split_once(':') else { return false };
+        let catalog = self.node.view().catalog.clone();
+        let is_right = self.passwords.lets_look(&catalog, user, password, from.ip()).await;
+        if !is_right {
+            tokio::time::sleep(AFTER_A_WRONG_PASSWORD).await;
+        }
+        is_right
+    }
+}
+
+fn new_challenge() -> String {
+    format!("Weir {:032x}", rand::random::<u128>())
+}

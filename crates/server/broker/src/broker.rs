@@ -1,0 +1,305 @@
+//! Starts a broker's threads, joins them up, and stops them gracefully.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::Router;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Runtime;
+use tokio::sync::{oneshot, watch};
+use tokio::time::sleep;
+use weir_catalog::KeeperConfig;
+use weir_cold::{ColdConfig, ColdReader};
+use weir_index::S3Bucket;
+use weir_kafka::{Fairness, Security, WireConfig};
+use weir_node::{Event, LogReport, Node, NodeConfig, SealRules, View};
+use weir_types::{BrokerId, Life};
+use weir_wal::{Log, LogReader};
+
+use crate::accepting::Entrance;
+use crate::admin_port::{self, Hosts, Logins};
+use crate::client_threads::ClientThreads;
+use crate::clock::Clock;
+use crate::desk::Replies;
+use crate::nap::Nap;
+use crate::node_thread::{NodeHandle, NodeThread, Outlets};
+use crate::peers::{Peers, Trust};
+use crate::security::ClientTls;
+use crate::status::troubles;
+use crate::{Settings, admin, founding, keeper, log_thread, observe, stopping, threads};
+
+const POOL_WORKERS: usize = 2;
+const A_LITTLE_NICER: i32 = 3;
+const MUCH_NICER: i32 = 10;
+
+/// Downloads give way once an unsealed record is this much older than a cut and a paced upload
+/// would have made it.
+const SEALING_IS_BEHIND_AFTER: Duration = Duration::from_secs(5);
+/// Or once a log has used this share of its quota.
+const SEALING_IS_BEHIND_ABOVE: f32 = 0.5;
+/// A search lists the whole bucket, and an orphan costs only its storage.
+const CHORES_PER_SEARCH_FOR_ORPHANS: u32 = 6;
+
+/// Runs a broker until it is told to stop by SIGTERM or Ctrl-C. `build` is its release and commit.
+pub fn run(settings: &Settings, build: &str) -> Result<()> {
+    let pools = Pools::start()?;
+    let entered = pools.background.enter();
+
+    let life = Life(rand::random());
+    let (log, recovered) = founding::open_log(settings, life)?;
+    let ports = Ports::bind(settings)?;
+
+    let clock = Clock::start();
+    let mut config = settings.node(life)?;
+    config.info.build = build.into();
+    let mut node = Node::new(clock.now(), config.clone(), recovered);
+    let first_view = node.poll(clock.now()).view.clone().expect("a new node has news");
+    let views = watch::Sender::new(first_view);
+    let broker = Broker::new(settings, &pools, config, views.subscribe())?;
+
+    let mut desks = Vec::new();
+    let entrance = broker.start_client_threads(&mut desks)?;
+    let routes = broker.admin_routes(log.reader())?;
+    let (hand_back, idle_log) = oneshot::channel();
+    let outlets = broker.outlets(views, desks, log, hand_back)?;
+    broker.start_node_thread(node, clock, outlets, ports.peer)?;
+    broker.start_background();
+    broker.start_admin_port(ports.admin, routes)?;
+    tracing::info!(broker = %broker.config.me, build, "started");
+
+    let serving = broker.serve_clients(ports.kafka, entrance, idle_log);
+    let outcome = pools.background.block_on(serving);
+    drop(entered);
+    // The other threads still use the pools, and end with the process.
+    std::mem::forget(pools);
+    outcome
+}
+
+/// The threads that are not on the way to an acknowledgement.
+struct Pools {
+    background: Runtime,
+    cold: Runtime,
+    logins: Runtime,
+    /// Apart from the clients', so that no storm of theirs keeps two brokers from meeting.
+    peer_logins: Runtime,
+    admin: Runtime,
+    /// Its worker searches the bucket by time, and its blocking threads open large batches.
+    inflating: Runtime,
+}
+
+impl Pools {
+    fn start() -> Result<Self> {
+        Ok(Self {
+            background: threads::pool("background", POOL_WORKERS, A_LITTLE_NICER)?,
+            cold: threads::pool("cold", POOL_WORKERS, MUCH_NICER)?,
+            logins: threads::pool("logins", POOL_WORKERS, A_LITTLE_NICER)?,
+            peer_logins: threads::pool("peer-logins", 1, A_LITTLE_NICER)?,
+            admin: threads::pool("admin-port", POOL_WORKERS, A_LITTLE_NICER)?,
+            inflating: threads::pool("inflating", 1, MUCH_NICER)?,
+        })
+    }
+}
+
+struct Ports {
+    /// Bound, but it does not listen until the broker has caught up.
+    kafka: TcpSocket,
+    /// In the standard form, like the next, because it belongs to another thread than this runtime's.
+    peer: std::net::TcpListener,
+    admin: std::net::TcpListener,
+}
+
+impl Ports {
+    fn bind(settings: &Settings) -> Result<Self> {
+        Ok(Self {
+            kafka: bind(settings.kafka_address(), "kafka")?,
+            peer: bind(settings.peer_address(), "peer")?.listen(1024)?.into_std()?,
+            admin: bind(settings.admin_address(), "admin")?.listen(1024)?.into_std()?,
+        })
+    }
+}
+
+/// What the threads are given as they start.
+struct Broker<'a> {
+    settings: &'a Settings,
+    config: NodeConfig,
+    pools: &'a Pools,
+    node: NodeHandle,
+    bucket: Arc<S3Bucket>,
+    /// It has its own connections, so that no upload waits behind a download (I10).
+    cold_bucket: Arc<S3Bucket>,
+    cold: ColdReader,
+    /// `None` on an open cluster.
+    security: Option<Arc<Security>>,
+}
+
+impl<'a> Broker<'a> {
+    fn new(
+        settings: &'a Settings,
+        pools: &'a Pools,
+        config: NodeConfig,
+        views: watch::Receiver<Arc<View>>,
+    ) -> Result<Self> {
+        let node = NodeHandle { me: config.me, inbox: Arc::default(), views };
+        let bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
+        let cold_bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
+        let cold_threads = pools.cold.handle().clone();
+        let cold = ColdReader::new(cold_bucket.clone(), cold_threads, cold_config(settings))
+            .with_searches_on(pools.inflating.handle().clone());
+        let security = settings.logins(pools.logins.handle())?;
+        Ok(Self { security, settings, config, pools, node, bucket, cold_bucket, cold })
+    }
+
+    /// Adds each thread's desk to `desks`.
+    fn start_client_threads(&self, desks: &mut Vec<Arc<Replies>>) -> Result<Entrance> {
+        let Self { settings, pools, node, security, .. } = self;
+        let fairness = Fairness::new(Some(pools.inflating.handle().clone()));
+        let threads = ClientThreads {
+            node: node.clone(),
+            cold: self.cold.clone(),
+            wire: WireConfig { security: security.clone(), fairness, ..wire_config(settings) },
+            nap: Nap(settings.tuning.client_nap),
+        };
+        let threads = threads.spawn(settings.tuning.client_threads.into(), desks)?;
+        let tls = ClientTls::start(&settings.tls, pools.logins.handle(), node.clone())?;
+        Ok(Entrance::new(node.clone(), tls, security.clone(), threads))
+    }
+
+    fn admin_routes(&self, log: LogReader) -> Result<Router> {
+        let observed = observe::routes(observe::Parts {
+            node: self.node.clone(),
+            log,
+            log_capacity: self.config.log_capacity,
+            bucket: self.bucket.clone(),
+            cold_bucket: self.cold_bucket.clone(),
+            cold: self.cold.clone(),
+            secret: self.settings.secret()?,
+        })?;
+        Ok(admin::routes(self.node.clone()).merge(observed))
+    }
+
+    fn start_admin_port(&self, listener: std::net::TcpListener, routes: Router) -> Result<()> {
+        let secured = self.settings.secret()?.zip(self.security.clone());
+        let logins = secured.map(|(secret, users)| Logins::new(secret, users, self.node.clone()));
+        let _entered = self.pools.admin.enter();
+        let listener = TcpListener::from_std(listener)?;
+        tokio::spawn(admin_port::serve(listener, routes, Hosts::of(self.settings), logins));
+        Ok(())
+    }
+
+    /// Starts the log's thread, which is one of them.
+    fn outlets(
+        &self,
+        views: watch::Sender<Arc<View>>,
+        desks: Vec<Arc<Replies>>,
+        log: Log,
+        hand_back: oneshot::Sender<Log>,
+    ) -> Result<Outlets> {
+        Ok(Outlets {
+            views,
+            desks,
+            reader: log.reader(),
+            log: log_thread::spawn(log, self.node.clone(), hand_back)?,
+            bucket: self.bucket.clone(),
+            background: self.pools.background.handle().clone(),
+        })
+    }
+
+    fn start_node_thread(
+        &self,
+        node: Node,
+        clock: Clock,
+        outlets: Outlets,
+        listener: std::net::TcpListener,
+    ) -> Result<()> {
+        let (address, life) = (self.config.info.peer.clone(), self.config.life);
+        let join = self.settings.join.clone();
+        let trust = Trust::new(self.settings.secret()?, self.pools.peer_logins.handle().clone());
+        let handle = self.node.clone();
+        threads::dedicated("node".into(), None, move || async move {
+            let listener = TcpListener::from_std(listener).expect("this thread has a reactor");
+            let peers = Peers::start(address, life, listener, join, trust, handle.clone());
+            NodeThread::new(handle, outlets, peers).run(node, clock).await;
+        })?;
+        Ok(())
+    }
+
+    fn start_background(&self) {
+        let background = &self.pools.background;
+        let inflating = self.pools.inflating.handle().clone();
+        let chores = keeper_config(self.settings);
+        background.spawn(keeper::run(self.node.clone(), self.bucket.clone(), chores, inflating));
+        background.spawn(troubles::log(self.node.clone()));
+        background.spawn(watch_cold_reads(self.node.clone(), self.cold.clone(), self.config.seal));
+    }
+
+    /// Returns once the broker has been told to stop, and has handed over.
+    async fn serve_clients(
+        &self,
+        kafka: TcpSocket,
+        entrance: Entrance,
+        log: oneshot::Receiver<Log>,
+    ) -> Result<()> {
+        let accepting = self.pools.logins.spawn(entrance.accept(kafka));
+        let stopping = stopping::stop_when_told(&self.node, &*self.bucket, self.config.life, log);
+        tokio::select! {
+            failed = accepting => failed?.context("cannot serve Kafka clients; check kafka.listen"),
+            stopped = stopping => stopped,
+            too_old = self.found_too_old() => Err(too_old),
+        }
+    }
+
+    async fn found_too_old(&self) -> anyhow::Error {
+        self.node.wait_for(|view| view.too_old_for.is_some()).await;
+        let version = self.node.view().too_old_for.expect("it stays so");
+        anyhow::anyhow!(
+            "the cluster is at version {version}, and this build of Weir knows only up to {}; \
+             start this broker on a newer build",
+            self.config.info.knows
+        )
+    }
+}
+
+/// Tells the cold reader when to give way to sealing, and the node what is wrong with cold reads.
+async fn watch_cold_reads(node: NodeHandle, cold: ColdReader, rules: SealRules) {
+    let behind_ms =
+        (rules.interval + rules.longest_pace() + SEALING_IS_BEHIND_AFTER).as_millis() as u64;
+    let is_behind =
+        |log: &LogReport| log.unsealed_ms > behind_ms || log.fullness > SEALING_IS_BEHIND_ABOVE;
+    loop {
+        let view = node.view();
+        let mut led = view.logs.values().filter(|log| log.leader == Some(node.me));
+        cold.set_sealing_behind(led.any(is_behind));
+        node.tell(Event::Alarm("cold reads", cold.alarm()));
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
+fn bind(address: SocketAddr, name: &str) -> Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    let advice = || format!("cannot listen on {address}; free that port or change {name}.listen");
+    socket.bind(address).with_context(advice)?;
+    Ok(socket)
+}
+
+fn keeper_config(settings: &Settings) -> KeeperConfig {
+    let chore_interval = settings.tuning.chore_interval;
+    let orphan_interval = chore_interval.saturating_mul(CHORES_PER_SEARCH_FOR_ORPHANS);
+    KeeperConfig { chore_interval, orphan_interval, ..KeeperConfig::default() }
+}
+
+fn cold_config(settings: &Settings) -> ColdConfig {
+    let bytes_per_s = settings.cold.bandwidth.map(|size| size.0);
+    ColdConfig { bytes_per_s, ..ColdConfig::for_process_within(settings.cold.memory.0) }
+}
+
+fn wire_config(settings: &Settings) -> WireConfig {
+    WireConfig {
+        me: BrokerId(settings.id),
+        auto_create_topics: settings.topics.auto_create,
+        default_partitions: settings.topics.partitions,
+        ..WireConfig::default()
+    }
+}

@@ -1,0 +1,143 @@
+//! The threads that serve Kafka connections: pairs of one for producers and one for consumers, and
+//! one more that answers everybody's admin requests.
+//!
+//! Every connection begins on the first of a pair, and moves to the second if it comes to consume.
+//! Invariant (I10): the thread that acknowledges never builds a fetch, or any other large answer.
+
+use std::cell::Cell;
+use std::io;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::mpsc;
+use tokio::task::spawn_local;
+use weir_cold::ColdReader;
+use weir_kafka::{Arrival, Closed, Forwarded, Routes, Wire, WireConfig};
+
+use crate::desk::{Desk, Replies};
+use crate::nap::Nap;
+use crate::node_thread::NodeHandle;
+use crate::seats::Seat;
+use crate::socket::Socket;
+use crate::threads;
+
+/// When processors are short, acknowledgements go first.
+const OTHERS_NICER: i32 = 3;
+
+/// What every client thread needs.
+#[derive(Clone)]
+pub(crate) struct ClientThreads {
+    pub node: NodeHandle,
+    pub cold: ColdReader,
+    pub wire: WireConfig,
+    pub nap: Nap,
+}
+
+/// A connection that has logged in, between two threads.
+pub(crate) struct Seated {
+    pub arrival: Arrival<Socket>,
+    pub from: SocketAddr,
+    pub seat: Seat,
+}
+
+impl ClientThreads {
+    /// Returns where to send new connections, and adds a desk for each thread to `desks`.
+    pub fn spawn(
+        &self,
+        pairs: usize,
+        desks: &mut Vec<Arc<Replies>>,
+    ) -> io::Result<Vec<mpsc::Sender<Seated>>> {
+        let (admin, requests) = mpsc::unbounded_channel();
+        self.spawn_one("admin-requests".into(), Routes::default(), desks, async move |wire| {
+            weir_process::lower_thread_priority(OTHERS_NICER);
+            answer_forwarded(wire, requests).await;
+        })?;
+        let routes = Routes { admin: Some(admin), consumers: None };
+        (0..pairs).map(|number| self.spawn_pair(number, &routes, desks)).collect()
+    }
+
+    fn spawn_pair(
+        &self,
+        number: usize,
+        routes: &Routes,
+        desks: &mut Vec<Arc<Replies>>,
+    ) -> io::Result<mpsc::Sender<Seated>> {
+        let (to_producers, mut accepted) = mpsc::channel(64);
+        let (to_consumers, mut moved) = mpsc::channel(64);
+        let (consumers, requests) = mpsc::unbounded_channel();
+        let both_routes = Routes { consumers: Some(consumers), ..routes.clone() };
+        self.spawn_one(format!("producers-{number}"), both_routes, desks, async move |wire| {
+            while let Some(accepted) = accepted.recv().await {
+                spawn_local(begin(wire.clone(), accepted, to_consumers.clone()));
+            }
+        })?;
+        self.spawn_one(format!("consumers-{number}"), routes.clone(), desks, async move |wire| {
+            weir_process::lower_thread_priority(OTHERS_NICER);
+            spawn_local(answer_forwarded(wire.clone(), requests));
+            while let Some(moved) = moved.recv().await {
+                spawn_local(carry_on(wire.clone(), moved));
+            }
+        })?;
+        Ok(to_producers)
+    }
+
+    fn spawn_one(
+        &self,
+        name: String,
+        routes: Routes,
+        desks: &mut Vec<Arc<Replies>>,
+        main: impl AsyncFnOnce(Rc<Wire<Desk>>) + Send + 'static,
+    ) -> io::Result<()> {
+        let number = desks.len();
+        let replies = Arc::<Replies>::default();
+        desks.push(replies.clone());
+        let Self { node, cold, wire, nap } = self.clone();
+        threads::dedicated(name, Some(nap), move || {
+            main(Wire::new(Desk::open(number, node, replies, cold), WireConfig { routes, ..wire }))
+        })
+    }
+}
+
+async fn answer_forwarded(wire: Rc<Wire<Desk>>, mut requests: mpsc::UnboundedReceiver<Forwarded>) {
+    while let Some(request) = requests.recv().await {
+        spawn_local(request.answer(wire.clone()));
+    }
+}
+
+/// Serves a new connection until it ends, or turns out to be a consumer's and is sent on.
+async fn begin(
+    wire: Rc<Wire<Desk>>,
+    Seated { arrival, from, mut seat }: Seated,
+    consumers: mpsc::Sender<Seated>,
+) {
+    let served = seat.during(Box::pin(arrival.serve_unless_consumer(wire))).await;
+    match served.unwrap_or(Err(Closed::Evicted)) {
+        Ok(Some(mut arrival)) => match arrival.stream.tcp().leave_thread() {
+            Ok(()) => drop(consumers.send(Seated { arrival, from, seat }).await),
+            Err(error) => report(from, error.into()),
+        },
+        Ok(None) => {}
+        Err(why) => report(from, why),
+    }
+}
+
+async fn carry_on(wire: Rc<Wire<Desk>>, Seated { arrival, from, mut seat }: Seated) {
+    let served = seat.during(Box::pin(arrival.serve(wire))).await;
+    if let Err(why) = served.unwrap_or(Err(Closed::Evicted)) {
+        report(from, why);
+    }
+}
+
+/// An operator should hear of failed logins, but strangers must not be able to flood the log.
+pub(crate) fn report(from: SocketAddr, why: Closed) {
+    thread_local!(static LAST: Cell<Option<Instant>> = const { Cell::new(None) });
+    let is_turned_away = matches!(why, Closed::LoginFailed(_) | Closed::NotLoggedIn { .. });
+    if is_turned_away && LAST.get().is_none_or(|last| last.elapsed() > Duration::from_secs(10)) {
+        LAST.set(Some(Instant::now()));
+        tracing::warn!(%from, "{why}");
+    } else {
+        tracing::debug!(%from, "closed a client's connection: {why}");
+    }
+}

@@ -1,0 +1,145 @@
+//! The body of `/metrics`. The alert rules in `deploy/` rely on its names.
+//!
+//! Invariant: the number of series is bounded. No label names a topic, a partition or a client.
+
+use weir_index::BucketCounts;
+use weir_node::{Refusal, View};
+
+use super::Parts;
+use super::exposition::Exposition;
+use super::lag::Ends;
+use super::reading::Reading;
+use crate::{LogStatus, Status};
+
+/// Of those that one broker coordinates.
+const MOST_GROUPS: usize = 1000;
+
+pub(super) fn render(parts: &Parts, own: &Reading, others: &[Reading]) -> String {
+    let view = parts.node.view();
+    let mut out = Exposition::default();
+    let status = Status::of(parts.node.me, &view);
+    health(&mut out, &view, &status);
+    requests(&mut out, own);
+    logs(&mut out, parts, &status, own);
+    bucket(&mut out, parts);
+    cold_reads(&mut out, parts);
+    groups(&mut out, &view, own, others);
+    out.text
+}
+
+fn health(out: &mut Exposition, view: &View, status: &Status) {
+    out.family("weir_build_info", "Always 1.").by("version", [(env!("CARGO_PKG_VERSION"), 1)]);
+    out.family("weir_ready", "This broker has caught up, and serves clients.")
+        .is(u8::from(status.caught_up));
+    out.family("weir_writable", "0 after a restore, until it is resumed.")
+        .is(u8::from(status.writable));
+    let down = status.brokers.iter().filter(|broker| !broker.up).count();
+    out.family("weir_brokers_down", "Brokers that this one does not hear from.").is(down);
+    out.family("weir_troubles", "What is wrong on this broker; `weir status` has the words.")
+        .is(view.brokers.get(&status.me).map_or(0, |report| report.troubles.len()));
+}
+
+fn requests(out: &mut Exposition, own: &Reading) {
+    let meters = &own.totals.meters;
+    let help =
+        "From the arrival of an entry's oldest batch to its commit, for each of its batches.";
+    out.histogram("weir_ack_seconds", help, &meters.ack);
+    let help = "The part of an acknowledgement that is spent waiting for an entry.";
+    out.histogram("weir_ack_intake_seconds", help, &meters.intake);
+    let help = "The part of an acknowledgement that is spent waiting for a majority's disks.";
+    out.histogram("weir_ack_commit_seconds", help, &meters.commit);
+    let help = "From a replica's write until this broker's disk has it, for each write.";
+    out.histogram("weir_log_write_seconds", help, &meters.log_write);
+
+    out.family("weir_produced_bytes_total", "Batches committed by this broker as leader.")
+        .is(meters.produced_bytes);
+    out.family("weir_fetched_bytes_total", "Batches served, from the log or from the bucket.")
+        .by("source", [("tail", meters.tail_bytes), ("cold", own.totals.cold_bytes)]);
+    // Every reason is there from the start, or Prometheus would miss its first increase.
+    let names = Refusal::OF_EACH_NAME.map(Refusal::name);
+    let refusals = names.map(|name| (name, meters.refusals.get(name).unwrap_or(&0)));
+    out.family("weir_refusals_total", "Batches, fetched partitions and other requests refused.")
+        .by("reason", refusals);
+}
+
+/// Every broker says whether each log has a leader. Only that leader says the rest.
+fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
+    let shards = status.shards.iter().map(|shard| (shard.id.to_string(), &shard.log));
+    let all: Vec<_> = shards.chain([("catalog".into(), &status.catalog)]).collect();
+    let leads = |log: &LogStatus| log.leader == Some(status.me);
+    let led = || all.iter().filter(|(_, log)| leads(log));
+    let led_shards = || status.shards.iter().filter(|shard| leads(&shard.log));
+
+    out.family("weir_shard_has_leader", "As this broker sees it.")
+        .by("shard", all.iter().map(|(name, log)| (name, u8::from(log.leader.is_some()))));
+    out.family("weir_elections_total", "Times that this broker came to lead a shard.")
+        .is(own.totals.meters.elections);
+    out.family("weir_shard_term", "It rises with each election.")
+        .by("shard", led().map(|(name, log)| (name, log.term)));
+    let behind = |log: &LogStatus| log.replicas.len().saturating_sub(log.in_sync.len());
+    out.family("weir_shard_replicas_behind", "Replicas that are down, mute or catching up.")
+        .by("shard", led().map(|(name, log)| (name, behind(log))));
+    out.family("weir_shard_fullness_ratio", "Of its quota. Producers are slowed above 0.7.")
+        .by("shard", led().map(|(name, log)| (name, log.fullness)));
+    out.family(
+        "weir_shard_until_full_seconds",
+        "At the present rate, if nothing more were sealed.",
+    )
+    .by("shard", own.full_in.iter().map(|(shard, seconds)| (shard, seconds.round())));
+    out.family("weir_shard_unsealed_bytes", "Acknowledged, and not yet safe in the bucket.")
+        .by("shard", led_shards().map(|shard| (shard.id, shard.unsealed_bytes)));
+    out.family("weir_shard_unsealed_age_seconds", "The age of the oldest unsealed byte.")
+        .by("shard", led_shards().map(|shard| (shard.id, shard.unsealed_ms as f64 / 1e3)));
+
+    out.family("weir_log_used_bytes", "Segments that hold something live.")
+        .is(parts.log.used_bytes());
+    out.family("weir_log_capacity_bytes", "The setting log.capacity.").is(parts.log_capacity);
+    let meters = &own.totals.meters;
+    out.family("weir_log_scrubbed_bytes_total", "Read from the disk in search of damage.")
+        .is(meters.scrubbed_bytes);
+    out.family("weir_log_scrub_passes_total", "Times that every log here has been scrubbed.")
+        .is(meters.scrub_passes);
+    out.family("weir_log_damage_found_total", "Entries and checkpoints that could not be read.")
+        .is(meters.damage_found);
+    out.family("weir_log_damage_repaired_total", "Those of them that are repaired, or dropped.")
+        .is(meters.damage_repaired);
+    out.family("weir_log_attainable_bytes", "The same, or less if the disk has not got it.")
+        .is(own.log_attainable);
+    out.family("weir_disk_free_bytes", "On the file system of data_dir.").is(own.disk_free);
+}
+
+fn bucket(out: &mut Exposition, parts: &Parts) {
+    let (sealing, cold) = (parts.bucket.counts(), parts.cold_bucket.counts());
+    let both = |count: fn(&BucketCounts) -> u64| count(&sealing) + count(&cold);
+    let requests = [
+        ("put", both(|it| it.puts)),
+        ("get", both(|it| it.gets)),
+        ("list", both(|it| it.lists)),
+        ("delete", both(|it| it.deletes)),
+    ];
+    out.family("weir_bucket_requests_total", "Retries included.").by("operation", requests);
+    out.family("weir_bucket_bytes_total", "Carried by requests that succeeded.")
+        .by("operation", [("put", both(|it| it.put_bytes)), ("get", both(|it| it.get_bytes))]);
+    out.family("weir_bucket_errors_total", "Requests that failed.")
+        .by("work", [("sealing", sealing.errors), ("cold", cold.errors)]);
+}
+
+fn cold_reads(out: &mut Exposition, parts: &Parts) {
+    let cold = parts.cold.stats();
+    out.family("weir_cold_gets_total", "GETs of records, hedges included.").is(cold.gets);
+    out.family("weir_cold_hedges_total", "Slow GETs that were sent again.").is(cold.hedges);
+    out.family("weir_cold_failed_reads_total", "Reads that a consumer had to repeat.")
+        .is(cold.failed_reads);
+    out.family("weir_cold_memory_bytes", "Out of cold.memory.").is(cold.memory_bytes);
+    out.family("weir_cold_cursors", "Partitions being read, over all consumers.").is(cold.cursors);
+}
+
+fn groups(out: &mut Exposition, view: &View, own: &Reading, others: &[Reading]) {
+    let ends = Ends::new(&view.catalog, others.iter().chain([own]));
+    let lags = ends.worst(own.groups.iter(), MOST_GROUPS);
+    out.family("weir_groups", "Groups that this broker coordinates.").is(own.groups.len());
+    out.family("weir_group_lag", "Records still to be read, for the groups furthest behind.")
+        .by("group", lags.iter().map(|it| (&it.group, it.lag)));
+    out.family("weir_backward_commits", "Members' commits below the stored offset, all ignored.")
+        .is(own.backward_commits);
+}

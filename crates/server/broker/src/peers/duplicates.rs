@@ -1,0 +1,148 @@
+//! Two live processes with one broker id: which of them is heard.
+//!
+//! Safety does not rest on this, but on the replicas' registries of disks (I12). Without it the two
+//! would rejoin and supersede each other for ever, and a broker that was given a taken id by mistake
+//! would put a healthy one out.
+//!
+//! Invariant: a process that serves clients keeps its place for as long as it is heard. Between two
+//! that do not, every broker prefers the same one.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use weir_node::Event;
+use weir_types::{BrokerId, Life};
+
+use super::greeting::Greeting;
+use super::{ALARM_LASTS, Peer, Peers};
+
+/// A process that has just been let in keeps its place this long without having announced itself.
+const ANNOUNCES_WITHIN: Duration = Duration::from_secs(1);
+
+/// A broker that wakes from a pause may greet a restarted peer before it sees the old sockets close.
+const NO_RESTART_AFTER: Duration = Duration::from_millis(500);
+
+/// Which of the two ends of a connection is turned away.
+#[derive(Clone, Copy)]
+enum Whose {
+    Own,
+    Peers,
+}
+
+/// One process that runs under a broker's id.
+#[derive(Clone, Debug)]
+pub(super) struct Process {
+    pub life: Life,
+    pub address: String,
+    pub is_ready: bool,
+}
+
+impl Process {
+    /// Whether a broker that hears `incumbent` under this process's id turns this one away.
+    fn yields_to(&self, incumbent: &Self) -> bool {
+        let rank = |process: &Self| (process.is_ready, process.life.0);
+        self.life != incumbent.life && (incumbent.is_ready || rank(self) < rank(incumbent))
+    }
+}
+
+impl Peers {
+    /// The process that is heard under each id: it has a connection open, and is not silent.
+    pub(super) fn incumbents(&self) -> BTreeMap<BrokerId, Process> {
+        let view = self.shared.node.view();
+        let incumbent = |(&broker, peer): (&BrokerId, &Peer)| {
+            let (process, since) = peer.process.borrow().clone()?;
+            let is_ready = match view.brokers.get(&broker) {
+                _ if Rc::strong_count(&peer.callers) == 1 => return None,
+                _ if since.elapsed() < ANNOUNCES_WITHIN => process.is_ready,
+                report => report?.ready,
+            };
+            Some((broker, Process { is_ready, ..process }))
+        };
+        self.shared.known.borrow().iter().filter_map(incumbent).collect()
+    }
+
+    /// Both ends decide from the same two greetings, so they agree.
+    pub(super) fn refuse_duplicates(&self, ours: &Greeting, theirs: &Greeting) -> io::Result<()> {
+        let duplicate = |of: &Greeting, at: &Greeting| {
+            let heard = at.incumbents.get(&of.broker).filter(|it| of.process.yields_to(it))?;
+            let (id, heard, other) = (of.broker, &heard.address, &of.process.address);
+            Some(format!(
+                "duplicate broker id {id}: the process at {other} is turned away, because the one \
+                 at {heard} has that id; stop it, or give it an id of its own"
+            ))
+        };
+        let (whose, trouble) = match (duplicate(ours, theirs), duplicate(theirs, ours)) {
+            (Some(trouble), _) => (Whose::Own, trouble),
+            (None, Some(trouble)) => (Whose::Peers, trouble),
+            (None, None) => return Ok(()),
+        };
+        if self.shared.duplicate_seen_at[whose as usize].replace(Some(Instant::now())).is_none() {
+            spawn_local(self.clone().report_duplicate(whose, trouble.clone()));
+        }
+        Err(io::Error::other(trouble))
+    }
+
+    /// A process that is turned away dials again several times a second, and this lasts as long.
+    async fn report_duplicate(self, whose: Whose, trouble: String) {
+        let (node, seen_at) = (&self.shared.node, &self.shared.duplicate_seen_at[whose as usize]);
+        let report = |trouble: Option<String>| match whose {
+            Whose::Own => {
+                node.tell(Event::Duplicate(trouble.is_some()));
+                node.tell(Event::Alarm("this process", trouble));
+            }
+            Whose::Peers => node.tell(Event::Alarm("another process", trouble)),
+        };
+        let (began, mut trouble) = (Instant::now(), Some(trouble));
+        while let Some(at) = seen_at.get().filter(|at| at.elapsed() < ALARM_LASTS) {
+            if at - began >= NO_RESTART_AFTER && trouble.is_some() {
+                report(trouble.take());
+            }
+            sleep(NO_RESTART_AFTER / 4).await;
+        }
+        seen_at.set(None);
+        report(None);
+    }
+
+    pub(super) fn make_incumbent(&self, broker: BrokerId, process: Process) {
+        self.shared.known.borrow()[&broker].process.send_if_modified(|known| {
+            let is_new = known.as_ref().is_none_or(|(known, _)| known.life != process.life);
+            if is_new {
+                *known = Some((process, Instant::now()));
+            }
+            is_new
+        });
+    }
+
+    /// Ends when another process is let in under this id, and so must every connection to this one.
+    pub(super) fn replacement_of(
+        &self,
+        broker: BrokerId,
+    ) -> impl Future<Output = io::Error> + use<> {
+        let mut process = self.shared.known.borrow()[&broker].process.subscribe();
+        async move {
+            let _ = process.changed().await;
+            io::Error::other("another process has taken its id")
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_of_two_processes_always_yields_and_never_a_ready_one_to_one_that_is_not() {
+        let process = |life, is_ready| Process { life: Life(life), address: "".into(), is_ready };
+        for (ours, theirs) in [(1, 2), (2, 1)] {
+            assert!(process(ours, true).yields_to(&process(theirs, true)));
+            assert!(process(ours, false).yields_to(&process(theirs, true)));
+            assert!(!process(ours, true).yields_to(&process(theirs, false)));
+            assert_eq!(process(ours, false).yields_to(&process(theirs, false)), ours < theirs);
+        }
+        assert!(!process(1, false).yields_to(&process(1, true)));
+    }
+}

@@ -1,0 +1,272 @@
+//! The sockets between brokers. They live on the node's thread, so a message crosses no other.
+//!
+//! Each broker dials every other once for each lane, and sends only on what it dialled. Heartbeats
+//! and votes therefore never wait behind entries. A message that cannot be sent is dropped: the
+//! node expects that, and sends again.
+//!
+//! A connection opens with `trust`, which is `encryption` if there is a secret. Then a `greeting` shows
+//! the peer's `lineage`, and any `duplicates` of an id. After that the dialler's `link` writes `frame`s to it.
+
+mod duplicates;
+mod encryption;
+mod format;
+mod frame;
+mod greeting;
+mod lineage;
+mod link;
+mod trust;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use tokio::io::BufReader;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use weir_catalog::Catalog;
+use weir_node::{Event, Lane, PeerMessage};
+use weir_types::{BrokerId, CatalogVersion, Life};
+
+pub(crate) use self::trust::Trust;
+
+use self::duplicates::Process;
+use self::frame::FrameReader;
+use self::greeting::Greeting;
+use self::lineage::Lineage;
+use self::link::Link;
+use self::trust::Side;
+use crate::node_thread::NodeHandle;
+use crate::socket::{self, Tcp};
+
+type Socket = socket::Socket<BufReader<Tcp>>;
+
+const ASK_AROUND_EVERY: Duration = Duration::from_millis(200);
+const ALARM_LASTS: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub(crate) struct Peers {
+    shared: Rc<Shared>,
+}
+
+struct Shared {
+    address: String,
+    life: Life,
+    /// A broker with an empty disk takes that of the first peer that has one, and keeps to it.
+    lineage: Cell<Option<Lineage>>,
+    /// When a peer was last turned away, for as long as the alarm about it stands.
+    refused_at: Cell<Option<Instant>>,
+    /// Likewise, when this process and when a peer's was last turned away as a duplicate.
+    duplicate_seen_at: [Cell<Option<Instant>>; 2],
+    catalog_seen: Cell<CatalogVersion>,
+    known: RefCell<BTreeMap<BrokerId, Peer>>,
+    trust: Trust,
+    node: NodeHandle,
+}
+
+struct Peer {
+    address: String,
+    /// The peer has given its address itself, which counts for more than hearsay.
+    is_first_hand: bool,
+    /// One for each lane.
+    links: [Rc<Link>; 3],
+    /// Each connection that the peer has dialled holds a clone.
+    callers: Rc<()>,
+    /// The process that was last let in under its id, and since when.
+    process: watch::Sender<Option<(Process, Instant)>>,
+}
+
+impl Peers {
+    /// `join` holds addresses at which to ask for the other brokers.
+    pub fn start(
+        address: String,
+        life: Life,
+        listener: TcpListener,
+        join: Vec<String>,
+        trust: Trust,
+        node: NodeHandle,
+    ) -> Self {
+        let shared = Shared {
+            address,
+            life,
+            lineage: Cell::new(Lineage::of(&node.view().catalog)),
+            refused_at: Cell::default(),
+            duplicate_seen_at: Default::default(),
+            catalog_seen: Cell::default(),
+            known: RefCell::default(),
+            trust,
+            node,
+        };
+        let peers = Self { shared: Rc::new(shared) };
+        spawn_local(peers.clone().accept(listener));
+        for address in join.into_iter().filter(|address| *address != peers.shared.address) {
+            spawn_local(peers.clone().ask_around(address));
+        }
+        peers
+    }
+
+    pub fn send(&self, to: BrokerId, message: PeerMessage) {
+        if let Some(peer) = self.shared.known.borrow().get(&to) {
+            peer.links[message.lane() as usize].send(message);
+        }
+    }
+
+    /// Takes the lineage, and the addresses of brokers, from a new catalog.
+    pub fn learn(&self, catalog: &Catalog) {
+        self.shared.lineage.update(|met| Lineage::of(catalog).or(met));
+        if self.shared.catalog_seen.replace(catalog.version()) != catalog.version() {
+            for (&broker, info) in catalog.brokers() {
+                self.meet(broker, &info.peer, false);
+            }
+        }
+    }
+
+    fn meet(&self, broker: BrokerId, address: &str, is_first_hand: bool) {
+        if broker == self.shared.node.me {
+            return;
+        }
+        let mut known = self.shared.known.borrow_mut();
+        let peer = known.entry(broker).or_insert_with(|| {
+            let lanes = [Lane::Control, Lane::Data, Lane::Bulk];
+            let links = lanes.map(|lane| Link::spawn(self.clone(), broker, lane));
+            let (callers, process) = Default::default();
+            Peer { address: address.into(), is_first_hand, links, callers, process }
+        });
+        if (is_first_hand || !peer.is_first_hand) && peer.address != address {
+            peer.address = address.into();
+        }
+        peer.is_first_hand |= is_first_hand;
+    }
+
+    /// A retired broker is dialled only while it dials us. It may be back, and our catalog too old
+    /// to say so, or it may hold a tombstone that a replica needs to hear of.
+    fn is_switched_off(&self, broker: BrokerId) -> bool {
+        let is_calling = || Rc::strong_count(&self.shared.known.borrow()[&broker].callers) > 1;
+        self.shared.node.view().catalog.is_retired(broker) && !is_calling()
+    }
+
+    /// Dials an address from `join` until it answers. Its greeting names the other brokers.
+    async fn ask_around(self, address: String) {
+        let is_retired =
+            || self.shared.node.view().catalog.retired().values().any(|info| info.peer == address);
+        while !is_retired() && self.dial(&address).await.is_err() {
+            sleep(ASK_AROUND_EVERY).await;
+        }
+    }
+
+    async fn dial(&self, address: &str) -> io::Result<(BrokerId, Socket)> {
+        let stream = greeting::connect(address).await?;
+        let mut stream = self.shared.trust.dialled(stream).await?;
+        Ok((self.greet(&mut stream, Side::Dialling).await?, stream))
+    }
+
+    async fn greet(&self, stream: &mut Socket, side: Side) -> io::Result<BrokerId> {
+        let Shared { address, life, lineage, known, node, .. } = &*self.shared;
+        let others = known.borrow().iter().map(|(&id, peer)| (id, peer.address.clone())).collect();
+        let is_ready = node.view().brokers.get(&node.me).is_some_and(|report| report.ready);
+        let ours = Greeting {
+            lineage: lineage.get(),
+            broker: node.me,
+            process: Process { life: *life, address: address.clone(), is_ready },
+            others,
+            incumbents: self.incumbents(),
+        };
+        let theirs = greeting::exchange(stream, side, &ours).await?;
+        if ours.process.life == theirs.process.life {
+            // That is no twin, and no cause for alarm: every broker may be given the same `join`.
+            return Err(io::Error::other("this broker has dialled itself, by another name"));
+        }
+        self.admit(&theirs)?;
+        self.refuse_duplicates(&ours, &theirs)?;
+
+        self.meet(theirs.broker, &theirs.process.address, true);
+        self.make_incumbent(theirs.broker, theirs.process);
+        for (broker, address) in &theirs.others {
+            self.meet(*broker, address, false);
+        }
+        if ours.lineage.is_none() && theirs.lineage.is_none() {
+            // Each could yet take another lineage, and this connection would then join the two.
+            return Err(io::Error::other("neither broker belongs to a cluster yet"));
+        }
+        Ok(theirs.broker)
+    }
+
+    /// Turns away a broker of another lineage, or one that has this broker's id.
+    fn admit(&self, theirs: &Greeting) -> io::Result<()> {
+        let lineage = self.shared.lineage.get().or(theirs.lineage);
+        let Some(complaint) = self.complaint(lineage, theirs) else {
+            self.shared.lineage.set(lineage);
+            return Ok(());
+        };
+        Err(self.refuse(format!("the broker at {} {complaint}", theirs.process.address)))
+    }
+
+    fn refuse(&self, trouble: String) -> io::Error {
+        let is_raised = self.shared.refused_at.replace(Some(Instant::now())).is_some();
+        if !is_raised {
+            spawn_local(self.clone().alarm(trouble.clone()));
+        }
+        io::Error::other(trouble)
+    }
+
+    fn complaint(&self, lineage: Option<Lineage>, peer: &Greeting) -> Option<&'static str> {
+        if let (Some(ours), Some(theirs)) = (lineage, peer.lineage)
+            && let Some(complaint) = ours.complaint(theirs)
+        {
+            return Some(complaint);
+        }
+        let is_twin = peer.broker == self.shared.node.me;
+        is_twin.then_some("has this broker's id; stop one of the two, or give each broker its own")
+    }
+
+    /// A refused peer dials again several times a second, so one alarm stands until that stops.
+    async fn alarm(self, trouble: String) {
+        self.shared.node.tell(Event::Alarm("peers", Some(trouble)));
+        while self.shared.refused_at.get().is_some_and(|at| at.elapsed() < ALARM_LASTS) {
+            sleep(ALARM_LASTS).await;
+        }
+        self.shared.refused_at.set(None);
+        self.shared.node.tell(Event::Alarm("peers", None));
+    }
+
+    async fn accept(self, listener: TcpListener) {
+        let start = |stream| spawn_local(self.clone().answer(stream));
+        self.shared.trust.accept(listener, start).await.expect("a listener can change threads");
+    }
+
+    /// Once it is known to be a peer's, the connection gets a task that no stranger can push out.
+    async fn answer(self, mut stream: Socket) -> io::Result<()> {
+        let from = self.greet(&mut stream, Side::Answering).await?;
+        let replacement = self.replacement_of(from);
+        spawn_local(async move {
+            tokio::select! {
+                biased;
+                _ = replacement => {}
+                _ = self.receive(from, stream) => {}
+            }
+        });
+        Ok(())
+    }
+
+    async fn receive(self, from: BrokerId, mut stream: Socket) -> io::Result<()> {
+        let _calling = self.shared.known.borrow()[&from].callers.clone();
+        // It is evidently back, so there is no need to wait before dialling it.
+        self.shared.known.borrow()[&from].links.iter().for_each(|link| link.hurry());
+        let mut frames = FrameReader::default();
+        loop {
+            let message = PeerMessage::decode(frames.next(&mut stream).await?);
+            let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
+            self.shared.node.tell(Event::Message(from, message.map_err(io::Error::other)?));
+        }
+    }
+}
+
+fn tcp(socket: &mut Socket) -> &mut Tcp {
+    match socket {
+        Socket::Plain(tcp) => tcp,
+        Socket::Encrypted(tls) => tls.get_mut().0.get_mut(),
+    }
+}

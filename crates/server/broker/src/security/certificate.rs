@@ -1,0 +1,139 @@
+//! TLS for Kafka clients, with a certificate that follows its files.
+//!
+//! Invariant: files that are unreadable, or half replaced, leave the last good certificate in use.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use weir_kafka::Security;
+use weir_node::Event;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::time::Validity;
+
+use super::{Tls, cryptography};
+use crate::node_thread::NodeHandle;
+use crate::socket::{Socket, Tcp};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Or for the last quarter of its life, if that is shorter: some are renewed every day.
+const WARN_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
+
+#[derive(Clone)]
+pub(crate) struct ClientTls {
+    acceptor: watch::Receiver<TlsAcceptor>,
+}
+
+struct Files {
+    certificate: PathBuf,
+    key: PathBuf,
+}
+
+/// What the two files hold.
+#[derive(PartialEq)]
+struct Pem {
+    certificate: Vec<u8>,
+    key: Vec<u8>,
+}
+
+impl ClientTls {
+    /// `None` if the settings ask for no TLS.
+    pub fn start(settings: &Tls, pool: &Handle, node: NodeHandle) -> Result<Option<Self>> {
+        let Tls { certificate: Some(certificate), key: Some(key) } = settings.clone() else {
+            return Ok(None);
+        };
+        let files = Files { certificate, key };
+        let pem = Pem::read(&files)?;
+        let (sender, acceptor) = watch::channel(pem.acceptor()?);
+        pool.spawn(follow(files, pem, sender, node));
+        Ok(Some(Self { acceptor }))
+    }
+
+    pub async fn accept(&self, tcp: Tcp) -> io::Result<Socket> {
+        let acceptor = self.acceptor.borrow().clone();
+        let tls = timeout(Security::DEADLINE, acceptor.accept(tcp)).await??;
+        Ok(Socket::Encrypted(Box::new(tls.into())))
+    }
+}
+
+async fn follow(
+    files: Files,
+    mut in_use: Pem,
+    acceptor: watch::Sender<TlsAcceptor>,
+    node: NodeHandle,
+) {
+    let reload = |in_use: &mut Pem| {
+        let pem = Pem::read(&files)?;
+        if pem != *in_use {
+            acceptor.send_replace(pem.acceptor()?);
+            *in_use = pem;
+            tracing::info!("serving the new certificate in {}", files.certificate.display());
+        }
+        anyhow::Ok(())
+    };
+    let mut raised = None;
+    loop {
+        let stuck =
+            reload(&mut in_use).err().map(|why| format!("still serving the old one: {why:#}"));
+        let expiry = in_use.expiry(SystemTime::now());
+        let trouble =
+            expiry.into_iter().chain(stuck).reduce(|one, other| format!("{one}; {other}"));
+        if trouble != raised {
+            raised = trouble.clone();
+            node.tell(Event::Alarm("certificate", trouble));
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+impl Pem {
+    fn read(files: &Files) -> Result<Self> {
+        let read = |file: &Path| {
+            std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))
+        };
+        Ok(Self { certificate: read(&files.certificate)?, key: read(&files.key)? })
+    }
+
+    /// What to say of the first certificate in the chain that clients refuse, or soon will.
+    fn expiry(&self, now: SystemTime) -> Option<String> {
+        let now = now.duration_since(SystemTime::UNIX_EPOCH).ok()?;
+        CertificateDer::pem_slice_iter(&self.certificate).flatten().find_map(|der| {
+            let certificate = Certificate::from_der(&der).ok()?;
+            let Validity { not_before, not_after, .. } = *certificate.tbs_certificate().validity();
+            let (start, end) = (not_before.to_unix_duration(), not_after.to_unix_duration());
+            let state = if now > end {
+                format!("expired at {not_after}, so clients refuse it")
+            } else if now < start {
+                format!("is not valid until {not_before}, so clients refuse it")
+            } else if end - now < WARN_FOR.min((end - start) / 4) {
+                format!("expires at {not_after}")
+            } else {
+                return None;
+            };
+            Some(format!("it {state}; replace tls.certificate and tls.key, which needs no restart"))
+        })
+    }
+
+    fn acceptor(&self) -> Result<TlsAcceptor> {
+        // The parser's errors quote the file, so they are dropped.
+        let chain = CertificateDer::pem_slice_iter(&self.certificate).collect::<Result<_, _>>();
+        let chain = chain.ok().context("give tls.certificate a PEM file of certificates")?;
+        let key = PrivateKeyDer::from_pem_slice(&self.key).ok();
+        let key = key.context("give tls.key a PEM file with a private key and no passphrase")?;
+        let config = ServerConfig::builder_with_provider(cryptography())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key);
+        Ok(Arc::new(config.context("give tls.certificate and tls.key a matching pair")?).into())
+    }
+}

@@ -1,0 +1,323 @@
+//! Everything that an operator can set, with its default.
+
+mod overrides;
+mod reference;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use weir_catalog::{Address, BrokerInfo};
+use weir_index::BucketConfig;
+use weir_node::{ExpiryRules, NodeConfig, PlanRules, SealRules, Timing};
+use weir_types::{BrokerId, ClusterVersion, Life};
+
+pub use overrides::Overrides;
+pub use reference::settings_reference;
+
+use crate::security::{Auth, Tls};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// This broker's number, unique in the cluster.
+    pub id: u16,
+    /// Where the log is kept.
+    pub data_dir: PathBuf,
+    /// Replicas of a shard are spread over racks.
+    pub rack: Option<String>,
+    /// The peer address of any other broker, or of several.
+    pub join: Vec<String>,
+    /// Listen beyond loopback with no authentication: anybody who can connect can do anything.
+    pub insecure: bool,
+    /// Names by which the admin port is reached, besides IP addresses, the machine's own names and
+    /// those that are advertised. A request for any other is refused.
+    pub admin_hosts: Vec<String>,
+    /// Where clients connect: `127.0.0.1:9092` unless set.
+    pub kafka: Listener,
+    /// Where the other brokers connect: `127.0.0.1:9117` unless set.
+    pub peer: Listener,
+    /// The status page, metrics and the operator's commands: `127.0.0.1:9142` unless set. Brokers
+    /// also ask each other here, to work out the groups' lag.
+    pub admin: Listener,
+    pub auth: Auth,
+    pub tls: Tls,
+    pub bucket: BucketConfig,
+    pub log: Log,
+    pub seal: Seal,
+    pub cold: Cold,
+    pub repair: Repair,
+    pub balance: Balance,
+    pub topics: Topics,
+    pub groups: Groups,
+    pub logging: Logging,
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Listener {
+    /// The address to bind.
+    pub listen: Option<SocketAddr>,
+    /// The `host:port` that others are told to use, if not the one that is bound.
+    pub advertise: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Log {
+    /// The most that the log may take on disk.
+    pub capacity: ByteSize,
+    /// A folder in memory that outlives the process but not the machine. By default `/dev/shm`.
+    pub mark_dir: Option<PathBuf>,
+    /// How much of the log is read each second in search of damage. 0 turns that off.
+    pub scrub_rate: ByteSize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Seal {
+    /// A range is cut at this size, or sooner if the replica's quota is small.
+    pub size: ByteSize,
+    /// A range is cut at this age.
+    #[serde(with = "humantime_serde")]
+    pub interval: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Cold {
+    /// All the memory of cold reads, cache included. Below 128MB the process may grow by up to 35 MB more.
+    pub memory: ByteSize,
+    /// The most that cold reads may download in a second.
+    pub bandwidth: Option<ByteSize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Repair {
+    /// How long a broker is gone before its replicas are rebuilt elsewhere.
+    #[serde(with = "humantime_serde")]
+    pub after: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Balance {
+    /// Move partitions between shards to even out the brokers' load.
+    pub partitions: bool,
+    /// How long a broker carries too much before any are moved.
+    #[serde(with = "humantime_serde")]
+    pub after: Duration,
+    /// A broker that is sent no more than this in a second never carries too much.
+    pub above: ByteSize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Topics {
+    /// Create a topic when a client first names it.
+    pub auto_create: bool,
+    /// For a topic whose creator does not say.
+    pub partitions: u32,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Groups {
+    /// Delete a consumer group that has had no members and no commit for this long. Its consumers
+    /// then start where `auto.offset.reset` says, which can skip records. Unless it is set, an idle
+    /// group loses only the offsets that lie below their partitions' starts.
+    #[serde(with = "humantime_serde")]
+    pub retention: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Logging {
+    /// Write each message as one line of JSON.
+    pub json: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// Threads for producers, and as many for consumers. By default a quarter of the cores, at most 4.
+    pub client_threads: u8,
+    /// A busy client thread looks at its sockets at most this often.
+    #[serde(with = "humantime_serde")]
+    pub client_nap: Duration,
+    /// A busy shard proposes an entry at most this often.
+    #[serde(with = "humantime_serde")]
+    pub entry_pace: Duration,
+    /// A consumer that keeps up with a busy partition is answered at most this often. Hundreds of
+    /// them stretch it, up to four times.
+    #[serde(with = "humantime_serde")]
+    pub fetch_pace: Duration,
+    /// The most idempotent producers that a shard remembers, each counted once for every partition
+    /// that it writes to. Each takes about 100 bytes of memory. A small log lowers it.
+    pub max_producers: u32,
+    /// How often retention, deletion, index folds and the expiry of groups look for work.
+    #[serde(with = "humantime_serde")]
+    pub chore_interval: Duration,
+    /// Acts as a build that knows no later cluster version than this, to rehearse an upgrade.
+    pub newest_version: Option<u32>,
+}
+
+impl Default for Log {
+    fn default() -> Self {
+        Self { capacity: ByteSize::gb(64), mark_dir: None, scrub_rate: ByteSize::mib(1) }
+    }
+}
+
+impl Default for Seal {
+    fn default() -> Self {
+        Self { size: ByteSize::mib(256), interval: Duration::from_secs(60) }
+    }
+}
+
+impl Default for Cold {
+    fn default() -> Self {
+        Self { memory: ByteSize::gib(1), bandwidth: None }
+    }
+}
+
+impl Default for Repair {
+    fn default() -> Self {
+        Self { after: PlanRules::default().repair_after }
+    }
+}
+
+impl Default for Balance {
+    fn default() -> Self {
+        let PlanRules { moves_partitions, balance_after, balance_above, .. } = PlanRules::default();
+        Self { partitions: moves_partitions, after: balance_after, above: ByteSize(balance_above) }
+    }
+}
+
+impl Default for Topics {
+    fn default() -> Self {
+        Self { auto_create: false, partitions: 1 }
+    }
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            client_threads: (cores / 4).clamp(1, 4) as u8,
+            client_nap: Duration::from_micros(500),
+            entry_pace: Duration::from_micros(900),
+            fetch_pace: Duration::from_millis(8),
+            max_producers: 500_000,
+            chore_interval: Duration::from_secs(10),
+            newest_version: None,
+        }
+    }
+}
+
+impl Settings {
+    pub const KAFKA_PORT: u16 = 9092;
+    pub const PEER_PORT: u16 = 9117;
+    pub const ADMIN_PORT: u16 = 9142;
+
+    pub fn kafka_address(&self) -> SocketAddr {
+        self.kafka.address(Self::KAFKA_PORT)
+    }
+
+    pub fn peer_address(&self) -> SocketAddr {
+        self.peer.address(Self::PEER_PORT)
+    }
+
+    pub fn admin_address(&self) -> SocketAddr {
+        self.admin.address(Self::ADMIN_PORT)
+    }
+
+    pub fn check(&self) -> Result<()> {
+        ensure!(self.data_dir.as_os_str() != "", "set data_dir to a folder for the log");
+        ensure!(self.log.capacity >= ByteSize::mib(16), "set log.capacity to 16MiB or more");
+        ensure!(self.seal.size >= ByteSize::kib(64), "set seal.size to 64KiB or more");
+        ensure!(self.seal.size <= ByteSize::gib(2), "set seal.size to 2GiB or less");
+        ensure!(self.cold.memory >= ByteSize::mib(16), "set cold.memory to 16MiB or more");
+        ensure!(self.topics.partitions > 0, "set topics.partitions to 1 or more");
+        ensure!(
+            (1..=64).contains(&self.tuning.client_threads),
+            "set tuning.client_threads to 1-64"
+        );
+        // With no room to count its attempts, a forgotten producer would be refused for ever.
+        ensure!(self.tuning.max_producers >= 100, "set tuning.max_producers to 100 or more");
+        ensure!(!self.tuning.chore_interval.is_zero(), "set tuning.chore_interval above zero");
+        ensure!(
+            self.groups.retention.is_none_or(|retention| retention >= Duration::from_secs(1)),
+            "set groups.retention to 1s or more, or leave it out"
+        );
+        self.check_security()?;
+        self.info().map(drop)
+    }
+
+    pub(crate) fn newest_version(&self) -> ClusterVersion {
+        let newest = ClusterVersion::NEWEST;
+        self.tuning.newest_version.map_or(newest, |most| newest.min(ClusterVersion(most)))
+    }
+
+    pub(crate) fn node(&self, life: Life) -> Result<NodeConfig> {
+        Ok(NodeConfig {
+            me: BrokerId(self.id),
+            info: self.info()?,
+            life,
+            log_capacity: self.log.capacity.0,
+            scrub_rate: self.log.scrub_rate.0,
+            seal: SealRules { size: self.seal.size.0, interval: self.seal.interval },
+            timing: Timing::default(),
+            plan: PlanRules {
+                repair_after: self.repair.after,
+                moves_partitions: self.balance.partitions,
+                balance_after: self.balance.after,
+                balance_above: self.balance.above.0,
+            },
+            group_expiry: ExpiryRules {
+                interval: self.tuning.chore_interval,
+                retention: self.groups.retention,
+            },
+            entry_pace: self.tuning.entry_pace,
+            fetch_pace: self.tuning.fetch_pace,
+            max_producers: self.tuning.max_producers as usize,
+        })
+    }
+
+    fn info(&self) -> Result<BrokerInfo> {
+        Ok(BrokerInfo {
+            log_capacity: self.log.capacity.0,
+            build: String::new(),
+            knows: self.newest_version(),
+            kafka: self.kafka.advertised("kafka", Self::KAFKA_PORT)?,
+            peer: self.peer.advertised("peer", Self::PEER_PORT)?.to_string(),
+            admin: self.admin.advertised("admin", Self::ADMIN_PORT)?.to_string(),
+            rack: self.rack.clone(),
+        })
+    }
+}
+
+impl Listener {
+    fn address(&self, default_port: u16) -> SocketAddr {
+        self.listen.unwrap_or(([127, 0, 0, 1], default_port).into())
+    }
+
+    fn advertised(&self, name: &str, default_port: u16) -> Result<Address> {
+        let Some(advertise) = &self.advertise else {
+            let bound = self.address(default_port);
+            ensure!(
+                !bound.ip().is_unspecified(),
+                "nobody can connect to {bound}; set {name}.advertise to this machine's host:port"
+            );
+            return Ok(Address { host: bound.ip().to_string(), port: bound.port() });
+        };
+        let address = advertise.rsplit_once(':').and_then(|(host, port)| {
+            Some(Address { host: host.trim_matches(['[', ']']).into(), port: port.parse().ok()? })
+        });
+        address.with_context(|| format!("set {name}.advertise to host:port, not {advertise:?}"))
+    }
+}

@@ -1,0 +1,159 @@
+//! Layers settings: a TOML file, then `WEIR_*` variables, then `--set KEY=VALUE`.
+//!
+//! An unknown key is an error, because a misspelt limit would otherwise just not apply.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use serde::Deserialize;
+use toml::{Table, Value};
+
+use crate::Settings;
+
+/// The settings that differ from their defaults, as they would stand in a file.
+#[derive(Clone, Default)]
+pub struct Overrides(Table);
+
+impl Overrides {
+    pub fn read(file: &Path) -> Result<Self> {
+        let shown = file.display();
+        let text = std::fs::read_to_string(file)
+            .with_context(|| format!("cannot read {shown}; give --config a broker's TOML file"))?;
+        // The error's own text would quote the line, which may hold a secret.
+        let table = text.parse::<Table>().map_err(|error| {
+            let at = error.span().map_or(0, |span| span.start);
+            let line = text[..at].matches('\n').count() + 1;
+            anyhow::anyhow!("{shown}, line {line}: {}", error.message())
+        })?;
+        let mut overrides = Self::default();
+        for (key, value) in flatten(table) {
+            overrides.set(&key, value).with_context(|| format!("in {shown}"))?;
+        }
+        Ok(overrides)
+    }
+
+    /// `WEIR_LOG_CAPACITY` sets `log.capacity`. Other programs may have variables of this form too,
+    /// so those that name no setting are left alone.
+    pub fn apply_environment(&mut self) -> Result<()> {
+        for key in known_keys() {
+            let variable = format!("WEIR_{}", key.to_uppercase().replace('.', "_"));
+            if let Ok(text) = std::env::var(&variable) {
+                self.set_text(&key, &text).with_context(|| format!("in {variable}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn apply_assignments(&mut self, assignments: &[String]) -> Result<()> {
+        for assignment in assignments {
+            let (key, text) = assignment.split_once('=').context("write --set KEY=VALUE")?;
+            self.set_text(key.trim(), text.trim())?;
+        }
+        Ok(())
+    }
+
+    pub fn set(&mut self, key: &str, value: impl Into<Value>) -> Result<()> {
+        let known = known_keys();
+        if !known.iter().any(|known| known == key) {
+            let nearest = known.iter().min_by_key(|known| strsim::damerau_levenshtein(known, key));
+            bail!("there is no setting {key}; did you mean {}?", nearest.map_or("", |key| key));
+        }
+        let mut changed = self.0.clone();
+        let (section, name) = match key.split_once('.') {
+            None => (&mut changed, key),
+            Some((section, name)) => {
+                let section = changed.entry(section).or_insert_with(|| Table::new().into());
+                (section.as_table_mut().expect("only known keys are ever set"), name)
+            }
+        };
+        section.insert(name.into(), value.into());
+        if let Err(error) = Settings::deserialize(changed.clone()) {
+            bail!("{key} cannot be set to that: {}", error.message());
+        }
+        self.0 = changed;
+        Ok(())
+    }
+
+    pub fn settings(&self) -> Result<Settings> {
+        Ok(Settings::deserialize(self.0.clone())?)
+    }
+
+    pub fn to_toml(&self) -> String {
+        self.0.to_string()
+    }
+
+    /// Tries `text` as TOML, then as a list, then as it is. So a list needs only commas, and text
+    /// needs no quotes.
+    fn set_text(&mut self, key: &str, text: &str) -> Result<()> {
+        if let Ok(toml) = text.parse::<Value>()
+            && self.set(key, toml).is_ok()
+        {
+            return Ok(());
+        }
+        let list: Vec<_> = text.split(',').map(str::trim).collect();
+        self.set(key, list).or_else(|_| self.set(key, text))
+    }
+}
+
+pub(super) fn known_keys() -> Vec<String> {
+    // JSON, unlike TOML, keeps the keys whose default is "none".
+    let Ok(serde_json::Value::Object(defaults)) = serde_json::to_value(Settings::default()) else {
+        unreachable!("the settings are a plain structure");
+    };
+    let keys_of = |(section, value): (String, serde_json::Value)| match value.as_object() {
+        Some(names) => names.keys().map(|name| format!("{section}.{name}")).collect(),
+        None => vec![section],
+    };
+    defaults.into_iter().flat_map(keys_of).collect()
+}
+
+fn flatten(table: Table) -> Vec<(String, Value)> {
+    let leaves = |(key, value): (String, Value)| match value {
+        Value::Table(inner) => flatten(inner)
+            .into_iter()
+            .map(|(name, value)| (format!("{key}.{name}"), value))
+            .collect(),
+        value => vec![(key, value)],
+    };
+    table.into_iter().flat_map(leaves).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assign(assignments: &[&str]) -> Result<Settings> {
+        let mut overrides = Overrides::default();
+        overrides
+            .apply_assignments(&assignments.iter().map(|a| a.to_string()).collect::<Vec<_>>())?;
+        overrides.settings()
+    }
+
+    #[test]
+    fn values_need_no_quotes() {
+        let sets = ["log.capacity=256MiB", "seal.interval=2s", "id=3", "rack=1", "join=a:1,b:2"];
+        let settings = assign(&sets).unwrap();
+        assert_eq!(settings.log.capacity.0, 256 << 20);
+        assert_eq!(settings.seal.interval.as_secs(), 2);
+        assert_eq!((settings.id, settings.rack.as_deref()), (3, Some("1")));
+        assert_eq!(settings.join, ["a:1", "b:2"]);
+    }
+
+    #[test]
+    fn an_unknown_key_is_an_error_that_suggests_the_nearest() {
+        let error = assign(&["log.capcity=1GB"]).unwrap_err().to_string();
+        assert!(error.contains("did you mean log.capacity?"), "{error}");
+    }
+
+    #[test]
+    fn the_example_configuration_is_accepted() {
+        let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/broker.toml");
+        Overrides::read(Path::new(file)).unwrap().settings().unwrap().check().unwrap();
+    }
+
+    #[test]
+    fn a_bad_value_is_an_error_that_names_its_key() {
+        let error = assign(&["seal.interval=soon"]).unwrap_err().to_string();
+        assert!(error.contains("seal.interval"), "{error}");
+    }
+}

@@ -1,0 +1,79 @@
+//! The changes of shape that are under way, for `/v1/status`: drains, replicas, partitions and upgrades.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use weir_catalog::Catalog;
+use weir_node::View;
+use weir_types::{BrokerId, ShardId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MoveStatus {
+    pub topic: String,
+    pub partition: u32,
+    pub from: ShardId,
+    pub to: ShardId,
+    /// It can no longer be cancelled.
+    pub handed_over: bool,
+}
+
+impl fmt::Display for MoveStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { topic, partition, from, to, handed_over } = self;
+        let stage = if *handed_over { "handed over" } else { "being sealed" };
+        write!(f, "partition {topic}/{partition} moves from shard {from} to {to}: {stage}")
+    }
+}
+
+pub(super) fn moves(view: &View) -> Vec<MoveStatus> {
+    let moves = view.catalog.moves().iter().filter_map(|(partition, under_way)| {
+        Some(MoveStatus {
+            topic: view.catalog.topic_by_id(partition.topic)?.name.clone(),
+            partition: partition.index,
+            from: under_way.from,
+            to: under_way.to,
+            handed_over: under_way.producers.is_some(),
+        })
+    });
+    moves.collect()
+}
+
+fn upgrade(catalog: &Catalog) -> Option<String> {
+    let (from, brokers) = (catalog.cluster_version(), catalog.brokers());
+    let to = brokers.values().map(|info| info.knows).max().filter(|&to| to > from)?;
+    let older = brokers.iter().filter(|(_, info)| info.knows < to);
+    let older: Vec<_> = older.map(|(broker, _)| broker.to_string()).collect();
+    let next = match older.is_empty() {
+        true => "`weir upgrade finish`, after which no broker can be rolled back".into(),
+        false => format!("broker {} to run the new build", older.join(", ")),
+    };
+    Some(format!("the upgrade from cluster version {from} to {to} waits for {next}"))
+}
+
+/// All of them, in plain words.
+pub(super) fn in_words(view: &View) -> Vec<String> {
+    let catalog = &view.catalog;
+    let draining = catalog.brokers().keys().filter(|&&broker| catalog.is_draining(broker));
+    let mut changes: Vec<_> =
+        draining.map(|broker| format!("broker {broker} is draining")).collect();
+    for (&id, info) in catalog.shards() {
+        let Some(report) = view.shard(id).filter(|report| report.leader.is_some()) else {
+            continue;
+        };
+        let outside = |these: &[BrokerId], of: &[BrokerId]| -> Vec<_> {
+            these.iter().filter(|it| !of.contains(it)).map(BrokerId::to_string).collect()
+        };
+        let leaving = outside(&report.members, &info.replicas).join(", ");
+        let coming = outside(&info.replicas, &report.in_sync).join(", ");
+        if leaving.is_empty() {
+            continue;
+        }
+        changes.push(match coming.is_empty() {
+            true => format!("shard {id} leaves broker {leaving}"),
+            false => format!("shard {id} moves from broker {leaving} to {coming}"),
+        });
+    }
+    changes.extend(upgrade(catalog));
+    changes.extend(moves(view).iter().map(MoveStatus::to_string));
+    changes
+}

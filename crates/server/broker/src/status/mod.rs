@@ -1,0 +1,218 @@
+//! The whole cluster as one broker sees it: the body of `/v1/status`. Scripts rely on its names.
+
+mod changes;
+mod survivors;
+pub(crate) mod troubles;
+
+use serde::{Deserialize, Serialize};
+use weir_catalog::Rejection;
+use weir_node::{Advice, LogReport, View};
+use weir_types::{
+    BrokerId, ClusterId, ClusterVersion, Generation, Incarnation, LogId, ShardId, Term,
+};
+
+pub use changes::MoveStatus;
+pub use survivors::{CopyStatus, Survivors};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The broker that answered.
+    pub me: BrokerId,
+    /// It has caught up with the catalog.
+    pub caught_up: bool,
+    pub cluster: ClusterId,
+    pub generation: Generation,
+    /// It decides the formats that are written. `weir upgrade finish` raises it.
+    pub cluster_version: ClusterVersion,
+    /// False after a restore, until it is resumed.
+    pub writable: bool,
+    pub catalog: LogStatus,
+    /// How often the catalog has been revived.
+    pub catalog_incarnation: Incarnation,
+    pub brokers: Vec<BrokerStatus>,
+    pub shards: Vec<ShardStatus>,
+    pub moves: Vec<MoveStatus>,
+    /// What is being drained or moved, in plain words.
+    pub changes: Vec<String>,
+    /// What is wrong, in plain words.
+    pub troubles: Vec<String>,
+    /// What to do about each log that cannot elect a leader. `troubles` has the same in words.
+    pub advice: Vec<Advice>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogStatus {
+    pub leader: Option<BrokerId>,
+    pub term: Term,
+    pub replicas: Vec<BrokerId>,
+    /// The voters that are up, not mute and caught up.
+    pub in_sync: Vec<BrokerId>,
+    /// The share of its quota that the log takes.
+    pub fullness: f32,
+    /// Only while it has no leader.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub survivors: Option<Survivors>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub id: ShardId,
+    pub incarnation: Incarnation,
+    #[serde(flatten)]
+    pub log: LogStatus,
+    /// Who has the log now. While a replica moves, this differs from `replicas`.
+    pub members: Vec<BrokerId>,
+    /// Produced, over the last few seconds.
+    pub bytes_per_s: u64,
+    pub unsealed_bytes: u64,
+    /// The age of the oldest unsealed record.
+    pub unsealed_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BrokerStatus {
+    pub id: BrokerId,
+    pub up: bool,
+    /// It answers clients.
+    pub ready: bool,
+    /// The bucket has answered it in the last few seconds, and is not known to be the wrong one.
+    pub reaches_bucket: bool,
+    pub draining: bool,
+    pub kafka: String,
+    pub admin: String,
+    pub rack: Option<String>,
+    /// The release and commit that it last ran.
+    pub version: String,
+    /// The newest cluster version that this can take part in.
+    pub knows_version: ClusterVersion,
+}
+
+impl Status {
+    pub(crate) fn of(me: BrokerId, view: &View) -> Self {
+        let catalog = &view.catalog;
+        let shards = catalog.shards().iter().map(|(&id, info)| {
+            let report = view.shard(id).cloned().unwrap_or_default();
+            ShardStatus {
+                id,
+                incarnation: info.incarnation,
+                members: report.members.clone(),
+                bytes_per_s: report.traffic.as_ref().map_or(0, |traffic| traffic.rate),
+                unsealed_bytes: report.unsealed_bytes,
+                unsealed_ms: report.unsealed_ms,
+                log: LogStatus::of(view, LogId::Shard(id, info.incarnation), info.replicas.clone()),
+            }
+        });
+        let brokers = catalog.brokers().iter().map(|(&id, info)| BrokerStatus {
+            id,
+            up: view.is_up(id),
+            ready: view.brokers.get(&id).is_some_and(|report| report.ready),
+            reaches_bucket: view.brokers.get(&id).is_some_and(|report| report.bucket.is_in_reach),
+            draining: catalog.is_draining(id),
+            kafka: info.kafka.to_string(),
+            admin: format!("http://{}", info.admin),
+            rack: info.rack.clone(),
+            version: info.build.clone(),
+            knows_version: info.knows,
+        });
+        let mut status = Self {
+            me,
+            caught_up: view.caught_up,
+            cluster: catalog.cluster(),
+            generation: catalog.generation(),
+            cluster_version: catalog.cluster_version(),
+            writable: catalog.is_writable(),
+            catalog: LogStatus::of(view, LogId::Catalog, catalog.voters().into_iter().collect()),
+            catalog_incarnation: catalog.incarnation(),
+            brokers: brokers.collect(),
+            shards: shards.collect(),
+            moves: changes::moves(view),
+            changes: changes::in_words(view),
+            troubles: Vec::new(),
+            advice: view.advice(),
+        };
+        status.troubles = status.troubles(view);
+        status
+    }
+
+    pub fn shard(&self, id: ShardId) -> Option<&ShardStatus> {
+        self.shards.iter().find(|shard| shard.id == id)
+    }
+
+    pub fn broker(&self, id: BrokerId) -> Option<&BrokerStatus> {
+        self.brokers.iter().find(|broker| broker.id == id)
+    }
+
+    /// Those that answer clients, and are not on their way out.
+    pub fn brokers_in_service(&self) -> impl Iterator<Item = &BrokerStatus> {
+        self.brokers.iter().filter(|broker| broker.ready && !broker.draining)
+    }
+
+    /// Every log has a leader, and all its replicas in sync.
+    pub fn is_whole(&self) -> bool {
+        let mut logs = self.shards.iter().map(|shard| &shard.log).chain([&self.catalog]);
+        self.caught_up
+            && logs.all(|log| log.leader.is_some() && log.in_sync.len() >= log.replicas.len())
+    }
+
+    /// Those that are not any one broker's to report.
+    fn general_troubles(&self, view: &View) -> Vec<String> {
+        let mut troubles = Vec::new();
+        let joined = self.brokers.len();
+        let wanted = view.catalog.founding().brokers.into();
+        if self.shards.is_empty() && (1..wanted).contains(&joined) {
+            troubles.push(format!(
+                "the cluster is waiting: {joined} of its {wanted} brokers have joined"
+            ));
+        }
+        if !self.caught_up {
+            troubles.push(
+                "this broker has not caught up with the cluster, and serves no client".into(),
+            );
+        }
+        if let Some(by) = view.catalog.fenced_by() {
+            troubles.push(Rejection::Fenced { by }.to_string());
+        } else if !self.writable {
+            troubles.push("the cluster is read-only after a restore; run `weir resume`".into());
+        }
+        for broker in self.brokers.iter().filter(|broker| !broker.up) {
+            troubles.push(format!("broker {} is down or cut off", broker.id));
+        }
+        if self.catalog.leader.is_none() {
+            troubles.push(
+                "the catalog has no leader: topics cannot change, and nothing is sealed".into(),
+            );
+        }
+        for shard in self.shards.iter().filter(|shard| shard.log.leader.is_none()) {
+            troubles
+                .push(format!("shard {} has no leader, so its partitions are refused", shard.id));
+        }
+        troubles
+    }
+
+    fn troubles(&self, view: &View) -> Vec<String> {
+        let mut troubles = self.general_troubles(view);
+        troubles.extend(self.advice.iter().map(Advice::to_string));
+        for (&id, report) in &view.brokers {
+            if view.catalog.is_retired(id) {
+                troubles.push(Rejection::Retired(id).to_string());
+                continue;
+            }
+            troubles
+                .extend(report.troubles.iter().map(|trouble| format!("broker {id}: {trouble}")));
+            troubles.extend(report.reviving.iter().map(|(log, failure)| match failure {
+                Some(failure) => format!("broker {id}: cannot revive {log} yet: {failure}"),
+                None => format!("broker {id}: is reviving {log}"),
+            }));
+        }
+        troubles
+    }
+}
+
+impl LogStatus {
+    fn of(view: &View, log: LogId, replicas: Vec<BrokerId>) -> Self {
+        let report = view.logs.get(&log).cloned().unwrap_or_default();
+        let LogReport { leader, term, in_sync, fullness, .. } = report;
+        let survivors = leader.is_none().then(|| Survivors::of(view, log));
+        Self { leader, term, replicas, in_sync, fullness, survivors }
+    }
+}

@@ -1,0 +1,45 @@
+//! What is left of a log that has no leader, so that `weir revive` can say what it would give up.
+
+use serde::{Deserialize, Serialize};
+use weir_node::View;
+use weir_types::{BrokerId, LogId, LogIndex};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Survivors {
+    /// The brokers that are up and have some of the log.
+    pub copies: Vec<CopyStatus>,
+    pub best: Option<BrokerId>,
+    /// How far its last leader said that it had come, if this broker heard.
+    pub last_reported: Option<LogIndex>,
+    /// The broker that is reviving it, and what holds that up, if anything does.
+    pub reviving: Option<(BrokerId, Option<String>)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CopyStatus {
+    pub broker: BrokerId,
+    /// It knows the entries to be committed this far.
+    pub committed: LogIndex,
+    pub last: LogIndex,
+    /// So many more entries follow, but the first of them is damaged.
+    pub cut_off: u64,
+    pub unsealed_bytes: u64,
+}
+
+impl Survivors {
+    pub(super) fn of(view: &View, log: LogId) -> Self {
+        let copy = |&broker: &BrokerId| {
+            let holding = view.holding(broker, log)?;
+            let (committed, last) = (holding.remains.committed.index, holding.remains.last?.index);
+            let (cut_off, unsealed_bytes) = (holding.remains.cut_off, holding.unsealed_bytes);
+            Some(CopyStatus { broker, committed, last, cut_off, unsealed_bytes })
+        };
+        let mut brokers = view.brokers.iter();
+        Self {
+            copies: view.brokers.keys().filter_map(copy).collect(),
+            best: view.best_survivor(log),
+            last_reported: view.logs.get(&log).map(|report| report.applied),
+            reviving: brokers.find_map(|(&id, it)| Some((id, it.reviving.get(&log)?.clone()))),
+        }
+    }
+}

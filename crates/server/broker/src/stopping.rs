@@ -1,0 +1,80 @@
+//! How a broker stops when it is told to: it hands over what it leads, and leaves proof that its disk
+//! is current, so that after a reboot it needs only a majority.
+//!
+//! Invariant: no step waits without a limit, and one that is given up leaves things as a crash would.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use weir_index::Bucket;
+use weir_node::{Event, Proofs, View};
+use weir_types::Life;
+use weir_wal::{CleanStop, Log};
+
+use crate::node_thread::{Input, NodeHandle};
+
+const HAND_OVER_WITHIN: Duration = Duration::from_secs(1);
+/// After handing over, so that clients are told where to go instead of finding a closed socket.
+const REDIRECT_FOR: Duration = Duration::from_millis(300);
+/// With the next, this stays under the ten seconds that Docker allows.
+const PUBLISH_WITHIN: Duration = Duration::from_secs(5);
+const CLOSE_WITHIN: Duration = Duration::from_secs(3);
+/// A bucket that is down should not make every stop slow.
+const TRIES: u32 = 3;
+
+pub(crate) async fn stop_when_told(
+    node: &NodeHandle,
+    bucket: &dyn Bucket,
+    life: Life,
+    log: oneshot::Receiver<Log>,
+) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = tokio::signal::ctrl_c() => {}
+    }
+    tracing::info!("handing over, then stopping");
+    let (_, published) =
+        tokio::join!(hand_over(node), timeout(PUBLISH_WITHIN, publish(node, bucket, life)));
+    let stopped = match published.unwrap_or_else(|late| Err(late.into())) {
+        Ok(stop) => timeout(CLOSE_WITHIN, close(node, log, stop)).await,
+        Err(why) => Ok(Err(why)),
+    };
+    match stopped.unwrap_or_else(|late| Err(late.into())) {
+        Ok(()) => tracing::info!("stopped cleanly: the next start needs only a majority"),
+        Err(why) => tracing::warn!(
+            "left no new proof of a clean stop, so after a reboot it may wait for every voter: {why}"
+        ),
+    }
+    Ok(())
+}
+
+async fn hand_over(node: &NodeHandle) {
+    node.tell(Event::Leave);
+    let leads_nothing = |view: &View| view.logs.values().all(|log| log.leader != Some(node.me));
+    // If no other broker can take over, the shards must elect as after a crash.
+    let _ = timeout(HAND_OVER_WITHIN, node.wait_for(leads_nothing)).await;
+    sleep(REDIRECT_FOR).await;
+}
+
+async fn publish(node: &NodeHandle, bucket: &dyn Bucket, life: Life) -> Result<CleanStop> {
+    let proofs = Proofs::for_stop(&node.view(), node.me)?;
+    for _ in 1..TRIES {
+        if let Ok(stop) = proofs.publish(bucket, life).await {
+            return Ok(stop);
+        }
+        sleep(REDIRECT_FOR / TRIES).await;
+    }
+    Ok(proofs.publish(bucket, life).await?)
+}
+
+/// The node must say nothing more, since a copy of the disk may speak for it from now on.
+async fn close(node: &NodeHandle, log: oneshot::Receiver<Log>, stop: CleanStop) -> Result<()> {
+    node.inbox.post([Input::Halt]);
+    let log = log.await?;
+    Ok(spawn_blocking(move || log.close(stop)).await??)
+}

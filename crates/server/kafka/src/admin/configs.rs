@@ -1,0 +1,229 @@
+//! Describing and altering settings. A topic's can be altered; a broker's are in its own file.
+
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::describe_configs_response::{
+    DescribeConfigsResourceResult, DescribeConfigsResult, DescribeConfigsSynonym,
+};
+use kafka_protocol::messages::{
+    AlterConfigsRequest, AlterConfigsResponse, DescribeConfigsRequest, DescribeConfigsResponse,
+    IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, alter_configs_response,
+    incremental_alter_configs_response,
+};
+use kafka_protocol::protocol::StrBytes;
+use tokio::time::Instant;
+use weir_access::{Operation, Resource};
+use weir_catalog::{Command, Rejection, Setting, SettingKind, TopicSettings};
+use weir_types::ClusterVersion;
+
+use super::{Failure, USUAL_WAIT, authorize, each, submit, verdict};
+use crate::Backend;
+use crate::call::{Call, distinct, text};
+use crate::codes::{self, Code};
+
+/// Kinds of resource.
+const TOPIC: i8 = 2;
+const BROKER: i8 = 4;
+
+/// Where a value comes from.
+const SET_ON_TOPIC: i8 = 1;
+const BROKERS_FILE: i8 = 4;
+const DEFAULT: i8 = 5;
+
+/// What IncrementalAlterConfigs can do to a setting.
+const SET: i8 = 0;
+const DELETE: i8 = 1;
+
+pub async fn describe<B: Backend>(
+    call: &Call<'_, B>,
+    request: DescribeConfigsRequest,
+) -> DescribeConfigsResponse {
+    let resources = distinct(request.resources, |r| (r.resource_type, r.resource_name.clone()));
+    let results = resources.into_iter().map(|resource| {
+        let described = describe_one(call, &resource, request.include_documentation);
+        let (code, message) = verdict(&described);
+        let mut configs = described.unwrap_or_default();
+        let keys = resource.configuration_keys.unwrap_or_default();
+        configs.retain(|config| keys.is_empty() || keys.contains(&config.name));
+        if !request.include_synonyms {
+            configs.iter_mut().for_each(|config| config.synonyms.clear());
+        }
+        DescribeConfigsResult::default()
+            .with_resource_type(resource.resource_type)
+            .with_resource_name(resource.resource_name)
+            .with_error_code(code)
+            .with_error_message(message)
+            .with_configs(configs)
+    });
+    DescribeConfigsResponse::default().with_results(results.collect())
+}
+
+fn describe_one<B: Backend>(
+    call: &Call<B>,
+    resource: &DescribeConfigsResource,
+    documented: bool,
+) -> Result<Vec<DescribeConfigsResourceResult>, Failure> {
+    let view = call.view();
+    let config = &call.wire.config;
+    let name = resource.resource_name.as_str();
+    authorize(call, Operation::DescribeConfigs, guarded_by(resource.resource_type, name))?;
+    match resource.resource_type {
+        TOPIC => {
+            let topic = view.catalog.topic(name).ok_or_else(|| {
+                let rejection = Rejection::UnknownTopic(name.to_owned());
+                Failure::new(codes::catalog(&rejection), rejection)
+            })?;
+            let settings = topic.settings.describe(view.catalog.cluster_version());
+            Ok(settings.map(|setting| of_topic(setting, documented)).collect())
+        }
+        // The defaults that are set across all brokers while they run, of which Weir has none.
+        BROKER if name.is_empty() => Ok(Vec::new()),
+        BROKER if name == config.me.to_string() => Ok(vec![
+            of_broker("auto.create.topics.enable", SettingKind::Boolean, config.auto_create_topics),
+            of_broker("broker.id", SettingKind::Int, config.me),
+            of_broker(
+                "default.replication.factor",
+                SettingKind::Int,
+                view.catalog.founding().replicas,
+            ),
+            of_broker("num.partitions", SettingKind::Int, config.default_partitions),
+        ]),
+        _ => Err(Failure::new(Code::InvalidRequest, "a broker describes only topics and itself")),
+    }
+}
+
+fn guarded_by(kind: i8, name: &str) -> Resource<'_> {
+    if kind == TOPIC { Resource::Topic(name) } else { Resource::Cluster }
+}
+
+fn of_topic(setting: Setting, documented: bool) -> DescribeConfigsResourceResult {
+    let synonym = |value: &str, source| {
+        DescribeConfigsSynonym::default()
+            .with_name(setting.name.into())
+            .with_value(Some(text(value)))
+            .with_source(source)
+    };
+    let given = (!setting.is_default).then(|| synonym(setting.value, SET_ON_TOPIC));
+    DescribeConfigsResourceResult::default()
+        .with_name(setting.name.into())
+        .with_value(Some(text(setting.value)))
+        .with_config_source(source(&setting))
+        .with_config_type(config_type(setting.kind))
+        .with_synonyms(given.into_iter().chain([synonym(setting.default, DEFAULT)]).collect())
+        .with_documentation(documented.then(|| text(format!("Must be {}.", setting.allowed))))
+}
+
+fn of_broker(
+    name: &'static str,
+    kind: SettingKind,
+    value: impl ToString,
+) -> DescribeConfigsResourceResult {
+    DescribeConfigsResourceResult::default()
+        .with_name(name.into())
+        .with_value(Some(text(value.to_string())))
+        .with_read_only(true)
+        .with_config_source(BROKERS_FILE)
+        .with_config_type(config_type(kind))
+        .with_documentation(None)
+}
+
+pub(super) fn source(setting: &Setting) -> i8 {
+    if setting.is_default { DEFAULT } else { SET_ON_TOPIC }
+}
+
+fn config_type(kind: SettingKind) -> i8 {
+    match kind {
+        SettingKind::Boolean => 1,
+        SettingKind::String => 2,
+        SettingKind::Int => 3,
+        SettingKind::Long => 5,
+        SettingKind::List => 7,
+    }
+}
+
+/// IncrementalAlterConfigs: changes the settings that it names.
+pub async fn alter<B: Backend>(
+    call: &Call<'_, B>,
+    request: IncrementalAlterConfigsRequest,
+) -> IncrementalAlterConfigsResponse {
+    let how = Alteration::new(false, request.validate_only);
+    let responses = request.resources.into_iter().map(async |resource| {
+        let changes = resource.configs.iter().map(|config| match config.config_operation {
+            SET => Ok((config.name.to_string(), Some(value_of(&config.name, &config.value)?))),
+            DELETE => Ok((config.name.to_string(), None)),
+            _ => Err(Failure::new(
+                Code::InvalidConfig,
+                "no setting of Weir's takes several values; set it or delete it",
+            )),
+        });
+        let altered = how.apply(call, resource.resource_type, &resource.resource_name, changes);
+        let (code, message) = verdict(&altered.await);
+        incremental_alter_configs_response::AlterConfigsResourceResponse::default()
+            .with_resource_type(resource.resource_type)
+            .with_resource_name(resource.resource_name)
+            .with_error_code(code)
+            .with_error_message(message)
+    });
+    IncrementalAlterConfigsResponse::default().with_responses(each(responses).await)
+}
+
+/// AlterConfigs: also puts the settings that it does not name back to their defaults.
+pub async fn replace<B: Backend>(
+    call: &Call<'_, B>,
+    request: AlterConfigsRequest,
+) -> AlterConfigsResponse {
+    let how = Alteration::new(true, request.validate_only);
+    let responses = request.resources.into_iter().map(async |resource| {
+        let changes = resource.configs.iter().map(|config| {
+            Ok((config.name.to_string(), config.value.as_ref().map(StrBytes::to_string)))
+        });
+        let altered = how.apply(call, resource.resource_type, &resource.resource_name, changes);
+        let (code, message) = verdict(&altered.await);
+        alter_configs_response::AlterConfigsResourceResponse::default()
+            .with_resource_type(resource.resource_type)
+            .with_resource_name(resource.resource_name)
+            .with_error_code(code)
+            .with_error_message(message)
+    });
+    AlterConfigsResponse::default().with_responses(each(responses).await)
+}
+
+#[derive(Clone, Copy)]
+struct Alteration {
+    replace: bool,
+    validate_only: bool,
+    deadline: Instant,
+}
+
+impl Alteration {
+    fn new(replace: bool, validate_only: bool) -> Self {
+        Self { replace, validate_only, deadline: Instant::now() + USUAL_WAIT }
+    }
+
+    async fn apply<B: Backend>(
+        self,
+        call: &Call<'_, B>,
+        kind: i8,
+        name: &str,
+        changes: impl Iterator<Item = Result<(String, Option<String>), Failure>>,
+    ) -> Result<(), Failure> {
+        authorize(call, Operation::AlterConfigs, guarded_by(kind, name))?;
+        if kind != TOPIC {
+            let message = "only topics can be altered; a broker takes its settings when it starts";
+            return Err(Failure::new(Code::InvalidRequest, message));
+        }
+        let changes = changes.collect::<Result<Vec<_>, _>>()?;
+        // The catalog checks these too, but only if it is up.
+        TopicSettings::default()
+            .altered(&changes, ClusterVersion::NEWEST)
+            .map_err(|bad| Failure::new(Code::InvalidConfig, bad))?;
+        let Self { replace, validate_only, deadline } = self;
+        let command =
+            Command::AlterTopic { name: name.to_owned(), changes, replace, validate_only };
+        submit(call, command, deadline).await.map(drop)
+    }
+}
+
+pub(super) fn value_of(name: &str, value: &Option<StrBytes>) -> Result<String, Failure> {
+    let missing = || Failure::new(Code::InvalidConfig, format!("{name} needs a value"));
+    value.as_ref().map(StrBytes::to_string).ok_or_else(missing)
+}

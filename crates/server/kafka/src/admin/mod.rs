@@ -1,0 +1,120 @@
+//! Requests that change the catalog. Any broker takes them, and the node carries them to its leader.
+//!
+//! Invariant: nothing is accepted and ignored. What Weir would not honour is refused at once, with
+//! a message that says why.
+
+pub mod acls;
+pub mod configs;
+pub mod records;
+pub mod topics;
+pub mod users;
+
+use std::time::Duration;
+
+use kafka_protocol::protocol::StrBytes;
+use tokio::time::{Instant, sleep, timeout_at};
+use weir_access::{Operation, Resource};
+use weir_catalog::{Command, Outcome};
+use weir_node::Refusal;
+use weir_types::format::encode;
+
+use crate::call::{Call, millis, side_by_side, text};
+use crate::codes::{self, Code};
+use crate::{Backend, Security};
+
+/// For a request that names no time of its own.
+const USUAL_WAIT: Duration = Duration::from_secs(5);
+
+/// Less than the 30 s after which the Java client stops listening.
+const LONGEST_WAIT: Duration = Duration::from_secs(25);
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const COMMANDS_AT_ONCE: usize = 32;
+const LARGEST_COMMAND: usize = 4 << 10;
+
+/// A message may quote the client, and must still fit in one of Kafka's strings.
+const MESSAGE_BYTES: usize = 1 << 10;
+
+/// Why one item of an admin request was not done.
+struct Failure {
+    code: Code,
+    message: String,
+}
+
+impl Failure {
+    fn new(code: Code, message: impl ToString) -> Self {
+        let mut message = message.to_string();
+        message.truncate(message.floor_char_boundary(MESSAGE_BYTES));
+        Self { code, message }
+    }
+}
+
+fn authorize<B: Backend>(
+    call: &Call<B>,
+    operation: Operation,
+    on: Resource,
+) -> Result<(), Failure> {
+    let why = |code| Failure::new(code, format!("no ACL allows this user {operation:?} on {on:?}"));
+    call.may(operation, on).map_err(why)
+}
+
+/// For requests about users and ACLs, which an open cluster would accept and ignore.
+fn secured<'a, B: Backend>(
+    call: &Call<'a, B>,
+    operation: Operation,
+) -> Result<&'a Security, Failure> {
+    authorize(call, operation, Resource::Cluster)?;
+    let off = || Failure::new(Code::SecurityDisabled, "this cluster is open; set auth.secret_file");
+    call.wire.config.security.as_deref().ok_or_else(off)
+}
+
+/// The error code and message of a result.
+fn verdict<T>(result: &Result<T, Failure>) -> (i16, Option<StrBytes>) {
+    match result {
+        Ok(_) => (0, None),
+        Err(failure) => (failure.code.code(), Some(text(&failure.message))),
+    }
+}
+
+fn deadline(timeout_ms: i32) -> Instant {
+    Instant::now() + if timeout_ms > 0 { millis(timeout_ms).min(LONGEST_WAIT) } else { USUAL_WAIT }
+}
+
+/// The result of each item of one request, in order.
+async fn each<T>(items: impl Iterator<Item = impl Future<Output = T>>) -> Vec<T> {
+    side_by_side(COMMANDS_AT_ONCE, items).await
+}
+
+/// Offers the command to the catalog until it is applied or rejected, or the deadline passes.
+async fn submit<B: Backend>(
+    call: &Call<'_, B>,
+    command: Command,
+    deadline: Instant,
+) -> Result<Outcome, Failure> {
+    // Every broker's node reads it, even to reject it. New starts are as many as the partitions.
+    if !matches!(command, Command::RaiseStart(_)) && encode(&command).len() > LARGEST_COMMAND {
+        let message = format!("its names and values take over {LARGEST_COMMAND} bytes");
+        return Err(Failure::new(Code::InvalidRequest, message));
+    }
+    let mut trouble = "the catalog's brokers have no majority; see `weir status`".to_owned();
+    while Instant::now() < deadline
+        && let Ok(reply) = timeout_at(deadline, call.ask_catalog(command.clone())).await
+    {
+        match reply {
+            Ok(Ok(outcome)) => return Ok(outcome),
+            Ok(Err(rejection)) if rejection.is_retriable() => trouble = rejection.to_string(),
+            Ok(Err(rejection)) => return Err(Failure::new(codes::catalog(&rejection), rejection)),
+            // If it did go through, a second try could delete a new topic of the same name.
+            // Whether to risk that is left to the client.
+            Err(Refusal::FateUnknown) if matches!(command, Command::DeleteTopic { .. }) => {
+                return Err(Failure::new(
+                    codes::CATALOG_DOWN,
+                    "the topic may or may not be deleted",
+                ));
+            }
+            Err(_) => {}
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    Err(Failure::new(codes::CATALOG_DOWN, format!("{trouble}; the change may yet take effect")))
+}

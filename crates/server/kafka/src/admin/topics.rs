@@ -1,0 +1,174 @@
+//! Creating, growing and deleting topics.
+
+use std::collections::BTreeMap;
+
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
+use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
+use kafka_protocol::messages::create_topics_request::CreatableTopic;
+use kafka_protocol::messages::create_topics_response::{
+    CreatableTopicConfigs, CreatableTopicResult,
+};
+use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
+use kafka_protocol::messages::{
+    CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
+    DeleteTopicsRequest, DeleteTopicsResponse, TopicName,
+};
+use tokio::time::Instant;
+use uuid::Uuid;
+use weir_access::{Operation, Resource};
+use weir_catalog::{Command, Outcome, TopicSettings};
+use weir_types::ClusterVersion;
+
+use super::configs::{source, value_of};
+use super::{Failure, authorize, deadline, each, submit, verdict};
+use crate::Backend;
+use crate::call::{Call, distinct, text};
+use crate::codes::Code;
+use crate::names::{topic_by_uuid, topic_uuid};
+
+pub async fn create<B: Backend>(
+    call: &Call<'_, B>,
+    request: CreateTopicsRequest,
+) -> CreateTopicsResponse {
+    let deadline = deadline(request.timeout_ms);
+    let mut mentions = BTreeMap::<_, usize>::new();
+    request.topics.iter().for_each(|topic| *mentions.entry(topic.name.clone()).or_default() += 1);
+    let results = distinct(request.topics, |it| it.name.clone()).into_iter().map(async |topic| {
+        let created = match mentions[&topic.name] {
+            1 => create_one(call, &topic, request.validate_only, deadline).await,
+            _ => Err(Failure::new(Code::InvalidRequest, "the request names this topic twice")),
+        };
+        let (code, message) = verdict(&created);
+        created
+            .unwrap_or_default()
+            .with_name(topic.name)
+            .with_error_code(code)
+            .with_error_message(message)
+    });
+    CreateTopicsResponse::default().with_topics(each(results).await)
+}
+
+async fn create_one<B: Backend>(
+    call: &Call<'_, B>,
+    topic: &CreatableTopic,
+    validate_only: bool,
+    deadline: Instant,
+) -> Result<CreatableTopicResult, Failure> {
+    let forbidden = |code| Failure::new(code, "no ACL allows this user to create that topic");
+    call.may_create(&topic.name).map_err(forbidden)?;
+    if !topic.assignments.is_empty() {
+        return Err(no_assignments());
+    }
+    // Fewer copies than every shard has are granted, and more; the response gives the true number.
+    let replicas = i16::from(call.view().catalog.founding().replicas);
+    if topic.replication_factor != -1 && !(1..=replicas).contains(&topic.replication_factor) {
+        let message =
+            format!("every topic of this cluster has {replicas} replicas; ask for that, or -1");
+        return Err(Failure::new(Code::InvalidReplicationFactor, message));
+    }
+    let partitions = match topic.num_partitions {
+        -1 => call.wire.config.default_partitions,
+        count => count.try_into().unwrap_or(0),
+    };
+    let mut settings = Vec::new();
+    for config in &topic.configs {
+        settings.push((config.name.to_string(), value_of(&config.name, &config.value)?));
+    }
+    // The catalog checks these too, but only if it is up.
+    let given = settings.iter().map(|(name, value)| (&**name, &**value));
+    let parsed = TopicSettings::parse(given, ClusterVersion::NEWEST);
+    let parsed = parsed.map_err(|bad| Failure::new(Code::InvalidConfig, bad))?;
+
+    let name = topic.name.to_string();
+    let command = Command::CreateTopic { name, partitions, settings, validate_only };
+    let mut created = CreatableTopicResult::default();
+    if let Outcome::Created(id) = submit(call, command, deadline).await? {
+        created.topic_id = topic_uuid(&call.view(), id);
+    }
+    let configs = parsed.describe(call.view().catalog.cluster_version()).map(|setting| {
+        CreatableTopicConfigs::default()
+            .with_name(setting.name.into())
+            .with_value(Some(text(setting.value)))
+            .with_config_source(source(&setting))
+    });
+    Ok(created
+        .with_num_partitions(partitions as i32)
+        .with_replication_factor(replicas)
+        .with_configs(Some(configs.collect())))
+}
+
+pub async fn grow<B: Backend>(
+    call: &Call<'_, B>,
+    request: CreatePartitionsRequest,
+) -> CreatePartitionsResponse {
+    let deadline = deadline(request.timeout_ms);
+    let validate_only = request.validate_only;
+    let grow_one = async |topic: &CreatePartitionsTopic| {
+        authorize(call, Operation::Alter, Resource::Topic(&topic.name))?;
+        if topic.assignments.as_ref().is_some_and(|assignments| !assignments.is_empty()) {
+            return Err(no_assignments());
+        }
+        let name = topic.name.to_string();
+        let partitions = topic.count.try_into().unwrap_or(0);
+        submit(call, Command::GrowTopic { name, partitions, validate_only }, deadline).await
+    };
+    let results = request.topics.into_iter().map(async |topic| {
+        let (code, message) = verdict(&grow_one(&topic).await);
+        CreatePartitionsTopicResult::default()
+            .with_name(topic.name)
+            .with_error_code(code)
+            .with_error_message(message)
+    });
+    CreatePartitionsResponse::default().with_results(each(results).await)
+}
+
+pub async fn delete<B: Backend>(
+    call: &Call<'_, B>,
+    request: DeleteTopicsRequest,
+) -> DeleteTopicsResponse {
+    let deadline = deadline(request.timeout_ms);
+    // From v6 on, a topic is given by its name or by its id.
+    let early = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
+    let asked = early.chain(request.topics.into_iter().map(|topic| (topic.name, topic.topic_id)));
+    let results = distinct(asked.collect(), Clone::clone).into_iter().map(async |(name, id)| {
+        let (code, message) = verdict(&delete_one(call, name.as_ref(), id, deadline).await);
+        DeletableTopicResult::default()
+            .with_name(name)
+            .with_topic_id(id)
+            .with_error_code(code)
+            .with_error_message(message)
+    });
+    DeleteTopicsResponse::default().with_responses(each(results).await)
+}
+
+async fn delete_one<B: Backend>(
+    call: &Call<'_, B>,
+    name: Option<&TopicName>,
+    id: Uuid,
+    deadline: Instant,
+) -> Result<Outcome, Failure> {
+    let (name, command) = match name {
+        Some(name) if id.is_nil() => {
+            (name.to_string(), Command::DeleteTopic { name: name.to_string() })
+        }
+        Some(_) => {
+            return Err(Failure::new(Code::InvalidRequest, "give a name or an id, not both"));
+        }
+        None => {
+            let view = call.view();
+            let unknown = || Failure::new(Code::UnknownTopicId, "no topic has this id");
+            let topic = topic_by_uuid(&view, id).ok_or_else(unknown)?;
+            (topic.name.clone(), Command::DeleteTopicById(topic.id))
+        }
+    };
+    // The message leaves out the name, which whoever gave an id may not be allowed to learn.
+    let forbidden = |code| Failure::new(code, "no ACL allows this user to delete that topic");
+    call.may(Operation::Delete, Resource::Topic(&name)).map_err(forbidden)?;
+    submit(call, command, deadline).await
+}
+
+fn no_assignments() -> Failure {
+    let message =
+        "Weir places partitions itself, on shards; give a partition count and no replicas";
+    Failure::new(Code::InvalidReplicaAssignment, message)
+}

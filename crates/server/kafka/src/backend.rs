@@ -1,0 +1,53 @@
+//! All that this crate needs from the rest of the broker.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_node::{Reply, Request, View};
+use weir_types::{Offset, PartitionId, RecordTime, Timestamp};
+
+/// Tells one client connection from every other that this process has had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// The node and the cold reader, as one thread sees them. Nothing here needs to be `Send`.
+///
+/// A cold search or read that gives `None` has failed, and may be tried again later.
+pub trait Backend: 'static {
+    type Answer: Future<Output = Reply> + Unpin;
+
+    /// Cheap. One taken after a reply shows everything on which that reply depended.
+    fn view(&self) -> Arc<View>;
+
+    /// Enqueues the request before it returns, so requests reach the node in the order of the
+    /// calls. Dropping the answer does not withdraw the request.
+    fn ask(&self, request: Request) -> Self::Answer;
+
+    fn wall(&self) -> Timestamp;
+
+    /// Whole batches, from the one that holds `offset`. Ready at the first poll if they are
+    /// cached; otherwise that poll starts a download, which outlives the future.
+    fn read_cold(
+        &self,
+        connection: ConnectionId,
+        partition: PartitionId,
+        offset: Offset,
+        max_bytes: usize,
+    ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static;
+
+    /// The first record among `offsets` whose timestamp is at least `time`.
+    fn find_time_cold(
+        &self,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+        time: Timestamp,
+    ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static;
+
+    /// The first record among `offsets` that has their highest timestamp.
+    fn newest_cold(
+        &self,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+    ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static;
+}

@@ -1,0 +1,247 @@
+//! One request being answered: who sent it, and the questions that it may put to the node.
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
+use tokio::time::Instant;
+use weir_access::{Operation, Resource};
+use weir_catalog::{Command, Outcome, Rejection};
+use weir_group::{GroupReply, GroupRequest};
+use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
+use weir_types::{PartitionId, ProducerId, ShardId};
+
+use crate::codec::put_size;
+use crate::codes::Code;
+use crate::connection::Room;
+use crate::fetch::Session;
+use crate::frame::Frame;
+use crate::groups::kafkajs::Rewinds;
+use crate::groups::unsent::Unsent;
+use crate::names::NamedTopic;
+use crate::security::Pass;
+use crate::{Backend, Closed, ConnectionId, Wire};
+
+/// A whole frame, in pieces so that records need not be copied.
+pub type Response = Vec<Bytes>;
+
+/// `held` is dropped with the response's last piece.
+pub fn hold_until_sent(response: &mut Response, held: impl Send + 'static) {
+    struct LastPiece<T>(Bytes, T);
+
+    impl<T> AsRef<[u8]> for LastPiece<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+
+    let last = response.pop().expect("a response has a header");
+    response.push(Bytes::from_owner(LastPiece(last, held)));
+}
+
+/// What is known of the other end of a connection, for as long as it lasts.
+pub struct Client {
+    pub connection: ConnectionId,
+    pub peer: SocketAddr,
+    pub session: RefCell<Option<Session>>,
+    /// The sum of the partitions' ends in its last fetch. If the next asks for offsets with the same
+    /// sum, the client keeps up.
+    pub ends_told: Cell<Option<u64>>,
+    /// A member has been given its partitions on this connection.
+    pub is_assigned: Cell<bool>,
+    pub rewinds: Rewinds,
+    pub unsent: Unsent,
+    /// `None` where nobody logs in.
+    pub pass: Option<Box<Pass>>,
+    /// Until when its trivial requests have used up their share of the thread.
+    pub paced_until: Cell<Option<Instant>>,
+    /// What other threads know of it. This goes with each request that is forwarded, and comes back.
+    pub elsewhere: Cell<Option<Box<Client>>>,
+    /// Set in that copy.
+    pub forwarded_from: Option<Room>,
+}
+
+/// Where nobody logs in, an address stands for a user.
+pub fn user_of(pass: Option<&Pass>, peer: SocketAddr) -> String {
+    pass.map_or_else(|| peer.ip().to_string(), |pass| pass.user().into())
+}
+
+impl Client {
+    pub fn new(connection: ConnectionId, peer: SocketAddr) -> Self {
+        Self {
+            connection,
+            peer,
+            session: RefCell::default(),
+            ends_told: Cell::new(None),
+            is_assigned: Cell::new(false),
+            rewinds: Rewinds::default(),
+            unsent: Unsent::default(),
+            pass: None,
+            paced_until: Cell::new(None),
+            elsewhere: Cell::new(None),
+            forwarded_from: None,
+        }
+    }
+
+    /// The user who has logged in. Empty where nobody does.
+    pub fn login(&self) -> &str {
+        self.pass.as_ref().map_or("", |pass| pass.user())
+    }
+
+    /// Whose turn its slow work takes.
+    pub fn user(&self) -> String {
+        user_of(self.pass.as_deref(), self.peer)
+    }
+
+    pub fn may(&self, view: &View, operation: Operation, on: Resource) -> Result<(), Code> {
+        self.pass.as_ref().map_or(Ok(()), |pass| pass.allows(&view.catalog, operation, on))
+    }
+}
+
+pub struct Call<'a, B> {
+    pub wire: &'a Wire<B>,
+    pub client: &'a Client,
+    pub frame: Frame,
+}
+
+impl<B: Backend> Call<'_, B> {
+    pub fn version(&self) -> i16 {
+        self.frame.version
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.wire.backend.view()
+    }
+
+    pub fn may(&self, operation: Operation, on: Resource) -> Result<(), Code> {
+        self.client.may(&self.view(), operation, on)
+    }
+
+    /// The way to the partitions of a topic that the request names in order to do `operation`.
+    pub fn topic<'v>(&self, view: &'v View, operation: Operation, name: &str) -> NamedTopic<'v> {
+        let allowed = self.client.may(view, operation, Resource::Topic(name));
+        NamedTopic { view, topic: allowed.map(|()| view.catalog.topic(name)) }
+    }
+
+    pub fn may_create(&self, topic: &str) -> Result<(), Code> {
+        let any = self.may(Operation::Create, Resource::Cluster);
+        any.or_else(|_| self.may(Operation::Create, Resource::Topic(topic)))
+    }
+
+    pub fn decode<T: Decodable>(&self) -> Result<T, Closed> {
+        self.frame.decode()
+    }
+
+    pub fn malformed(&self) -> Closed {
+        self.frame.malformed()
+    }
+
+    pub fn encode(&self, body: &impl Encodable, version: i16) -> Result<Response, Closed> {
+        Ok(self.client.unsent.pass_to(self.frame.encode_response(body, version)?))
+    }
+
+    /// The memory of the thread that will send the response.
+    pub fn room(&self) -> &Room {
+        self.client.forwarded_from.as_ref().unwrap_or(self.wire.budget.room())
+    }
+
+    pub async fn ask_fetch(&self, fetch: Fetch) -> Vec<Result<Fetched, Refusal>> {
+        match self.wire.backend.ask(Request::Fetch(fetch)).await {
+            Reply::Fetched(fetched) => fetched,
+            other => mismatched(other),
+        }
+    }
+
+    pub async fn ask_lookup(
+        &self,
+        lookups: Vec<(PartitionId, Lookup)>,
+    ) -> Vec<Result<Found, Refusal>> {
+        if lookups.is_empty() {
+            return Vec::new();
+        }
+        match self.wire.backend.ask(Request::Lookup(lookups)).await {
+            Reply::Found(found) => found,
+            other => mismatched(other),
+        }
+    }
+
+    pub async fn ask_shard(
+        &self,
+        shard: ShardId,
+        request: GroupRequest,
+    ) -> Result<GroupReply, Refusal> {
+        match self.wire.backend.ask(Request::Group(shard, request)).await {
+            Reply::Group(reply) => reply,
+            other => mismatched(other),
+        }
+    }
+
+    /// Asks the coordinator of the group that the request names.
+    pub async fn ask_group(&self, request: GroupRequest) -> Result<GroupReply, Refusal> {
+        // Here, so that the node does not even have to free what is too large.
+        if let Err(refusal) = request.check() {
+            return Ok(GroupReply::Refused(refusal));
+        }
+        let shard = request.group().and_then(|group| self.view().catalog.shard_of_group(group));
+        self.ask_shard(shard.ok_or(Refusal::CatchingUp)?, request).await
+    }
+
+    pub async fn ask_catalog(
+        &self,
+        command: Command,
+    ) -> Result<Result<Outcome, Rejection>, Refusal> {
+        let _turn = self.wire.config.fairness.commands.turn(&self.client.user()).await;
+        match self.wire.backend.ask(Request::Catalog(command)).await {
+            Reply::Catalog(reply) => reply,
+            other => mismatched(other),
+        }
+    }
+
+    pub async fn ask_producer_id(&self) -> Result<ProducerId, Refusal> {
+        match self.wire.backend.ask(Request::ProducerId).await {
+            Reply::ProducerId(reply) => reply,
+            other => mismatched(other),
+        }
+    }
+}
+
+/// Makes a response of bytes that begin with [`Frame::begin_response`].
+pub fn finish(mut out: Vec<u8>) -> Response {
+    let size = out.len();
+    put_size(&mut out, size);
+    vec![out.into()]
+}
+
+/// No client can cause this: the node answers each request with a reply of its kind.
+pub fn mismatched(reply: impl std::fmt::Debug) -> ! {
+    unreachable!("the node answered another kind of request: {reply:?}")
+}
+
+pub fn text(text: impl Into<String>) -> StrBytes {
+    StrBytes::from_string(text.into())
+}
+
+/// A negative time is none at all.
+pub fn millis(millis: i32) -> Duration {
+    Duration::from_millis(millis.try_into().unwrap_or(0))
+}
+
+/// Runs up to `at_once` of the items at a time, and returns their results in order.
+pub async fn side_by_side<T>(
+    at_once: usize,
+    items: impl Iterator<Item = impl Future<Output = T>>,
+) -> Vec<T> {
+    stream::iter(items).buffered(at_once).collect().await
+}
+
+/// Drops the later of equal items. Otherwise a small request could ask for the same large answer
+/// thousands of times.
+pub fn distinct<T, K: Ord>(mut items: Vec<T>, key: impl Fn(&T) -> K) -> Vec<T> {
+    let mut seen = std::collections::BTreeSet::new();
+    items.retain(|item| seen.insert(key(item)));
+    items
+}

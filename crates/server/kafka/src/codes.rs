@@ -1,0 +1,269 @@
+//! The one place where refusals become Kafka's error codes.
+//!
+//! A code is chosen for what stock clients do on meeting it, which differs from one request to
+//! another: one that a producer retries can throw out of a consumer's `poll()`. No match has a
+//! catch-all arm, so a new refusal forces a decision for each kind of request.
+
+pub use kafka_protocol::ResponseError as Code;
+use weir_access::{BadChange, Resource};
+use weir_catalog::Rejection;
+use weir_group::GroupRefusal;
+use weir_node::Refusal;
+use weir_types::BadBatch;
+
+use crate::produce::Unfit;
+
+/// The only answer to InitProducerId at which every client gives up at once.
+pub const NO_TRANSACTIONS: Code = Code::TransactionalIdAuthorizationFailed;
+
+/// Kafka's own answer when KIP-848 is switched off, at which clients give up at once.
+pub const NO_NEW_GROUP_PROTOCOL: Code = Code::UnsupportedVersion;
+
+/// For a batch that is out of order only because the one before it was refused.
+pub const BEHIND_A_REFUSAL: (Code, &str) =
+    (Code::NotEnoughReplicas, "the batch before this one was refused; send both again");
+
+/// Clients retry this, and keep their position.
+pub const COLD_SEARCH_FAILED: Code = Code::KafkaStorageError;
+
+/// One of this broker's shards could not list its groups.
+pub const LIST_INCOMPLETE: Code = Code::CoordinatorLoadInProgress;
+
+/// For a group that did not fit in a response about many, or beside its user's unread ones.
+/// Clients ask for it again.
+pub const RESPONSE_FULL: Code = Code::CoordinatorLoadInProgress;
+
+/// For a large answer to a join or a sync, while its user has too many unread. Members join again.
+pub const TOO_MUCH_UNREAD: Code = Code::CoordinatorNotAvailable;
+
+/// The catalog did not answer in time. Admin clients retry this, and none of the likelier codes.
+pub const CATALOG_DOWN: Code = Code::NotController;
+
+/// The number that goes on the wire.
+pub fn of<T>(result: Result<T, Code>) -> i16 {
+    result.err().map_or(0, |code| code.code())
+}
+
+pub fn forbidden(resource: Resource) -> Code {
+    match resource {
+        Resource::Topic(_) => Code::TopicAuthorizationFailed,
+        Resource::Group(_) => Code::GroupAuthorizationFailed,
+        Resource::Cluster => Code::ClusterAuthorizationFailed,
+    }
+}
+
+/// With a message, where the code alone would mislead.
+pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
+    match refusal {
+        Refusal::NotLeader | Refusal::NoMajority | Refusal::CatchingUp => {
+            (Code::NotLeaderOrFollower, None)
+        }
+        // Every client retries this one, few refresh their metadata, and it says "not written".
+        Refusal::LogFull => {
+            (Code::NotEnoughReplicas, Some("the log is full until sealing catches up"))
+        }
+        Refusal::QueueFull => (Code::NotEnoughReplicas, Some("the broker is overloaded")),
+        Refusal::TooLarge => (
+            Code::MessageTooLarge,
+            Some("the batch is larger than its shard's share of the log; raise log.capacity"),
+        ),
+        Refusal::ReadOnly => {
+            (Code::NotEnoughReplicas, Some("the cluster is read-only after a restore"))
+        }
+        Refusal::Overtaking => (
+            Code::NotLeaderOrFollower,
+            Some("the leader has changed, and the batch before this one has not reached it"),
+        ),
+        Refusal::FateUnknown => (Code::RequestTimedOut, None),
+        Refusal::UnknownPartition => (Code::UnknownTopicOrPartition, None),
+        Refusal::OutOfRange => (Code::OffsetOutOfRange, None),
+        Refusal::OutOfOrder | Refusal::StaleSequence => (Code::OutOfOrderSequenceNumber, None),
+        // UNKNOWN_PRODUCER_ID ends aiokafka and can end librdkafka. Every client retries this one,
+        // and franz-go does not first wait for new metadata, as it does after NOT_ENOUGH_REPLICAS.
+        Refusal::UnknownProducer => (
+            Code::NotEnoughReplicasAfterAppend,
+            Some(
+                "the partition does not know this producer yet; it will go on from the oldest batch that is sent again",
+            ),
+        ),
+        Refusal::StaleProducerEpoch => (Code::InvalidProducerEpoch, None),
+    }
+}
+
+pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
+    match unfit {
+        Unfit::UnknownTopicId => (Code::UnknownTopicId, None),
+        Unfit::UnknownPartition => (Code::UnknownTopicOrPartition, None),
+        Unfit::Forbidden => (Code::TopicAuthorizationFailed, None),
+        Unfit::BadAcks => (Code::InvalidRequiredAcks, None),
+        Unfit::Batch(bad) => (batch(bad), Some(bad.to_string())),
+    }
+}
+
+fn batch(bad: BadBatch) -> Code {
+    match bad {
+        BadBatch::TooLarge | BadBatch::InflatesTooFar => Code::MessageTooLarge,
+        BadBatch::OldFormat => Code::UnsupportedForMessageFormat,
+        // Producers retry this one, as they should if the network did the damage.
+        BadBatch::WrongChecksum => Code::CorruptMessage,
+        BadBatch::UnknownCompression => Code::UnsupportedCompressionType,
+        BadBatch::TooNew(_) | BadBatch::TooOld(_) => Code::InvalidTimestamp,
+        BadBatch::NotOneBatch
+        | BadBatch::Unreadable
+        | BadBatch::LiesAboutRecords
+        | BadBatch::NegativeSequence
+        | BadBatch::Transactional => Code::InvalidRecord,
+    }
+}
+
+/// The refusals that only a produce can earn.
+macro_rules! about_producers {
+    () => {
+        Refusal::OutOfOrder
+            | Refusal::Overtaking
+            | Refusal::StaleSequence
+            | Refusal::TooLarge
+            | Refusal::UnknownProducer
+            | Refusal::StaleProducerEpoch
+    };
+}
+
+/// The refusals that say nothing of who leads, and that pass.
+macro_rules! for_now {
+    () => {
+        Refusal::LogFull
+            | Refusal::QueueFull
+            | Refusal::ReadOnly
+            | Refusal::FateUnknown
+            | Refusal::CatchingUp
+    };
+}
+
+/// Fetch, ListOffsets and OffsetForLeaderEpoch.
+pub fn read(refusal: Refusal) -> Code {
+    match refusal {
+        Refusal::UnknownPartition => Code::UnknownTopicOrPartition,
+        Refusal::OutOfRange => Code::OffsetOutOfRange,
+        // The one code for "not now" that fails no client's fetch.
+        Refusal::NotLeader | Refusal::NoMajority | for_now!() | about_producers!() => {
+            Code::NotLeaderOrFollower
+        }
+    }
+}
+
+/// Every request to a group but OffsetFetch.
+pub fn coordinator(refusal: Refusal) -> Code {
+    match refusal {
+        Refusal::NotLeader => Code::NotCoordinator,
+        // Not "load in progress": the Java client does not expect that of a heartbeat.
+        Refusal::NoMajority
+        | for_now!()
+        | Refusal::UnknownPartition
+        | Refusal::OutOfRange
+        | about_producers!() => Code::CoordinatorNotAvailable,
+    }
+}
+
+/// Older Java clients do not expect "not available" here.
+pub fn offset_fetch(refusal: Refusal) -> Code {
+    match refusal {
+        Refusal::NotLeader | Refusal::NoMajority => Code::NotCoordinator,
+        for_now!() | Refusal::UnknownPartition | Refusal::OutOfRange | about_producers!() => {
+            Code::CoordinatorLoadInProgress
+        }
+    }
+}
+
+pub fn producer_id(refusal: Refusal) -> Code {
+    match refusal {
+        // The one code that every client retries.
+        Refusal::NotLeader
+        | Refusal::NoMajority
+        | for_now!()
+        | Refusal::UnknownPartition
+        | Refusal::OutOfRange
+        | about_producers!() => Code::CoordinatorLoadInProgress,
+    }
+}
+
+/// FindCoordinator for a transaction. librdkafka, which stops at v2, gives up at one code only. The
+/// Java client would drop our message for that code, but shows it for any that it does not expect.
+/// The rest never show the message, so the code's own description has to mention transactions.
+pub fn transaction_coordinator(version: i16) -> Code {
+    if version <= 2 { NO_TRANSACTIONS } else { Code::TransactionalIdNotFound }
+}
+
+pub fn group(refusal: &GroupRefusal) -> Code {
+    match refusal {
+        GroupRefusal::InvalidGroupId => Code::InvalidGroupId,
+        GroupRefusal::InvalidSessionTimeout => Code::InvalidSessionTimeout,
+        GroupRefusal::InconsistentProtocol => Code::InconsistentGroupProtocol,
+        GroupRefusal::MemberIdRequired(_) => Code::MemberIdRequired,
+        GroupRefusal::UnknownMember => Code::UnknownMemberId,
+        GroupRefusal::IllegalGeneration => Code::IllegalGeneration,
+        GroupRefusal::RebalanceInProgress => Code::RebalanceInProgress,
+        GroupRefusal::FencedInstance => Code::FencedInstanceId,
+        GroupRefusal::UnknownGroup => Code::GroupIdNotFound,
+        GroupRefusal::NotEmpty => Code::NonEmptyGroup,
+        GroupRefusal::Subscribed => Code::GroupSubscribedToTopic,
+        GroupRefusal::MetadataTooLarge => Code::OffsetMetadataTooLarge,
+        GroupRefusal::Backward => Code::PolicyViolation,
+        GroupRefusal::BeyondEnd => Code::OffsetOutOfRange,
+        // Every client tries again, and none goes looking for another coordinator.
+        GroupRefusal::EndUnknown => Code::CoordinatorLoadInProgress,
+        GroupRefusal::OnAnotherShard => Code::NotCoordinator,
+        GroupRefusal::TooLong => Code::InvalidRequest,
+        GroupRefusal::Full => Code::GroupMaxSizeReached,
+        GroupRefusal::Unavailable => Code::CoordinatorNotAvailable,
+    }
+}
+
+pub fn catalog(rejection: &Rejection) -> Code {
+    match rejection {
+        Rejection::NoShardsYet { .. }
+        | Rejection::BacklogFull
+        | Rejection::NotArchivedYet
+        | Rejection::Superseded
+        | Rejection::AwaitsShards
+        | Rejection::NameHeldBack(_)
+        | Rejection::TooManyNamesHeldBack => CATALOG_DOWN,
+        Rejection::TopicExists(_) => Code::TopicAlreadyExists,
+        Rejection::UnknownTopic(_) => Code::UnknownTopicOrPartition,
+        Rejection::BadTopicName(_) => Code::InvalidTopicException,
+        Rejection::BadPartitionCount { .. } => Code::InvalidPartitions,
+        Rejection::ClusterFull | Rejection::Fenced { .. } => Code::PolicyViolation,
+        Rejection::BadSetting(_) => Code::InvalidConfig,
+        Rejection::StartBeyondEnd { .. } => Code::OffsetOutOfRange,
+        Rejection::Access(BadChange::BadName) => Code::InvalidRequest,
+        Rejection::Access(BadChange::ReservedName) => Code::UnacceptableCredential,
+        Rejection::Access(BadChange::NoSuchPassword) => Code::ResourceNotFound,
+        Rejection::Access(BadChange::Full) => Code::PolicyViolation,
+        // No command that a Kafka client can cause is rejected so.
+        Rejection::UnknownShard(_)
+        | Rejection::UnknownBroker(_)
+        | Rejection::BadReplicas
+        | Rejection::SeedTaken
+        | Rejection::WrongIncarnation { .. }
+        | Rejection::WrongGeneration { .. }
+        | Rejection::WrongSlot { .. }
+        | Rejection::History(_)
+        | Rejection::Retired(_)
+        | Rejection::NotDrained(_)
+        | Rejection::TooFewBrokers { .. }
+        | Rejection::TooManyShards
+        | Rejection::ReadOnly
+        | Rejection::UnknownPartition(_)
+        | Rejection::AlreadyMoving(_)
+        | Rejection::TooManyMoves
+        | Rejection::BrokerTooOld { .. }
+        | Rejection::NotLeaving(_) => Code::UnknownServerError,
+    }
+}
+
+/// A topic that Metadata could not create on first use.
+pub fn auto_creation(rejection: &Rejection) -> Code {
+    match catalog(rejection) {
+        CATALOG_DOWN | Code::TopicAlreadyExists => Code::LeaderNotAvailable,
+        code => code,
+    }
+}

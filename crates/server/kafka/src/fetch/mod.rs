@@ -1,0 +1,217 @@
+//! Fetch: the node serves the tail, the cold reader the rest, and a session spares both ends from
+//! repeating what has not changed.
+//!
+//! Invariant: a cold partition never holds up a warm one, and a failed cold read looks to the
+//! client like no news, so that it asks again at the same offset.
+
+mod cold;
+mod request;
+mod response;
+mod session;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use tokio::time::{Instant, sleep_until};
+use weir_access::{Operation, Resource};
+use weir_catalog::Topic;
+use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal, Slices, View};
+use weir_types::{Offset, empty_batch_before};
+
+pub use session::{Session, Sessions};
+
+use crate::call::{Call, Client, Response};
+use crate::codes::{self, Code};
+use crate::names::locate_at;
+use crate::{Backend, Closed};
+use request::{FetchRequest, TopicKey, Wanted};
+
+/// No client waits this long by default. A fetch that does holds memory for as long.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+/// One partition of a fetch, and what will be said of it.
+struct Part {
+    topic: TopicKey,
+    wanted: Wanted,
+    outcome: Result<Served, Code>,
+}
+
+struct Served {
+    asked: FetchPartition,
+    start: Offset,
+    end: Offset,
+    records: Slices,
+    /// The records are in the bucket, and have not been read from there.
+    is_cold: bool,
+}
+
+pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    let request = FetchRequest::decode(&call.frame).map_err(|_| call.malformed())?;
+    let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
+    let deadline = Instant::now() + max_wait.min(LONGEST_WAIT);
+    let room = call.room().for_response();
+    let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
+    let limits = Limits { min_bytes: request.min_bytes.min(max_bytes), max_bytes, deadline };
+
+    let wanted = match call.wire.sessions.expand(&mut call.client.session.borrow_mut(), request) {
+        Ok(wanted) => wanted,
+        Err(code) => return Ok(response::refuse(&call.frame, code)),
+    };
+    let mut parts = resolve(&call.view(), call.client, wanted);
+    fill(call, &mut parts, limits).await;
+    parts.iter_mut().for_each(Part::lead_out_of_a_hole);
+
+    let mut session_id = 0;
+    if let Some(session) = &mut *call.client.session.borrow_mut() {
+        session.omit_unchanged(&mut parts);
+        session_id = session.id();
+    }
+    Ok(response::write(call, session_id, &parts))
+}
+
+#[derive(Clone, Copy)]
+struct Limits {
+    min_bytes: usize,
+    max_bytes: usize,
+    deadline: Instant,
+}
+
+impl Limits {
+    fn fetch(self, partitions: Vec<FetchPartition>) -> Fetch {
+        let max_wait = self.deadline.saturating_duration_since(Instant::now());
+        Fetch {
+            partitions,
+            min_bytes: self.min_bytes,
+            max_bytes: self.max_bytes,
+            max_wait,
+            keeps_up: false,
+        }
+    }
+}
+
+/// Turns the client's names into ids, and refuses what it may not read or this broker does not know.
+/// A partition that is named again is left out: the node's work grows with the square of repeats.
+fn resolve(view: &View, client: &Client, wanted: Vec<(TopicKey, Wanted)>) -> Vec<Part> {
+    let mut parts: Vec<Part> = Vec::with_capacity(wanted.len());
+    let mut named = FxHashSet::with_capacity_and_hasher(wanted.len(), Default::default());
+    let (mut last_topic, mut known) = (None, Ok(None));
+    for (topic, wanted) in wanted {
+        if last_topic.as_ref() != Some(&topic) {
+            known = readable(view, client, &topic);
+            last_topic = Some(topic.clone());
+        }
+        let outcome = known.and_then(|known| {
+            let partition = locate_at(view, known, wanted.index, wanted.epoch)?;
+            let offset = u64::try_from(wanted.offset).map_err(|_| Code::OffsetOutOfRange)?;
+            let offset = view.catalog.past_holes(partition, Offset(offset));
+            let asked = FetchPartition { partition, offset, max_bytes: wanted.max_bytes };
+            Ok(Served { asked, start: offset, end: offset, records: Slices::new(), is_cold: false })
+        });
+        let is_repeat = outcome.as_ref().is_ok_and(|served| !named.insert(served.asked.partition));
+        if !is_repeat {
+            parts.push(Part { topic, wanted, outcome });
+        }
+    }
+    parts.shrink_to_fit();
+    parts
+}
+
+/// Whether a name is taken is itself not for everybody to know.
+fn readable<'a>(
+    view: &'a View,
+    client: &Client,
+    key: &TopicKey,
+) -> Result<Option<&'a Topic>, Code> {
+    let topic = key.find(view);
+    let name = match key {
+        TopicKey::Name(name) => &**name,
+        TopicKey::Id(_) => &topic.ok_or(Code::UnknownTopicId)?.name,
+    };
+    client.may(view, Operation::Read, Resource::Topic(name)).map(|()| topic)
+}
+
+/// Gives the parts their records: first from the node, then from the bucket.
+async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Limits) {
+    if parts.iter().any(|part| part.outcome.is_err()) {
+        // The client has to act on the error, and should not learn of it half a second late.
+        limits.deadline = Instant::now();
+    }
+    let partitions = warm(parts);
+    if partitions.is_empty() {
+        if parts.is_empty() {
+            sleep_until(limits.deadline).await;
+        }
+        return;
+    }
+    let keeps_up = call.client.ends_told.get() == sum(parts, |served| served.asked.offset);
+    let answers = call.ask_fetch(Fetch { keeps_up, ..limits.fetch(partitions) }).await;
+    take_warm(parts, answers);
+    call.client.ends_told.set(sum(parts, |served| served.end));
+    if parts.iter().any(Part::is_cold) {
+        // Boxed, or every fetch would carry room for its state.
+        Box::pin(cold::fill(call, parts, limits)).await;
+    }
+}
+
+/// The parts that have not been refused.
+fn served(parts: &[Part]) -> impl Iterator<Item = &Served> {
+    parts.iter().filter_map(|part| part.outcome.as_ref().ok())
+}
+
+/// One number that stands for an offset in each partition.
+fn sum(parts: &[Part], offset: impl Fn(&Served) -> Offset) -> Option<u64> {
+    served(parts).map(|served| offset(served).0).reduce(u64::wrapping_add)
+}
+
+/// The partitions that the node may be able to serve.
+fn warm(parts: &[Part]) -> Vec<FetchPartition> {
+    let mut partitions = Vec::with_capacity(parts.len());
+    partitions.extend(served(parts).filter(|served| !served.is_cold).map(|served| served.asked));
+    partitions
+}
+
+/// Takes the node's answer for the partitions that [`warm`] listed.
+fn take_warm(parts: &mut [Part], answers: Vec<Result<Fetched, Refusal>>) {
+    let mut answers = answers.into_iter();
+    for part in parts.iter_mut().filter(|part| !part.is_cold()) {
+        let Ok(served) = &mut part.outcome else { continue };
+        match answers.next().expect("one answer for each partition") {
+            Ok(Fetched { start, end, records }) => {
+                served.start = start;
+                served.end = end;
+                match records {
+                    Records::Tail(records) => served.records = records,
+                    Records::Cold => served.is_cold = true,
+                }
+            }
+            Err(refusal) => part.outcome = Err(codes::read(refusal)),
+        }
+    }
+    assert_eq!(answers.len(), 0, "one partition for each answer");
+}
+
+impl Part {
+    /// Gives a consumer that is in a hole an empty batch that ends where the hole does. With no
+    /// record after the hole yet, it would stay there: 2³² behind by any tool's count.
+    fn lead_out_of_a_hole(&mut self) {
+        let Ok(served) = &mut self.outcome else { return };
+        let hole_end = served.asked.offset;
+        let is_in_a_hole = hole_end.0 != self.wanted.offset as u64;
+        if is_in_a_hole && served.end == hole_end {
+            served.records = [empty_batch_before(hole_end)].into();
+        }
+    }
+
+    fn is_cold(&self) -> bool {
+        self.outcome.as_ref().is_ok_and(|served| served.is_cold)
+    }
+
+    fn records(&self) -> &[Bytes] {
+        self.outcome.as_ref().map_or(&[], |served| &served.records)
+    }
+
+    fn record_bytes(&self) -> usize {
+        self.records().iter().map(Bytes::len).sum()
+    }
+}

@@ -1,0 +1,184 @@
+//! Fetch sessions (KIP-227): the client names only the partitions whose position has changed, and
+//! hears only of those with news.
+//!
+//! A session lives and dies with its connection, so there is no cache to evict from. A client that
+//! reconnects is told that its session is gone, and opens another.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_types::Offset;
+
+use super::Part;
+use super::request::{FetchRequest, TopicKey, Wanted};
+use crate::codec::MAX_ELEMENTS;
+use crate::codes::Code;
+
+/// What a session takes for a partition, besides its topic's name.
+const PARTITION_BYTES: usize = 128;
+
+/// Grants one thread's sessions.
+pub struct Sessions {
+    free_bytes: Arc<AtomicUsize>,
+    last_id: Cell<i32>,
+}
+
+pub struct Session {
+    id: i32,
+    next_epoch: i32,
+    has_topic_ids: bool,
+    /// Sorted by key.
+    followed: Vec<Followed>,
+    /// Which of them is first in line.
+    first: usize,
+    bytes: usize,
+    free_bytes: Arc<AtomicUsize>,
+}
+
+struct Followed {
+    topic: TopicKey,
+    wanted: Wanted,
+    /// The start and end that the client last heard.
+    told: Option<(Offset, Offset)>,
+}
+
+impl Sessions {
+    pub fn new(bytes: usize) -> Self {
+        Self { free_bytes: Arc::new(bytes.into()), last_id: Cell::new(0) }
+    }
+
+    /// Opens, continues or ends the connection's session, and lists every partition to fetch.
+    pub(super) fn expand(
+        &self,
+        current: &mut Option<Session>,
+        request: FetchRequest,
+    ) -> Result<Vec<(TopicKey, Wanted)>, Code> {
+        let previous = current.take();
+        if request.session_epoch <= 0 {
+            drop(previous);
+            if request.session_epoch == 0 {
+                *current = self.open(request.has_topic_ids).updated(&request);
+            }
+            return Ok(request.wanted);
+        }
+        let session = previous.filter(|session| session.id == request.session_id);
+        let session = session.ok_or(Code::FetchSessionIdNotFound)?;
+        if session.next_epoch != request.session_epoch {
+            return Err(Code::InvalidFetchSessionEpoch);
+        } else if session.has_topic_ids != request.has_topic_ids {
+            return Err(Code::FetchSessionTopicIdError);
+        }
+        let session = session.updated(&request).ok_or(Code::FetchSessionIdNotFound)?;
+        Ok(current.insert(session).in_turn())
+    }
+
+    fn open(&self, has_topic_ids: bool) -> Session {
+        self.last_id.set(following(self.last_id.get()));
+        let (id, free_bytes) = (self.last_id.get(), self.free_bytes.clone());
+        Session {
+            id,
+            next_epoch: 0,
+            has_topic_ids,
+            followed: Vec::new(),
+            first: 0,
+            bytes: 0,
+            free_bytes,
+        }
+    }
+}
+
+impl Session {
+    pub fn id(&self) -> i32 {
+        self.id
+    }
+
+    /// `None` if the session would no longer fit.
+    fn updated(mut self, request: &FetchRequest) -> Option<Self> {
+        self.next_epoch = following(self.next_epoch);
+        let mut added = Vec::new();
+        for (topic, wanted) in &request.wanted {
+            match self.find(topic, wanted.index) {
+                Some(place) => self.followed[place].wanted = *wanted,
+                None => added.push(Followed { topic: topic.clone(), wanted: *wanted, told: None }),
+            }
+        }
+        if added.is_empty() && request.forgotten.is_empty() {
+            return Some(self);
+        }
+
+        let forgotten: BTreeSet<_> =
+            request.forgotten.iter().map(|(topic, index)| (topic, *index)).collect();
+        self.followed.append(&mut added);
+        self.followed.retain(|followed| !forgotten.contains(&followed.key()));
+        self.followed.sort_by(|a, b| a.key().cmp(&b.key()));
+        self.followed.dedup_by(|a, b| a.key() == b.key());
+        self.followed.shrink_to_fit();
+
+        let bytes = self.followed.iter().map(|it| it.topic.bytes() + PARTITION_BYTES).sum();
+        let exchange = |free: usize| (free + self.bytes).checked_sub(bytes);
+        self.free_bytes.fetch_update(Relaxed, Relaxed, exchange).ok()?;
+        self.bytes = bytes;
+        (self.followed.len() <= MAX_ELEMENTS).then_some(self)
+    }
+
+    fn find(&self, topic: &TopicKey, index: i32) -> Option<usize> {
+        self.followed.binary_search_by(|followed| followed.key().cmp(&(topic, index))).ok()
+    }
+
+    /// Every partition that it follows, beginning with the one that is first in line.
+    fn in_turn(&mut self) -> Vec<(TopicKey, Wanted)> {
+        self.first %= self.followed.len().max(1);
+        let (last, first) = self.followed.split_at(self.first);
+        first.iter().chain(last).map(|followed| (followed.topic.clone(), followed.wanted)).collect()
+    }
+
+    /// Leaves the parts that tell the client something, and decides who goes first next time.
+    pub(super) fn omit_unchanged(&mut self, parts: &mut Vec<Part>) {
+        let mut in_turn = (self.first..self.followed.len()).chain(0..self.first);
+        // The client cannot rotate a list that it does not send. So the first partition that was
+        // crowded out leads the next round, where it is sure to get at least one batch.
+        self.first += first_crowded_out(parts).unwrap_or(0);
+
+        parts.retain(|part| {
+            // Only the fetch that opens a session keeps the client's order, and needs a search.
+            let key = (&part.topic, part.wanted.index);
+            let place = in_turn.next().filter(|&place| self.followed[place].key() == key);
+            let Some(place) = place.or_else(|| self.find(&part.topic, part.wanted.index)) else {
+                return true;
+            };
+            let bounds = part.outcome.as_ref().ok().map(|served| (served.start, served.end));
+            let told = std::mem::replace(&mut self.followed[place].told, bounds);
+            bounds.is_none() || told != bounds || !part.records().is_empty()
+        });
+    }
+}
+
+/// The first part that is behind and got no records, after one that did get some.
+fn first_crowded_out(parts: &[Part]) -> Option<usize> {
+    let first_served = parts.iter().position(|part| !part.records().is_empty())?;
+    let is_crowded_out = |part: &Part| {
+        let is_behind = part.outcome.as_ref().is_ok_and(|served| served.asked.offset < served.end);
+        is_behind && part.records().is_empty()
+    };
+    Some(first_served + parts[first_served..].iter().position(is_crowded_out)?)
+}
+
+impl Followed {
+    fn key(&self) -> (&TopicKey, i32) {
+        (&self.topic, self.wanted.index)
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.free_bytes.fetch_add(self.bytes, Relaxed);
+    }
+}
+
+/// Ids and epochs wrap around to 1: zero and below have meanings of their own.
+fn following(number: i32) -> i32 {
+    number.checked_add(1).unwrap_or(1)
+}

@@ -1,0 +1,130 @@
+//! What tools ask of groups: listing, describing and deleting them.
+
+use futures::future::join_all;
+use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
+use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
+use kafka_protocol::messages::list_groups_response::ListedGroup;
+use kafka_protocol::messages::{
+    DeleteGroupsRequest, DeleteGroupsResponse, DescribeGroupsRequest, DescribeGroupsResponse,
+    GroupId, ListGroupsRequest, ListGroupsResponse,
+};
+use kafka_protocol::protocol::StrBytes;
+use weir_access::{Operation, Resource};
+use weir_group::{Description, GroupReply, GroupRequest, Listing, limits};
+use weir_types::ShardId;
+
+use super::{ResponseSize, ask, each_group, make_room};
+use crate::Backend;
+use crate::call::{Call, distinct, mismatched, text};
+use crate::codes::{self, Code};
+
+/// Lists the groups of the shards that this broker leads. Clients ask every broker, and merge.
+pub async fn list<B: Backend>(
+    call: &Call<'_, B>,
+    request: ListGroupsRequest,
+) -> ListGroupsResponse {
+    let (view, me) = (call.view(), call.wire.config.me);
+    // A shard with no leader is asked too, or its groups would be missing and nobody would say so.
+    let mine = view.catalog.shards().keys().filter(|&&shard| match view.leader(shard) {
+        Some(leader) => leader.broker == me,
+        None => view.replicas(shard).contains(&me),
+    });
+    let mut listings = Vec::new();
+    for listed in join_all(mine.map(|&shard| list_shard(call, shard))).await {
+        match listed {
+            Ok(listed) => listings.extend(listed),
+            Err(code) => return ListGroupsResponse::default().with_error_code(code.code()),
+        }
+    }
+    let passes = |filter: &[StrBytes], value: &str| {
+        filter.is_empty() || filter.iter().any(|wanted| wanted.eq_ignore_ascii_case(value))
+    };
+    // A filter may be very long, so it is searched once for each state and not for each group.
+    let states = distinct(listings.iter().map(|listing| listing.state.name()).collect(), |&s| s);
+    let states: Vec<_> =
+        states.into_iter().filter(|state| passes(&request.states_filter, state)).collect();
+    let classic = passes(&request.types_filter, "classic");
+    listings.retain(|listing| classic && states.contains(&listing.state.name()));
+    let groups = listings.into_iter().map(|listing| {
+        ListedGroup::default()
+            .with_group_id(text(listing.group).into())
+            .with_protocol_type(text(listing.protocol_type))
+            .with_group_state(listing.state.name().into())
+            .with_group_type("classic".into())
+    });
+    ListGroupsResponse::default().with_groups(groups.collect())
+}
+
+/// The shard's groups that this client may know of, a page at a time.
+async fn list_shard<B: Backend>(call: &Call<'_, B>, shard: ShardId) -> Result<Vec<Listing>, Code> {
+    let may_see_all = call.may(Operation::Describe, Resource::Cluster).is_ok();
+    let may_see = |it: &Listing| call.may(Operation::Describe, Resource::Group(&it.group)).is_ok();
+    let (mut listings, mut after) = (Vec::new(), None);
+    loop {
+        let Ok(GroupReply::Listed(mut page)) =
+            call.ask_shard(shard, GroupRequest::List { after }).await
+        else {
+            return Err(codes::LIST_INCOMPLETE);
+        };
+        after = page.get(limits::LISTED_AT_ONCE - 1).map(|last| last.group.clone());
+        page.retain(|listing| may_see_all || may_see(listing));
+        make_room(call, page.iter().map(|it| 64 + it.group.len() + it.protocol_type.len()).sum())?;
+        listings.extend(page);
+        if after.is_none() {
+            return Ok(listings);
+        }
+    }
+}
+
+pub async fn describe<B: Backend>(
+    call: &Call<'_, B>,
+    request: DescribeGroupsRequest,
+) -> DescribeGroupsResponse {
+    let size = ResponseSize::default();
+    let describe = async |group: &str| {
+        size.check()?;
+        match ask(call, GroupRequest::Describe { group: group.to_owned() }).await? {
+            GroupReply::Described(description) => {
+                size.add(description.bytes())?;
+                make_room(call, description.bytes()).map(|()| description)
+            }
+            other => mismatched(other),
+        }
+    };
+    let groups = distinct(request.groups, GroupId::clone).into_iter().map(async |group| {
+        let described = match describe(&group).await {
+            Ok(description) => described(description),
+            Err(code) => DescribedGroup::default().with_error_code(code.code()),
+        };
+        described.with_group_id(group)
+    });
+    DescribeGroupsResponse::default().with_groups(each_group(groups).await)
+}
+
+fn described(group: Description) -> DescribedGroup {
+    let members = group.members.into_iter().map(|member| {
+        DescribedGroupMember::default()
+            .with_member_id(text(member.member))
+            .with_group_instance_id(member.instance.map(text))
+            .with_client_id(text(member.client_id))
+            .with_client_host(text(member.client_host))
+            .with_member_metadata(member.metadata)
+            .with_member_assignment(member.assignment)
+    });
+    DescribedGroup::default()
+        .with_group_state(group.state.name().into())
+        .with_protocol_type(text(group.protocol_type))
+        .with_protocol_data(text(group.protocol))
+        .with_members(members.collect())
+}
+
+pub async fn delete<B: Backend>(
+    call: &Call<'_, B>,
+    request: DeleteGroupsRequest,
+) -> DeleteGroupsResponse {
+    let results = distinct(request.groups_names, GroupId::clone).into_iter().map(async |group| {
+        let reply = ask(call, GroupRequest::Delete { group: group.to_string() }).await;
+        DeletableGroupResult::default().with_group_id(group).with_error_code(codes::of(reply))
+    });
+    DeleteGroupsResponse::default().with_results(each_group(results).await)
+}

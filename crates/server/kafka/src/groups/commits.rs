@@ -1,0 +1,203 @@
+//! A group's offsets: committing and deleting them.
+//!
+//! A long list goes to the coordinator in parts, one after another, so that none holds up the node.
+
+use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
+use kafka_protocol::messages::offset_commit_response::{
+    OffsetCommitResponsePartition, OffsetCommitResponseTopic,
+};
+use kafka_protocol::messages::offset_delete_response::{
+    OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
+};
+use kafka_protocol::messages::{
+    OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse,
+};
+use weir_access::Operation;
+use weir_group::{Commit, Committed, GroupRefusal, GroupRequest, Reset, limits};
+use weir_types::{Offset, PartitionId};
+
+use super::membership::caller;
+use super::{ask_each, kafkajs};
+use crate::call::{Call, Response};
+use crate::codes::{self, Code};
+use crate::{Backend, Closed};
+
+const METADATA_AT_ONCE: usize = 256 << 10;
+
+/// One part of a commit, and the place in the request of each of its offsets and resets.
+#[derive(Default)]
+struct Part {
+    offsets: Vec<(usize, (PartitionId, Committed))>,
+    resets: Vec<(usize, (PartitionId, Reset))>,
+    metadata_bytes: usize,
+}
+
+pub async fn commit<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    // Before it is decoded, when it takes ten times as much memory.
+    let (turns, user) = (&call.wire.config.fairness.commit_bytes, call.client.user());
+    let _turn = turns.turns(&user, call.frame.bytes.len()).await;
+    call.encode(&commit_each(call, call.decode()?).await, call.version())
+}
+
+async fn commit_each<B: Backend>(
+    call: &Call<'_, B>,
+    request: OffsetCommitRequest,
+) -> OffsetCommitResponse {
+    let generation = request.generation_id_or_member_epoch;
+    // With no generation it comes from a tool, or a consumer that is in no group.
+    let caller = (generation >= 0)
+        .then(|| caller(&request.member_id, &request.group_instance_id, generation));
+    let (is_member, user) = (caller.is_some(), call.client.login().to_owned());
+    let head = Commit { group: request.group_id.to_string(), user, caller, ..Commit::default() };
+    let is_kafkajs = is_member && call.version() == kafkajs::COMMIT_VERSION;
+
+    let (mut codes, parts) = split(call, &request, is_kafkajs);
+    for part in parts {
+        let offsets = part.offsets.iter().map(|(place, (partition, _))| (*place, *partition));
+        let resets = part.resets.iter().map(|(place, (partition, _))| (*place, *partition));
+        let places = Vec::from_iter(offsets.chain(resets));
+        let offsets = part.offsets.into_iter().map(|(_, offset)| offset).collect();
+        let resets = part.resets.into_iter().map(|(_, reset)| reset).collect();
+        let commit = GroupRequest::Commit(Commit { offsets, resets, ..head.clone() });
+        let answered = match ask_each(call, commit).await {
+            Ok(answered) => answered,
+            // A client may send all of it again: an offset that is repeated changes nothing.
+            Err(code) => {
+                codes.fill(code.code());
+                break;
+            }
+        };
+        assert_eq!(answered.len(), places.len(), "one result for each partition");
+        for ((place, partition), code) in places.into_iter().zip(answered) {
+            codes[place] = code;
+            if is_kafkajs {
+                call.client.rewinds.note(&head.group, partition, code == backward());
+            }
+        }
+    }
+    // A member has consumed all before its offset, so success is the truth. A tool would take
+    // success for a rewind that did not happen.
+    let mut codes = codes.into_iter().map(|it| if is_member && it == backward() { 0 } else { it });
+    let topics = request.topics.into_iter().map(|topic| {
+        let partitions = topic.partitions.iter().zip(&mut codes).map(|(asked, code)| {
+            OffsetCommitResponsePartition::default()
+                .with_partition_index(asked.partition_index)
+                .with_error_code(code)
+        });
+        OffsetCommitResponseTopic::default()
+            .with_partitions(partitions.collect())
+            .with_name(topic.name)
+    });
+    OffsetCommitResponse::default().with_topics(topics.collect())
+}
+
+/// A code for each partition, which is 0 so far if the coordinator is to say, and what to ask it.
+fn split<B: Backend>(
+    call: &Call<'_, B>,
+    request: &OffsetCommitRequest,
+    is_kafkajs: bool,
+) -> (Vec<i16>, Vec<Part>) {
+    let view = call.view();
+    let (mut codes, mut parts, mut part) = (Vec::new(), Vec::new(), Part::default());
+    for topic in &request.topics {
+        let named = call.topic(&view, Operation::Read, &topic.name);
+        for asked in &topic.partitions {
+            if part.is_full() {
+                parts.push(std::mem::take(&mut part));
+            }
+            let place = codes.len();
+            codes.push(match named.partition(asked.partition_index) {
+                Err(code) => code.code(),
+                Ok(partition) => part.add(place, partition, asked, is_kafkajs),
+            });
+        }
+    }
+    parts.push(part);
+    (codes, parts)
+}
+
+impl Part {
+    fn is_full(&self) -> bool {
+        self.offsets.len() + self.resets.len() == limits::PARTITIONS_AT_ONCE
+            || self.metadata_bytes >= METADATA_AT_ONCE
+    }
+
+    /// Returns the partition's code so far.
+    fn add(
+        &mut self,
+        place: usize,
+        partition: PartitionId,
+        asked: &OffsetCommitRequestPartition,
+        is_kafkajs: bool,
+    ) -> i16 {
+        if let Ok(offset) = asked.committed_offset.try_into() {
+            let committed = Committed {
+                offset: Offset(offset),
+                leader_epoch: Some(asked.committed_leader_epoch).filter(|&epoch| epoch >= 0),
+                metadata: asked.committed_metadata.as_deref().unwrap_or_default().to_owned(),
+            };
+            self.metadata_bytes += committed.metadata.len();
+            self.offsets.push((place, (partition, committed)));
+        } else if is_kafkajs {
+            self.resets.push((place, (partition, kafkajs::reset(asked.committed_offset))));
+        } else {
+            // A negative offset is below any other, so it fares like every commit that goes backward.
+            return backward();
+        }
+        0
+    }
+}
+
+fn backward() -> i16 {
+    codes::group(&GroupRefusal::Backward).code()
+}
+
+pub async fn delete<B: Backend>(
+    call: &Call<'_, B>,
+    request: OffsetDeleteRequest,
+) -> OffsetDeleteResponse {
+    let mut codes = match delete_each(call, &request).await {
+        Ok(codes) => codes.into_iter(),
+        Err(code) => return OffsetDeleteResponse::default().with_error_code(code.code()),
+    };
+    let topics = request.topics.into_iter().map(|topic| {
+        let partitions = topic.partitions.iter().zip(&mut codes).map(|(asked, code)| {
+            OffsetDeleteResponsePartition::default()
+                .with_partition_index(asked.partition_index)
+                .with_error_code(code)
+        });
+        OffsetDeleteResponseTopic::default()
+            .with_partitions(partitions.collect())
+            .with_name(topic.name)
+    });
+    OffsetDeleteResponse::default().with_topics(topics.collect())
+}
+
+async fn delete_each<B: Backend>(
+    call: &Call<'_, B>,
+    request: &OffsetDeleteRequest,
+) -> Result<Vec<i16>, Code> {
+    let view = call.view();
+    let (mut codes, mut known) = (Vec::new(), Vec::new());
+    for topic in &request.topics {
+        let named = call.topic(&view, Operation::Read, &topic.name);
+        for asked in &topic.partitions {
+            let partition = named.partition(asked.partition_index);
+            known.extend(partition.map(|partition| (codes.len(), &topic.name, partition)));
+            codes.push(codes::of(partition));
+        }
+    }
+    for number in 0..known.len().div_ceil(limits::PARTITIONS_AT_ONCE).max(1) {
+        let part = known[number * limits::PARTITIONS_AT_ONCE..].iter();
+        let part = part.take(limits::PARTITIONS_AT_ONCE);
+        let partitions = part.clone().map(|(_, topic, id)| (topic.to_string(), *id)).collect();
+        let group = request.group_id.to_string();
+        match ask_each(call, GroupRequest::DeleteOffsets { group, partitions }).await {
+            Ok(answered) => part.zip(answered).for_each(|((place, ..), code)| codes[*place] = code),
+            // An earlier part has deleted its last offset, and so the group.
+            Err(Code::GroupIdNotFound) if number > 0 => break,
+            Err(code) => return Err(code),
+        }
+    }
+    Ok(codes)
+}

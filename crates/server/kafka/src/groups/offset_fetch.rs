@@ -1,0 +1,204 @@
+//! OffsetFetch: reading a group's offsets.
+//!
+//! Invariant: "no offset" is said only on the coordinator's word. A consumer that hears it starts
+//! over from the beginning or the end, so it must not come from a catalog that merely lags.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kafka_protocol::messages::offset_fetch_response::{
+    OffsetFetchResponseGroup, OffsetFetchResponsePartition, OffsetFetchResponsePartitions,
+    OffsetFetchResponseTopic, OffsetFetchResponseTopics,
+};
+use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse, TopicName};
+use weir_access::{Operation, Resource};
+use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest, limits};
+use weir_node::View;
+use weir_types::PartitionId;
+
+use super::{ResponseSize, authorize, each_group, make_room};
+use crate::call::{Call, Response, distinct, mismatched, text};
+use crate::codes::{self, Code};
+use crate::names::locate;
+use crate::{Backend, Closed};
+
+/// Partitions by topic. `None` asks for all that have an offset.
+type Asked = Option<Vec<(TopicName, Vec<i32>)>>;
+
+pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    let request: OffsetFetchRequest = call.decode()?;
+    // Before v8 a request names one group, and its code is that of the whole response.
+    let only_group = request.group_id.clone();
+    let response = fetch_groups(call, request).await;
+    let groups = response.groups.iter().map(|group| (&group.group_id, group.error_code));
+    let hangs_up = groups.chain([(&only_group, response.error_code)]).any(|(group, code)| {
+        code == Code::NotCoordinator.code()
+            && call.wire.config.hang_ups.is_due(group, call.client.is_assigned.get())
+    });
+    if hangs_up { Err(Closed::CoordinatorMoved) } else { call.encode(&response, call.version()) }
+}
+
+async fn fetch_groups<B: Backend>(
+    call: &Call<'_, B>,
+    request: OffsetFetchRequest,
+) -> OffsetFetchResponse {
+    let size = ResponseSize::default();
+    if call.version() < 8 {
+        let asked = request
+            .topics
+            .map(|all| all.into_iter().map(|t| (t.name, t.partition_indexes)).collect());
+        return unbatched(fetch_group(call, &request.group_id, asked, &size).await);
+    }
+    let groups =
+        distinct(request.groups, |group| group.group_id.clone()).into_iter().map(async |group| {
+            let asked = group
+                .topics
+                .map(|all| all.into_iter().map(|t| (t.name, t.partition_indexes)).collect());
+            fetch_group(call, &group.group_id, asked, &size).await.with_group_id(group.group_id)
+        });
+    OffsetFetchResponse::default().with_groups(each_group(groups).await)
+}
+
+async fn fetch_group<B: Backend>(
+    call: &Call<'_, B>,
+    group: &str,
+    asked: Asked,
+    size: &ResponseSize,
+) -> OffsetFetchResponseGroup {
+    let asked = asked.map(each_once);
+    let (code, offsets, view) = match read(call, group, &asked, size).await {
+        Ok((offsets, view)) => (0, offsets, view),
+        Err(code) => (code.code(), BTreeMap::new(), call.view()),
+    };
+    let may_see = |topic: &str| call.may(Operation::Describe, Resource::Topic(topic));
+    let asked = asked.unwrap_or_else(|| {
+        let mut all = named(&view, offsets.keys().copied().collect());
+        all.retain(|(name, _)| may_see(name).is_ok());
+        all
+    });
+    let topics = asked.into_iter().map(|(name, indexes)| {
+        let (known, code) = match may_see(&name) {
+            Err(forbidden) if code == 0 => (None, forbidden.code()),
+            Ok(()) | Err(_) => (view.catalog.topic(&name), code),
+        };
+        let partitions = indexes.into_iter().map(|index| {
+            // The error goes on each partition too, for clients that look nowhere else.
+            let entry = OffsetFetchResponsePartitions::default()
+                .with_partition_index(index)
+                .with_error_code(code);
+            match locate(known, index).and_then(|(partition, _)| offsets.get(&partition)) {
+                Some(committed) => entry
+                    .with_committed_offset(committed.offset.0 as i64)
+                    .with_committed_leader_epoch(committed.leader_epoch.unwrap_or(-1))
+                    .with_metadata(Some(text(&committed.metadata))),
+                None => entry.with_committed_offset(-1),
+            }
+        });
+        OffsetFetchResponseTopics::default().with_partitions(partitions.collect()).with_name(name)
+    });
+    OffsetFetchResponseGroup::default().with_topics(topics.collect()).with_error_code(code)
+}
+
+/// The group's offsets, and a view that is recent enough to say whose they are.
+async fn read<B: Backend>(
+    call: &Call<'_, B>,
+    group: &str,
+    asked: &Asked,
+    size: &ResponseSize,
+) -> Result<(BTreeMap<PartitionId, Committed>, Arc<View>), Code> {
+    if call.client.rewinds.include(group, each_id(&call.view(), asked).flatten()) {
+        return Err(codes::group(&GroupRefusal::Backward));
+    }
+    let mut partitions = ids(&call.view(), asked);
+    partitions.take_if(|asked| asked.len() > limits::PARTITIONS_AT_ONCE);
+    loop {
+        size.check()?;
+        let offsets = ask_for_offsets(call, group, partitions.clone()).await?;
+        let view = call.view();
+        if partitions.is_none() || partitions == ids(&view, asked) {
+            let committed = offsets.into_iter().filter_map(|(id, offset)| Some((id, offset?)));
+            let committed = BTreeMap::from_iter(committed);
+            size.add(bytes_of(committed.values()))?;
+            return Ok((committed, view));
+        }
+        // A name has come to mean another topic. Asking for everything depends on no name.
+        partitions = None;
+    }
+}
+
+/// Without `partitions` it reads all, a page at a time.
+async fn ask_for_offsets<B: Backend>(
+    call: &Call<'_, B>,
+    group: &str,
+    partitions: Option<Vec<PartitionId>>,
+) -> Result<Vec<(PartitionId, Option<Committed>)>, Code> {
+    let (mut offsets, reads_all) = (Vec::new(), partitions.is_none());
+    let mut request = GroupRequest::FetchOffsets { group: group.to_owned(), partitions };
+    loop {
+        authorize(call, &request)?;
+        let page = match call.ask_group(request).await.map_err(codes::offset_fetch)? {
+            GroupReply::Offsets(page) => page,
+            // Older Java clients do not expect "not available" here.
+            GroupReply::Refused(GroupRefusal::Unavailable) => {
+                return Err(Code::CoordinatorLoadInProgress);
+            }
+            GroupReply::Refused(refusal) => return Err(codes::group(&refusal)),
+            other => mismatched(other),
+        };
+        make_room(call, bytes_of(page.iter().flat_map(|(_, committed)| committed)))?;
+        let last_of_a_full_page = page.get(limits::PARTITIONS_AT_ONCE - 1).map(|(id, _)| *id);
+        offsets.extend(page);
+        let Some(after) = last_of_a_full_page.filter(|_| reads_all) else { return Ok(offsets) };
+        request = GroupRequest::FetchOffsetsAfter { group: group.to_owned(), after };
+    }
+}
+
+fn bytes_of<'a>(offsets: impl Iterator<Item = &'a Committed>) -> usize {
+    offsets.map(|committed| 20 + committed.metadata.len()).sum()
+}
+
+/// `None` unless this view knows every one.
+fn ids(view: &View, asked: &Asked) -> Option<Vec<PartitionId>> {
+    asked.as_ref().and_then(|_| each_id(view, asked).collect())
+}
+
+fn each_id(view: &View, asked: &Asked) -> impl Iterator<Item = Option<PartitionId>> {
+    asked.iter().flatten().flat_map(|(name, indexes)| {
+        let known = view.catalog.topic(name);
+        indexes.iter().map(move |&index| Some(locate(known, index)?.0))
+    })
+}
+
+/// Takes sorted partitions, and leaves out those of deleted topics.
+fn named(view: &View, partitions: Vec<PartitionId>) -> Vec<(TopicName, Vec<i32>)> {
+    let topics = partitions.chunk_by(|a, b| a.topic == b.topic).filter_map(|partitions| {
+        let name = text(&view.catalog.topic_by_id(partitions[0].topic)?.name).into();
+        Some((name, partitions.iter().map(|partition| partition.index as i32).collect()))
+    });
+    topics.collect()
+}
+
+/// Four bytes of request can call up four kilobytes of metadata, so they do so only once.
+fn each_once(asked: Vec<(TopicName, Vec<i32>)>) -> Vec<(TopicName, Vec<i32>)> {
+    let mut merged = BTreeMap::<_, Vec<_>>::new();
+    asked.into_iter().for_each(|(name, indexes)| merged.entry(name).or_default().extend(indexes));
+    merged.into_iter().map(|(name, indexes)| (name, distinct(indexes, |&index| index))).collect()
+}
+
+/// Before v8 there is one group, whose fields are the same under other names.
+fn unbatched(group: OffsetFetchResponseGroup) -> OffsetFetchResponse {
+    let topics = group.topics.into_iter().map(|topic| {
+        let partitions = topic.partitions.into_iter().map(|partition| {
+            OffsetFetchResponsePartition::default()
+                .with_partition_index(partition.partition_index)
+                .with_committed_offset(partition.committed_offset)
+                .with_committed_leader_epoch(partition.committed_leader_epoch)
+                .with_metadata(partition.metadata)
+                .with_error_code(partition.error_code)
+        });
+        OffsetFetchResponseTopic::default()
+            .with_name(topic.name)
+            .with_partitions(partitions.collect())
+    });
+    OffsetFetchResponse::default().with_topics(topics.collect()).with_error_code(group.error_code)
+}

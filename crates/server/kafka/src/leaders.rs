@@ -1,0 +1,93 @@
+//! Tells a client who leads.
+
+use std::collections::BTreeMap;
+
+use weir_catalog::{BrokerInfo, Topic};
+use weir_node::{Leader, View};
+use weir_types::{BrokerId, LeaderEpoch, ShardId};
+
+use crate::codec::Writer;
+use crate::codes::Code;
+use crate::names::locate;
+
+/// The tagged field of a response to Produce or Fetch that holds the hinted brokers' addresses.
+const ADDRESSES_TAG: usize = 0;
+
+/// A leader epoch must never go back, so it stops at the top rather than wrap.
+pub fn epoch(epoch: LeaderEpoch) -> i32 {
+    epoch.0.try_into().unwrap_or(i32::MAX)
+}
+
+/// The shard's leader, if a client could reach it.
+pub fn reachable(view: &View, shard: ShardId) -> Option<(Leader, &BrokerInfo)> {
+    let leader = view.leader(shard).filter(|leader| view.is_up(leader.broker))?;
+    Some((leader, view.catalog.brokers().get(&leader.broker)?))
+}
+
+/// Where a refused client should go (KIP-951). Without it some clients wait seconds for their next
+/// metadata.
+#[derive(Clone, Copy)]
+pub struct Hint {
+    broker: BrokerId,
+    epoch: LeaderEpoch,
+}
+
+/// The brokers that one response's hints have named. It ends with their addresses.
+#[derive(Default)]
+pub struct Hints(BTreeMap<BrokerId, BrokerInfo>);
+
+impl Hints {
+    /// The hint for a client that met `code` here, if another try elsewhere could help.
+    pub fn give(
+        &mut self,
+        view: &View,
+        me: BrokerId,
+        code: Code,
+        topic: Option<&Topic>,
+        index: i32,
+    ) -> Option<Hint> {
+        let (partition, shard) = locate(topic, index)?;
+        let (leader, address) = reachable(view, shard)?;
+        let hint = Hint { broker: leader.broker, epoch: view.epoch(partition)? };
+        let is_led_elsewhere = code == Code::NotLeaderOrFollower && hint.broker != me;
+        if !is_led_elsewhere && code != Code::FencedLeaderEpoch {
+            return None;
+        }
+        self.0.insert(hint.broker, address.clone());
+        Some(hint)
+    }
+
+    pub fn end_response(&self, writer: &mut Writer) {
+        if self.0.is_empty() {
+            return writer.end_struct();
+        }
+        writer.end_struct_with(ADDRESSES_TAG, |writer| {
+            writer.count(self.0.len());
+            for (&id, broker) in &self.0 {
+                write_broker(writer, id, broker, true);
+            }
+        });
+    }
+}
+
+/// Ends what a response says of one partition. Its hint goes in the field with this `tag`.
+#[inline]
+pub fn end_partition(writer: &mut Writer, tag: usize, hint: Option<Hint>) {
+    let Some(hint) = hint else { return writer.end_struct() };
+    writer.end_struct_with(tag, |writer| {
+        writer.i32(hint.broker.0.into());
+        writer.i32(epoch(hint.epoch));
+        writer.end_struct();
+    });
+}
+
+/// A broker's address, as Metadata and the hints both give it.
+pub fn write_broker(writer: &mut Writer, id: BrokerId, broker: &BrokerInfo, with_rack: bool) {
+    writer.i32(id.0.into());
+    writer.string(&broker.kafka.host);
+    writer.i32(broker.kafka.port.into());
+    if with_rack {
+        writer.nullable_string(broker.rack.as_deref());
+    }
+    writer.end_struct();
+}

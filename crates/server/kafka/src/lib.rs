@@ -1,0 +1,142 @@
+//! Kafka's protocol: frames in, questions to a [`Backend`], frames out.
+//!
+//! This is the only crate that speaks Kafka's types. Names become ids here, `-1` becomes `None`,
+//! and refusals become error codes. It decides nothing that must be remembered.
+//!
+//! Start at [`log_in`], and then `connection`. A produce goes from there to `produce`; any other request
+//! goes through `routing` to a thread, and through `dispatch` to the module that answers it.
+//!
+//! | subject | modules |
+//! |---|---|
+//! | one client's socket | `connection`, `security`, `closed` |
+//! | one request | `api`, `frame`, `codec`, `call`, `dispatch` |
+//! | records | `produce`, `producer_id`, `fetch`, `offsets` |
+//! | the other requests | `metadata`, `groups`, `admin` |
+//! | slow work | `routing`, `fairness` |
+//! | Kafka's words for Weir's | `names`, `leaders`, `codes` |
+//! | the rest of the broker | `backend` |
+
+mod admin;
+mod api;
+mod backend;
+mod call;
+mod closed;
+mod codec;
+mod codes;
+mod connection;
+mod dispatch;
+mod fairness;
+mod fetch;
+mod frame;
+mod groups;
+mod leaders;
+mod metadata;
+mod names;
+mod offsets;
+mod produce;
+mod producer_id;
+mod routing;
+mod security;
+
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use weir_types::BrokerId;
+
+pub use backend::{Backend, ConnectionId};
+pub use closed::Closed;
+pub use connection::{Arrival, Turnstile};
+pub use fairness::Fairness;
+pub use groups::hang_ups::HangUps;
+pub use routing::{Forwarded, Routes};
+pub use security::{Security, log_in};
+
+use connection::{Budget, ReadBuffer};
+use fetch::Sessions;
+use produce::Gaps;
+
+#[derive(Clone, Debug)]
+pub struct WireConfig {
+    pub me: BrokerId,
+    pub auto_create_topics: bool,
+    /// For a topic whose creator does not say.
+    pub default_partitions: u32,
+    /// A connection is not read while its unanswered requests and unsent responses exceed this.
+    pub connection_bytes: usize,
+    /// The same for all of a thread's connections together, beyond a small allowance for each.
+    pub thread_bytes: usize,
+    /// While the thread is out of memory, a client that sits on some for this long is cut off.
+    pub patience: Duration,
+    /// The most records in one response to a fetch, whatever the client allows.
+    pub fetch_bytes: usize,
+    /// For all of a thread's fetch sessions. Clients that get none send full requests instead.
+    pub session_bytes: usize,
+    /// `None` lets anybody do anything.
+    pub security: Option<Arc<Security>>,
+    pub hang_ups: HangUps,
+    pub turnstile: Turnstile,
+    pub fairness: Arc<Fairness>,
+    pub routes: Routes,
+}
+
+impl Default for WireConfig {
+    fn default() -> Self {
+        Self {
+            me: BrokerId(0),
+            auto_create_topics: false,
+            default_partitions: 1,
+            connection_bytes: 2 << 20,
+            thread_bytes: 256 << 20,
+            patience: Duration::from_secs(3),
+            fetch_bytes: 16 << 20,
+            session_bytes: 64 << 20,
+            security: None,
+            hang_ups: HangUps::default(),
+            turnstile: Turnstile::default(),
+            fairness: Fairness::new(None),
+            routes: Routes::default(),
+        }
+    }
+}
+
+/// What the connections of one thread share.
+pub struct Wire<B> {
+    backend: B,
+    config: WireConfig,
+    budget: Budget,
+    read_buffer: ReadBuffer,
+    sessions: Sessions,
+    gaps: RefCell<Gaps>,
+}
+
+impl<B: Backend> Wire<B> {
+    /// Logs a client in and serves it, all on this thread, as no broker does.
+    pub async fn serve_alone(
+        self: Rc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        connection: ConnectionId,
+        peer: SocketAddr,
+    ) -> Result<(), Closed> {
+        let (security, view) = (self.config.security.as_deref(), || self.backend.view());
+        let arrival = log_in(security, view, stream, connection, peer).await?;
+        match arrival.serve_unless_consumer(self.clone()).await? {
+            Some(consumer) => consumer.serve(self).await,
+            None => Ok(()),
+        }
+    }
+
+    pub fn new(backend: B, config: WireConfig) -> Rc<Self> {
+        Rc::new(Self {
+            backend,
+            budget: Budget::new(config.thread_bytes),
+            read_buffer: ReadBuffer::default(),
+            sessions: Sessions::new(config.session_bytes),
+            gaps: RefCell::new(Gaps::new()),
+            config,
+        })
+    }
+}

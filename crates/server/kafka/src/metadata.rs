@@ -1,0 +1,276 @@
+//! Metadata: the brokers that are up and who leads each partition, all from the local view.
+//!
+//! Partitions of one shard differ only in their index. So each shard's part is encoded once and
+//! copied for the rest, which leaves nothing worth caching between requests.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kafka_protocol::messages::MetadataRequest;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use tokio::time::{sleep, timeout};
+use uuid::Uuid;
+use weir_access::{Operation, Resource};
+use weir_catalog::{Command, Topic};
+use weir_node::View;
+use weir_types::{BrokerId, ShardId, Term};
+
+use crate::call::{Call, Response, distinct, finish};
+use crate::codec::{LONGEST_TOPIC_NAME, Writer};
+use crate::codes::{self, Code};
+use crate::names::{topic_by_uuid, topic_uuid};
+use crate::{Backend, Closed, leaders};
+
+/// Clients need Metadata to fail over, so it does not wait long for a catalog that is down.
+const CREATION_WAIT: Duration = Duration::from_secs(1);
+
+/// A new topic's leaders hear of it a few milliseconds after this broker may. kafka-go's `Conn` writes
+/// as soon as it is answered, and does not retry.
+const TIME_TO_SPREAD: Duration = Duration::from_millis(25);
+
+/// The rest are created when the client asks again.
+const CREATIONS_PER_REQUEST: usize = 64;
+
+const FEW_TOPICS: usize = 16;
+const FEW_PARTITIONS: usize = 1024;
+
+/// Kafka's way of saying that it was not asked, or will not tell, what the client may do.
+const NO_OPERATIONS: i32 = i32::MIN;
+
+pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    let request: MetadataRequest = call.decode()?;
+    let may_create = request.allow_auto_topic_creation && call.wire.config.auto_create_topics;
+    let asked = topics_asked(request, call.version());
+    let rejected = match &asked {
+        Some(asked) if may_create => create_missing(call, asked).await,
+        _ => BTreeMap::new(),
+    };
+
+    let view = call.view();
+    let me = call.wire.config.me;
+    let caught_up = view.brokers.get(&me).is_some_and(|me| me.ready);
+    let why_missing = |asked: &MetadataRequestTopic| match name_of(asked) {
+        None => Code::UnknownTopicId,
+        Some(name) if may_create && let Err(forbidden) = call.may_create(name) => forbidden,
+        Some(_) if caught_up && !may_create => Code::UnknownTopicOrPartition,
+        Some(name) => rejected.get(name).copied().unwrap_or(Code::LeaderNotAvailable),
+    };
+    let may_see = |name: &str| call.client.may(&view, Operation::Describe, Resource::Topic(name));
+    let mut out = Vec::with_capacity(1 << 10);
+    let writer = call.frame.begin_response(&mut out);
+    let mut answer =
+        Answer { writer, version: call.version(), view: &view, shards: BTreeMap::new() };
+    answer.cluster(me);
+    match asked {
+        None => {
+            let seen: Vec<_> = view.catalog.topics().filter(|t| may_see(&t.name).is_ok()).collect();
+            answer.writer.count(seen.len());
+            seen.into_iter().for_each(|topic| answer.topic(topic));
+        }
+        Some(asked) => {
+            answer.writer.count(asked.len());
+            for asked in &asked {
+                let topic = find(&view, asked);
+                // Whether a topic exists is itself not for everybody to know.
+                let name = topic.map(|topic| &*topic.name).or(name_of(asked));
+                match (name.map_or(Ok(()), may_see), topic) {
+                    (Err(forbidden), _) => answer.missing(asked, forbidden),
+                    (Ok(()), Some(topic)) => answer.topic(topic),
+                    (Ok(()), None) => answer.missing(asked, why_missing(asked)),
+                }
+            }
+        }
+    }
+    answer.end();
+    Ok(finish(out))
+}
+
+/// Each topic once, or `None` for all of them.
+fn topics_asked(request: MetadataRequest, version: i16) -> Option<Vec<MetadataRequestTopic>> {
+    let asked = request.topics?;
+    // v0 has no null, and asks for every topic with an empty list.
+    if version == 0 && asked.is_empty() {
+        return None;
+    }
+    Some(distinct(asked, |topic| {
+        (topic.topic_id, topic.name.clone().filter(|_| topic.topic_id.is_nil()))
+    }))
+}
+
+/// Whether the answer costs no more than a few produces.
+pub fn is_small<B: Backend>(call: &Call<B>) -> bool {
+    let asked = call.decode().ok().and_then(|request| topics_asked(request, call.version()));
+    let view = call.view();
+    let partitions = |asked| find(&view, asked).map_or(1, |topic| topic.shards.len());
+    asked.as_ref().is_some_and(|asked| {
+        asked.len() <= FEW_TOPICS && asked.iter().map(partitions).sum::<usize>() <= FEW_PARTITIONS
+    })
+}
+
+fn find<'a>(view: &'a View, asked: &MetadataRequestTopic) -> Option<&'a Topic> {
+    match name_of(asked) {
+        Some(name) => view.catalog.topic(name),
+        None => topic_by_uuid(view, asked.topic_id),
+    }
+}
+
+/// `None` if the topic is asked for by id.
+fn name_of(asked: &MetadataRequestTopic) -> Option<&str> {
+    Some(asked.name.as_ref().filter(|_| asked.topic_id.is_nil())?.as_str())
+}
+
+/// Returns the topics that the catalog rejected. A later view shows what became of the others.
+async fn create_missing<B: Backend>(
+    call: &Call<'_, B>,
+    asked: &[MetadataRequestTopic],
+) -> BTreeMap<String, Code> {
+    let view = call.view();
+    let missing =
+        asked.iter().filter_map(name_of).filter(|name| view.catalog.topic(name).is_none());
+    let allowed = missing.filter(|name| call.may_create(name).is_ok());
+    let creations = allowed.take(CREATIONS_PER_REQUEST).map(async |name| {
+        if name.len() > LONGEST_TOPIC_NAME {
+            return Some((name.to_owned(), Code::InvalidTopicException));
+        }
+        let command = Command::CreateTopic {
+            name: name.to_owned(),
+            partitions: call.wire.config.default_partitions,
+            settings: Vec::new(),
+            validate_only: false,
+        };
+        match timeout(CREATION_WAIT, call.ask_catalog(command)).await {
+            Ok(Ok(Err(rejection))) => Some((name.to_owned(), codes::auto_creation(&rejection))),
+            Ok(Ok(Ok(_created))) => {
+                sleep(TIME_TO_SPREAD).await;
+                None
+            }
+            // The catalog did not answer.
+            Ok(Err(_)) | Err(_) => None,
+        }
+    });
+    join_all(creations).await.into_iter().flatten().collect()
+}
+
+/// The response as it is written.
+struct Answer<'a> {
+    writer: Writer<'a>,
+    version: i16,
+    view: &'a View,
+    shards: BTreeMap<ShardId, EncodedShard>,
+}
+
+/// What is the same for all the partitions of one shard.
+struct EncodedShard {
+    code: i16,
+    leader: i32,
+    term: Term,
+    /// The lists of replicas, with which a partition ends.
+    rest: Vec<u8>,
+}
+
+impl Answer<'_> {
+    fn cluster(&mut self, me: BrokerId) {
+        let Self { writer, version, view, .. } = self;
+        if *version >= 3 {
+            writer.i32(0); // Throttle time.
+        }
+        // The librdkafka that needs lingering speaks v12. KafkaJS, at v6, is stalled by it.
+        let lingers = |id| *version >= 12 && view.lingering.contains(&id);
+        let is_listed = |id| id == me || view.is_up(id) || lingers(id);
+        let listed = || view.catalog.brokers().iter().filter(|&(&id, _)| is_listed(id));
+        writer.count(listed().count());
+        listed().for_each(|(&id, broker)| leaders::write_broker(writer, id, broker, *version >= 1));
+        if *version >= 2 {
+            writer.string(format!("weir-{:016x}", view.catalog.cluster().0));
+        }
+        if *version >= 1 {
+            // Any broker serves admin calls. This choice only has to be up, and to change rarely.
+            let is_ready = |id: &BrokerId| view.brokers.get(id).is_some_and(|broker| broker.ready);
+            let controller = listed().map(|(&id, _)| id).find(is_ready).unwrap_or(me);
+            writer.i32(controller.0.into());
+        }
+    }
+
+    fn topic(&mut self, topic: &Topic) {
+        self.begin_topic(0, Some(&topic.name), topic_uuid(self.view, topic.id));
+        self.writer.count(topic.shards.len());
+        for (index, (&id, tenure)) in topic.shards.iter().zip(&topic.tenures).enumerate() {
+            let encode = || encode_shard(self.view, id, self.version);
+            let shard = self.shards.entry(id).or_insert_with(encode);
+            self.writer.i16(shard.code);
+            self.writer.i32(index as i32);
+            self.writer.i32(shard.leader);
+            if self.version >= 7 {
+                self.writer.i32(leaders::epoch(tenure.shift.epoch(shard.term)));
+            }
+            self.writer.raw(&shard.rest);
+        }
+        self.end_topic();
+    }
+
+    fn missing(&mut self, asked: &MetadataRequestTopic, code: Code) {
+        self.begin_topic(
+            code.code(),
+            asked.name.as_ref().map(|name| name.as_str()),
+            asked.topic_id,
+        );
+        self.writer.count(0);
+        self.end_topic();
+    }
+
+    fn begin_topic(&mut self, code: i16, name: Option<&str>, id: Uuid) {
+        self.writer.i16(code);
+        match name {
+            // The name may be null only from v12 on.
+            None if self.version < 12 => self.writer.string(""),
+            name => self.writer.nullable_string(name),
+        }
+        if self.version >= 10 {
+            self.writer.raw(id.as_bytes());
+        }
+        if self.version >= 1 {
+            self.writer.raw(&[false.into()]); // No topic is internal.
+        }
+    }
+
+    fn end_topic(&mut self) {
+        if self.version >= 8 {
+            self.writer.i32(NO_OPERATIONS);
+        }
+        self.writer.end_struct();
+    }
+
+    fn end(mut self) {
+        if (8..=10).contains(&self.version) {
+            self.writer.i32(NO_OPERATIONS);
+        }
+        self.writer.end_struct();
+    }
+}
+
+fn encode_shard(view: &View, shard: ShardId, version: i16) -> EncodedShard {
+    let leader = leaders::reachable(view, shard).map(|(leader, _)| leader.broker);
+    // While a shard moves, those who hold it may not yet be those who should.
+    let mut replicas = view.replicas(shard).to_vec();
+    replicas.extend(view.in_sync(shard).iter().chain(&leader));
+    let replicas = distinct(replicas, |&id| id);
+    let in_sync = replicas.iter().filter(|id| view.is_up(**id) && view.in_sync(shard).contains(id));
+    let offline = replicas.iter().filter(|id| !view.is_up(**id));
+
+    let mut rest = Vec::new();
+    let mut writer = Writer::new(&mut rest, version >= 9);
+    write_brokers(&mut writer, replicas.iter());
+    write_brokers(&mut writer, in_sync);
+    if version >= 5 {
+        write_brokers(&mut writer, offline);
+    }
+    writer.end_struct();
+    let code = if leader.is_some() { 0 } else { Code::LeaderNotAvailable.code() };
+    EncodedShard { code, leader: leader.map_or(-1, |id| id.0.into()), term: view.term(shard), rest }
+}
+
+fn write_brokers<'a>(writer: &mut Writer, ids: impl Iterator<Item = &'a BrokerId> + Clone) {
+    writer.count(ids.clone().count());
+    ids.for_each(|id| writer.i32(id.0.into()));
+}

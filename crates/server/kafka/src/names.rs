@@ -1,0 +1,62 @@
+//! Turns a client's names for topics and partitions into ours, and back.
+
+use uuid::Uuid;
+use weir_catalog::Topic;
+use weir_node::View;
+use weir_types::{PartitionId, ShardId, TopicId};
+
+use crate::codes::Code;
+use crate::leaders::epoch;
+
+/// A topic that a request names, or the code for a client that may not use it. That comes first,
+/// since whether a name is taken is itself not for everybody to know.
+pub struct NamedTopic<'a> {
+    pub view: &'a View,
+    pub topic: Result<Option<&'a Topic>, Code>,
+}
+
+impl NamedTopic<'_> {
+    pub fn partition(&self, index: i32) -> Result<PartitionId, Code> {
+        self.partition_at(index, -1)
+    }
+
+    /// For a request that says which leader epoch its client believes in.
+    pub fn partition_at(&self, index: i32, believed: i32) -> Result<PartitionId, Code> {
+        locate_at(self.view, self.topic?, index, believed)
+    }
+}
+
+/// The partition of a topic, if this view knows both.
+pub fn locate(topic: Option<&Topic>, index: i32) -> Option<(PartitionId, ShardId)> {
+    let (topic, index) = (topic?, u32::try_from(index).ok()?);
+    Some((PartitionId::new(topic.id, index), *topic.shards.get(index as usize)?))
+}
+
+/// Like [`locate`], for a request that says which leader epoch its client believes in.
+pub fn locate_at(
+    view: &View,
+    topic: Option<&Topic>,
+    index: i32,
+    believed: i32,
+) -> Result<PartitionId, Code> {
+    let (partition, _) = locate(topic, index).ok_or(Code::UnknownTopicOrPartition)?;
+    if believed < 0 {
+        return Ok(partition);
+    }
+    match believed.cmp(&epoch(view.epoch(partition).unwrap_or_default())) {
+        std::cmp::Ordering::Less => Err(Code::FencedLeaderEpoch),
+        std::cmp::Ordering::Equal => Ok(partition),
+        std::cmp::Ordering::Greater => Err(Code::UnknownLeaderEpoch),
+    }
+}
+
+/// Differs between clusters, and between a topic and a later one of the same name.
+pub fn topic_uuid(view: &View, topic: TopicId) -> Uuid {
+    // The top bit keeps it clear of the small ids that Kafka reserves.
+    Uuid::from_u64_pair(view.catalog.cluster().0, 1 << 63 | u64::from(topic.0))
+}
+
+pub fn topic_by_uuid(view: &View, uuid: Uuid) -> Option<&Topic> {
+    let id = TopicId(uuid.as_u64_pair().1 as u32);
+    view.catalog.topic_by_id(id).filter(|_| topic_uuid(view, id) == uuid)
+}

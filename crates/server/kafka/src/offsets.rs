@@ -1,0 +1,273 @@
+//! Questions about a partition's offsets: ListOffsets and OffsetForLeaderEpoch.
+//!
+//! Invariant: a search that could not read the bucket is an error to retry, never an answer from
+//! the tail alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kafka_protocol::messages::list_offsets_response::{
+    ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
+};
+use kafka_protocol::messages::offset_for_leader_epoch_response::{
+    EpochEndOffset, OffsetForLeaderTopicResult,
+};
+use kafka_protocol::messages::{
+    ListOffsetsRequest, ListOffsetsResponse, OffsetForLeaderEpochRequest,
+    OffsetForLeaderEpochResponse,
+};
+use tokio::time::{Instant, timeout_at};
+use weir_access::Operation;
+use weir_node::{Found, Lookup};
+use weir_types::{LeaderEpoch, Offset, PartitionId, RecordTime, Timestamp};
+
+use crate::Backend;
+use crate::call::{Call, distinct, side_by_side};
+use crate::codes::{self, Code};
+use crate::leaders::epoch;
+
+/// Times that stand for something else.
+const LATEST: i64 = -1;
+const EARLIEST: i64 = -2;
+const NEWEST: i64 = -3;
+
+const SEARCHES_AT_ONCE: usize = 32;
+/// The node answers each with a batch or two, which stay in memory until they have been opened.
+const UNSEALED_SEARCHES_AT_ONCE: usize = 16;
+
+/// Well within the time that clients give a request, so that they hear of it and ask again.
+const SEARCH_TIME: Duration = Duration::from_secs(15);
+
+/// One question about one partition, unless it has been refused already.
+pub type Question = Result<(PartitionId, Lookup), Code>;
+
+/// The node's answer, and for a search the record that it came to.
+#[derive(Clone, Copy)]
+struct Answer {
+    start: Offset,
+    sealed_end: Offset,
+    end: Offset,
+    epoch: LeaderEpoch,
+    record: Option<RecordTime>,
+}
+
+/// Puts the questions that are not refused to the node, and returns an answer for each of all. One
+/// that is repeated is put once.
+pub async fn look_up<B: Backend>(
+    call: &Call<'_, B>,
+    questions: &[Question],
+) -> Vec<Result<Found, Code>> {
+    let asked = distinct(questions.iter().flatten().copied().collect(), |&question| question);
+    let answers = call.ask_lookup(asked.clone()).await;
+    assert_eq!(answers.len(), asked.len(), "the node answers each question");
+    let answers = BTreeMap::from_iter(asked.into_iter().zip(answers));
+    questions.iter().map(|&question| answers[&question?].clone().map_err(codes::read)).collect()
+}
+
+pub async fn list<B: Backend>(
+    call: &Call<'_, B>,
+    request: ListOffsetsRequest,
+) -> ListOffsetsResponse {
+    let view = call.view();
+    let mut questions = Vec::new();
+    for topic in &request.topics {
+        let named = call.topic(&view, Operation::Describe, &topic.name);
+        questions.extend(topic.partitions.iter().map(|asked| {
+            let partition =
+                named.partition_at(asked.partition_index, asked.current_leader_epoch)?;
+            match asked.timestamp {
+                LATEST | EARLIEST => Ok((partition, Lookup::Bounds)),
+                NEWEST => Ok((partition, Lookup::Newest)),
+                time @ 0.. => Ok((partition, Lookup::Time(Timestamp(time)))),
+                _ => Err(Code::UnsupportedVersion),
+            }
+        }));
+    }
+    refuse_repeated_searches(&mut questions);
+    let mut answers = answer(call, &questions).await.into_iter();
+    let topics = request.topics.into_iter().map(|topic| {
+        let partitions = topic.partitions.iter().zip(&mut answers).map(|(asked, answer)| {
+            listed(asked.timestamp, answer, call.version())
+                .with_partition_index(asked.partition_index)
+        });
+        ListOffsetsTopicResponse::default()
+            .with_partitions(partitions.collect())
+            .with_name(topic.name)
+    });
+    ListOffsetsResponse::default().with_topics(topics.collect())
+}
+
+/// A search may inflate a batch, so one small request could keep a thread busy for
+/// hours. Kafka too refuses a partition that is named twice.
+fn refuse_repeated_searches(questions: &mut [Question]) {
+    let mut searched = BTreeSet::new();
+    for question in questions {
+        if let Ok((partition, Lookup::Time(_) | Lookup::Newest)) = *question
+            && !searched.insert(partition)
+        {
+            *question = Err(Code::InvalidRequest);
+        }
+    }
+}
+
+/// A time is looked for in the bucket first. Every unsealed record is usually late enough, so the
+/// node would open its oldest range, perhaps from the disk, for an answer that is then not used.
+async fn answer<B: Backend>(
+    call: &Call<'_, B>,
+    questions: &[Question],
+) -> Vec<Result<Answer, Code>> {
+    let deadline = Instant::now() + SEARCH_TIME;
+    let bounds = questions.iter().map(|&question| Ok((question?.0, Lookup::Bounds)));
+    let bounds = look_up(call, &Vec::from_iter(bounds)).await.into_iter();
+    let bounds = bounds.map(|found| Ok(Answer::of(&found?, None)));
+    let searches = questions.iter().zip(bounds).map(async |(question, bounds)| match *question {
+        Ok((partition, time @ Lookup::Time(_))) => {
+            with_sealed(call, partition, time, bounds?, deadline).await
+        }
+        _ => bounds,
+    });
+    let mut answers = side_by_side(SEARCHES_AT_ONCE, searches).await;
+
+    // More may have been sealed by the time that the node looks, so the bucket is searched again.
+    let open = |(question, answer): (&Question, &Result<Answer, Code>)| {
+        let is_open = answer.is_ok_and(|answer| answer.record.is_none());
+        question.ok().filter(|&(_, lookup)| is_open && lookup != Lookup::Bounds)
+    };
+    let open = questions.iter().zip(&answers).map(open).enumerate();
+    let (places, open): (Vec<_>, Vec<_>) = open.filter_map(|(at, it)| Some((at, it?))).unzip();
+    let mut unsealed = Vec::new();
+    for some in open.chunks(UNSEALED_SEARCHES_AT_ONCE) {
+        let late = || vec![Err(codes::COLD_SEARCH_FAILED); some.len()];
+        let found = timeout_at(deadline, search_unsealed(call, some));
+        unsealed.extend(if Instant::now() < deadline {
+            found.await.unwrap_or_else(|_| late())
+        } else {
+            late()
+        });
+    }
+    let searches = open.into_iter().zip(unsealed).map(async |((partition, lookup), unsealed)| {
+        with_sealed(call, partition, lookup, unsealed?, deadline).await
+    });
+    for (place, answer) in places.into_iter().zip(side_by_side(SEARCHES_AT_ONCE, searches).await) {
+        answers[place] = answer;
+    }
+    answers
+}
+
+impl Answer {
+    fn of(found: &Found, record: Option<RecordTime>) -> Self {
+        let Found { start, sealed_end, end, epoch, .. } = *found;
+        Self { start, sealed_end, end, epoch, record }
+    }
+}
+
+/// The node finds the batches by their headers, and another thread opens them.
+async fn search_unsealed<B: Backend>(
+    call: &Call<'_, B>,
+    searches: &[(PartitionId, Lookup)],
+) -> Vec<Result<Answer, Code>> {
+    let (fairness, user) = (&call.wire.config.fairness, call.client.user());
+    let _turn = fairness.unsealed_searches.turn(&user).await;
+    let mut answers = Vec::new();
+    for (&(_, lookup), found) in searches.iter().zip(call.ask_lookup(searches.to_vec()).await) {
+        answers.push(match found {
+            Ok(found) if found.batches.is_empty() => Ok(Answer::of(&found, None)),
+            Ok(found) => {
+                Ok(fairness.inflate(&user, move || Answer::of(&found, found.record(lookup))).await)
+            }
+            Err(refusal) => Err(codes::read(refusal)),
+        });
+    }
+    answers
+}
+
+async fn with_sealed<B: Backend>(
+    call: &Call<'_, B>,
+    partition: PartitionId,
+    lookup: Lookup,
+    unsealed: Answer,
+    deadline: Instant,
+) -> Result<Answer, Code> {
+    let search = async {
+        let _turn = call.wire.config.fairness.cold_searches.turn(&call.client.user()).await;
+        search(&call.wire.backend, partition, lookup, unsealed).await
+    };
+    let record = timeout_at(deadline, search).await.ok().flatten();
+    Ok(Answer { record: record.ok_or(codes::COLD_SEARCH_FAILED)?, ..unsealed })
+}
+
+/// Completes the node's answer with the sealed part of the partition. `None` if that failed.
+async fn search(
+    backend: &impl Backend,
+    partition: PartitionId,
+    lookup: Lookup,
+    found: Answer,
+) -> Option<Option<RecordTime>> {
+    // A hole counts as sealed, but the history ends before it until a later record is.
+    let catalog = backend.view().catalog.clone();
+    let recorded = catalog.history().sealed_end(partition);
+    let ends_in_a_hole = catalog.past_holes(partition, recorded) >= found.sealed_end;
+    let end = if ends_in_a_hole { recorded.min(found.sealed_end) } else { found.sealed_end };
+    let sealed = found.start..end;
+    Some(match lookup {
+        Lookup::Bounds => None,
+        _ if sealed.is_empty() => found.record,
+        Lookup::Time(time) => {
+            backend.find_time_cold(partition, sealed, time).await?.or(found.record)
+        }
+        Lookup::Newest => {
+            let cold = backend.newest_cold(partition, sealed).await?;
+            // Of equals this takes the last, which is the one with the lower offset.
+            found.record.into_iter().chain(cold).max_by_key(|record| record.timestamp)
+        }
+    })
+}
+
+fn listed(time: i64, answer: Result<Answer, Code>, version: i16) -> ListOffsetsPartitionResponse {
+    let nothing = ListOffsetsPartitionResponse::default();
+    let found = match answer {
+        Ok(found) => found,
+        Err(code) => return nothing.with_error_code(code.code()),
+    };
+    let (offset, timestamp) = match (time, found.record) {
+        (LATEST, _) => (found.end, -1),
+        (EARLIEST, _) => (found.start, -1),
+        (_, Some(record)) => (record.offset, record.timestamp.0),
+        (_, None) => return nothing,
+    };
+    let epoch = if version >= 4 { epoch(found.epoch) } else { -1 };
+    nothing.with_offset(offset.0 as i64).with_timestamp(timestamp).with_leader_epoch(epoch)
+}
+
+/// A client asks where an epoch ended to learn whether records that it read were taken back. None
+/// ever are, so every epoch reaches as far as the partition does.
+pub async fn for_leader_epoch<B: Backend>(
+    call: &Call<'_, B>,
+    request: OffsetForLeaderEpochRequest,
+) -> OffsetForLeaderEpochResponse {
+    let view = call.view();
+    let mut questions = Vec::new();
+    for topic in &request.topics {
+        let named = call.topic(&view, Operation::Describe, &topic.topic);
+        questions.extend(topic.partitions.iter().map(|asked| {
+            let partition = named.partition_at(asked.partition, asked.current_leader_epoch)?;
+            Ok((partition, Lookup::Bounds))
+        }));
+    }
+    let mut answers = look_up(call, &questions).await.into_iter();
+    let topics = request.topics.into_iter().map(|topic| {
+        let partitions = topic.partitions.iter().zip(&mut answers).map(|(asked, answer)| {
+            let end = EpochEndOffset::default().with_partition(asked.partition);
+            match answer {
+                Ok(found) => {
+                    end.with_leader_epoch(asked.leader_epoch).with_end_offset(found.end.0 as i64)
+                }
+                Err(code) => end.with_error_code(code.code()),
+            }
+        });
+        OffsetForLeaderTopicResult::default()
+            .with_partitions(partitions.collect())
+            .with_topic(topic.topic)
+    });
+    OffsetForLeaderEpochResponse::default().with_topics(topics.collect())
+}

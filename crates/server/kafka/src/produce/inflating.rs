@@ -1,0 +1,60 @@
+//! Decides where a batch is validated: on its connection's thread, or on another.
+//!
+//! Six kilobytes can inflate to 64 MiB, and nothing says so beforehand. So every batch is first tried
+//! here, with an effort in proportion to its size, and one that needs more starts again elsewhere.
+//!
+//! Invariant: no batch keeps a client thread for more than a few milliseconds.
+
+use std::cell::OnceCell;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use weir_types::{BadBatch, Batch, BatchRules, Effort, Timestamp};
+
+use crate::Fairness;
+
+/// A little more than stock clients put in one batch by default.
+const LARGEST_HERE: usize = 5 << 18;
+/// Text and JSON shrink by five to twenty times.
+const USUAL_RATIO: usize = 32;
+const ALWAYS_HERE: usize = 16 << 10;
+const LONGEST_HERE: Duration = Duration::from_millis(2);
+
+pub type Validating = LocalBoxFuture<'static, Result<Batch, BadBatch>>;
+
+/// `None` if the batch is too much for this thread.
+#[inline]
+pub fn validate_here(
+    bytes: Bytes,
+    rules: BatchRules,
+    wall: Timestamp,
+) -> Option<Result<Batch, BadBatch>> {
+    if bytes.len() > LARGEST_HERE && bytes.len() <= rules.max_bytes {
+        return None;
+    }
+    // The clock starts at the first look, so that a small batch never reads it.
+    let began = OnceCell::new();
+    let effort = Effort {
+        inflated_bytes: (ALWAYS_HERE + USUAL_RATIO * bytes.len()).min(LARGEST_HERE),
+        is_out_of_time: &|| began.get_or_init(Instant::now).elapsed() > LONGEST_HERE,
+    };
+    match Batch::validate_within(effort, bytes, rules, wall) {
+        Err(BadBatch::InflatesTooFar) => None,
+        verdict => Some(verdict),
+    }
+}
+
+#[cold]
+pub fn validate_elsewhere(
+    fairness: Arc<Fairness>,
+    user: String,
+    bytes: Bytes,
+    rules: BatchRules,
+    wall: Timestamp,
+) -> Validating {
+    let validate = move || Batch::validate(bytes, rules, wall);
+    async move { fairness.inflate(&user, validate).await }.boxed_local()
+}

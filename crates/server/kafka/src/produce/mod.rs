@@ -1,0 +1,241 @@
+//! Produce, the hot path: decoded in place, answered straight into the connection's outbox.
+//!
+//! A request is [`Checking`] while its batches are validated, and [`Producing`] while the node has
+//! them. Then `response` writes what became of each.
+//!
+//! A request costs one list for the node. Its batches are slices of its frame, and its response
+//! takes the topics' names from there too.
+//!
+//! Invariant: no batch reaches the node unless the whole frame is well formed and that batch valid.
+
+mod gaps;
+mod inflating;
+mod response;
+
+use std::ops::Range;
+use std::task::{Context, Poll, ready};
+
+use futures::FutureExt;
+use smallvec::SmallVec;
+use uuid::Uuid;
+use weir_access::{Operation, Resource};
+use weir_catalog::TimestampType;
+use weir_node::{Reply, Request, View};
+use weir_types::{BadBatch, Batch, PartitionId, Timestamp};
+
+pub use gaps::Gaps;
+
+use self::inflating::{Validating, validate_elsewhere, validate_here};
+use crate::call::{Client, mismatched};
+use crate::codec::Malformed;
+use crate::frame::Frame;
+use crate::names::{locate, topic_by_uuid};
+use crate::{Backend, Closed, Wire};
+
+/// What one partition of a request costs in flight, here and in the node, besides its batch.
+const PART_OVERHEAD: usize = 192;
+
+/// A request is decoded, handed to the node and answered in one step each. No stock client fits this
+/// many batches into its default megabyte.
+const MOST_PARTS: usize = 1 << 14;
+
+/// From this version on, a topic goes by its id and not by its name.
+const TOPIC_IDS_FROM: i16 = 13;
+
+/// A decoded request whose batches are being validated.
+pub struct Checking {
+    request: Produce,
+    checked: usize,
+    valid: Vec<(PartitionId, Batch)>,
+    /// The batch of the part that was last checked, while another thread has it.
+    elsewhere: Option<(PartitionId, Validating)>,
+}
+
+/// A request that waits for the node.
+pub struct Producing<B: Backend> {
+    request: Produce,
+    /// `None` if no batch was valid.
+    answer: Option<B::Answer>,
+}
+
+struct Produce {
+    frame: Frame,
+    acks: i16,
+    transactional: bool,
+    parts: SmallVec<[Part; 3]>,
+    /// Read once for all its batches.
+    wall: Option<Timestamp>,
+}
+
+/// One partition of a request. The ranges are of its frame.
+struct Part {
+    topic: Range<usize>,
+    index: i32,
+    batch: Range<usize>,
+    verdict: Result<TimestampType, Unfit>,
+}
+
+/// Why a batch was not passed on to the node.
+#[derive(Clone, Copy, Debug)]
+pub enum Unfit {
+    UnknownTopicId,
+    UnknownPartition,
+    Forbidden,
+    BadAcks,
+    Batch(BadBatch),
+}
+
+impl Checking {
+    pub fn decode(frame: Frame) -> Result<Self, Malformed> {
+        let mut body = frame.body();
+        let transactional = body.string()?.is_some_and(|id| !id.is_empty());
+        let (acks, _timeout) = (body.i16()?, body.i32()?);
+        let mut parts = SmallVec::new();
+        for _ in 0..body.count()? {
+            let topic = if frame.version >= TOPIC_IDS_FROM {
+                body.skip(size_of::<Uuid>())?
+            } else {
+                let name_bytes = body.topic_name()?.len();
+                body.position() - name_bytes..body.position()
+            };
+            let count = body.count()?;
+            if parts.len() + count > MOST_PARTS {
+                return Err(Malformed);
+            }
+            for _ in 0..count {
+                let (index, batch) = (body.i32()?, body.blob()?.unwrap_or_default());
+                body.end_struct()?;
+                let verdict = Err(Unfit::UnknownPartition);
+                parts.push(Part { topic: topic.clone(), index, batch, verdict });
+            }
+            body.end_struct()?;
+        }
+        body.end_struct()?;
+        let valid = Vec::with_capacity(parts.len());
+        let request = Produce { frame, acks, transactional, parts, wall: None };
+        Ok(Self { request, checked: 0, valid, elsewhere: None })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.request.frame.bytes.len() + self.request.parts.len() * PART_OVERHEAD
+    }
+
+    /// Validates batches until all are done (true), the turn is over, or one has gone to another
+    /// thread. A request may hold thousands.
+    pub fn advance(
+        &mut self,
+        wire: &Wire<impl Backend>,
+        client: &Client,
+        turn_is_over: &impl Fn() -> bool,
+    ) -> bool {
+        let view = wire.backend.view();
+        let first = self.checked;
+        for place in first..self.request.parts.len() {
+            if place > first && turn_is_over() {
+                return false;
+            }
+            self.request.parts[place].verdict = self.check(place, wire, client, &view);
+            self.checked += 1;
+            if self.waits() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Whether another thread has one of its batches.
+    pub fn waits(&self) -> bool {
+        self.elsewhere.is_some()
+    }
+
+    /// Ready once it no longer [`waits`](Self::waits), and may advance.
+    pub fn poll_ready(&mut self, cx: &mut Context) -> Poll<()> {
+        if let Some((partition, validating)) = &mut self.elsewhere {
+            match ready!(validating.poll_unpin(cx)) {
+                Ok(batch) => self.valid.push((*partition, batch)),
+                Err(bad) => self.request.parts[self.checked - 1].verdict = Err(Unfit::Batch(bad)),
+            }
+            self.elsewhere = None;
+        }
+        Poll::Ready(())
+    }
+
+    /// Adds the batch of the part at `place` to `valid`, if it is.
+    fn check(
+        &mut self,
+        place: usize,
+        wire: &Wire<impl Backend>,
+        client: &Client,
+        view: &View,
+    ) -> Result<TimestampType, Unfit> {
+        let Produce { frame, acks, transactional, parts, wall } = &mut self.request;
+        if !matches!(acks, -1..=1) {
+            return Err(Unfit::BadAcks);
+        }
+        if *transactional {
+            return Err(Unfit::Batch(BadBatch::Transactional));
+        }
+        let part = &parts[place];
+        let name = part.topic_name(frame, view).ok_or(Unfit::UnknownTopicId)?;
+        client.may(view, Operation::Write, Resource::Topic(name)).map_err(|_| Unfit::Forbidden)?;
+        let topic = view.catalog.topic(name).ok_or(Unfit::UnknownPartition)?;
+        let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
+
+        let rules = topic.settings.batch_rules();
+        let wall = *wall.get_or_insert_with(|| wire.backend.wall());
+        let bytes = || frame.bytes.slice(part.batch.clone());
+        match validate_here(bytes(), rules, wall) {
+            Some(batch) => self.valid.push((partition, batch.map_err(Unfit::Batch)?)),
+            None => {
+                let fairness = wire.config.fairness.clone();
+                let verdict = validate_elsewhere(fairness, client.user(), bytes(), rules, wall);
+                self.elsewhere = Some((partition, verdict));
+            }
+        }
+        Ok(topic.settings.timestamp_type)
+    }
+
+    pub fn submit<B: Backend>(self, backend: &B) -> Producing<B> {
+        let answer = (!self.valid.is_empty()).then(|| backend.ask(Request::Produce(self.valid)));
+        Producing { request: self.request, answer }
+    }
+}
+
+impl<B: Backend> Producing<B> {
+    /// Appends the response to `out` once the node has answered.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        wire: &Wire<B>,
+        client: &Client,
+        out: &mut Vec<u8>,
+    ) -> Poll<Result<(), Closed>> {
+        let results = match &mut self.answer {
+            Some(answer) => match ready!(answer.poll_unpin(cx)) {
+                Reply::Produced(results) => results,
+                other => mismatched(other),
+            },
+            None => Vec::new(),
+        };
+        if self.request.acks != 0 {
+            self.request.respond(results, wire, client, out);
+            return Poll::Ready(Ok(()));
+        }
+        let appended = results.iter().filter(|result| result.is_ok()).count();
+        if appended < self.request.parts.len() {
+            return Poll::Ready(Err(Closed::UnacknowledgedProduceFailed));
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Part {
+    /// `None` for an id that the view does not know.
+    fn topic_name<'a>(&self, frame: &'a Frame, view: &'a View) -> Option<&'a str> {
+        let given = &frame.bytes[self.topic.clone()];
+        if frame.version < TOPIC_IDS_FROM {
+            return str::from_utf8(given).ok();
+        }
+        Some(&topic_by_uuid(view, Uuid::from_slice(given).ok()?)?.name)
+    }
+}

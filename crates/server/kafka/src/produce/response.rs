@@ -1,0 +1,154 @@
+//! Writes the response to a Produce.
+
+use weir_catalog::TimestampType;
+use weir_node::{Appended, Refusal};
+use weir_types::{BatchView, Offset, Timestamp};
+
+use super::gaps::{Gaps, Pipeline};
+use super::{Part, Produce, TOPIC_IDS_FROM, Unfit};
+use crate::call::Client;
+use crate::codec::{Writer, put_size};
+use crate::codes::{self, Code};
+use crate::leaders::{Hints, end_partition};
+use crate::{Backend, Wire};
+
+/// The tagged field of a partition that says who leads it.
+const HINT_TAG: usize = 0;
+
+impl Produce {
+    pub(super) fn respond<B: Backend>(
+        &self,
+        results: Vec<Result<Appended, Refusal>>,
+        wire: &Wire<B>,
+        client: &Client,
+        out: &mut Vec<u8>,
+    ) {
+        let start = out.len();
+        let version = self.frame.version;
+        let mut results = results.into_iter();
+        let mut hints = Hints::default();
+        let mut writer = self.frame.begin_response(out);
+        let topics = || self.parts.chunk_by(|a, b| a.topic == b.topic);
+        writer.count(topics().count());
+        for parts in topics() {
+            let topic = &self.frame.bytes[parts[0].topic.clone()];
+            if version >= TOPIC_IDS_FROM {
+                writer.raw(topic)
+            } else {
+                writer.string(topic)
+            }
+            writer.count(parts.len());
+            for part in parts {
+                let mut outcome = self.outcome(part, &mut results);
+                if outcome.code.is_some() {
+                    self.account_for_gaps(&mut wire.gaps.borrow_mut(), client, part, &mut outcome);
+                }
+                outcome.write(&mut writer, part.index, version);
+                let hint = match outcome.code {
+                    Some(code) if version >= 10 => {
+                        let view = wire.backend.view();
+                        let name = part.topic_name(&self.frame, &view);
+                        let topic = name.and_then(|name| view.catalog.topic(name));
+                        hints.give(&view, wire.config.me, code, topic, part.index)
+                    }
+                    _ => None,
+                };
+                end_partition(&mut writer, HINT_TAG, hint);
+            }
+            writer.end_struct();
+        }
+        writer.i32(0); // Throttle time.
+        hints.end_response(&mut writer);
+        let size = out.len() - start;
+        put_size(&mut out[start..], size);
+    }
+
+    /// Excuses a gap that an earlier refusal made, and notes the gap that this one makes.
+    #[cold]
+    fn account_for_gaps(
+        &self,
+        gaps: &mut Gaps,
+        client: &Client,
+        part: &Part,
+        outcome: &mut Outcome,
+    ) {
+        let Some(batch) = BatchView::first_of(&self.frame.bytes[part.batch.clone()]) else {
+            return;
+        };
+        let topic = &self.frame.bytes[part.topic.clone()];
+        let pipeline = Pipeline { connection: client.connection, topic, index: part.index };
+        if outcome.skips && gaps.excuse(pipeline, batch) {
+            let (code, message) = codes::BEHIND_A_REFUSAL;
+            *outcome =
+                Outcome { code: Some(code), message: Some(message.into()), ..Outcome::default() };
+        }
+        if outcome.code.is_some_and(|code| code.is_retriable()) {
+            gaps.open(pipeline, batch);
+        }
+    }
+
+    /// Takes the next of `results` if the part's batch went to the node.
+    fn outcome(
+        &self,
+        part: &Part,
+        results: &mut impl Iterator<Item = Result<Appended, Refusal>>,
+    ) -> Outcome {
+        let timestamp_type = match part.verdict {
+            Ok(timestamp_type) => timestamp_type,
+            Err(unfit) => return Outcome::unfit(unfit),
+        };
+        match results.next().expect("one result for each batch") {
+            Ok(Appended { base, start }) => {
+                let append_time = match timestamp_type {
+                    TimestampType::LogAppendTime => self.wall,
+                    TimestampType::CreateTime => None,
+                };
+                Outcome { base: Some(base), start: Some(start), append_time, ..Outcome::default() }
+            }
+            Err(refusal) => Outcome::refused(refusal),
+        }
+    }
+}
+
+/// What the response says of one partition.
+#[derive(Default)]
+struct Outcome {
+    code: Option<Code>,
+    message: Option<String>,
+    base: Option<Offset>,
+    start: Option<Offset>,
+    append_time: Option<Timestamp>,
+    /// The batch was refused because the shard has not seen the one before it.
+    skips: bool,
+}
+
+impl Outcome {
+    fn unfit(unfit: Unfit) -> Self {
+        let (code, message) = codes::unfit(unfit);
+        Self { code: Some(code), message, ..Self::default() }
+    }
+
+    fn refused(refusal: Refusal) -> Self {
+        let (code, message) = codes::produce(refusal);
+        Self {
+            code: Some(code),
+            message: message.map(String::from),
+            skips: refusal == Refusal::OutOfOrder,
+            ..Self::default()
+        }
+    }
+
+    fn write(&self, writer: &mut Writer, index: i32, version: i16) {
+        writer.i32(index);
+        writer.i16(self.code.map_or(0, |code| code.code()));
+        writer.i64(self.base.map_or(-1, |base| base.0 as i64));
+        writer.i64(self.append_time.map_or(-1, |time| time.0));
+        if version >= 5 {
+            writer.i64(self.start.map_or(-1, |start| start.0 as i64));
+        }
+        if version >= 8 {
+            writer.count(0); // Errors of single records.
+            writer.nullable_string(self.message.as_deref());
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! What a connection has once it has logged in: its user, and the verdicts on the topics it uses.
+//!
+//! Invariant: no verdict outlives a change to the users or the ACLs.
+
+use std::cell::{Cell, RefCell};
+use std::net::IpAddr;
+
+use rustc_hash::FxHashMap;
+use weir_access::{Identity, Operation, Operations, Resource};
+use weir_catalog::Catalog;
+use weir_types::TopicId;
+
+use crate::Closed;
+use crate::codes::{self, Code};
+
+/// Eight bytes each.
+const TOPICS_REMEMBERED: usize = 1024;
+
+#[derive(Clone)]
+pub struct Pass {
+    identity: Identity,
+    host: IpAddr,
+    /// The version of the ACLs at which the two fields below hold.
+    as_of: Cell<Option<u64>>,
+    user_exists: Cell<bool>,
+    topics: RefCell<FxHashMap<TopicId, Operations>>,
+}
+
+impl Pass {
+    pub(super) fn new(identity: Identity, host: IpAddr) -> Self {
+        Self {
+            identity,
+            host,
+            as_of: Cell::new(None),
+            user_exists: Cell::new(false),
+            topics: RefCell::default(),
+        }
+    }
+
+    pub fn user(&self) -> &str {
+        &self.identity.user
+    }
+
+    /// Deleting a stolen van's user must stop the connections that it already has.
+    pub fn check_user(&self, catalog: &Catalog) -> Result<(), Closed> {
+        let access = catalog.access();
+        if self.as_of.replace(Some(access.version())) != Some(access.version()) {
+            self.user_exists.set(self.identity.exists(access));
+            self.topics.borrow_mut().clear();
+        }
+        if self.user_exists.get() { Ok(()) } else { Err(Closed::UserDeleted) }
+    }
+
+    pub fn allows(
+        &self,
+        catalog: &Catalog,
+        operation: Operation,
+        on: Resource,
+    ) -> Result<(), Code> {
+        let is_allowed = self.operations(catalog, on).contains(operation);
+        if is_allowed { Ok(()) } else { Err(codes::forbidden(on)) }
+    }
+
+    /// Kafka's rule for who may have a producer id.
+    pub fn writes_somewhere(&self, catalog: &Catalog) -> bool {
+        self.allows(catalog, Operation::IdempotentWrite, Resource::Cluster).is_ok()
+            || catalog.access().writes_somewhere(&self.identity.user, self.host)
+    }
+
+    fn operations(&self, catalog: &Catalog, resource: Resource) -> Operations {
+        if self.check_user(catalog).is_err() {
+            return Operations::NONE;
+        } else if self.identity.is_super {
+            return Operations::ALL;
+        }
+        let work_out = || catalog.access().operations(&self.identity.user, self.host, resource);
+        let Resource::Topic(name) = resource else { return work_out() };
+        let Some(topic) = catalog.topic(name) else { return work_out() };
+        let mut topics = self.topics.borrow_mut();
+        if topics.len() > TOPICS_REMEMBERED {
+            topics.clear();
+        }
+        *topics.entry(topic.id).or_insert_with(work_out)
+    }
+}

@@ -1,0 +1,249 @@
+use std::time::Duration;
+
+use kafka_protocol::messages::create_topics_request::{
+    CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
+};
+use kafka_protocol::messages::delete_records_request::{
+    DeleteRecordsPartition, DeleteRecordsTopic,
+};
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::incremental_alter_configs_request::{
+    AlterConfigsResource, AlterableConfig,
+};
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::*;
+use tokio::time::{Instant, sleep};
+use weir_catalog::{Command, Outcome};
+use weir_kafka::{Wire, WireConfig};
+use weir_node::{Found, Refusal, Reply, Request};
+use weir_types::{BrokerId, Offset};
+
+use crate::client::{Client, name, produce};
+use crate::fake::{FOUND, Fake, batch};
+use crate::produce::partitions;
+
+pub fn topic(called: &str) -> CreatableTopic {
+    CreatableTopic::default()
+        .with_name(name(called))
+        .with_num_partitions(-1)
+        .with_replication_factor(-1)
+}
+
+pub fn create(topic: CreatableTopic) -> CreateTopicsRequest {
+    CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(2000)
+}
+
+pub fn metadata(topics: &[&str]) -> MetadataRequest {
+    let topics =
+        topics.iter().map(|topic| MetadataRequestTopic::default().with_name(Some(name(topic))));
+    MetadataRequest::default().with_topics(Some(topics.collect()))
+}
+
+pub fn describe() -> DescribeConfigsRequest {
+    let resource =
+        DescribeConfigsResource::default().with_resource_type(2).with_resource_name(name("scans"));
+    DescribeConfigsRequest::default().with_resources(vec![resource]).with_include_synonyms(true)
+}
+
+pub fn set(setting: &str, value: &str) -> IncrementalAlterConfigsRequest {
+    let config = AlterableConfig::default().with_name(name(setting)).with_value(Some(name(value)));
+    let resource =
+        AlterConfigsResource::default().with_resource_type(2).with_resource_name(name("scans"));
+    IncrementalAlterConfigsRequest::default()
+        .with_resources(vec![resource.with_configs(vec![config])])
+}
+
+pub fn delete_records(offset: i64) -> DeleteRecordsRequest {
+    let partitions = vec![DeleteRecordsPartition::default().with_offset(offset)];
+    let topic = DeleteRecordsTopic::default().with_name(name("scans")).with_partitions(partitions);
+    DeleteRecordsRequest::default().with_topics(vec![topic])
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn what_weir_would_not_honour_is_refused_at_once_and_in_words() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let with = |setting: &str, value: &str| {
+        let config =
+            CreatableTopicConfig::default().with_name(name(setting)).with_value(Some(name(value)));
+        topic("new").with_configs(vec![config])
+    };
+    for (topic, code, words) in [
+        (with("cleanup.policy", "compact"), 40, "compacted"),
+        (with("segment.bytes", "1"), 40, "segment.bytes"),
+        (with(&"x".repeat(32_767), "1"), 40, "honour"),
+        (topic("new").with_replication_factor(5), 38, "3 replicas"),
+        (topic("new").with_assignments(vec![CreatableReplicaAssignment::default()]), 39, "places"),
+    ] {
+        let said = client.call(&create(topic), 4).await.topics.remove(0);
+        assert_eq!(said.error_code, code);
+        assert!(said.error_message.unwrap().contains(words));
+    }
+    assert_eq!(client.call(&set("retention.ms", "soon"), 1).await.responses[0].error_code, 40);
+
+    let found = client.call(&FindCoordinatorRequest::default().with_key_type(1), 3).await;
+    assert!(found.error_code != 0 && found.error_message.unwrap().contains("transactions"));
+    let id = Some(name("payments"));
+    assert_eq!(
+        client
+            .call(&InitProducerIdRequest::default().with_transactional_id(id.clone()), 4)
+            .await
+            .error_code,
+        53
+    );
+    let produced =
+        client.call(&produce(&[("scans", 0, batch(1))]).with_transactional_id(id), 9).await;
+    assert!(partitions(&produced)[0].error_message.as_ref().unwrap().contains("transactions"));
+    assert!(fake.asked.borrow().is_empty());
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn with_the_catalog_down_creating_a_topic_waits_out_its_timeout_and_may_be_retried() {
+    let fake = Fake::by_hand();
+    let (mut client, began) = (Client::of(&fake), Instant::now());
+    client.send(&create(topic("new")), 7).await;
+    fake.answer(Reply::Catalog(Err(Refusal::NoMajority))).await;
+    assert_eq!(client.receive::<CreateTopicsResponse>().await.topics[0].error_code, 41);
+    assert!(began.elapsed() >= Duration::from_secs(2));
+    assert_eq!(fake.asked.borrow().len(), 1, "it was offered again");
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_topic_that_is_created_again_has_another_id() {
+    let mut client = Client::of(&Fake::new());
+    let old = client.call(&metadata(&["scans"]), 12).await.topics[0].topic_id;
+    assert_eq!(client.call(&create(topic("scans")), 7).await.topics[0].error_code, 36);
+    client.call(&DeleteTopicsRequest::default().with_topic_names(vec![name("scans")]), 5).await;
+    let new = client.call(&create(topic("scans")), 7).await.topics[0].topic_id;
+
+    let by_id =
+        [old, new].map(|id| MetadataRequestTopic::default().with_name(None).with_topic_id(id));
+    let topics =
+        client.call(&MetadataRequest::default().with_topics(Some(by_id.into())), 12).await.topics;
+    assert_eq!((topics[0].error_code, topics[1].name.clone()), (100, Some(name("scans"))));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn deleting_by_id_never_takes_a_later_topic_of_the_same_name() {
+    let mut client = Client::of(&Fake::new());
+    let old = client.call(&metadata(&["scans"]), 12).await.topics[0].topic_id;
+    let by_id = delete_topics_request::DeleteTopicState::default().with_topic_id(old);
+    let request = DeleteTopicsRequest::default().with_topics(vec![by_id]);
+    for code in [0, 100] {
+        let said = &client.call(&request, 6).await.responses[0];
+        assert_eq!((said.error_code, said.topic_id), (code, old));
+        let again = client.call(&create(topic("scans")), 7).await.topics[0].error_code;
+        assert_eq!(again, if code == 0 { 0 } else { 36 });
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn metadata_creates_a_topic_only_if_broker_and_client_both_allow_it() {
+    for (broker, client, expected) in
+        [(true, true, [0, 17]), (true, false, [3, 3]), (false, true, [3, 3])]
+    {
+        let config = WireConfig { auto_create_topics: broker, ..WireConfig::default() };
+        let request = metadata(&["new", "no spaces", "new"]).with_allow_auto_topic_creation(client);
+        let response = Client::on(&Wire::new(Fake::new(), config)).call(&request, 9).await;
+        assert_eq!(
+            response.topics.iter().map(|topic| topic.error_code).collect::<Vec<_>>(),
+            expected
+        );
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_topic_that_is_created_on_first_use_is_given_time_to_reach_its_leaders() {
+    let config = WireConfig { auto_create_topics: true, ..WireConfig::default() };
+    let mut client = Client::on(&Wire::new(Fake::new(), config));
+    for is_new in [true, false] {
+        let asked = tokio::time::Instant::now();
+        client.call(&metadata(&["new"]).with_allow_auto_topic_creation(true), 9).await;
+        assert_eq!(asked.elapsed().as_millis() >= 10, is_new);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn metadata_sends_nobody_to_a_broker_that_is_down() {
+    let fake = Fake::new();
+    fake.edit(|view| view.brokers.remove(&BrokerId(0)));
+    let wire = Wire::new(fake, WireConfig { me: BrokerId(2), ..WireConfig::default() });
+    let response = Client::on(&wire).call(&MetadataRequest::default().with_topics(None), 12).await;
+    assert_eq!(response.brokers.iter().map(|broker| broker.node_id.0).collect::<Vec<_>>(), [1, 2]);
+    assert_eq!(response.controller_id, 1);
+    let said = &response.topics[0].partitions[3];
+    assert_eq!(
+        (said.partition_index, said.error_code, said.leader_id.0, said.leader_epoch),
+        (3, 5, -1, 7)
+    );
+    assert_eq!(
+        (said.replica_nodes.len(), said.isr_nodes.len(), said.offline_replicas[0].0),
+        (3, 2, 0)
+    );
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_broker_that_has_just_died_is_still_listed_but_leads_nothing() {
+    let fake = Fake::new();
+    fake.edit(|view| view.brokers.remove(&BrokerId(0)));
+    fake.edit(|view| view.lingering.insert(BrokerId(0)));
+    let wire = Wire::new(fake, WireConfig { me: BrokerId(2), ..WireConfig::default() });
+    let response = Client::on(&wire).call(&MetadataRequest::default().with_topics(None), 12).await;
+    assert_eq!(response.brokers.len(), 3);
+    assert_eq!(response.controller_id, 1);
+    assert_eq!(response.topics[0].partitions[3].leader_id, -1);
+    let older = Client::on(&wire).call(&MetadataRequest::default().with_topics(None), 6).await;
+    assert_eq!(older.brokers.len(), 2);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_setting_reads_back_as_it_was_altered() {
+    let mut client = Client::of(&Fake::new());
+    assert_eq!(client.call(&set("retention.ms", "5000"), 1).await.responses[0].error_code, 0);
+    let configs = client.call(&describe(), 4).await.results.remove(0).configs;
+    let altered: Vec<_> = configs.iter().filter(|config| config.config_source == 1).collect();
+    assert_eq!(
+        (altered.len(), &*altered[0].name, altered[0].value.as_deref()),
+        (1, "retention.ms", Some("5000"))
+    );
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn records_count_as_deleted_only_once_their_shard_says_so() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&delete_records(91), 2).await;
+    fake.answer(Reply::Found(vec![Ok(FOUND)])).await;
+    assert_eq!(
+        client.receive::<DeleteRecordsResponse>().await.topics[0].partitions[0].error_code,
+        1
+    );
+
+    client.send(&delete_records(-1), 2).await;
+    fake.answer(Reply::Found(vec![Ok(FOUND)])).await;
+    let asked = fake.answer(Reply::Catalog(Ok(Ok(Outcome::Done)))).await;
+    assert!(
+        matches!(asked, Request::Catalog(Command::RaiseStart(starts)) if starts[0].1 == Offset(90))
+    );
+    fake.answer(Reply::Found(vec![Ok(FOUND)])).await;
+    sleep(Duration::from_secs(1)).await;
+    client.assert_silence().await;
+    fake.answer(Reply::Found(vec![Ok(Found { start: Offset(90), ..FOUND })])).await;
+    assert_eq!(
+        client.receive::<DeleteRecordsResponse>().await.topics[0].partitions[0].low_watermark,
+        90
+    );
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_deletion_of_unknown_fate_is_retried_by_the_client_and_never_by_the_broker() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let request = DeleteTopicsRequest::default().with_topic_names(vec![name("scans")]);
+    client.send(&request, 5).await;
+    fake.answer(Reply::Catalog(Err(Refusal::FateUnknown))).await;
+    let said = &client.receive::<DeleteTopicsResponse>().await.responses[0];
+    assert_eq!(said.error_code, 41);
+    assert!(said.error_message.as_ref().unwrap().contains("may or may not be deleted"));
+    assert!(fake.asked.borrow().is_empty());
+}

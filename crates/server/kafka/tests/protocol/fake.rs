@@ -1,0 +1,289 @@
+//! A backend whose node is either the test itself or a stand-in that agrees to everything.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Deref, Range};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+use weir_catalog::{Address, BrokerInfo, Catalog, Command, Founding, Outcome, Rejection};
+use weir_group::*;
+use weir_kafka::{Backend, ConnectionId};
+use weir_node::*;
+use weir_types::*;
+
+/// Every shard is led by broker 0, in this term, until a test says otherwise.
+pub const TERM: Term = Term(7);
+pub const WALL: Timestamp = Timestamp(1_000_000);
+pub const FOUND: Found = Found {
+    start: Offset(10),
+    sealed_end: Offset(50),
+    end: Offset(90),
+    epoch: LeaderEpoch(TERM.0),
+    batches: Vec::new(),
+};
+
+#[derive(Clone)]
+pub struct Fake(Rc<State>);
+
+pub struct State {
+    view: RefCell<Arc<View>>,
+    /// Requests wait for the test to answer them.
+    pub by_hand: Cell<bool>,
+    pub asked: RefCell<VecDeque<(Request, oneshot::Sender<Reply>)>>,
+    pub batches_taken: Cell<usize>,
+    /// How long a cold read takes, and what it brings.
+    pub cold_read: RefCell<(Duration, Option<Vec<Bytes>>)>,
+    pub cold_search: Cell<Option<Option<RecordTime>>>,
+}
+
+impl Deref for Fake {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.0
+    }
+}
+
+impl Fake {
+    /// Three brokers, two shards, and the topic `scans` with four partitions.
+    pub fn new() -> Self {
+        let mut catalog = Catalog::found(Founding {
+            cluster: ClusterId(0xabc),
+            brokers: 3,
+            shards: 2,
+            replicas: 3,
+            version: ClusterVersion::NEWEST,
+        });
+        let ids = [0, 1, 2].map(BrokerId);
+        for broker in ids {
+            let kafka = Address { host: format!("broker-{broker}"), port: 9092 + broker.0 };
+            catalog
+                .apply(Command::Register {
+                    broker,
+                    info: BrokerInfo { kafka, ..Default::default() },
+                })
+                .unwrap();
+        }
+        let led = LogReport {
+            leader: Some(ids[0]),
+            term: TERM,
+            in_sync: ids.to_vec(),
+            ..Default::default()
+        };
+        let logs = catalog
+            .shards()
+            .iter()
+            .map(|(&id, info)| (LogId::Shard(id, info.incarnation), led.clone()))
+            .collect();
+        let brokers =
+            BTreeMap::from(ids.map(|id| (id, BrokerReport { ready: true, ..Default::default() })));
+        let fake = Self(Rc::new(State {
+            view: RefCell::new(Arc::new(View {
+                catalog: Arc::new(catalog),
+                caught_up: true,
+                superseded: false,
+                too_old_for: None,
+                awaits_clean_stop: false,
+                logs,
+                brokers,
+                lingering: Default::default(),
+            })),
+            by_hand: Cell::new(false),
+            asked: RefCell::default(),
+            batches_taken: Cell::new(0),
+            cold_read: RefCell::default(),
+            cold_search: Cell::new(Some(None)),
+        }));
+        fake.create("scans", &[]);
+        fake
+    }
+
+    pub fn by_hand() -> Self {
+        let fake = Self::new();
+        fake.by_hand.set(true);
+        fake
+    }
+
+    pub fn create(&self, name: &str, settings: &[(&str, &str)]) {
+        let settings = settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+        self.apply(Command::CreateTopic {
+            name: name.into(),
+            partitions: 4,
+            settings,
+            validate_only: false,
+        })
+        .unwrap();
+    }
+
+    pub fn free_names(&self) {
+        self.apply(Command::FreeNames { through: self.view().catalog.version() }).unwrap();
+    }
+
+    pub fn apply(&self, command: Command) -> Result<Outcome, Rejection> {
+        self.edit(|view| Arc::make_mut(&mut view.catalog).apply(command))
+    }
+
+    pub fn edit<T>(&self, edit: impl FnOnce(&mut View) -> T) -> T {
+        edit(Arc::make_mut(&mut self.view.borrow_mut()))
+    }
+
+    pub fn move_leaders(&self, leader: Option<BrokerId>, term: Term) {
+        self.edit(|view| {
+            view.logs.values_mut().for_each(|log| (log.leader, log.term) = (leader, term))
+        });
+    }
+
+    pub fn partition(&self, topic: &str, index: u32) -> PartitionId {
+        PartitionId::new(self.view().catalog.topic(topic).unwrap().id, index)
+    }
+
+    /// The oldest request that waits, once every task has done what it can.
+    pub async fn next(&self) -> (Request, oneshot::Sender<Reply>) {
+        settle().await;
+        self.asked.borrow_mut().pop_front().expect("the node was asked nothing")
+    }
+
+    pub async fn answer(&self, reply: Reply) -> Request {
+        let (request, sender) = self.next().await;
+        sender.send(reply).expect("nobody waits for the reply");
+        request
+    }
+
+    fn agree(&self, request: Request) -> Reply {
+        match request {
+            Request::Produce(batches) => {
+                let taken = self.batches_taken.replace(self.batches_taken.get() + batches.len());
+                let appended = |base| Ok(Appended { base: Offset(base as u64), start: Offset(0) });
+                Reply::Produced((taken..taken + batches.len()).map(appended).collect())
+            }
+            Request::Fetch(fetch) => {
+                Reply::Fetched(fetch.partitions.iter().map(|_| tail(&[])).collect())
+            }
+            Request::Lookup(lookups) => Reply::Found(vec![Ok(FOUND); lookups.len()]),
+            Request::Group(_, request) => Reply::Group(Ok(agree_on_group(request))),
+            Request::Catalog(command) => {
+                let outcome = self.apply(command);
+                // Only now, so that the first try at a deleted topic's name is rejected.
+                if matches!(outcome, Err(Rejection::NameHeldBack(_))) {
+                    self.free_names();
+                }
+                Reply::Catalog(Ok(outcome))
+            }
+            Request::ProducerId => Reply::ProducerId(Ok(ProducerId(5))),
+        }
+    }
+}
+
+fn agree_on_group(request: GroupRequest) -> GroupReply {
+    let instance = Some("static".to_owned());
+    let committed =
+        Committed { offset: Offset(42), leader_epoch: Some(3), metadata: "note".into() };
+    match request {
+        GroupRequest::Join(_) => {
+            let members = vec![JoinedMember { instance, ..Default::default() }];
+            GroupReply::Joined(Joined { member: "m".into(), members, ..Default::default() })
+        }
+        GroupRequest::Sync(_) => {
+            GroupReply::Synced(Synced { assignment: "yours".into(), ..Default::default() })
+        }
+        GroupRequest::Heartbeat(_) | GroupRequest::Delete { .. } => GroupReply::Done,
+        GroupRequest::Leave(leave) => GroupReply::Each(vec![Ok(()); leave.members.len()]),
+        GroupRequest::Commit(commit) => {
+            GroupReply::Each(vec![Ok(()); commit.offsets.len() + commit.resets.len()])
+        }
+        GroupRequest::DeleteOffsets { partitions, .. } => {
+            GroupReply::Each(vec![Ok(()); partitions.len()])
+        }
+        GroupRequest::FetchOffsets { partitions, .. } => GroupReply::Offsets(
+            partitions.into_iter().flatten().map(|id| (id, Some(committed.clone()))).collect(),
+        ),
+        GroupRequest::FetchOffsetsAfter { .. } => GroupReply::Offsets(Vec::new()),
+        GroupRequest::Describe { .. } => {
+            let members = vec![DescribedMember { instance, ..Default::default() }];
+            GroupReply::Described(Description { members, ..Default::default() })
+        }
+        GroupRequest::List { .. } => {
+            GroupReply::Listed(vec![Listing { state: GroupState::Stable, ..Default::default() }])
+        }
+    }
+}
+
+impl Backend for Fake {
+    type Answer = LocalBoxFuture<'static, Reply>;
+
+    fn view(&self) -> Arc<View> {
+        self.view.borrow().clone()
+    }
+
+    fn ask(&self, request: Request) -> Self::Answer {
+        if !self.by_hand.get() {
+            return std::future::ready(self.agree(request)).boxed_local();
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.asked.borrow_mut().push_back((request, sender));
+        receiver.map(|reply| reply.expect("the test dropped a request")).boxed_local()
+    }
+
+    fn wall(&self) -> Timestamp {
+        WALL
+    }
+
+    fn read_cold(
+        &self,
+        _: ConnectionId,
+        _: PartitionId,
+        _: Offset,
+        _: usize,
+    ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
+        let (delay, records) = self.cold_read.borrow().clone();
+        async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            records
+        }
+    }
+
+    fn find_time_cold(
+        &self,
+        _: PartitionId,
+        offsets: Range<Offset>,
+        _: Timestamp,
+    ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
+        assert_eq!(offsets, FOUND.start..FOUND.sealed_end);
+        std::future::ready(self.cold_search.get())
+    }
+
+    fn newest_cold(
+        &self,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+    ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
+        self.find_time_cold(partition, offsets, Timestamp::MIN)
+    }
+}
+
+/// Paused time moves only when no task can.
+pub async fn settle() {
+    sleep(Duration::from_millis(1)).await;
+}
+
+/// A batch of one record of this many bytes.
+pub fn batch(size: usize) -> Bytes {
+    BatchBuilder::default().record(Timestamp(1), &vec![b'x'; size]).build().bytes().clone()
+}
+
+pub fn tail(records: &[Bytes]) -> Result<Fetched, Refusal> {
+    Ok(Fetched { start: FOUND.start, end: FOUND.end, records: Records::Tail(records.into()) })
+}
+
+pub fn cold() -> Result<Fetched, Refusal> {
+    Ok(Fetched { start: FOUND.start, end: FOUND.end, records: Records::Cold })
+}

@@ -1,0 +1,313 @@
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::messages::fetch_request::ForgottenTopic;
+use kafka_protocol::messages::fetch_response::PartitionData;
+use kafka_protocol::messages::{FetchRequest, FetchResponse};
+use tokio::time::Instant;
+use weir_catalog::{Command, Rejection};
+use weir_kafka::{Backend, Wire, WireConfig};
+use weir_node::{Fetched, Records, Refusal, Reply, Request};
+use weir_types::{BrokerId, Offset, Term, UNSEALED_OFFSET_LIMIT};
+
+use crate::admin::metadata;
+use crate::client::{Client, fetch, name};
+use crate::fake::{Fake, batch, cold, tail};
+
+const SLOW: Duration = Duration::from_millis(200);
+
+fn partitions(response: &FetchResponse) -> Vec<&PartitionData> {
+    response.responses.iter().flat_map(|topic| &topic.partitions).collect()
+}
+
+/// The index, error code, high watermark and records of each partition.
+fn said(response: &FetchResponse) -> Vec<(i32, i16, i64, Bytes)> {
+    let brief = |p: &PartitionData| {
+        (p.partition_index, p.error_code, p.high_watermark, p.records.clone().unwrap())
+    };
+    partitions(response).into_iter().map(brief).collect()
+}
+
+/// Answers for the node, and returns the index and offset of each partition that it was asked for.
+async fn serve(fake: &Fake, answers: Vec<Result<Fetched, Refusal>>) -> Vec<(u32, u64)> {
+    let Request::Fetch(asked) = fake.answer(Reply::Fetched(answers)).await else { panic!() };
+    asked.partitions.iter().map(|asked| (asked.partition.index, asked.offset.0)).collect()
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn records_small_and_large_arrive_as_they_were_stored_at_every_version() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let records = [batch(10), batch(100_000), batch(5_000), batch(20)];
+    for version in 4..=17 {
+        client.send(&fetch(&[(3, 60), (7, 0), (1, 99), (0, -1), (2, 61)]), version).await;
+        let answers = vec![tail(&records), Err(Refusal::OutOfRange), tail(&records[1..2])];
+        assert_eq!(serve(&fake, answers).await, [(3, 60), (1, 99), (2, 61)]);
+        let response = client.receive().await;
+        let refused = |index, code| (index, code, -1, Bytes::new());
+        let all = Bytes::from(records.concat());
+        let expected = [
+            (3, 0, 90, all),
+            refused(7, 3),
+            refused(1, 1),
+            refused(0, 1),
+            (2, 0, 90, records[1].clone()),
+        ];
+        assert!(said(&response) == expected);
+        assert_eq!(partitions(&response)[0].last_stable_offset, 90);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_consumer_that_stops_reading_does_not_keep_the_tails_memory_alive() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let slab = Bytes::from([batch(200_000), batch(1_000_000)].concat());
+    let wanted = ..batch(200_000).len();
+    client.send(&fetch(&[(0, 60)]), 12).await;
+    serve(&fake, vec![tail(&[slab.slice(wanted)])]).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert!(!slab.is_unique());
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(slab.is_unique());
+    assert!(said(&client.receive().await) == [(0, 0, 90, slab.slice(wanted))]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_leader_epoch_that_is_not_ours_is_refused_with_the_one_that_is() {
+    let fake = Fake::new();
+    fake.move_leaders(Some(BrokerId(1)), Term(8));
+    let mut request = fetch(&[(0, 60), (1, 60), (2, 60)]);
+    for (asked, epoch) in request.topics[0].partitions.iter_mut().zip(7..) {
+        asked.current_leader_epoch = epoch;
+    }
+    let response = Client::of(&fake).call(&request, 12).await;
+    let said =
+        partitions(&response).into_iter().map(|p| (p.error_code, p.current_leader.leader_epoch));
+    assert_eq!(said.collect::<Vec<_>>(), [(74, 8), (0, -1), (75, -1)]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_refusal_names_the_new_leader_and_from_v16_where_it_is() {
+    let fake = Fake::by_hand();
+    fake.move_leaders(Some(BrokerId(2)), Term(8));
+    let mut client = Client::of(&fake);
+    for version in 12..=17 {
+        client.send(&fetch(&[(0, 60), (1, 60)]), version).await;
+        serve(&fake, vec![Err(Refusal::NotLeader); 2]).await;
+        let response: FetchResponse = client.receive().await;
+        let leader = &partitions(&response)[1].current_leader;
+        assert_eq!((leader.leader_id.0, leader.leader_epoch), (2, 8));
+        let endpoints = response.node_endpoints.iter().map(|it| (it.node_id.0, &*it.host, it.port));
+        assert!(endpoints.eq((version >= 16).then_some((2, "broker-2", 9094))));
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_topics_id_never_reads_a_later_topic_of_the_same_name() {
+    let fake = Fake::new();
+    let mut client = Client::of(&fake);
+    let id = client.call(&in_session(0, 0, &[(0, 90)]), 13).await.session_id;
+    fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    fake.free_names();
+    fake.create("scans", &[]);
+    let stale = client.call(&in_session(id, 1, &[]), 13).await;
+    assert_eq!(said(&stale), [(0, 100, -1, Bytes::new())]);
+
+    // A client swaps the one for the other in one request.
+    let old = ForgottenTopic::default().with_topic_id(stale.responses[0].topic_id);
+    let mut swap = in_session(id, 2, &[(0, 60)])
+        .with_forgotten_topics_data(vec![old.with_partitions(vec![0])]);
+    swap.topics[0].topic_id = client.call(&metadata(&["scans"]), 12).await.topics[0].topic_id;
+    assert_eq!(said(&client.call(&swap, 13).await), [(0, 0, 90, Bytes::new())]);
+
+    let by_name = client.call(&in_session(id, 3, &[]), 12).await;
+    assert_eq!(by_name.error_code, 106);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn only_a_consumer_that_goes_on_from_the_ends_it_was_told_is_said_to_keep_up() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    for (offset, keeps_up) in [(90, false), (90, true), (89, false), (90, true)] {
+        client.send(&fetch(&[(0, 90), (1, offset)]), 12).await;
+        let asked = fake.answer(Reply::Fetched(vec![tail(&[]); 2])).await;
+        assert!(matches!(asked, Request::Fetch(asked) if asked.keeps_up == keeps_up));
+        client.receive::<FetchResponse>().await;
+    }
+}
+
+fn in_session(id: i32, epoch: i32, positions: &[(i32, i64)]) -> FetchRequest {
+    fetch(positions).with_session_id(id).with_session_epoch(epoch)
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_session_remembers_positions_and_tells_only_of_news() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&in_session(0, 0, &[(0, 90), (1, 90), (2, 80)]), 12).await;
+    serve(&fake, vec![tail(&[]), tail(&[]), tail(&[batch(1)])]).await;
+    let opened: FetchResponse = client.receive().await;
+    assert_eq!(partitions(&opened).len(), 3);
+    let id = opened.session_id;
+
+    client.send(&in_session(id, 1, &[(2, 81)]), 12).await;
+    let asked = serve(&fake, vec![tail(&[]), Err(Refusal::NotLeader), tail(&[batch(1)])]).await;
+    assert_eq!(asked, [(0, 90), (1, 90), (2, 81)]);
+    assert_eq!(said(&client.receive().await), [(1, 6, -1, Bytes::new()), (2, 0, 90, batch(1))]);
+
+    let forgotten = ForgottenTopic::default().with_topic(name("scans")).with_partitions(vec![2]);
+    client
+        .send(&in_session(id, 2, &[(3, 90)]).with_forgotten_topics_data(vec![forgotten]), 12)
+        .await;
+    assert_eq!(serve(&fake, vec![tail(&[]); 3]).await, [(0, 90), (1, 90), (3, 90)]);
+    assert_eq!(said(&client.receive().await), [(1, 0, 90, Bytes::new()), (3, 0, 90, Bytes::new())]);
+
+    assert_eq!(client.call(&in_session(id, 9, &[]), 12).await.error_code, 71);
+    assert_eq!(Client::of(&fake).call(&in_session(id, 3, &[]), 12).await.error_code, 70);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn in_a_session_every_partition_gets_its_turn_when_only_one_fits() {
+    let fake = Fake::new();
+    let mut client = Client::of(&fake);
+    let id = client.call(&in_session(0, 0, &[(0, 60), (1, 60), (2, 60)]), 12).await.session_id;
+    fake.by_hand.set(true);
+    let mut served = Vec::new();
+    for epoch in 1..=6 {
+        client.send(&in_session(id, epoch, &[]), 12).await;
+        served.push(serve(&fake, vec![tail(&[batch(1)]), tail(&[]), tail(&[])]).await[0].0);
+        client.receive::<FetchResponse>().await;
+    }
+    assert_eq!(served, [0, 1, 2, 0, 1, 2]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_session_is_declined_while_there_is_no_memory_for_it() {
+    let wire = Wire::new(Fake::new(), WireConfig { session_bytes: 200, ..WireConfig::default() });
+    let (mut first, mut second, request) =
+        (Client::on(&wire), Client::on(&wire), in_session(0, 0, &[(0, 60)]));
+    assert_ne!(first.call(&request, 12).await.session_id, 0);
+    let declined = second.call(&request, 12).await;
+    assert_eq!((declined.session_id, partitions(&declined).len()), (0, 1));
+    drop(first);
+    crate::fake::settle().await;
+    assert_ne!(second.call(&request, 12).await.session_id, 0);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_cold_partition_never_holds_up_a_warm_one() {
+    let fake = Fake::by_hand();
+    fake.cold_read.replace((SLOW, Some(vec![batch(1)])));
+    let (mut client, began) = (Client::of(&fake), Instant::now());
+    let expected = [(0, 0, 90, Bytes::new()), (1, 0, 90, batch(2))];
+
+    client.send(&fetch(&[(0, 20), (1, 89)]), 11).await;
+    serve(&fake, vec![cold(), tail(&[batch(2)])]).await;
+    assert_eq!(said(&client.receive().await), expected);
+
+    // The same when the warm records come only while the cold read is under way.
+    client.send(&fetch(&[(0, 20), (1, 90)]), 11).await;
+    serve(&fake, vec![cold(), tail(&[])]).await;
+    assert_eq!(serve(&fake, vec![tail(&[batch(2)])]).await, [(1, 90)]);
+    assert_eq!(said(&client.receive().await), expected);
+    assert!(began.elapsed() < SLOW);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn cold_records_are_waited_for_and_cut_to_whole_batches_within_the_limits() {
+    let fake = Fake::by_hand();
+    let (mut client, one) = (Client::of(&fake), batch(1000));
+    let batches = |count| Bytes::from(one.repeat(count));
+    for delay in [Duration::ZERO, SLOW] {
+        fake.cold_read.replace((delay, Some(vec![batches(2), batches(1)])));
+        for (max_bytes, first, second) in [(1, 1, 0), (one.len() * 5 - 1, 3, 1), (1 << 20, 3, 3)] {
+            client.send(&fetch(&[(0, 20), (1, 20)]).with_max_bytes(max_bytes as i32), 11).await;
+            serve(&fake, vec![cold(), cold()]).await;
+            assert!(
+                said(&client.receive().await)
+                    == [(0, 0, 90, batches(first)), (1, 0, 90, batches(second))]
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_failed_cold_read_is_no_error_and_no_records_after_the_wait() {
+    let fake = Fake::by_hand();
+    let (mut client, began) = (Client::of(&fake), Instant::now());
+    client.send(&fetch(&[(0, 20)]), 11).await;
+    serve(&fake, vec![cold()]).await;
+    assert_eq!(said(&client.receive().await), [(0, 0, 90, Bytes::new())]);
+    assert!(began.elapsed() >= Duration::from_millis(500));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    for (&shard, info) in fake.view().catalog.shards() {
+        let (incarnation, among) = (info.incarnation, Default::default());
+        fake.apply(Command::Revive { shard, incarnation, among, salvage: Box::default() }).unwrap();
+    }
+    let end = UNSEALED_OFFSET_LIMIT;
+    let request = fetch(&[(0, 5), (1, end as i64 - 1), (2, end as i64 + 5)]);
+    client.send(&request, 12).await;
+    assert_eq!(serve(&fake, vec![tail(&[]); 3]).await, [(0, 5), (1, end - 1), (2, end + 5)]);
+    client.receive::<FetchResponse>().await;
+
+    let archive =
+        |slot| fake.apply(Command::Archived { slot, through: fake.view().catalog.version() });
+    if let Err(Rejection::WrongSlot { next }) = archive(Default::default()) {
+        archive(next).unwrap();
+    }
+    client.send(&request, 12).await;
+    assert_eq!(serve(&fake, vec![tail(&[]); 3]).await, [(0, end), (1, end), (2, end + 5)]);
+    client.receive::<FetchResponse>().await;
+
+    // With nothing after the hole, a batch of no records takes the consumer to the end.
+    client.send(&fetch(&[(0, 5)]), 12).await;
+    let idle =
+        Fetched { start: Offset(0), end: Offset(end), records: Records::Tail(Default::default()) };
+    serve(&fake, vec![Ok(idle)]).await;
+    let response: FetchResponse = client.receive().await;
+    let records = response.responses[0].partitions[0].records.clone().unwrap();
+    let empty = weir_types::BatchView::first_of(&records).unwrap();
+    assert_eq!((empty.base_offset(), empty.record_count()), (Offset(end - 1), 0));
+    assert!(empty.checksum_holds());
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_cold_batch_over_its_limit_is_not_starved_by_a_busy_partition_behind_it() {
+    let fake = Fake::by_hand();
+    let (mut client, large) = (Client::of(&fake), batch(1 << 20));
+    fake.cold_read.replace((Duration::ZERO, Some(vec![large.clone(); 2])));
+    for (max_bytes, warm) in [(1, Bytes::new()), (50 << 20, batch(2))] {
+        client.send(&fetch(&[(0, 20), (1, 89)]).with_max_bytes(max_bytes), 11).await;
+        serve(&fake, vec![cold(), tail(&[batch(2)])]).await;
+        assert!(said(&client.receive().await) == [(0, 0, 90, large.clone()), (1, 0, 90, warm)]);
+
+        // Behind that partition, it has to wait until it is first in line.
+        client.send(&fetch(&[(1, 89), (0, 20)]).with_max_bytes(max_bytes), 11).await;
+        serve(&fake, vec![tail(&[batch(2)]), cold()]).await;
+        assert!(said(&client.receive().await) == [(1, 0, 90, batch(2)), (0, 0, 90, Bytes::new())]);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_partition_that_is_named_again_and_again_is_fetched_once() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&fetch(&[(0, 60), (1, 60)].repeat(1000)), 11).await;
+    assert!(serve(&fake, vec![tail(&[]); 2]).await == [(0, 60), (1, 60)]);
+    assert_eq!(partitions(&client.receive().await).len(), 2);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_consumer_that_closes_its_session_is_not_kept_waiting() {
+    let mut client = Client::of(&Fake::new());
+    let id = client.call(&in_session(0, 0, &[(0, 90)]), 12).await.session_id;
+    let began = Instant::now();
+    assert_eq!(client.call(&in_session(id, -1, &[]), 12).await.session_id, 0);
+    assert!(began.elapsed() < SLOW);
+}

@@ -1,0 +1,258 @@
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
+use kafka_protocol::messages::*;
+use weir_catalog::Command;
+use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest, Joined, Reset};
+use weir_kafka::{Closed, Wire, WireConfig};
+use weir_node::{Refusal, Reply, Request};
+use weir_types::Offset;
+
+use crate::client::{Client, name};
+use crate::fake::{Fake, TERM, settle};
+
+pub fn commit(offsets: &[(i32, i64)]) -> OffsetCommitRequest {
+    let partitions = offsets.iter().map(|&(index, offset)| {
+        OffsetCommitRequestPartition::default()
+            .with_partition_index(index)
+            .with_committed_offset(offset)
+    });
+    let topic = OffsetCommitRequestTopic::default()
+        .with_name(name("scans"))
+        .with_partitions(partitions.collect());
+    OffsetCommitRequest::default().with_group_id(name("billing")).with_topics(vec![topic])
+}
+
+pub fn offset_fetch(topic: &str) -> OffsetFetchRequest {
+    let topic =
+        OffsetFetchRequestTopic::default().with_name(name(topic)).with_partition_indexes(vec![0]);
+    OffsetFetchRequest::default().with_group_id(name("billing")).with_topics(Some(vec![topic]))
+}
+
+fn offset_of(fake: &Fake, topic: &str, offset: u64) -> Reply {
+    let committed = Committed { offset: Offset(offset), ..Default::default() };
+    Reply::Group(Ok(GroupReply::Offsets(vec![(fake.partition(topic, 0), Some(committed))])))
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_catalog_that_lags_never_hides_a_committed_offset() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&offset_fetch("late"), 7).await;
+    settle().await;
+    fake.create("late", &[]);
+    fake.answer(offset_of(&fake, "late", 70)).await;
+    assert_eq!(
+        client.receive::<OffsetFetchResponse>().await.topics[0].partitions[0].committed_offset,
+        70
+    );
+
+    // Nor does it answer for a topic with the offset of an earlier one of that name.
+    client.send(&offset_fetch("scans"), 7).await;
+    settle().await;
+    let stale = offset_of(&fake, "scans", 99);
+    fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    fake.free_names();
+    fake.create("scans", &[]);
+    fake.answer(stale).await;
+    fake.answer(offset_of(&fake, "scans", 4)).await;
+    assert_eq!(
+        client.receive::<OffsetFetchResponse>().await.topics[0].partitions[0].committed_offset,
+        4
+    );
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_coordinator_that_cannot_answer_never_seems_to_say_no_offset() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    for version in 1..=7 {
+        client.send(&offset_fetch("scans"), version).await;
+        fake.answer(Reply::Group(Err(Refusal::CatchingUp))).await;
+        let response: OffsetFetchResponse = client.receive().await;
+        assert_eq!(response.topics[0].partitions[0].error_code, 14);
+        assert_eq!(response.error_code, if version >= 2 { 14 } else { 0 });
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn commits_on_one_connection_take_effect_in_order_and_each_partition_hears_its_own_fate() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&commit(&[(9, 1), (0, 5), (1, -1), (2, 6)]), 8).await;
+    client.send(&commit(&[(0, 7)]), 8).await;
+    settle().await;
+    assert_eq!(fake.asked.borrow().len(), 1);
+    let reply = GroupReply::Each(vec![Ok(()), Err(GroupRefusal::MetadataTooLarge)]);
+    let Request::Group(_, GroupRequest::Commit(asked)) = fake.answer(Reply::Group(Ok(reply))).await
+    else {
+        panic!()
+    };
+    assert_eq!((asked.caller, asked.offsets[1].1.offset), (None, Offset(6)));
+    fake.answer(Reply::Group(Err(Refusal::FateUnknown))).await;
+    for expected in [&[3, 0, 44, 12][..], &[15]] {
+        let response: OffsetCommitResponse = client.receive().await;
+        assert_eq!(
+            response.topics[0].partitions.iter().map(|p| p.error_code).collect::<Vec<_>>(),
+            expected
+        );
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_newcomer_is_handed_its_member_id() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&JoinGroupRequest::default().with_group_id(name("billing")), 4).await;
+    let refusal = GroupReply::Refused(GroupRefusal::MemberIdRequired("van-1".into()));
+    let Request::Group(_, GroupRequest::Join(join)) = fake.answer(Reply::Group(Ok(refusal))).await
+    else {
+        panic!()
+    };
+    assert!(join.member.is_none() && join.member_id_required);
+    assert_eq!((&*join.client_id, &*join.client_host), ("van", "/10.0.0.9"));
+    let response: JoinGroupResponse = client.receive().await;
+    assert_eq!((response.error_code, &*response.member_id), (79, "van-1"));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_list_of_groups_is_whole_or_an_error() {
+    let fake = Fake::new();
+    let mut client = Client::of(&fake);
+    let in_state = |state| ListGroupsRequest::default().with_states_filter(vec![name(state)]);
+    assert_eq!(client.call(&in_state("STABLE"), 4).await.groups.len(), 2);
+    assert_eq!(client.call(&in_state("Empty"), 4).await.groups.len(), 0);
+
+    fake.move_leaders(None, TERM);
+    fake.by_hand.set(true);
+    client.send(&ListGroupsRequest::default(), 4).await;
+    fake.answer(Reply::Group(Ok(GroupReply::Listed(Vec::new())))).await;
+    fake.answer(Reply::Group(Err(Refusal::NoMajority))).await;
+    assert_eq!(client.receive::<ListGroupsResponse>().await.error_code, 14);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_static_leader_that_returns_is_told_not_to_assign_if_its_version_can_say_so() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    for (version, skip_assignment, told) in [(8, true, false), (9, true, true), (9, false, false)] {
+        client.send(&JoinGroupRequest::default().with_group_id(name("billing")), version).await;
+        let joined = Joined { skip_assignment, ..Default::default() };
+        fake.answer(Reply::Group(Ok(GroupReply::Joined(joined)))).await;
+        assert_eq!(client.receive::<JoinGroupResponse>().await.skip_assignment, told);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_member_that_asks_its_former_coordinator_for_offsets_is_hung_up_on() {
+    let fake = Fake::new();
+    let wire = Wire::new(fake.clone(), WireConfig::default());
+    let [mut member, mut returned, mut tool] = [(); 3].map(|()| Client::on(&wire));
+    member.call(&SyncGroupRequest::default().with_group_id(name("billing")), 3).await;
+    fake.by_hand.set(true);
+    let ask = async |client: &mut Client| {
+        client.send(&offset_fetch("scans"), 7).await;
+        fake.answer(Reply::Group(Err(Refusal::NotLeader))).await;
+    };
+    ask(&mut tool).await;
+    assert_eq!(tool.receive::<OffsetFetchResponse>().await.error_code, 16);
+    ask(&mut member).await;
+    assert!(matches!(member.closed().await, Closed::CoordinatorMoved));
+    ask(&mut returned).await;
+    assert!(matches!(returned.closed().await, Closed::CoordinatorMoved));
+
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    ask(&mut tool).await;
+    assert_eq!(tool.receive::<OffsetFetchResponse>().await.error_code, 16);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn only_from_kafkajs_is_a_negative_commit_a_reset() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let [first, second] = [0, 1].map(|index| fake.partition("scans", index));
+    let both = vec![(first, Reset::Latest), (second, Reset::Earliest)];
+    for (version, resets) in [(5, both), (4, vec![]), (8, vec![])] {
+        let request = commit(&[(0, -1), (1, -2)]).with_generation_id_or_member_epoch(1);
+        client.send(&request, version).await;
+        let done = Reply::Group(Ok(GroupReply::Each(vec![Ok(()); resets.len()])));
+        let Request::Group(_, GroupRequest::Commit(asked)) = fake.answer(done).await else {
+            panic!()
+        };
+        assert_eq!((asked.offsets, asked.resets), (vec![], resets));
+        let response: OffsetCommitResponse = client.receive().await;
+        assert!(response.topics[0].partitions.iter().all(|it| it.error_code == 0));
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_members_backward_commit_succeeds_but_kafkajs_may_not_read_the_higher_offset_back() {
+    for (version, joins_again, code) in [(5, false, 44), (5, true, 0), (3, false, 0), (8, false, 0)]
+    {
+        let fake = Fake::by_hand();
+        let mut client = Client::of(&fake);
+        client.send(&commit(&[(0, 4)]).with_generation_id_or_member_epoch(1), version).await;
+        fake.answer(Reply::Group(Ok(GroupReply::Each(vec![Err(GroupRefusal::Backward)])))).await;
+        let response: OffsetCommitResponse = client.receive().await;
+        assert_eq!(response.topics[0].partitions[0].error_code, 0);
+
+        fake.by_hand.set(false);
+        if joins_again {
+            client.call(&JoinGroupRequest::default().with_group_id(name("billing")), 5).await;
+        }
+        assert_eq!(client.call(&offset_fetch("scans"), 4).await.error_code, code);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_long_commit_reaches_the_node_in_parts() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&commit(&[(0, 1); 5000]), 8).await;
+    for part in [vec![Ok(()); 4096], vec![Err(GroupRefusal::BeyondEnd); 904]] {
+        fake.answer(Reply::Group(Ok(GroupReply::Each(part)))).await;
+    }
+    let response: OffsetCommitResponse = client.receive().await;
+    let codes = Vec::from_iter(response.topics[0].partitions.iter().map(|it| it.error_code));
+    assert_eq!(codes, [vec![0; 4096], vec![1; 904]].concat());
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn one_users_large_commits_reach_the_node_a_few_at_a_time() {
+    let fake = Fake::by_hand();
+    let wire = Wire::new(fake.clone(), WireConfig::default());
+    let mut clients = Vec::from_iter((0..10).map(|_| Client::on(&wire)));
+    for client in &mut clients {
+        client.send(&commit(&[(0, 1); 4096]), 2).await;
+    }
+    for left in (1..=10).rev() {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        assert_eq!(fake.asked.borrow().len(), left.min(2));
+        fake.answer(Reply::Group(Ok(GroupReply::Each(vec![Ok(()); 4096])))).await;
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_user_who_leaves_large_answers_unread_gets_no_more_until_it_reads_them() {
+    let fake = Fake::by_hand();
+    let wire = Wire::new(fake.clone(), WireConfig::default());
+    let noted = Committed { metadata: "x".repeat(4096), ..Default::default() };
+    let partitions = (0..3000).map(|index| (fake.partition("scans", index), Some(noted.clone())));
+    let offsets = GroupReply::Offsets(partitions.collect());
+    let ask = async || {
+        let mut client = Client::on(&wire);
+        client.send(&offset_fetch("scans").with_topics(None), 7).await;
+        fake.answer(Reply::Group(Ok(offsets.clone()))).await;
+        client
+    };
+    let code = async |mut client: Client| client.receive::<OffsetFetchResponse>().await.error_code;
+
+    let mut unread = Vec::new();
+    for _ in 0..5 {
+        unread.push(ask().await);
+    }
+    assert_eq!(code(ask().await).await, 14);
+    assert_eq!(unread[0].receive::<OffsetFetchResponse>().await.error_code, 0);
+    assert_eq!(code(ask().await).await, 0);
+}

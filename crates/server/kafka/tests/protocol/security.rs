@@ -1,0 +1,216 @@
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use kafka_protocol::messages::*;
+use tokio::runtime::Handle;
+use weir_access::Operation::{self, *};
+use weir_access::{Acl, Change, Gate, Kind, Mechanism, Pattern, Permission, Secret, Verifier};
+use weir_catalog::Command;
+use weir_kafka::{Closed, Security, Wire, WireConfig};
+
+use crate::client::{Client, frame, name, produce, sized};
+use crate::fake::{Fake, batch};
+use crate::versions::Tour;
+
+fn gate() -> Gate {
+    Gate::new(Secret::new(&"s".repeat(32)).unwrap(), None, &["boss".into()])
+}
+
+fn set_password(fake: &Fake, user: &str, password: Option<&str>) {
+    // One round of hashing, because these tests log in a thousand times.
+    let verifier =
+        password.map(|p| Verifier::of_password(Mechanism::Sha256, p.as_bytes(), b"s", 1));
+    let credential = verifier.map(|verifier| gate().credential(user, verifier, [0; 12]));
+    let credentials = [(Mechanism::Sha256, credential)].into();
+    fake.apply(Command::Access(Change::Passwords { user: user.into(), credentials })).unwrap();
+}
+
+fn add(fake: &Fake, permission: Permission, (kind, operation): (Kind, Operation)) {
+    let (pattern, name, user) = (Pattern::Literal, "*".into(), "van".into());
+    let acl = Acl { kind, pattern, name, user, host: None, operation, permission };
+    fake.apply(Command::Access(Change::AddAcl(acl))).unwrap();
+}
+
+fn stranger(fake: &Fake, has_tls: bool) -> Client {
+    let security = Some(Arc::new(Security::new(gate(), has_tls, Handle::current())));
+    Client::on(&Wire::new(fake.clone(), WireConfig { security, ..WireConfig::default() }))
+}
+
+fn plain() -> SaslHandshakeRequest {
+    SaslHandshakeRequest::default().with_mechanism("PLAIN".into())
+}
+
+async fn logged_in(fake: &Fake, user: &str) -> Client {
+    set_password(fake, user, Some("pencil"));
+    let mut client = stranger(fake, true);
+    client.call(&plain(), 1).await;
+    let token = format!("\0{user}\0pencil").into();
+    let request = SaslAuthenticateRequest::default().with_auth_bytes(token);
+    assert_eq!(client.call(&request, 2).await.error_code, 0);
+    client
+}
+
+async fn response(client: &mut Client, frame: &[u8]) -> Bytes {
+    client.write(frame).await;
+    client.read_frame().await.unwrap()
+}
+
+/// A request of every API but those that log in, most at every version.
+async fn every_request() -> Vec<(ApiKey, Vec<u8>)> {
+    let mut frames = Tour::take().await.frames;
+    let creation = create_acls_request::AclCreation::default();
+    let filter = delete_acls_request::DeleteAclsFilter::default();
+    let deletion = alter_user_scram_credentials_request::ScramCredentialDeletion::default();
+    frames.extend([
+        frame(&DescribeAclsRequest::default(), 3, 0),
+        frame(&CreateAclsRequest::default().with_creations(vec![creation]), 3, 0),
+        frame(&DeleteAclsRequest::default().with_filters(vec![filter]), 3, 0),
+        frame(&DescribeClientQuotasRequest::default(), 1, 0),
+        frame(
+            &DescribeUserScramCredentialsRequest::default().with_users(Some(vec![
+                describe_user_scram_credentials_request::UserName::default().with_name(name("x")),
+            ])),
+            0,
+            0,
+        ),
+        frame(&AlterUserScramCredentialsRequest::default().with_deletions(vec![deletion]), 0, 0),
+    ]);
+    let keyed =
+        frames.into_iter().map(|frame| ((&frame[4..]).get_i16().try_into().unwrap(), frame));
+    let mut requests: Vec<(ApiKey, Vec<u8>)> = keyed.collect();
+
+    let offered = stranger(&Fake::new(), true).call(&ApiVersionsRequest::default(), 3).await;
+    let untried = offered.api_keys.iter().map(|api| api.api_key.try_into().unwrap());
+    let untried: Vec<ApiKey> = untried.filter(|&api| requests.iter().all(|r| r.0 != api)).collect();
+    assert_eq!(untried, [ApiKey::SaslHandshake, ApiKey::SaslAuthenticate]);
+    requests.retain(|(api, _)| *api != ApiKey::ApiVersions);
+    requests
+}
+
+/// Kafka's table of what each request takes.
+fn needs(api: ApiKey) -> Vec<(Kind, Operation)> {
+    use ApiKey as Api;
+    use Kind::{Cluster, Group, Topic};
+    match api {
+        Api::Produce | Api::InitProducerId => vec![(Topic, Write)],
+        Api::Fetch => vec![(Topic, Read)],
+        Api::Metadata | Api::ListOffsets | Api::OffsetForLeaderEpoch => vec![(Topic, Describe)],
+        Api::CreateTopics => vec![(Topic, Create)],
+        Api::CreatePartitions => vec![(Topic, Alter)],
+        Api::DeleteTopics | Api::DeleteRecords => vec![(Topic, Delete)],
+        Api::DescribeConfigs => vec![(Topic, DescribeConfigs)],
+        Api::AlterConfigs | Api::IncrementalAlterConfigs => vec![(Topic, AlterConfigs)],
+        Api::JoinGroup | Api::SyncGroup | Api::Heartbeat | Api::LeaveGroup => vec![(Group, Read)],
+        Api::FindCoordinator | Api::DescribeGroups | Api::ListGroups => vec![(Group, Describe)],
+        Api::DeleteGroups => vec![(Group, Delete)],
+        Api::OffsetCommit => vec![(Group, Read), (Topic, Read)],
+        Api::OffsetFetch => vec![(Group, Describe), (Topic, Describe)],
+        Api::OffsetDelete => vec![(Group, Delete), (Topic, Read)],
+        Api::DescribeAcls | Api::DescribeUserScramCredentials => vec![(Cluster, Describe)],
+        Api::CreateAcls | Api::DeleteAcls | Api::AlterUserScramCredentials => {
+            vec![(Cluster, Alter)]
+        }
+        Api::DescribeClientQuotas => vec![(Cluster, DescribeConfigs)],
+        Api::ConsumerGroupHeartbeat => Vec::new(),
+        other => panic!("say what {other:?} needs"),
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn no_request_is_served_before_a_login() {
+    for (api, frame) in every_request().await {
+        for has_shaken_hands in [false, true] {
+            let fake = Fake::by_hand();
+            let mut client = stranger(&fake, true);
+            if has_shaken_hands {
+                client.call(&plain(), 1).await;
+            }
+            client.write(&frame).await;
+            assert!(client.read_frame().await.is_err(), "{api:?} was answered");
+            assert!(matches!(client.closed().await, Closed::NotLoggedIn { .. }));
+            assert!(fake.asked.borrow().is_empty());
+        }
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn no_request_without_an_acl_reaches_the_node() {
+    let fake = Fake::by_hand();
+    let mut client = logged_in(&fake, "van").await;
+    // Groups have to be listed before they can be left out.
+    for (api, frame) in every_request().await.iter().filter(|r| r.0 != ApiKey::ListGroups) {
+        response(&mut client, frame).await;
+        assert!(fake.asked.borrow().is_empty(), "{api:?}");
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn each_request_takes_the_acls_that_it_takes_in_kafka() {
+    for (api, frame) in every_request().await {
+        let answer = async |user, acls: &[(Permission, (Kind, Operation))]| {
+            let fake = Fake::new();
+            acls.iter().for_each(|&(permission, what)| add(&fake, permission, what));
+            response(&mut logged_in(&fake, user).await, &frame).await
+        };
+        let served = answer("boss", &[]).await;
+        let enough: Vec<_> = needs(api).into_iter().map(|need| (Permission::Allow, need)).collect();
+        assert_eq!(answer("van", &enough).await, served, "{api:?}");
+
+        let names_no_topic = api == ApiKey::Metadata && served.windows(5).all(|w| w != b"scans");
+        for need in needs(api).into_iter().filter(|_| !names_no_topic) {
+            let all_else = match api {
+                ApiKey::InitProducerId => [(Permission::Allow, (need.0, Read)); 2],
+                _ => [(Permission::Allow, (need.0, All)), (Permission::Deny, need)],
+            };
+            let others = enough.iter().filter(|other| other.1 != need);
+            let acls: Vec<_> = all_else.iter().chain(others).copied().collect();
+            assert_ne!(answer("van", &acls).await, served, "{api:?} without {need:?}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_change_of_access_holds_for_connections_that_are_open() {
+    let (fake, request) = (Fake::new(), produce(&[("scans", 0, batch(5))]));
+    let mut client = logged_in(&fake, "van").await;
+    for (permission, code) in [(Permission::Allow, 0), (Permission::Deny, 29)] {
+        add(&fake, permission, (Kind::Topic, Write));
+        let produced = client.call(&request, 9).await;
+        assert_eq!(produced.responses[0].partition_responses[0].error_code, code);
+    }
+    set_password(&fake, "van", None);
+    client.send(&request, 9).await;
+    assert!(matches!(client.closed().await, Closed::UserDeleted));
+    assert_eq!(fake.batches_taken.get(), 1);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_stranger_gets_a_small_frame_and_a_deadline() {
+    let mut client = stranger(&Fake::new(), true);
+    client.write(&5000_u32.to_be_bytes()).await;
+    assert!(matches!(client.closed().await, Closed::ImpossibleSize { size: 5000 }));
+
+    let mut client = stranger(&Fake::new(), true);
+    client.call(&ApiVersionsRequest::default(), 3).await;
+    assert!(matches!(client.closed().await, Closed::LoginFailed("it took too long")));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn plain_is_refused_without_tls() {
+    let refusal = stranger(&Fake::new(), false).call(&plain(), 1).await;
+    assert_eq!((refusal.error_code, refusal.mechanisms.len()), (33, 2));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn after_the_oldest_handshake_tokens_travel_bare() {
+    let fake = Fake::new();
+    set_password(&fake, "van", Some("pencil"));
+    for (token, is_right) in
+        [("\0van\0pencil", true), ("\0van\0pen", false), ("boss\0van\0pencil", false)]
+    {
+        let mut client = stranger(&fake, true);
+        client.call(&plain(), 0).await;
+        client.write(&sized(token.as_bytes())).await;
+        assert_eq!(client.read_frame().await.is_ok(), is_right);
+    }
+}

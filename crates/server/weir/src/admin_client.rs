@@ -1,0 +1,124 @@
+//! A client of a broker's admin port.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use reqwest::{RequestBuilder, Response, StatusCode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_access::Secret;
+use weir_broker::{Settings, Status, read_secret, send_signed};
+use weir_types::ShardId;
+
+use crate::dev::ClusterFile;
+
+#[derive(clap::Args)]
+pub struct AdminArgs {
+    /// Any broker's admin port [default: those of `weir dev` in --dir, or http://127.0.0.1:9142]
+    #[arg(long, value_name = "URL")]
+    admin: Option<String>,
+    /// The folder of a running `weir dev`
+    #[arg(long, default_value = ".weir")]
+    dir: PathBuf,
+    /// The cluster's secret, if it is secured [default: that of `weir dev` in --dir]
+    #[arg(long, value_name = "FILE", env = "WEIR_AUTH_SECRET_FILE")]
+    secret_file: Option<PathBuf>,
+}
+
+#[derive(Clone)]
+pub struct Admin {
+    url: String,
+    client: reqwest::Client,
+    secret: Option<Secret>,
+}
+
+/// Asking again would not help.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NotAdmitted(String);
+
+impl AdminArgs {
+    /// The first broker that has caught up, or else the last that was tried, and what it says.
+    pub async fn reach(&self) -> Result<(Admin, Status)> {
+        let dev = ClusterFile::read(&self.dir).filter(|dev| {
+            let is_its = |url: &String| dev.brokers.iter().any(|broker| broker.admin == *url);
+            self.admin.as_ref().is_none_or(is_its)
+        });
+        let of_dev = dev.as_ref().and_then(|dev| dev.secret_file.clone());
+        let secret_file = self.secret_file.clone().or(of_dev);
+        let urls = match (&self.admin, dev) {
+            (Some(url), _) => vec![url.clone()],
+            (None, Some(dev)) => dev.brokers.into_iter().map(|broker| broker.admin).collect(),
+            (None, None) => vec![format!("127.0.0.1:{}", Settings::ADMIN_PORT)],
+        };
+        let secret = secret_file.as_deref().map(read_secret).transpose()?;
+        let mut outcome = Err(anyhow::anyhow!("no broker is known; give --admin"));
+        for url in urls {
+            let admin = Admin::new(&url, secret.clone())?;
+            outcome = admin.status().await.map(|status| (admin, status));
+            if outcome.as_ref().is_ok_and(|(_, status)| status.caught_up) {
+                break;
+            }
+        }
+        outcome
+    }
+}
+
+impl Admin {
+    pub fn new(url: &str, secret: Option<Secret>) -> Result<Self> {
+        let scheme = if url.contains("://") { "" } else { "http://" };
+        let client =
+            reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?;
+        Ok(Self { url: format!("{scheme}{}", url.trim_end_matches('/')), client, secret })
+    }
+
+    /// Another broker of the same cluster.
+    pub fn at(self, url: &str) -> Result<Self> {
+        Self::new(url, self.secret)
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        self.get("status").await
+    }
+
+    /// What `/readyz` says.
+    pub async fn is_ready(&self) -> bool {
+        let response = self.client.get(format!("{}/readyz", self.url)).send().await;
+        response.is_ok_and(|response| response.status().is_success())
+    }
+
+    /// The shard of each of the topic's partitions, in order.
+    pub async fn shards_of(&self, topic: &str) -> Result<Vec<ShardId>> {
+        self.get(&format!("topics/{topic}/shards")).await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        let response = self.send(self.client.get(format!("{}/v1/{path}", self.url))).await?;
+        response.json().await.with_context(|| self.advice())
+    }
+
+    pub async fn post(&self, action: &str, body: &impl Serialize) -> Result<()> {
+        self.send(self.client.post(format!("{}/v1/{action}", self.url)).json(body)).await.map(drop)
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<Response> {
+        let sent = send_signed(request, self.secret.as_ref()).await;
+        let response = sent.with_context(|| self.advice())?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let reason = response.text().await?;
+        match status {
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Err(NotAdmitted(reason).into()),
+            // Some other server, or a broker that has no such topic.
+            _ if reason.is_empty() || reason.starts_with('<') => bail!("{}", self.advice()),
+            _ => bail!("{reason}"),
+        }
+    }
+
+    fn advice(&self) -> String {
+        format!("no broker answers at {}; give --admin the admin port of a running one", self.url)
+    }
+}

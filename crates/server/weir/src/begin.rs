@@ -1,0 +1,161 @@
+//! `weir found` and `weir restore`: the two ways in which a cluster begins.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anstream::println;
+use anyhow::Result;
+use bytesize::ByteSize;
+use indicatif::ProgressBar;
+use serde_json::json;
+use weir_broker::{IfRunning, Settings, still_running};
+use weir_catalog::{ArchiveError, Catalog, ROLL_CALL_LASTS, rehearse_restore};
+use weir_index::S3Bucket;
+use weir_types::{ShardId, Timestamp};
+
+use crate::config::ConfigArgs;
+
+/// The end of the year 9999.
+const LAST_PRINTABLE_MS: i64 = 253_402_300_799_999;
+
+#[derive(clap::Args)]
+pub struct FoundArgs {
+    #[command(flatten)]
+    config: ConfigArgs,
+    /// The cluster serves once this many brokers have started
+    #[arg(long, default_value_t = 3)]
+    brokers: u16,
+    /// [default: one for each broker]
+    #[arg(long)]
+    shards: Option<u16>,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    #[command(flatten)]
+    config: ConfigArgs,
+    /// The cluster serves once this many brokers have started
+    #[arg(long, default_value_t = 3)]
+    brokers: u16,
+    /// Only say what would come back. It writes nothing, to the bucket or to the disk
+    #[arg(long)]
+    dry_run: bool,
+    /// Restore even if the bucket's cluster is, or lately was, running. That ends it, and loses what it has not sealed
+    #[arg(long)]
+    accept_data_loss: bool,
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn found(FoundArgs { config, brokers, shards }: FoundArgs) -> Result<()> {
+    let settings = config.settings()?;
+    let catalog = weir_broker::found(&settings, brokers, shards.unwrap_or(brokers)).await?;
+    println!("Founded cluster {}.", catalog.cluster());
+    println!("Now run `weir broker` on all {brokers} brokers, with this one among their `join`.");
+    Ok(())
+}
+
+pub async fn restore(args: RestoreArgs) -> Result<()> {
+    let RestoreArgs { config, brokers, dry_run, accept_data_loss, json } = args;
+    let settings = config.settings()?;
+    let (catalog, old) = if dry_run {
+        let _progress = spinner("reading the archive".into());
+        let bucket = S3Bucket::new(&settings.bucket)?;
+        (rehearse_restore(&bucket, brokers).await?, OldCluster::find(&settings).await?)
+    } else if accept_data_loss {
+        let old = OldCluster::find(&settings).await?;
+        (restore_with_progress(&settings, brokers, IfRunning::EndIt).await?, old)
+    } else {
+        let catalog = restore_with_progress(&settings, brokers, IfRunning::RefuseIfItLatelyWas);
+        (catalog.await?, OldCluster::default())
+    };
+
+    let (cluster, generation, topics) =
+        (catalog.cluster(), catalog.generation(), catalog.topics().count());
+    if json {
+        let shard = |(id, until): (ShardId, Option<Timestamp>)| json!({"id": id, "complete_until": until.map(in_utc), "complete_until_ms": until});
+        let shards = Vec::from_iter(catalog.recorded_until().map(shard));
+        let report = json!({
+            "cluster": cluster, "generation": generation, "topics": topics, "shards": shards,
+            "lately_running": old.ran_lately, "unsealed_bytes": old.unsealed_bytes,
+            "dry_run": dry_run,
+        });
+        println!("{report}");
+        return Ok(());
+    }
+    let verb = if dry_run { "Would restore" } else { "Restored" };
+    println!("{verb} cluster {cluster} as generation {generation}, with {topics} topics.");
+    print_shards(&catalog);
+    if let Some(bytes) = old.unsealed_bytes {
+        let size = ByteSize(bytes).display().si();
+        println!("The old cluster still answers, and says that it has {size} which is not sealed.");
+    }
+    if dry_run {
+        if old.ran_lately {
+            println!("It is or lately was running, so this needs --accept-data-loss.");
+        }
+        println!("Nothing was changed.");
+    } else {
+        println!("If any old broker still has its disk, keep that: it holds the later records.");
+        println!("Run `weir broker` on all {brokers} brokers, and `weir resume` to allow writes.");
+    }
+    Ok(())
+}
+
+/// What can be learned of the cluster that is restored, without writing to the bucket.
+#[derive(Default)]
+struct OldCluster {
+    ran_lately: bool,
+    /// If any of its brokers answers.
+    unsealed_bytes: Option<u64>,
+}
+
+impl OldCluster {
+    async fn find(settings: &Settings) -> Result<Self> {
+        let bucket = S3Bucket::new(&settings.bucket)?;
+        let ran_lately = match still_running::check_none_lately_was(&bucket).await {
+            Err(ArchiveError::LatelyRunning { .. }) => true,
+            outcome => outcome.map(|()| false)?,
+        };
+        let unsealed_bytes = still_running::unsealed_bytes(settings, &bucket).await?;
+        Ok(Self { ran_lately, unsealed_bytes })
+    }
+}
+
+pub async fn restore_with_progress(
+    settings: &Settings,
+    brokers: u16,
+    if_running: IfRunning,
+) -> Result<Catalog> {
+    let seconds = ROLL_CALL_LASTS.as_secs();
+    let doing = match if_running {
+        IfRunning::EndIt => "reading the archive".into(),
+        IfRunning::Refuse | IfRunning::RefuseIfItLatelyWas => {
+            format!("giving old brokers {seconds} s to answer, then reading the archive")
+        }
+    };
+    let _progress = spinner(doing);
+    weir_broker::restore(settings, brokers, if_running).await
+}
+
+/// What producers need to know in order to send again.
+pub fn print_shards(catalog: &Catalog) {
+    for (shard, until) in catalog.recorded_until() {
+        match until.map(in_utc) {
+            Some(until) => println!("  shard {shard} has all that it acknowledged until {until}"),
+            None => println!("  shard {shard} has no timed seal, and may lack any record"),
+        }
+    }
+    println!("Later records may be lost. Send them again from the earliest of those times.");
+}
+
+fn in_utc(time: Timestamp) -> String {
+    let since_1970 = Duration::from_millis(time.0.clamp(0, LAST_PRINTABLE_MS) as u64);
+    humantime::format_rfc3339_millis(UNIX_EPOCH + since_1970).to_string()
+}
+
+/// It goes when it is dropped.
+fn spinner(message: String) -> ProgressBar {
+    let progress = ProgressBar::new_spinner().with_message(message);
+    progress.enable_steady_tick(Duration::from_millis(100));
+    progress
+}

@@ -1,0 +1,154 @@
+//! The `weir` command.
+//!
+//! | subcommands | where they live |
+//! |---|---|
+//! | `dev`, `revive`, `status`, `upgrade`, `verify` | the modules of those names |
+//! | `found`, `restore` | `begin` |
+//! | `drain`, `add-shards`, `move` | `reshape` |
+//! | `resume`, `vouch` | `recover` |
+//! | `broker`, `settings`, `bucket`, `bench`, `null-broker` | other crates |
+//!
+//! They share `config`, which reads a broker's settings; `admin_client`, which calls its admin port;
+//! and `logging`.
+//!
+//! All printing uses `anstream`'s macros, which ignore a closed pipe where the standard ones panic.
+//! So a command whose reader has gone still does its work, and its exit status still tells how.
+
+mod admin_client;
+mod begin;
+mod config;
+mod dev;
+mod logging;
+mod recover;
+mod reshape;
+mod revive;
+mod status;
+mod upgrade;
+mod verify;
+
+use std::process::ExitCode;
+
+use anstream::{eprintln, print};
+use anyhow::Result;
+use clap::Parser;
+use weir_broker::settings_reference;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const BUILD: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("WEIR_BUILT_FROM"), ")");
+
+/// A Kafka-compatible broker that acknowledges from a quorum log and keeps history in a bucket.
+#[derive(Parser)]
+#[command(name = "weir", version = BUILD, after_help = "Example:\n  weir dev")]
+enum Command {
+    /// Start a local bucket and a cluster, to try Weir or to test against it
+    #[command(after_help = "Example:\n  weir dev --brokers 3 --set log.capacity=1GB")]
+    Dev(dev::Args),
+    /// Run one broker
+    #[command(after_help = "Example:\n  weir broker --config /etc/weir/broker.toml")]
+    Broker(config::ConfigArgs),
+    /// Found a new cluster. Run it once, for one broker, before that broker first starts
+    #[command(after_help = "Example:\n  weir found --config broker.toml --brokers 9")]
+    Found(begin::FoundArgs),
+    /// List every setting of a broker, with its default
+    #[command(after_help = "Example:\n  weir settings | grep seal")]
+    Settings,
+    /// Run the local S3-like store
+    #[command(after_help = "Example:\n  weir bucket --dir /tmp/bucket --listen 127.0.0.1:9000")]
+    Bucket(weir_local_s3::Args),
+    /// Show brokers, shards, sealing and what is wrong
+    #[command(after_help = "Example:\n  weir status --admin http://127.0.0.1:9142")]
+    Status(status::Args),
+    /// Take everything off a broker and retire it, so that it can be switched off
+    #[command(after_help = "Example:\n  weir drain --broker 4")]
+    Drain(reshape::DrainArgs),
+    /// Add shards, so that more brokers can lead one
+    #[command(after_help = "Example:\n  weir add-shards --total 12")]
+    AddShards(reshape::AddShardsArgs),
+    /// Move a partition to another shard. Its history is not copied
+    #[command(after_help = "Example:\n  weir move --topic scans --partition 7 --to 2")]
+    Move(reshape::MoveArgs),
+    /// Move a cluster on to a new build's formats
+    #[command(subcommand, after_help = "Example:\n  weir upgrade finish")]
+    Upgrade(upgrade::Command),
+    /// Offer a workload to any Kafka-compatible cluster, and check every answer
+    Bench(Box<weir_bench::Args>),
+    /// Run a broker that answers at once and stores nothing, as the floor for benchmarks
+    #[command(after_help = "Example:\n  weir null-broker --brokers 9")]
+    NullBroker(weir_bench::null_broker::Args),
+    /// Audit a bucket, whether or not brokers are running
+    #[command(after_help = "Example:\n  weir verify --config broker.toml")]
+    Verify(verify::Args),
+    /// Begin a new, read-only cluster from a bucket alone. Run it once, in place of `found`
+    #[command(after_help = "Example:\n  weir restore --config broker.toml --brokers 9")]
+    Restore(begin::RestoreArgs),
+    /// Let a restored cluster take writes, past a hole in every partition
+    #[command(after_help = "Example:\n  weir resume --admin http://127.0.0.1:9142")]
+    Resume(admin_client::AdminArgs),
+    /// Let a shard or the catalog that has lost its majority go on from its best survivor
+    #[command(after_help = "Example:\n  weir revive --shard 4 --dry-run")]
+    Revive(revive::Args),
+    /// Declare that a broker's disk is current, so that it stops waiting for a missing peer. Safe
+    /// only where `weir status` advises it, and the disk was neither replaced nor rolled back
+    #[command(after_help = "Example:\n  weir vouch --broker 2")]
+    Vouch(recover::VouchArgs),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    // A broker's settings say how it logs.
+    if !matches!(command, Command::Broker(_)) {
+        logging::start(false);
+    }
+    #[allow(deprecated, reason = "it is how rustls 0.23 is told to use ring")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+
+    match run(command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("weir: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Dev(args) => block_on(dev::run(args)),
+        Command::Broker(args) => {
+            let settings = args.settings()?;
+            logging::start(settings.logging.json);
+            keep_freed_memory();
+            weir_broker::run(&settings, BUILD)
+        }
+        Command::Found(args) => block_on(begin::found(args)),
+        Command::Settings => {
+            print!("{}", settings_reference());
+            Ok(())
+        }
+        Command::Bucket(args) => weir_local_s3::run(args),
+        Command::Status(args) => block_on(status::run(args)),
+        Command::Drain(args) => block_on(reshape::drain(args)),
+        Command::AddShards(args) => block_on(reshape::add_shards(args)),
+        Command::Move(args) => block_on(reshape::move_partition(args)),
+        Command::Upgrade(command) => block_on(upgrade::run(command)),
+        Command::Bench(args) => weir_bench::run(*args),
+        Command::NullBroker(args) => weir_bench::null_broker::run(args),
+        Command::Verify(args) => block_on(verify::run(args)),
+        Command::Restore(args) => block_on(begin::restore(args)),
+        Command::Resume(args) => block_on(recover::resume(args)),
+        Command::Revive(args) => block_on(revive::run(args)),
+        Command::Vouch(args) => block_on(recover::vouch(args)),
+    }
+}
+
+/// A leader frees a whole range at a time, and fills as much again within seconds. Pages that went
+/// back to the system meanwhile would each cost a fault on the acknowledgement path.
+fn keep_freed_memory() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 15_000);
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}

@@ -1,0 +1,63 @@
+//! `weir resume` and `vouch`: decisions after a disaster that Weir will not make itself.
+
+use std::time::Duration;
+
+use anstream::println;
+use anyhow::{Context, Result, bail};
+use weir_broker::{Status, Vouch};
+use weir_types::{BrokerId, LogId, ShardId};
+
+use crate::admin_client::{Admin, AdminArgs};
+
+#[derive(clap::Args)]
+pub struct VouchArgs {
+    #[command(flatten)]
+    admin: AdminArgs,
+    /// The broker whose disk has not been replaced or rolled back [default: the one at --admin]
+    #[arg(long, required_unless_present = "admin")]
+    broker: Option<u16>,
+    /// Vouch for this shard's log alone
+    #[arg(long)]
+    shard: Option<u16>,
+}
+
+pub async fn resume(args: AdminArgs) -> Result<()> {
+    let (admin, status) = args.reach().await?;
+    if !status.writable {
+        admin.post("resume", &()).await?;
+        wait_until(&admin, |status| status.writable).await?;
+    }
+    println!("The cluster takes writes.");
+    Ok(())
+}
+
+pub async fn vouch(args: VouchArgs) -> Result<()> {
+    let (mut admin, status) = args.admin.reach().await?;
+    let broker = args.broker.map_or(status.me, BrokerId);
+    if broker != status.me {
+        let other =
+            status.broker(broker).with_context(|| format!("there is no broker {broker}"))?;
+        admin = admin.at(&other.admin)?;
+    }
+    let mut log = None;
+    if let Some(id) = args.shard.map(ShardId) {
+        let shard = status.shard(id).with_context(|| format!("there is no shard {id}"))?;
+        log = Some(LogId::Shard(id, shard.incarnation));
+    }
+    admin.post("vouch", &Vouch { broker, log }).await?;
+    println!("Vouched for broker {broker}. `weir status` shows whether it still waits for anyone.");
+    Ok(())
+}
+
+async fn wait_until(admin: &Admin, holds: impl Fn(&Status) -> bool) -> Result<()> {
+    let progress = indicatif::ProgressBar::new_spinner().with_message("waiting for the archive");
+    for _ in 0..600 {
+        if holds(&admin.status().await?) {
+            progress.finish_and_clear();
+            return Ok(());
+        }
+        progress.tick();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    bail!("the change is accepted, but not in effect after a minute; `weir status` says why")
+}

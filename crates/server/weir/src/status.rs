@@ -1,0 +1,124 @@
+//! `weir status`: a broker's `/v1/status`, as tables.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anstream::println;
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use indicatif::ProgressBar;
+use weir_broker::{BrokerStatus, LogStatus, Status};
+use weir_types::BrokerId;
+
+use crate::admin_client::{AdminArgs, NotAdmitted};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    admin: AdminArgs,
+    #[arg(long)]
+    json: bool,
+    /// First wait until all is well, as between the restarts of an upgrade
+    #[arg(long)]
+    wait: bool,
+    /// Exit with an error if anything is wrong, or any replica is not in sync
+    #[arg(long)]
+    check: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let status =
+        if args.wait { until_well(&args.admin).await? } else { args.admin.reach().await?.1 };
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&status)?);
+    } else {
+        print_brokers(&status);
+        print_logs(&status);
+        print_troubles(&status);
+    }
+    ensure!(!args.check || is_well(&status), "not all is well; see what the status says");
+    Ok(())
+}
+
+fn is_well(status: &Status) -> bool {
+    status.is_whole() && status.troubles.is_empty()
+}
+
+async fn until_well(admin: &AdminArgs) -> Result<Status> {
+    let progress = ProgressBar::new_spinner();
+    loop {
+        progress.set_message(match admin.reach().await {
+            Ok((_, status)) if is_well(&status) => {
+                progress.finish_and_clear();
+                return Ok(status);
+            }
+            Ok((_, status)) => {
+                status.troubles.into_iter().next().unwrap_or("replicas are catching up".into())
+            }
+            Err(error) if error.is::<NotAdmitted>() => return Err(error),
+            Err(error) => error.to_string(),
+        });
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+}
+
+fn print_brokers(status: &Status) {
+    let width = status.brokers.iter().map(|broker| broker.kafka.len()).max().unwrap_or(0);
+    println!(
+        "{:<9}{:<11}{:<width$}  {:<12}{:<17} STATUS PAGE",
+        "BROKER", "STATE", "KAFKA", "RACK", "VERSION"
+    );
+    for broker in &status.brokers {
+        let state = match (broker.up, broker.ready) {
+            (true, true) if broker.draining => "draining",
+            (true, true) => "up",
+            (true, false) => "not ready",
+            (false, _) => "down",
+        };
+        let rack = broker.rack.as_deref().unwrap_or("-");
+        let BrokerStatus { id, kafka, version, admin, .. } = broker;
+        println!("{id:<9}{state:<11}{kafka:<width$}  {rack:<12}{version:<17} {admin}");
+    }
+}
+
+fn print_logs(status: &Status) {
+    let row = |name: &str, log: &LogStatus, unsealed: &str| {
+        let leader = log.leader.map_or("none".into(), |leader| leader.to_string());
+        let (replicas, in_sync) = (list(&log.replicas), list(&log.in_sync));
+        let used = format!("{:.0}%", log.fullness * 100.0);
+        println!(
+            "{name:<9}{leader:<8}{:<10}{replicas:<11}{in_sync:<11}{used:<10}{unsealed}",
+            log.term
+        );
+    };
+    println!("\nSHARD    LEADER  TERM      REPLICAS   IN SYNC    LOG USED  NOT YET IN THE BUCKET");
+    row("catalog", &status.catalog, "");
+    for shard in &status.shards {
+        let age = humantime::format_duration(Duration::from_secs(shard.unsealed_ms / 1000));
+        let unsealed = match shard.unsealed_bytes {
+            0 => "nothing".into(),
+            bytes => format!("{}, the oldest for {age}", ByteSize(bytes).display().si()),
+        };
+        row(&shard.id.to_string(), &shard.log, &unsealed);
+    }
+}
+
+fn print_troubles(status: &Status) {
+    println!();
+    for change in &status.changes {
+        println!("> {change}");
+    }
+    if status.troubles.is_empty() {
+        match status.is_whole() {
+            true => println!("All is well."),
+            false => println!("Every shard serves, and some replicas are still catching up."),
+        }
+    }
+    for trouble in &status.troubles {
+        println!("! {trouble}");
+    }
+}
+
+fn list(brokers: &[BrokerId]) -> String {
+    BTreeSet::from_iter(brokers).into_iter().map(BrokerId::to_string).collect::<Vec<_>>().join(",")
+}

@@ -1,0 +1,98 @@
+//! Fetches one block: checks every byte, retries what fails and hedges what is slow.
+//!
+//! Invariant: extents succeed or fail one by one, so damage to one never stops its neighbours.
+
+use std::future::pending;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{Instant, sleep, timeout};
+use weir_index::{BucketError, Extent, ObjectKey, ReadFailure, read_once};
+
+use crate::budget::Reservation;
+use crate::cache::Outcome;
+use crate::shared::Shared;
+
+/// Few, because the client is waiting, and will ask again by itself.
+pub(crate) const TRIES: u32 = 4;
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+/// A GET that hangs would otherwise keep its memory and its consumers.
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+/// `extents` lie end to end in one object.
+pub(crate) async fn download(
+    shared: &Shared,
+    extents: &[Extent],
+    reservation: Reservation,
+) -> Vec<Outcome> {
+    let object = extents[0].object;
+    let range = extents[0].range().start..extents[extents.len() - 1].range().end;
+    let mut tries = 1;
+    loop {
+        let is_last = tries == TRIES;
+        match get_hedged(shared, object, &range).await {
+            Ok(block) => {
+                let parts: Vec<_> =
+                    extents.iter().map(|it| it.batches_in(&block, range.start)).collect();
+                if is_last || parts.iter().all(Result::is_ok) {
+                    let block = reservation.cover(block);
+                    return parts.into_iter().map(|part| Ok(block.slice_ref(&part?))).collect();
+                }
+            }
+            Err(failure) if is_last => return vec![Err(failure); extents.len()],
+            Err(_) => {}
+        }
+        back_off(tries).await;
+        tries += 1;
+        shared.meters.retries.add(1);
+        shared.throttle().charge(Instant::now(), range.end - range.start);
+    }
+}
+
+pub(crate) async fn back_off(failures: u32) {
+    sleep(FIRST_PAUSE * 4u32.pow(failures - 1)).await;
+}
+
+pub(crate) async fn within_timeout<T>(
+    object: ObjectKey,
+    read: impl Future<Output = Result<T, ReadFailure>>,
+) -> Result<T, ReadFailure> {
+    let silence = || BucketError::Unavailable(format!("no answer in {TIMEOUT:?}"));
+    timeout(TIMEOUT, read).await.unwrap_or_else(|_| Err(ReadFailure::Bucket(object, silence())))
+}
+
+/// One GET, and a second beside it (a *hedge*) if the first is slow.
+///
+/// The loser is dropped before this returns, so one reservation covers whichever wins.
+async fn get_hedged(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> Outcome {
+    let (started, bytes) = (Instant::now(), range.end - range.start);
+    let patience = shared.throttle().patience();
+    let hedge = async {
+        sleep(patience).await;
+        if !shared.is_sealing_behind()
+            && shared.throttle().allows_hedge(Instant::now(), bytes)
+            && let Some(_room) = shared.reserve(bytes)
+        {
+            shared.meters.hedges.add(1);
+            shared.throttle().charge(Instant::now(), bytes);
+            if let Ok(block) = get(shared, object, range).await {
+                return block;
+            }
+        }
+        pending().await
+    };
+    let block = tokio::select! {
+        biased;
+        block = get(shared, object, range) => block?,
+        block = hedge => block,
+    };
+    shared.throttle().note_answer(bytes, started.elapsed());
+    Ok(block)
+}
+
+async fn get(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> Result<Bytes, ReadFailure> {
+    shared.meters.gets.add(1);
+    shared.meters.get_bytes.add(range.end - range.start);
+    within_timeout(object, read_once(&*shared.bucket, object, range.clone())).await
+}

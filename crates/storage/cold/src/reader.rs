@@ -1,0 +1,172 @@
+//! What the broker calls: reads by offset, and searches by time.
+//!
+//! A read asks the schedule for its batches. If they have not arrived, it wakes the driver, waits
+//! for news and asks again.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use weir_index::{Bucket, History};
+use weir_types::{Offset, PartitionId, RecordTime, Timestamp};
+
+use crate::pages::{CachedOnly, Pages};
+use crate::schedule::{Read, Served};
+use crate::shared::Shared;
+use crate::time_search::TimeSearch;
+use crate::{ColdConfig, ColdError, ColdStats, driver};
+
+/// Reads sealed records. All its work stops when the last clone and future are dropped.
+#[derive(Clone)]
+pub struct ColdReader {
+    shared: Arc<Shared>,
+    runtime: Handle,
+    searches: Handle,
+    _driver: Arc<JoinSet<()>>,
+}
+
+/// One connection. Consumers get equal shares, however many partitions each reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConsumerId(pub u64);
+
+impl ConsumerId {
+    /// All searches by time together count as one consumer, which never reads ahead.
+    pub(crate) const SEARCHES: Self = Self(u64::MAX);
+}
+
+impl ColdReader {
+    /// Downloads, checksums and searches run on `runtime`.
+    pub fn new(bucket: Arc<dyn Bucket>, runtime: Handle, config: ColdConfig) -> Self {
+        let shared = Arc::new(Shared::new(bucket, config, now(&runtime)));
+        let mut driver = JoinSet::new();
+        driver.spawn_on(driver::drive(shared.clone()), &runtime);
+        Self { shared, searches: runtime.clone(), runtime, _driver: Arc::new(driver) }
+    }
+
+    /// Moves the searches, which inflate batches, to where they hold up no download.
+    pub fn with_searches_on(self, searches: Handle) -> Self {
+        Self { searches, ..self }
+    }
+
+    /// Whole batches from the one that holds `offset`: at least one, even past `max_bytes`.
+    ///
+    /// Ready at the first poll if they are cached. If not, that poll starts a download which
+    /// outlives the future. The bytes count against the memory limit until they are dropped.
+    pub fn read(
+        &self,
+        history: Arc<History>,
+        consumer: ConsumerId,
+        partition: PartitionId,
+        offset: Offset,
+        max_bytes: usize,
+    ) -> impl Future<Output = Result<Vec<Bytes>, ColdError>> + Send + 'static + use<> {
+        let (this, read) = (self.clone(), Read { history, consumer, partition, offset, max_bytes });
+        async move {
+            let batches = this.wait_for(&read).await.inspect_err(|e| this.note_failure(e))?;
+            this.shared.meters.served_bytes.add(batches.iter().map(|b| b.len() as u64).sum());
+            Ok(batches)
+        }
+    }
+
+    /// The first record among `offsets` whose timestamp is at least `time`.
+    pub fn find_time(
+        &self,
+        history: Arc<History>,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+        time: Timestamp,
+    ) -> impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static + use<> {
+        let search = TimeSearch { reader: self.clone(), history, partition, offsets };
+        self.clone().run_search(search.find_time(time))
+    }
+
+    /// The first record among `offsets` that has their highest timestamp.
+    pub fn newest(
+        &self,
+        history: Arc<History>,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+    ) -> impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static + use<> {
+        let search = TimeSearch { reader: self.clone(), history, partition, offsets };
+        self.clone().run_search(search.newest())
+    }
+
+    /// While sealing is behind, fewer downloads run and none is hedged.
+    pub fn set_sealing_behind(&self, is_behind: bool) {
+        self.shared.set_sealing_behind(is_behind);
+    }
+
+    pub fn stats(&self) -> ColdStats {
+        let Shared { meters, pages, budget, .. } = &*self.shared;
+        ColdStats {
+            served_bytes: meters.served_bytes.get(),
+            gets: meters.gets.get(),
+            get_bytes: meters.get_bytes.get(),
+            hedges: meters.hedges.get(),
+            retries: meters.retries.get(),
+            page_reads: pages.reads.get(),
+            failed_reads: meters.failed_reads.get(),
+            memory_bytes: budget.used() + pages.bytes.get() + meters.cursor_bytes.get(),
+            cursors: meters.cursors.get(),
+        }
+    }
+
+    /// Says which object a consumer has lately found missing or corrupt.
+    pub fn alarm(&self) -> Option<String> {
+        self.shared.meters.alarm(now(&self.runtime))
+    }
+
+    pub(crate) fn pages(&self) -> &Pages {
+        &self.shared.pages
+    }
+
+    pub(crate) async fn wait_for(&self, read: &Read) -> Result<Vec<Bytes>, ColdError> {
+        loop {
+            let Some(served) = self.try_read(read) else {
+                self.shared.wait_out_a_jam(&self.runtime).await;
+                continue;
+            };
+            self.shared.work.notify_one();
+            match served? {
+                Served::Now(batches) => return Ok(batches),
+                Served::After(news) => news.await,
+            }
+        }
+    }
+
+    /// `None` if the schedule is in other hands.
+    fn try_read(&self, read: &Read) -> Option<Result<Served, ColdError>> {
+        let mut schedule = self.shared.try_schedule()?;
+        Some(schedule.read(now(&self.runtime), read, &CachedOnly(&self.shared.pages)))
+    }
+
+    /// A search inflates batches, so it does not run on its caller's thread. It ends with its future.
+    async fn run_search(
+        self,
+        search: impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static,
+    ) -> Result<Option<RecordTime>, ColdError> {
+        let mut task = JoinSet::new();
+        task.spawn_on(search, &self.searches);
+        let found = match task.join_next().await {
+            Some(Ok(found)) => found,
+            Some(Err(_)) | None => Err(ColdError::Stopped),
+        };
+        found.inspect_err(|error| self.note_failure(error))
+    }
+
+    fn note_failure(&self, error: &ColdError) {
+        self.shared.meters.failed_reads.add(1);
+        if let ColdError::Read(failure) = error {
+            self.shared.meters.note_failure(now(&self.runtime), failure);
+        }
+    }
+}
+
+/// By the runtime's clock, which a simulator may have paused.
+fn now(runtime: &Handle) -> Instant {
+    let _context = runtime.enter();
+    Instant::now()
+}

@@ -1,0 +1,107 @@
+//! Answers a read from what has arrived, through the cursor that stands at its offset.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::futures::OwnedNotified;
+use tokio::time::Instant;
+use weir_index::History;
+use weir_types::{Offset, PartitionId};
+
+use super::Schedule;
+use crate::consumer::Consumer;
+use crate::cursor::{Cursor, LookupState};
+use crate::pages::CachedOnly;
+use crate::read_ahead::ReadAhead;
+use crate::{ColdError, ConsumerId};
+
+pub(crate) struct Read {
+    pub history: Arc<History>,
+    pub consumer: ConsumerId,
+    pub partition: PartitionId,
+    pub offset: Offset,
+    pub max_bytes: usize,
+}
+
+pub(crate) enum Served {
+    Now(Vec<Bytes>),
+    /// Ask again after this.
+    After(OwnedNotified),
+}
+
+impl Schedule {
+    /// Serves what has arrived from `read.offset` on, or says when to ask again.
+    pub fn read(
+        &mut self,
+        now: Instant,
+        read: &Read,
+        pages: &CachedOnly,
+    ) -> Result<Served, ColdError> {
+        self.with_consumer(read.consumer, |this, consumer| {
+            let mut cursor = match consumer.take((read.partition, read.offset)) {
+                Some(cursor) => cursor,
+                None => this.open(now, read, consumer)?,
+            };
+            cursor.last_asked = now;
+            let mut offset = read.offset;
+            let served = this.serve(now, read, &mut cursor, &mut offset, pages);
+            // A cursor that has read all that is sealed is worth only its window, which says how
+            // far to read ahead once there is more. So it goes if memory is short.
+            let is_in_the_way =
+                || this.is_half_full() && offset >= read.history.sealed_end(read.partition);
+            match served {
+                Ok(Served::Now(_)) if is_in_the_way() => cursor.close(&mut this.cache),
+                Ok(_) => consumer.put((read.partition, offset), cursor, &mut this.cache),
+                Err(_) => cursor.close(&mut this.cache),
+            }
+            served
+        })
+    }
+
+    /// The new cursor replaces one of the partition that nobody waits on: its consumer has moved.
+    fn open(
+        &mut self,
+        now: Instant,
+        read: &Read,
+        consumer: &mut Consumer,
+    ) -> Result<Cursor, ColdError> {
+        let mut read_ahead = ReadAhead::default();
+        let left_behind = consumer.find(read.partition, |cursor| !cursor.is_awaited);
+        if let Some(old) = left_behind.and_then(|key| consumer.take(key)) {
+            if old.is_near(read.offset) {
+                read_ahead = old.read_ahead;
+            }
+            old.close(&mut self.cache);
+        } else if self.weight() >= self.config.cursor_bytes() {
+            return Err(ColdError::Crowded);
+        }
+        Ok(Cursor::new(read.offset, read_ahead, self.next_turn(), now))
+    }
+
+    fn serve(
+        &mut self,
+        now: Instant,
+        read: &Read,
+        cursor: &mut Cursor,
+        offset: &mut Offset,
+        pages: &CachedOnly,
+    ) -> Result<Served, ColdError> {
+        self.plan(read, cursor, pages);
+        let batches = cursor.serve(&mut self.cache, offset, read.max_bytes)?;
+        cursor.is_awaited = batches.is_empty();
+        if cursor.is_awaited {
+            if !cursor.has_plan() && cursor.lookup == LookupState::Idle {
+                return Err(ColdError::NotSealed(read.partition, read.offset));
+            }
+            return Ok(Served::After(cursor.news.clone().notified_owned()));
+        }
+        // Another read of the same offset must now open a cursor of its own.
+        cursor.news.notify_waiters();
+        cursor.turn = self.next_turn();
+        if read.consumer != ConsumerId::SEARCHES {
+            cursor.read_ahead.note(now, read.offset, batches.iter().map(|b| b.len() as u64).sum());
+            self.plan(read, cursor, pages);
+        }
+        Ok(Served::Now(batches))
+    }
+}

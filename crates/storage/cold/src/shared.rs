@@ -1,0 +1,114 @@
+//! What the callers' threads and the cold threads share, and how each may take its locks.
+//!
+//! Invariant: on a caller's thread a lock is only ever tried. Its holder may be a low-priority
+//! thread that has lost its core, and the caller's thread has produces to acknowledge (I10).
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use weir_index::Bucket;
+
+use crate::ColdConfig;
+use crate::budget::{Budget, Reservation};
+use crate::cache::Cache;
+use crate::pages::Pages;
+use crate::schedule::{Lookup, Schedule};
+use crate::stats::Meters;
+use crate::throttle::Throttle;
+
+/// Some tens of microseconds: longer than the schedule is held by a thread that is running.
+const LOCK_TRIES: usize = 1000;
+
+pub(crate) struct Shared {
+    pub config: ColdConfig,
+    pub bucket: Arc<dyn Bucket>,
+    pub pages: Pages,
+    pub meters: Meters,
+    /// Wakes the driver.
+    pub work: Arc<Notify>,
+    pub budget: Arc<Budget>,
+    schedule: Mutex<Schedule>,
+    throttle: Mutex<Throttle>,
+    is_sealing_behind: AtomicBool,
+    /// A caller has given up on the schedule's lock, and a cold thread is waiting for it instead.
+    is_jammed: AtomicBool,
+    unjammed: Notify,
+}
+
+/// These never block, and are for any thread.
+impl Shared {
+    pub fn new(bucket: Arc<dyn Bucket>, config: ColdConfig, now: Instant) -> Self {
+        let work = Arc::new(Notify::new());
+        let budget = Budget::new(config.block_bytes(), work.clone());
+        Self {
+            pages: Pages::new(bucket.clone(), config.page_bytes()),
+            schedule: Mutex::new(Schedule::new(config, Cache::new(budget.clone()))),
+            throttle: Mutex::new(Throttle::new(config.bytes_per_s, now)),
+            meters: Meters::default(),
+            is_sealing_behind: AtomicBool::new(false),
+            is_jammed: AtomicBool::new(false),
+            unjammed: Notify::new(),
+            config,
+            bucket,
+            work,
+            budget,
+        }
+    }
+
+    /// `None` if the schedule is in other hands.
+    pub fn try_schedule(&self) -> Option<MutexGuard<'_, Schedule>> {
+        // A fetch asks for dozens of partitions, and should not spin again for each.
+        let tries = if self.is_jammed.load(Relaxed) { 1 } else { LOCK_TRIES };
+        (0..tries).find_map(|_| {
+            std::hint::spin_loop();
+            self.schedule.try_lock().ok()
+        })
+    }
+
+    /// One task on the cold threads waits for the schedule's lock on behalf of all callers.
+    pub async fn wait_out_a_jam(self: &Arc<Self>, cold_threads: &Handle) {
+        let unjammed = self.unjammed.notified();
+        if !self.is_jammed.swap(true, SeqCst) {
+            let shared = self.clone();
+            cold_threads.spawn(async move {
+                drop(shared.schedule());
+                shared.is_jammed.store(false, SeqCst);
+                shared.unjammed.notify_waiters();
+            });
+        }
+        unjammed.await;
+    }
+
+    pub fn is_sealing_behind(&self) -> bool {
+        self.is_sealing_behind.load(Relaxed)
+    }
+
+    pub fn set_sealing_behind(&self, is_behind: bool) {
+        if self.is_sealing_behind.swap(is_behind, Relaxed) != is_behind {
+            self.work.notify_one();
+        }
+    }
+}
+
+/// These block, and are for the cold threads alone. None holds two locks.
+impl Shared {
+    pub fn schedule(&self) -> MutexGuard<'_, Schedule> {
+        self.schedule.lock().expect("a panic has left the schedule half changed")
+    }
+
+    pub fn throttle(&self) -> MutexGuard<'_, Throttle> {
+        self.throttle.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn reserve(&self, bytes: u64) -> Option<Reservation> {
+        self.schedule().cache.reserve(bytes)
+    }
+
+    pub fn next_lookup(&self) -> Option<Lookup> {
+        self.schedule().next_lookup()
+    }
+}

@@ -1,0 +1,80 @@
+//! Counters, and the alarm that a missing or damaged object raises.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use weir_index::ReadFailure;
+
+/// A consumer that is stuck on an object asks for it every second or so, which keeps the alarm up.
+/// After a passing fault, it lasts long enough for a monitor to see it, and then lets `weir status --wait` go.
+const ALARM_LASTS: Duration = Duration::from_secs(60);
+
+/// Totals since the start, except where a field says "now".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ColdStats {
+    pub served_bytes: u64,
+    /// GETs of records, retries and hedges included.
+    pub gets: u64,
+    pub get_bytes: u64,
+    pub hedges: u64,
+    pub retries: u64,
+    /// Pages of the index that were not in the cache.
+    pub page_reads: u64,
+    pub failed_reads: u64,
+    /// Now: cached, on its way, or held by a response.
+    pub memory_bytes: u64,
+    /// Now, to within a second: partitions being read, summed over consumers.
+    pub cursors: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, count: u64) {
+        self.0.fetch_add(count, Relaxed);
+    }
+
+    pub fn set(&self, count: u64) {
+        self.0.store(count, Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Meters {
+    pub served_bytes: Counter,
+    pub gets: Counter,
+    pub get_bytes: Counter,
+    pub hedges: Counter,
+    pub retries: Counter,
+    pub failed_reads: Counter,
+    pub cursors: Counter,
+    pub cursor_bytes: Counter,
+    damage: Mutex<Option<(Instant, ReadFailure)>>,
+}
+
+impl Meters {
+    /// Only for failures that a consumer met. Reading ahead may run into what has expired.
+    pub fn note_failure(&self, now: Instant, failure: &ReadFailure) {
+        match failure {
+            ReadFailure::Missing(_) | ReadFailure::Corrupt(_) | ReadFailure::Unreadable(..) => {
+                // Whoever holds the lock, the consumer will be back to raise the alarm again.
+                if let Ok(mut damage) = self.damage.try_lock() {
+                    *damage = Some((now, failure.clone()));
+                }
+            }
+            ReadFailure::Bucket(..) | ReadFailure::Released(..) => {}
+        }
+    }
+
+    pub fn alarm(&self, now: Instant) -> Option<String> {
+        let (at, failure) = self.damage.lock().unwrap_or_else(PoisonError::into_inner).clone()?;
+        (now - at < ALARM_LASTS).then(|| format!("a consumer cannot go on: {failure}"))
+    }
+}

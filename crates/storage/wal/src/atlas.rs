@@ -1,0 +1,333 @@
+//! Where on disk each live byte is. It tells only of what is durable, so a segment in which it
+//! finds nothing can be written over.
+//!
+//! Invariant (I5): there is no row for each entry, nor for each frame once there are many.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use weir_types::{LogId, LogIndex};
+
+use crate::DiskFile;
+use crate::disk::LARGEST_READ;
+use crate::format::entry::Landmark;
+use crate::format::frame::{Frame, HEADER, SegmentId, StrandId};
+use crate::format::manifest::Head;
+
+/// A fragment takes about 55 bytes. Beyond this many, a strand gets about one for each MiB of the
+/// log.
+const MANY_FRAGMENTS: usize = 750_000;
+/// Reading over a gap this small is cheaper than a second read.
+const SMALL_GAP: u32 = 8 << 10;
+/// Until there are many, no fragment grows over more of its segment than this.
+const SMALL_SPAN: u32 = 256 << 10;
+/// A strand that is sparser than this is read a fragment at a time, to spare the disk.
+const MOST_READ_PER_BYTE: usize = 4;
+
+#[derive(Default)]
+pub struct Atlas {
+    /// As of the last durable write.
+    pub heads: BTreeMap<LogId, Head>,
+    segments: Vec<Segment>,
+    /// The segments with nothing live. The one being written may be among them.
+    empty: BTreeSet<SegmentId>,
+    strands: BTreeMap<StrandId, Strand>,
+    fragment_count: usize,
+}
+
+#[derive(Default)]
+pub struct Segment {
+    /// `None` while the file is missing.
+    pub file: Option<Arc<dyn DiskFile>>,
+    /// Tells a reader that the segment was written over while it read.
+    pub reuses: u64,
+    /// How many of its bytes are live.
+    pub live: u64,
+    /// For each strand, a range that covers all that was written here.
+    pub contents: BTreeMap<StrandId, Range<u64>>,
+}
+
+struct Strand {
+    live: Range<u64>,
+    /// By offset. They do not overlap.
+    fragments: BTreeMap<u64, Fragment>,
+    landmarks: VecDeque<Landmark>,
+}
+
+/// Consecutive bytes of a strand: those of one frame, or of several that lie close together.
+#[derive(Clone, Copy, Debug)]
+pub struct Fragment {
+    pub segment: SegmentId,
+    pub several_frames: bool,
+    /// From the first frame's header to the last frame's end.
+    pub at: u32,
+    pub span: u32,
+    /// How many bytes of the first frame come before the fragment.
+    pub skipped: u32,
+    pub len: u32,
+}
+
+impl Fragment {
+    /// In its segment.
+    pub fn place(&self) -> Range<usize> {
+        self.at as usize..(self.at + self.span) as usize
+    }
+
+    /// Where its bytes are, if it is one frame's.
+    pub fn payload(&self) -> Range<usize> {
+        let start = (self.at + self.skipped) as usize + HEADER;
+        start..start + self.len as usize
+    }
+
+    /// The part within `kept`, of a fragment that begins at `offset`.
+    fn clip(self, offset: u64, kept: &Range<u64>) -> Option<(u64, Self)> {
+        let start = offset.max(kept.start);
+        let end = offset.saturating_add(self.len.into()).min(kept.end);
+        let len = end.checked_sub(start).filter(|&len| len > 0)? as u32;
+        Some((start, Self { skipped: self.skipped + (start - offset) as u32, len, ..self }))
+    }
+
+    /// Grows to cover the fragment that follows it in the strand, if that lies close enough on
+    /// disk.
+    fn absorb(&mut self, next: Self, crowded: bool) -> bool {
+        let Some(gap) = next.at.checked_sub(self.at + self.span) else { return false };
+        let span = self.span + gap + next.span;
+        let close = if crowded {
+            span <= LARGEST_READ as u32
+        } else {
+            gap <= SMALL_GAP && span <= SMALL_SPAN
+        };
+        // A read takes whole frames, so the bytes that `next` skips would displace some of these.
+        let absorbs = close && self.segment == next.segment && next.skipped == 0;
+        if absorbs {
+            *self = Self { several_frames: true, span, len: self.len + next.len, ..*self };
+        }
+        absorbs
+    }
+}
+
+impl Atlas {
+    pub fn segment_count(&self) -> usize {
+        self.segments.len()
+    }
+
+    pub fn segment(&self, id: SegmentId) -> Option<&Segment> {
+        self.segments.get(id.place())
+    }
+
+    pub fn segments(&self) -> impl Iterator<Item = (SegmentId, &Segment)> {
+        (0..=u16::MAX).map(SegmentId).zip(&self.segments)
+    }
+
+    pub fn empty(&self) -> &BTreeSet<SegmentId> {
+        &self.empty
+    }
+
+    pub fn add_segment(&mut self, file: Option<Arc<dyn DiskFile>>) {
+        self.empty.insert(SegmentId(self.segments.len() as u16));
+        self.segments.push(Segment { file, ..Segment::default() });
+    }
+
+    pub fn set_file(&mut self, id: SegmentId, file: Arc<dyn DiskFile>) {
+        self.segments[id.place()].file = Some(file);
+    }
+
+    pub fn drop_last_segment(&mut self) {
+        assert!(self.segments.pop().is_some_and(|it| it.live == 0), "live bytes are not given up");
+        self.empty.pop_last();
+    }
+
+    pub fn reuse(&mut self, id: SegmentId) {
+        let segment = &mut self.segments[id.place()];
+        assert_eq!(segment.live, 0, "live bytes are not written over");
+        segment.reuses += 1;
+        segment.contents.clear();
+    }
+
+    pub fn add_strand(&mut self, id: StrandId, live: Range<u64>) {
+        let strand = Strand { live, fragments: BTreeMap::new(), landmarks: VecDeque::new() };
+        self.strands.insert(id, strand);
+    }
+
+    /// Notes a frame, in place of any older copy of its bytes.
+    pub fn place(&mut self, segment: SegmentId, frame: &Frame) {
+        self.place_part(segment, frame, 0..u64::MAX);
+    }
+
+    /// Notes those of a frame's bytes that have no other copy.
+    pub fn place_where_missing(&mut self, segment: SegmentId, frame: &Frame) {
+        let Range { start: mut from, end } = frame.offsets();
+        let held: Vec<_> = self.fragments(frame.strand, from..end).collect();
+        for (offset, fragment) in held {
+            self.place_part(segment, frame, from..offset);
+            from = offset + u64::from(fragment.len);
+        }
+        self.place_part(segment, frame, from..end);
+    }
+
+    fn place_part(&mut self, segment: SegmentId, frame: &Frame, part: Range<u64>) {
+        let (at, span) = (frame.at as u32, (frame.payload().end - frame.at) as u32);
+        let whole =
+            Fragment { segment, several_frames: false, at, span, skipped: 0, len: frame.len };
+        let Some(Strand { live, .. }) = self.strands.get(&frame.strand) else { return };
+        let kept = live.start.max(part.start)..live.end.min(part.end);
+        let Some((start, fragment)) = whole.clip(frame.offset, &kept) else { return };
+        let end = start + u64::from(fragment.len);
+        self.forget(frame.strand, start..end);
+
+        let fragments = &mut self.strands.get_mut(&frame.strand).expect("it is live").fragments;
+        let crowded = self.fragment_count >= MANY_FRAGMENTS;
+        let absorbed = fragments.range_mut(..start).next_back().is_some_and(|(offset, before)| {
+            offset + u64::from(before.len) == start && before.absorb(fragment, crowded)
+        });
+        if !absorbed {
+            fragments.insert(start, fragment);
+            self.fragment_count += 1;
+        }
+        self.empty.remove(&segment);
+        let segment = &mut self.segments[segment.place()];
+        segment.live += u64::from(fragment.len);
+        let cover = segment.contents.entry(frame.strand).or_insert(start..end);
+        *cover = cover.start.min(start)..cover.end.max(end);
+    }
+
+    /// Lets go of all of a strand that lies outside `kept`.
+    pub fn keep_only(&mut self, id: StrandId, kept: Range<u64>) {
+        self.forget(id, 0..kept.start);
+        self.forget(id, kept.end..u64::MAX);
+        let Some(Strand { live, landmarks, .. }) = self.strands.get_mut(&id) else { return };
+        *live = live.start.max(kept.start)..live.end.min(kept.end);
+        landmarks.truncate(landmarks.partition_point(|landmark| landmark.offset < live.end));
+        landmarks.drain(..landmarks.partition_point(|landmark| landmark.offset < live.start));
+        if live.is_empty() {
+            self.strands.remove(&id);
+        }
+    }
+
+    /// Cuts the range out of the strand's fragments.
+    fn forget(&mut self, id: StrandId, range: Range<u64>) {
+        let Some(Strand { fragments, .. }) = self.strands.get_mut(&id) else { return };
+        while let Some((&offset, &fragment)) = fragments.range(..range.end).next_back()
+            && let Some((_, lost)) = fragment.clip(offset, &range)
+        {
+            fragments.remove(&offset);
+            self.fragment_count -= 1;
+            for side in [0..range.start, range.end..u64::MAX] {
+                if let Some((offset, rest)) = fragment.clip(offset, &side) {
+                    fragments.insert(offset, rest);
+                    self.fragment_count += 1;
+                }
+            }
+            let segment = &mut self.segments[fragment.segment.place()];
+            segment.live -= u64::from(lost.len);
+            if segment.live == 0 {
+                self.empty.insert(fragment.segment);
+            }
+        }
+    }
+
+    /// The fragments of a strand in order, cut to `range`.
+    pub fn fragments(
+        &self,
+        id: StrandId,
+        range: Range<u64>,
+    ) -> impl Iterator<Item = (u64, Fragment)> {
+        self.strands.get(&id).into_iter().flat_map(move |Strand { fragments, .. }| {
+            let first =
+                fragments.range(..=range.start).next_back().map_or(0, |(&offset, _)| offset);
+            let range = range.clone();
+            fragments
+                .range(first..range.end.max(first))
+                .filter_map(move |(&offset, fragment)| fragment.clip(offset, &range))
+        })
+    }
+
+    /// The fragment at `from`, and those that continue it less than `gap` further on in its
+    /// segment, until they hold `wanted` bytes or fill one read.
+    pub fn neighbours(&self, id: StrandId, from: u64, wanted: usize, gap: u32) -> Vec<Fragment> {
+        let mut found: Vec<Fragment> = Vec::new();
+        let mut next = from;
+        for (offset, fragment) in self.fragments(id, from..u64::MAX) {
+            let len = (next - from) as usize;
+            let is_near = found.first().zip(found.last()).is_none_or(|(first, last)| {
+                let close_behind = last.place().end..last.place().end + gap as usize;
+                fragment.segment == last.segment
+                    && close_behind.contains(&fragment.place().start)
+                    && fragment.place().start - first.place().start <= MOST_READ_PER_BYTE * len
+                    && fragment.place().end - first.place().start <= LARGEST_READ
+            });
+            if offset != next || !is_near {
+                break;
+            }
+            found.push(fragment);
+            next += u64::from(fragment.len);
+            if next - from >= wanted as u64 {
+                break;
+            }
+        }
+        found
+    }
+
+    pub fn add_landmark(&mut self, id: StrandId, landmark: Landmark) {
+        if let Some(Strand { landmarks, .. }) = self.strands.get_mut(&id) {
+            landmarks.insert(landmarks.partition_point(|it| it.index < landmark.index), landmark);
+        }
+    }
+
+    /// The last landmark at or before an entry.
+    pub fn landmark_before(&self, id: StrandId, index: LogIndex) -> Option<Landmark> {
+        let landmarks = &self.strands.get(&id)?.landmarks;
+        let after = landmarks.partition_point(|landmark| landmark.index <= index);
+        landmarks.get(after.checked_sub(1)?).copied()
+    }
+
+    /// The first landmark after an entry.
+    pub fn landmark_after(&self, id: StrandId, index: LogIndex) -> Option<Landmark> {
+        let landmarks = &self.strands.get(&id)?.landmarks;
+        landmarks.get(landmarks.partition_point(|landmark| landmark.index <= index)).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::frame::WriteNumber;
+
+    #[test]
+    fn a_frame_of_a_damaged_write_is_read_only_where_there_is_no_other_copy() {
+        let (mut atlas, strand) = (Atlas::default(), StrandId { start: 1, count: 1 });
+        atlas.add_strand(strand, 0..u64::MAX);
+        atlas.add_segment(None);
+        let frame = |at, len| Frame { at, write: WriteNumber::default(), strand, offset: 0, len };
+        atlas.place(SegmentId(0), &frame(0, 100));
+        atlas.place_where_missing(SegmentId(0), &frame(512, 300));
+        let places: Vec<_> = atlas.fragments(strand, 0..300).map(|(_, it)| it.payload()).collect();
+        assert_eq!(places, [HEADER..HEADER + 100, 512 + HEADER + 100..512 + HEADER + 300]);
+    }
+
+    #[test]
+    fn a_full_log_of_small_frames_far_apart_needs_few_rows() {
+        const STRANDS: u32 = 6;
+        const WRITE: usize = 16 << 10;
+        let mut atlas = Atlas::default();
+        let strands = (1..=STRANDS).map(|count| StrandId { start: 1, count });
+        strands.clone().for_each(|strand| atlas.add_strand(strand, 0..u64::MAX));
+        let mut offset = 0;
+        // 4 GiB here. By then the atlas is crowded, and the rest of 64 GiB is in proportion.
+        let mut counts = Vec::new();
+        for segment in (0..64).map(SegmentId) {
+            atlas.add_segment(None);
+            for at in (0..64 << 20).step_by(WRITE) {
+                for strand in strands.clone() {
+                    let (at, write) = (at + 200 * strand.count as usize, WriteNumber::default());
+                    atlas.place(segment, &Frame { at, write, strand, offset, len: 100 });
+                }
+                offset += 100;
+            }
+            counts.push(atlas.fragment_count);
+        }
+        let at_64_gib = counts[63] + (counts[63] - counts[62]) * (1024 - 64);
+        assert!(at_64_gib < 1_200_000, "{at_64_gib} fragments");
+    }
+}

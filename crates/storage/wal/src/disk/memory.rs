@@ -1,0 +1,370 @@
+//! A disk in memory that fails on demand, the same way for the same seed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use weir_types::BrokerId;
+
+use crate::{Disk, DiskFile};
+
+const SECTOR: usize = 512;
+
+/// A handle: its clones are the same disk. Drop the [`Log`](crate::Log) before a fault that stands
+/// for the end of its process.
+#[derive(Clone)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+/// The files at one moment, as a backup would hold them: without the mark.
+#[derive(Clone, Default)]
+pub struct DiskImage(BTreeMap<String, Contents>);
+
+#[derive(Clone, Default)]
+struct Contents {
+    bytes: Vec<u8>,
+    /// What each sector held before a write that was never synced.
+    unsynced: BTreeMap<usize, Vec<u8>>,
+    /// The sectors that cannot be read until they are written again.
+    unreadable: BTreeSet<usize>,
+}
+
+struct State {
+    files: BTreeMap<String, Contents>,
+    marks: BTreeMap<BrokerId, Vec<u8>>,
+    rng: StdRng,
+    changes_until_crash: Option<u64>,
+    crashed: bool,
+    fail_next_sync: bool,
+    full: bool,
+    size: u64,
+    reads: u64,
+    bytes_read: u64,
+    bytes_written: u64,
+}
+
+impl MemoryDisk {
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            files: BTreeMap::new(),
+            marks: BTreeMap::new(),
+            rng: StdRng::seed_from_u64(seed),
+            changes_until_crash: None,
+            crashed: false,
+            fail_next_sync: false,
+            full: false,
+            size: u64::MAX,
+            reads: 0,
+            bytes_read: 0,
+            bytes_written: 0,
+        })))
+    }
+
+    /// Lets this many more changes through (a `Log::write` is usually two: the write and the mark).
+    /// The process dies in the middle of the next, and all else fails until [`Self::restart`] or
+    /// [`Self::power_loss`].
+    pub fn crash_after(&self, changes: u64) {
+        self.state().changes_until_crash = Some(changes);
+    }
+
+    pub fn has_crashed(&self) -> bool {
+        self.state().crashed
+    }
+
+    /// A new process on the same machine: it sees the mark, and writes that were never synced.
+    pub fn restart(&self) {
+        let mut state = self.state();
+        state.changes_until_crash = None;
+        state.crashed = false;
+    }
+
+    /// Each unsynced sector is kept, lost or garbled, and the mark is gone.
+    pub fn power_loss(&self) {
+        self.restart();
+        let State { files, marks, rng, .. } = &mut *self.state();
+        marks.clear();
+        files.values_mut().for_each(|file| file.tear(rng));
+    }
+
+    /// Another disk with the same files and the same mark, on which no fault is waiting.
+    pub fn duplicate(&self) -> Self {
+        let (copy, state) = (Self::new(0), self.state());
+        copy.state().files = state.files.clone();
+        copy.state().marks = state.marks.clone();
+        copy
+    }
+
+    pub fn image(&self) -> DiskImage {
+        DiskImage(self.state().files.clone())
+    }
+
+    /// Leaves the mark as it is.
+    pub fn roll_back(&self, image: &DiskImage) {
+        self.state().files = image.0.clone();
+    }
+
+    /// Leaves the mark as it is.
+    pub fn wipe(&self) {
+        self.state().files.clear();
+    }
+
+    /// Each disk goes to the other's machine, and leaves its mark behind.
+    pub fn swap_files(&self, other: &Self) {
+        std::mem::swap(&mut self.state().files, &mut other.state().files);
+    }
+
+    pub fn swap_marks(&self, other: &Self) {
+        std::mem::swap(&mut self.state().marks, &mut other.state().marks);
+    }
+
+    /// Each file's name and size.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        let state = self.state();
+        state.files.iter().map(|(name, file)| (name.clone(), file.bytes.len() as u64)).collect()
+    }
+
+    /// The file and the byte at which `needle` first occurs, so that a test can aim its damage.
+    pub fn find(&self, needle: &[u8]) -> Option<(String, u64)> {
+        self.state().files.iter().find_map(|(name, file)| {
+            let at = file.bytes.windows(needle.len()).position(|window| window == needle)?;
+            Some((name.clone(), at as u64))
+        })
+    }
+
+    /// Flips one bit of the byte at `at`, if there is one.
+    pub fn flip_bit(&self, name: &str, at: u64) {
+        let State { files, rng, .. } = &mut *self.state();
+        if let Some(byte) = files.get_mut(name).and_then(|file| file.bytes.get_mut(at as usize)) {
+            *byte ^= 1 << rng.random_range(0..8);
+        }
+    }
+
+    /// Any read of the sector around `at` fails with EIO, until that sector is written again.
+    pub fn spoil_sector(&self, name: &str, at: u64) {
+        if let Some(file) = self.state().files.get_mut(name) {
+            file.unreadable.insert(at as usize / SECTOR * SECTOR);
+        }
+    }
+
+    pub fn truncate_file(&self, name: &str, size: u64) {
+        if let Some(file) = self.state().files.get_mut(name) {
+            file.bytes.truncate(size as usize);
+        }
+    }
+
+    pub fn remove_file(&self, name: &str) {
+        self.state().files.remove(name);
+    }
+
+    /// The next write is torn, and reports that its sync failed.
+    pub fn fail_next_sync(&self) {
+        self.state().fail_next_sync = true;
+    }
+
+    /// Calls off a crash or a failed sync that has not happened yet.
+    pub fn disarm(&self) {
+        let mut state = self.state();
+        state.changes_until_crash = None;
+        state.fail_next_sync = false;
+    }
+
+    /// While someone else has filled the disk, no file can be made or lengthened.
+    pub fn set_full(&self, full: bool) {
+        self.state().full = full;
+    }
+
+    /// What its files may come to. Those that are there already stay.
+    pub fn set_size(&self, bytes: u64) {
+        self.state().size = bytes;
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.state().used_bytes()
+    }
+
+    pub fn reads(&self) -> u64 {
+        self.state().reads
+    }
+
+    pub fn bytes_read(&self) -> u64 {
+        self.state().bytes_read
+    }
+
+    pub fn bytes_written(&self) -> u64 {
+        self.state().bytes_written
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn alive(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.state();
+        if state.crashed { Err(crash()) } else { Ok(state) }
+    }
+
+    /// Makes a change, which is told whether the process dies before it is complete.
+    fn change(&self, make: impl FnOnce(&mut State, bool) -> io::Result<()>) -> io::Result<()> {
+        let mut state = self.alive()?;
+        let dies = state.changes_until_crash == Some(0);
+        state.changes_until_crash = state.changes_until_crash.and_then(|left| left.checked_sub(1));
+        state.crashed = dies;
+        make(&mut state, dies)?;
+        if dies { Err(crash()) } else { Ok(()) }
+    }
+
+    fn handle(&self, name: &str) -> Arc<dyn DiskFile> {
+        Arc::new(Handle { disk: self.clone(), name: name.to_owned() })
+    }
+}
+
+impl State {
+    fn used_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.bytes.len() as u64).sum()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        if self.full { 0 } else { self.size.saturating_sub(self.used_bytes()) }
+    }
+}
+
+fn crash() -> io::Error {
+    io::Error::new(io::ErrorKind::Interrupted, "the process has crashed")
+}
+
+impl Contents {
+    fn tear(&mut self, rng: &mut StdRng) {
+        let kept = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];
+        for (at, old) in std::mem::take(&mut self.unsynced) {
+            match self.bytes.get_mut(at..at + SECTOR) {
+                Some(_) if rng.random_bool(kept) => {}
+                Some(sector) if rng.random_bool(0.1) => rng.fill(sector),
+                Some(sector) => sector.copy_from_slice(&old),
+                None => {}
+            }
+        }
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn location(&self) -> &str {
+        "memory"
+    }
+
+    fn block_size(&self) -> usize {
+        SECTOR
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.alive()?.files.keys().cloned().collect())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let exists = self.alive()?.files.contains_key(name);
+        if exists { Ok(self.handle(name)) } else { Err(io::ErrorKind::NotFound.into()) }
+    }
+
+    fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>> {
+        self.change(|state, dies| {
+            let free = state.free_bytes();
+            let bytes = &mut state.files.entry(name.to_owned()).or_default().bytes;
+            if bytes.len() < size as usize && !dies {
+                if size - bytes.len() as u64 > free {
+                    return Err(io::ErrorKind::StorageFull.into());
+                }
+                bytes.resize(size as usize, 0);
+            }
+            Ok(())
+        })?;
+        Ok(self.handle(name))
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.state().free_bytes()
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.change(|state, _| {
+            state.files.remove(name).map(drop).ok_or_else(|| io::ErrorKind::NotFound.into())
+        })
+    }
+
+    fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>> {
+        Ok(self.alive()?.marks.get(&broker).cloned().unwrap_or_default())
+    }
+
+    fn store_mark(&self, broker: BrokerId, mark: &[u8]) -> io::Result<()> {
+        self.change(|state, dies| {
+            if !dies || state.rng.random() {
+                state.marks.insert(broker, mark.to_vec());
+            }
+            Ok(())
+        })
+    }
+}
+
+/// Like a real one, it stays usable when its file is removed, though what it writes is then lost.
+struct Handle {
+    disk: MemoryDisk,
+    name: String,
+}
+
+impl DiskFile for Handle {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.disk.alive()?.files.get(&self.name).map_or(0, |file| file.bytes.len() as u64))
+    }
+
+    fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut state = self.disk.alive()?;
+        state.reads += 1;
+        state.bytes_read += buffer.len() as u64;
+        let file = state.files.get(&self.name);
+        let wanted = at as usize..at as usize + buffer.len();
+        if file.is_some_and(|file| file.unreadable.range(wanted).next().is_some()) {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        let rest = file.and_then(|file| file.bytes.get(at as usize..)).unwrap_or_default();
+        let (held, beyond) = buffer.split_at_mut(rest.len().min(buffer.len()));
+        held.copy_from_slice(&rest[..held.len()]);
+        beyond.fill(0);
+        Ok(())
+    }
+
+    fn write_at(&self, at: u64, bytes: &[u8]) -> io::Result<()> {
+        let at = at as usize;
+        assert!(at.is_multiple_of(SECTOR) && bytes.len().is_multiple_of(SECTOR), "unaligned write");
+        self.disk.change(|state, dies| {
+            state.bytes_written += bytes.len() as u64;
+            let fails = !dies && std::mem::take(&mut state.fail_next_sync);
+            let Some(file) = state.files.get_mut(&self.name) else { return Ok(()) };
+            let mut sectors = bytes.len() / SECTOR;
+            if dies && state.rng.random() {
+                sectors = state.rng.random_range(0..=sectors);
+            }
+            for (at, new) in (at..).step_by(SECTOR).zip(bytes.chunks(SECTOR)).take(sectors) {
+                file.bytes.resize(file.bytes.len().max(at + SECTOR), 0);
+                let sector = &mut file.bytes[at..at + SECTOR];
+                if dies || fails {
+                    file.unsynced.entry(at).or_insert_with(|| sector.to_vec());
+                } else {
+                    file.unsynced.remove(&at);
+                }
+                sector.copy_from_slice(new);
+                file.unreadable.remove(&at);
+            }
+            if fails {
+                file.tear(&mut state.rng);
+                return Err(io::Error::other("the sync failed"));
+            }
+            Ok(())
+        })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        if let Some(file) = self.disk.alive()?.files.get_mut(&self.name) {
+            file.unsynced.clear();
+        }
+        Ok(())
+    }
+}

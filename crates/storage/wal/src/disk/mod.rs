@@ -1,0 +1,114 @@
+//! All that the log needs of a disk, so that it runs unchanged on a simulated one.
+
+mod file;
+mod memory;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use memmap2::MmapMut;
+use rustix::io::Errno;
+use weir_types::BrokerId;
+
+pub use self::file::FileDisk;
+pub use self::memory::{DiskImage, MemoryDisk};
+
+/// One data directory, and the mark that is kept for it somewhere else.
+pub trait Disk: Send + Sync {
+    /// How errors name this disk to the operator.
+    fn location(&self) -> &str;
+    /// Reads and writes are whole blocks, at addresses in memory that are aligned to one.
+    fn block_size(&self) -> usize;
+    fn list(&self) -> io::Result<Vec<String>>;
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Creates the file or lengthens it, durably, so that no write within `size` lacks space.
+    fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>>;
+    /// A hint that the next `allocate` will be for this new file, which another thread may begin.
+    fn foresee(&self, _name: &str, _size: u64) {}
+    /// What the file system says that `allocate` could still get.
+    fn free_bytes(&self) -> u64;
+    /// Lets a moment pass in which someone may free some space. False if time does not pass here.
+    fn wait_for_space(&self) -> bool {
+        false
+    }
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// What was last stored, perhaps followed by older bytes. Empty if there is no mark.
+    fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>>;
+    /// The mark outlives the process, but not the machine.
+    fn store_mark(&self, broker: BrokerId, mark: &[u8]) -> io::Result<()>;
+}
+
+pub trait DiskFile: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+    /// Whatever lies past the end of the file reads as zeros.
+    fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// The bytes are durable on return.
+    fn write_at(&self, at: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Makes durable whatever an earlier process left half written.
+    fn sync(&self) -> io::Result<()>;
+    /// Has the next reads come from the disk itself, if they do not anyway.
+    fn forget_cached(&self) {}
+}
+
+/// Reads any range of a file, by way of the whole blocks that cover it. A block that the disk
+/// cannot read comes as zeros, so it is damage to just what lies in it.
+pub fn read(file: &dyn DiskFile, block: usize, range: Range<usize>) -> io::Result<Bytes> {
+    let start = range.start - range.start % block;
+    let len = range.end.next_multiple_of(block) - start;
+    let mut memory = vec![0; len + block];
+    let aligned = memory.as_ptr().align_offset(block);
+    // A write that arrives meanwhile waits behind one part at most.
+    let parts = memory[aligned..aligned + len].chunks_mut(LARGEST_READ);
+    for (at, part) in (start..).step_by(LARGEST_READ).zip(parts) {
+        match file.read_at(at as u64, part) {
+            Err(error) if is_bad_sector(&error) => read_around_bad_sectors(file, block, at, part)?,
+            outcome => outcome?,
+        }
+    }
+    let first = aligned + range.start - start;
+    Ok(Bytes::from(memory).slice(first..first + range.len()))
+}
+
+fn read_around_bad_sectors(
+    file: &dyn DiskFile,
+    block: usize,
+    at: usize,
+    part: &mut [u8],
+) -> io::Result<()> {
+    let mut unreadable = 0;
+    for (at, one) in (at..).step_by(block).zip(part.chunks_mut(block)) {
+        match file.read_at(at as u64, one) {
+            // If nothing at all can be read, the disk has gone away, and may yet come back whole.
+            Err(error) if is_bad_sector(&error) && unreadable + block < LARGEST_READ => {
+                one.fill(0);
+                unreadable += block;
+            }
+            outcome => outcome?,
+        }
+    }
+    if unreadable > 0 {
+        tracing::warn!(
+            bytes = unreadable,
+            "the disk under the log has sectors that cannot be read"
+        );
+    }
+    Ok(())
+}
+
+/// Whether the block at this place is a bad sector.
+pub fn is_unreadable(file: &dyn DiskFile, block: usize, at: usize) -> bool {
+    let read = MmapMut::map_anon(block).and_then(|mut memory| file.read_at(at as u64, &mut memory));
+    read.is_err_and(|error| is_bad_sector(&error))
+}
+
+/// How disks and file systems say that the bytes at one place are lost.
+pub fn is_bad_sector(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::BADMSG | Errno::ILSEQ | Errno::NODATA)
+    )
+}
+
+pub const LARGEST_READ: usize = 1 << 20;

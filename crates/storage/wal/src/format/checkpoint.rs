@@ -1,0 +1,78 @@
+//! A checkpoint on disk is a strand of one entry, which has its position and its state. It is
+//! written a little at a time, and counts for nothing until a head names it.
+//!
+//! The entry's header is written last. It has the checksum of the state, and to work that out at
+//! once for a catalog of a gigabyte would hold up every acknowledgement.
+
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+use weir_types::format::encode;
+use weir_types::{LogId, Position};
+
+use crate::Checkpoint;
+use crate::format::entry;
+use crate::format::frame::StrandId;
+use crate::format::manifest::Stretch;
+
+/// The start of a checkpoint's state, as far as it has been written.
+pub struct PartialState {
+    pub position: Position,
+    pub strand: StrandId,
+    pub len: u64,
+    checksum: Digest,
+}
+
+impl PartialState {
+    pub fn new(position: Position, strand: StrandId) -> Self {
+        Self { position, strand, len: 0, checksum: Digest::new(CrcAlgorithm::Crc32Iscsi) }
+    }
+
+    /// Returns the offset in the strand at which these bytes belong.
+    pub fn extend(&mut self, bytes: &[u8]) -> u64 {
+        let offset = entry::HEADER as u64 + self.len;
+        self.len += bytes.len() as u64;
+        self.checksum.update(bytes);
+        offset
+    }
+}
+
+/// A checkpoint that has not all been written yet.
+pub struct PendingCheckpoint {
+    pub log: LogId,
+    pub position: Position,
+    /// Encoded, for the head.
+    pub membership: Bytes,
+    pub stretch: Stretch,
+    written: PartialState,
+    rest: Bytes,
+    /// For the header, until that has been taken.
+    secret: Option<u64>,
+}
+
+impl PendingCheckpoint {
+    pub fn new(log: LogId, secret: u64, written: PartialState, checkpoint: &Checkpoint) -> Self {
+        let (position, membership) = (checkpoint.position, encode(&checkpoint.membership));
+        let (strand, offsets) =
+            (written.strand, 0..(entry::HEADER + checkpoint.state.len()) as u64);
+        let stretch = Stretch { strand, offsets, first: position.index, last: position.index };
+        let rest = checkpoint.state.slice(written.len as usize..);
+        Self { log, position, membership, stretch, written, rest, secret: Some(secret) }
+    }
+
+    pub fn bytes_left(&self) -> usize {
+        self.secret.map_or(0, |_| self.rest.len() + entry::HEADER)
+    }
+
+    /// The next bytes, and their offset. The header comes whole, even if it is more than `most`.
+    pub fn take(&mut self, most: usize) -> (u64, Bytes) {
+        if !self.rest.is_empty() {
+            let part = self.rest.split_to(most.min(self.rest.len()));
+            return (self.written.extend(&part), part);
+        }
+        let secret = self.secret.take().expect("nothing is taken after the header");
+        let PartialState { position, strand, len, checksum } = self.written;
+        let header =
+            entry::header_of_state(secret, strand, position, len, checksum.finalize() as u32);
+        (0, Bytes::copy_from_slice(&header))
+    }
+}

@@ -1,0 +1,260 @@
+//! How entries lie in a strand: a header, then the data.
+//!
+//! The checksums are made once, when the entry is appended, and travel with it through every
+//! relocation. A header names its entry, and its own checksum covers a secret of this log. So the
+//! entries behind a damaged header can be found by looking for theirs, and no record that a client
+//! sent passes for one.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use weir_types::{LogIndex, Position, Term, crc32c};
+
+use crate::format::envelope;
+use crate::format::frame::StrandId;
+use crate::format::manifest::Stretch;
+use crate::{Entry, EntryKind};
+
+pub const HEADER: usize = 23;
+/// Of an index, a header stores enough to tell it from those of the 16 million entries before it.
+const INDEX_BYTES: usize = 3;
+
+#[derive(Clone, Copy)]
+struct Header {
+    position: Position,
+    kind: EntryKind,
+    len: u32,
+    data_checksum: u32,
+}
+
+pub fn header(secret: u64, strand: StrandId, entry: &Entry) -> [u8; HEADER] {
+    let len = u32::try_from(entry.data.len()).expect("no entry comes near 4 GiB");
+    Header { position: entry.position, kind: entry.kind, len, data_checksum: crc32c(&entry.data) }
+        .encode(secret, strand)
+}
+
+/// For a checkpoint, whose checksum is worked out as it is written.
+pub fn header_of_state(
+    secret: u64,
+    strand: StrandId,
+    position: Position,
+    len: u64,
+    data_checksum: u32,
+) -> [u8; HEADER] {
+    let len = u32::try_from(len).expect("the largest catalog is half of 4 GiB");
+    Header { position, kind: EntryKind::Command, len, data_checksum }.encode(secret, strand)
+}
+
+impl Header {
+    /// The secret, the strand and the whole index are not stored, but the checksum covers them.
+    fn encode(self, secret: u64, strand: StrandId) -> [u8; HEADER] {
+        let Position { term, index } = self.position;
+        let mut covered = [0; HEADER - 4 + 24];
+        let mut out = &mut covered[..];
+        out.put_uint_le(index.0, INDEX_BYTES);
+        out.put_u64_le(term.0 << 1 | u64::from(self.kind == EntryKind::Membership));
+        out.put_u32_le(self.len);
+        out.put_u32_le(self.data_checksum);
+        out.put_u64_le(index.0);
+        out.put_u64_le(secret);
+        out.put_u64_le(strand.bits());
+        envelope::checked_header(&covered)
+    }
+
+    /// Of an entry that is not before `least`.
+    fn unchecked(mut fields: &[u8], least: LogIndex) -> Self {
+        let ahead =
+            fields.get_uint_le(INDEX_BYTES).wrapping_sub(least.0) % (1 << (8 * INDEX_BYTES));
+        let term_and_kind = fields.get_u64_le();
+        Self {
+            position: Position { index: least + ahead, term: Term(term_and_kind >> 1) },
+            kind: if term_and_kind & 1 == 0 { EntryKind::Command } else { EntryKind::Membership },
+            len: fields.get_u32_le(),
+            data_checksum: fields.get_u32_le(),
+        }
+    }
+}
+
+/// Where an entry begins in its strand. After a repair, some unused bytes may come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Landmark {
+    pub index: LogIndex,
+    pub offset: u64,
+}
+
+/// What comes next in a strand.
+pub enum Input {
+    Bytes(Bytes),
+    /// So many bytes are on no segment.
+    Missing(u64),
+}
+
+pub enum Parsed {
+    Intact(Entry),
+    Damaged(DamagedRun),
+}
+
+/// One entry whose data is damaged, or several in a row whose headers are.
+pub struct DamagedRun {
+    pub first: LogIndex,
+    pub last: LogIndex,
+    pub offsets: Range<u64>,
+}
+
+/// Turns a stretch's bytes back into entries, however they were cut up. It allocates only for bytes
+/// that it has been given.
+pub struct Parser {
+    secret: u64,
+    stretch: Stretch,
+    /// Entries before this one are stepped over, and their data is not checked.
+    wanted: LogIndex,
+    next: Landmark,
+    header: Option<Header>,
+    chunks: VecDeque<Bytes>,
+    buffered: usize,
+    fed: u64,
+}
+
+impl Parser {
+    pub fn new(secret: u64, stretch: &Stretch, start: Landmark, wanted: LogIndex) -> Self {
+        Self {
+            secret,
+            stretch: stretch.clone(),
+            wanted,
+            next: start,
+            header: None,
+            chunks: VecDeque::new(),
+            buffered: 0,
+            fed: start.offset,
+        }
+    }
+
+    /// The first entry that has not been parsed.
+    pub fn next(&self) -> Landmark {
+        self.next
+    }
+
+    /// The offset at which the next bytes fed to it must begin.
+    pub fn fed(&self) -> u64 {
+        self.fed
+    }
+
+    /// How many more bytes it takes to get any further.
+    pub fn lacks(&self) -> usize {
+        self.header.map_or(HEADER, |header| header.len as usize).saturating_sub(self.buffered)
+    }
+
+    pub fn feed(&mut self, input: Input) {
+        let left = self.stretch.offsets.end.saturating_sub(self.fed);
+        let mut bytes = match input {
+            Input::Bytes(bytes) => bytes,
+            // They are an entry's data, which will fail its checksum.
+            Input::Missing(len) if self.header.is_some() => {
+                vec![0; len.min(self.lacks() as u64) as usize].into()
+            }
+            Input::Missing(len) => {
+                (self.chunks, self.buffered) = (VecDeque::new(), 0);
+                self.fed += len.min(left);
+                return;
+            }
+        };
+        bytes.truncate(left as usize);
+        self.buffered += bytes.len();
+        self.fed += bytes.len() as u64;
+        self.chunks.push_back(bytes);
+    }
+
+    /// What comes next of the wanted entries. `None` until more is fed, and after the last.
+    pub fn pop(&mut self) -> Option<Parsed> {
+        while self.next.index <= self.stretch.last {
+            let parsed = match self.header {
+                Some(_) if self.lacks() > 0 => return None,
+                Some(header) => self.take_data(header),
+                None => self.take_header()?.map(Parsed::Damaged),
+            };
+            if parsed.is_some() && self.next.index > self.wanted {
+                return parsed;
+            }
+        }
+        None
+    }
+
+    fn take_data(&mut self, header: Header) -> Option<Parsed> {
+        let Header { position, kind, len, data_checksum } = header;
+        let (index, data) = (position.index, self.take(len as usize));
+        self.header = None;
+        let run = self.advance_to(index.next(), self.parsed());
+        (index >= self.wanted).then(|| {
+            if crc32c(&data) == data_checksum {
+                Parsed::Intact(Entry { position, kind, data })
+            } else {
+                Parsed::Damaged(run)
+            }
+        })
+    }
+
+    /// Finds the next header. Returns the entries that it had to pass over, if any. `None` until
+    /// more is fed.
+    fn take_header(&mut self) -> Option<Option<DamagedRun>> {
+        while self.buffered >= HEADER {
+            let at = self.parsed();
+            let first = self.chunks.front().map_or(0, Bytes::len);
+            let mut bytes = self.take(if first >= HEADER { first } else { first + HEADER - 1 });
+            let mut candidates = (at..).zip(bytes.windows(HEADER));
+            let found = candidates.find_map(|(at, bytes)| Some((at, self.decode(bytes, at)?)));
+            // The bytes that are left may be the start of a header.
+            let used =
+                found.map_or(bytes.len() - (HEADER - 1), |(it, _)| (it - at) as usize + HEADER);
+            bytes.advance(used);
+            self.buffered += bytes.len();
+            self.chunks.push_front(bytes);
+            if let Some((at, header)) = found {
+                self.header = Some(header);
+                let index = header.position.index;
+                return Some((index > self.next.index).then(|| self.advance_to(index, at)));
+            }
+        }
+        let (beyond, end) = (self.stretch.last.next(), self.stretch.offsets.end);
+        (self.fed >= end).then(|| Some(self.advance_to(beyond, end)))
+    }
+
+    /// The header at this offset, if it is that of the next entry or a later one.
+    fn decode(&self, bytes: &[u8], at: u64) -> Option<Header> {
+        let header = Header::unchecked(bytes, self.next.index);
+        let is_plausible = header.position.index <= self.stretch.last
+            && HEADER as u64 + u64::from(header.len) <= self.stretch.offsets.end - at;
+        (is_plausible && header.encode(self.secret, self.stretch.strand) == bytes).then_some(header)
+    }
+
+    /// Returns all that lies on the way.
+    fn advance_to(&mut self, index: LogIndex, offset: u64) -> DamagedRun {
+        let from = std::mem::replace(&mut self.next, Landmark { index, offset });
+        DamagedRun { first: from.index, last: LogIndex(index.0 - 1), offsets: from.offset..offset }
+    }
+
+    fn parsed(&self) -> u64 {
+        self.fed - self.buffered as u64
+    }
+
+    /// This many bytes, or all that are buffered.
+    fn take(&mut self, len: usize) -> Bytes {
+        let len = len.min(self.buffered);
+        self.buffered -= len;
+        if let Some(chunk) = self.chunks.front_mut().filter(|chunk| chunk.len() >= len) {
+            let taken = chunk.split_to(len);
+            self.chunks.pop_front_if(|chunk| chunk.is_empty());
+            return taken;
+        }
+        let mut joined = BytesMut::with_capacity(len);
+        while joined.len() < len
+            && let Some(mut chunk) = self.chunks.pop_front()
+        {
+            joined.put_slice(&chunk.split_to(chunk.len().min(len - joined.len())));
+            if !chunk.is_empty() {
+                self.chunks.push_front(chunk);
+            }
+        }
+        joined.freeze()
+    }
+}

@@ -1,0 +1,129 @@
+//! What ends every write: all that there is to know about the log, but for the bytes of its
+//! strands.
+//!
+//! A broker holds a handful of replicas, so this is a few hundred bytes, and mostly takes the place
+//! of padding. In return no vote ever has to be looked for, kept alive or relocated.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use weir_types::format::{Decoded, decode_versioned, encode_versioned};
+use weir_types::{ClusterVersion, Life, LogId, LogIndex, Medium, Position};
+
+use crate::format::entry::Landmark;
+use crate::format::frame::{SegmentId, StrandId, WriteNumber};
+use crate::format::outline::Outline;
+use crate::{CleanStop, OwnDisk, Registry, Standing, Vote};
+
+#[derive(Clone, Debug, Default)]
+pub struct Manifest {
+    /// Nothing on the disk is of a later one.
+    pub cluster_version: ClusterVersion,
+    pub life: Life,
+    pub previous: WriteName,
+    /// A bit for each segment that may hold something live. Recovery reads no other.
+    pub in_use: Bytes,
+    /// Where writing goes on when this segment is full. If that file is lost, so may be writes.
+    pub spare: Option<SegmentId>,
+    pub heads: BTreeMap<LogId, Head>,
+}
+
+impl Manifest {
+    pub fn encode(&self) -> Bytes {
+        encode_versioned(self.cluster_version.format_of(Medium::Log), self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Decoded<Self> {
+        decode_versioned(Medium::Log, bytes)
+    }
+
+    pub fn uses(&self, segment: SegmentId) -> bool {
+        self.in_use.get(segment.place() / 8).is_some_and(|bits| bits >> (segment.0 % 8) & 1 == 1)
+    }
+}
+
+/// Tells a write from every other, also from one with the same number on a copy of the disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WriteName {
+    pub life: Life,
+    pub number: WriteNumber,
+    pub checksum: u32,
+}
+
+/// What the manifest says of one replica.
+#[derive(Clone, Debug, Default)]
+pub struct Head {
+    pub vote: Vote,
+    pub commit: LogIndex,
+    /// It has had a `Prove`, and since then neither a `Doubt` nor a loss of whole writes.
+    pub complete: bool,
+    /// The mark vouches for it. A disk cannot say that of itself, so this is not stored.
+    pub proven: bool,
+    /// The position of the checkpoint.
+    pub base: Position,
+    /// A replica may vote before it has a log. It is then not recovered.
+    pub checkpoint: Option<Stretch>,
+    /// The entries, in order and with no gap. Each start and each overwrite begins a new stretch.
+    pub stretches: Vec<Stretch>,
+    pub outline: Outline,
+    /// It outlasts a `Reset`, since the log that is copied next may begin before it.
+    pub dismissed_at: Position,
+    /// It was proven until this stop, and has had no voice since.
+    pub clean_stop: Option<CleanStop>,
+    pub own_disk: OwnDisk,
+    pub registry: Registry,
+}
+
+impl Head {
+    pub fn last_index(&self) -> LogIndex {
+        self.stretches.last().map_or(self.base.index, |stretch| stretch.last)
+    }
+
+    pub fn last(&self) -> Position {
+        self.outline.position_at(self.last_index()).unwrap_or(self.base)
+    }
+
+    /// Whether this is one of the entries after the checkpoint.
+    pub fn holds(&self, position: Position) -> bool {
+        position.index <= self.last_index()
+            && self.outline.position_at(position.index) == Some(position)
+    }
+
+    /// The stretch that has this entry, if it comes after the checkpoint.
+    pub fn stretch_of(&self, index: LogIndex) -> Option<&Stretch> {
+        self.stretches.iter().find(|stretch| stretch.last >= index && index > self.base.index)
+    }
+
+    pub fn standing(&self) -> Standing {
+        match (self.complete, self.proven) {
+            (false, _) => Standing::Incomplete,
+            (true, false) => Standing::Unproven,
+            (true, true) => Standing::Current,
+        }
+    }
+
+    /// The checkpoint's stretch, and then the entries'.
+    pub fn all_stretches(&self) -> impl Iterator<Item = &Stretch> {
+        self.checkpoint.iter().chain(&self.stretches)
+    }
+}
+
+/// The live part of a strand. It may begin with a few entries that the checkpoint covers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stretch {
+    pub strand: StrandId,
+    pub offsets: Range<u64>,
+    pub first: LogIndex,
+    pub last: LogIndex,
+}
+
+impl Stretch {
+    pub fn bytes(&self) -> u64 {
+        self.offsets.end - self.offsets.start
+    }
+
+    pub fn start(&self) -> Landmark {
+        Landmark { index: self.first, offset: self.offsets.start }
+    }
+}

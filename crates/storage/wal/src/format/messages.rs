@@ -1,0 +1,348 @@
+//! Converts the log's types to and from the messages of `log.proto`.
+//!
+//! Invariant: recovery goes by what a manifest says even where it finds no bytes, so one that is
+//! decoded makes sense: no arithmetic on it overflows, and no stretch has more entries than fit.
+
+use bytes::Bytes;
+use weir_proto::log as proto;
+use weir_types::format::Undecodable::Malformed;
+use weir_types::format::{Decoded, Format, live, required};
+use weir_types::{LogId, LogIndex, Position, Term, format_as_enum};
+
+use crate::format::entry;
+use crate::format::frame::{SegmentId, StrandId, WriteNumber};
+use crate::format::identity::Identity;
+use crate::format::manifest::{Head, Manifest, Stretch, WriteName};
+use crate::format::outline::Outline;
+use crate::mark::{Mark, Marked};
+use crate::*;
+
+/// No index or offset comes near this, so arithmetic on them cannot overflow.
+const CEILING: u64 = 1 << 62;
+
+format_as_enum!(EntryKind, proto::EntryKind, [Command, Membership]);
+format_as_enum!(Standing, proto::Standing, [Current, Unproven, Incomplete]);
+
+impl Format for DiskId {
+    type Proto = u64;
+
+    fn to_proto(&self) -> u64 {
+        self.0.into()
+    }
+
+    fn from_proto(proto: u64) -> Decoded<Self> {
+        proto.try_into().map(Self).map_err(|_| Malformed)
+    }
+}
+
+impl Format for Vote {
+    type Proto = proto::Vote;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { term, voted_for } = self;
+        proto::Vote { term: term.to_proto(), voted_for: voted_for.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { term: live(proto.term)?, voted_for: live(proto.voted_for)? })
+    }
+}
+
+impl Format for Membership {
+    type Proto = proto::Membership;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { voters, learners } = self;
+        proto::Membership { voters: voters.to_proto(), learners: learners.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { voters: live(proto.voters)?, learners: live(proto.learners)? })
+    }
+}
+
+impl Format for Registration {
+    type Proto = proto::Registration;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { term, count, disk } = *self;
+        proto::Registration { term: term.to_proto(), count, disk_id: disk.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { term: live(proto.term)?, count: proto.count, disk: live(proto.disk_id)? })
+    }
+}
+
+impl Format for Registry {
+    type Proto = proto::Registry;
+
+    fn to_proto(&self) -> Self::Proto {
+        let mut proto = proto::Registry::default();
+        for (broker, Registration { term, count, disk }) in self.iter() {
+            proto.broker.push(broker.to_proto());
+            proto.term.push(term.to_proto());
+            proto.count.push(count);
+            proto.disk_id.push(disk.to_proto());
+        }
+        proto
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let proto::Registry { broker, term, count, disk_id } = proto;
+        if [term.len(), count.len(), disk_id.len()] != [broker.len(); 3] {
+            return Err(Malformed);
+        }
+        let mut registry = Self::default();
+        for (row, broker) in broker.into_iter().enumerate() {
+            let (term, count, disk) = (live(term[row])?, count[row], live(disk_id[row])?);
+            registry.raise(live(broker)?, Registration { term, count, disk });
+        }
+        Ok(registry)
+    }
+}
+
+impl Format for CleanStop {
+    type Proto = proto::CleanStop;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { number, life } = *self;
+        proto::CleanStop { number, boot_id: life.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { number: proto.number, life: live(proto.boot_id)? })
+    }
+}
+
+impl Format for Identity {
+    type Proto = proto::Identity;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { broker, segment_size, secret } = *self;
+        proto::Identity { broker: broker.to_proto(), segment_size, secret }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let proto::Identity { broker, segment_size, secret } = proto;
+        Ok(Self { broker: live(broker)?, segment_size, secret })
+    }
+}
+
+impl Format for WriteName {
+    type Proto = proto::WriteName;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { life, number: WriteNumber { start, count }, checksum } = *self;
+        proto::WriteName { boot_id: life.to_proto(), start, count, checksum }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let proto::WriteName { boot_id, start, count, checksum } = proto;
+        Ok(Self { life: live(boot_id)?, number: WriteNumber { start, count }, checksum })
+    }
+}
+
+impl Format for Manifest {
+    type Proto = proto::Manifest;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { cluster_version, life, previous, in_use, spare, heads } = self;
+        proto::Manifest {
+            cluster_version: cluster_version.to_proto(),
+            boot_id: life.to_proto(),
+            previous: Some(previous.to_proto()),
+            segments_in_use: in_use.clone(),
+            next_segment: spare.map(|spare| spare.0.to_proto()),
+            replicas: heads.iter().map(|(log, head)| head_to_proto(log, head)).collect(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            cluster_version: live(proto.cluster_version)?,
+            life: live(proto.boot_id)?,
+            previous: required(proto.previous)?,
+            in_use: proto.segments_in_use,
+            spare: live::<Option<u16>>(proto.next_segment)?.map(SegmentId),
+            heads: proto.replicas.into_iter().map(head_from_proto).collect::<Decoded<_>>()?,
+        })
+    }
+}
+
+fn head_to_proto(log: &LogId, head: &Head) -> proto::ReplicaMetadata {
+    let Head {
+        vote,
+        commit,
+        complete,
+        // A disk cannot say that of itself.
+        proven: _,
+        base,
+        checkpoint,
+        stretches,
+        outline: Outline { first_membership, term_starts, memberships },
+        dismissed_at,
+        clean_stop,
+        own_disk: OwnDisk { id, since },
+        registry,
+    } = head;
+    let deltas = |of: fn(&Position) -> u64| {
+        let before = std::iter::once(base).chain(term_starts);
+        term_starts.iter().zip(before).map(|(it, before)| of(it).wrapping_sub(of(before))).collect()
+    };
+    let checkpoint = checkpoint.as_ref().map(|stretch| proto::StoredCheckpoint {
+        position: Some(base.to_proto()),
+        membership: first_membership.clone(),
+        stream_start: stretch.strand.start,
+        stream_count: stretch.strand.count,
+        length: stretch.offsets.end,
+    });
+    let membership = |(index, data): &(LogIndex, Bytes)| proto::MembershipEntry {
+        index: index.to_proto(),
+        membership: data.clone(),
+    };
+    proto::ReplicaMetadata {
+        log: Some(log.to_proto()),
+        vote: Some(vote.to_proto()),
+        commit_index: commit.to_proto(),
+        is_complete: *complete,
+        checkpoint,
+        entries: stretches.to_proto(),
+        term_start_term_delta: deltas(|start| start.term.0),
+        term_start_index_delta: deltas(|start| start.index.0),
+        memberships: memberships.iter().map(membership).collect(),
+        dismissed_at: unless_default(dismissed_at),
+        clean_stop: clean_stop.to_proto(),
+        disk_id: id.to_proto(),
+        disk_id_since: unless_default(since),
+        registry: registry.iter().next().map(|_| registry.to_proto()),
+    }
+}
+
+fn head_from_proto(proto: proto::ReplicaMetadata) -> Decoded<(LogId, Head)> {
+    let (mut base, mut first_membership, mut checkpoint) = Default::default();
+    if let Some(stored) = proto.checkpoint {
+        (base, first_membership) = (required::<Position>(stored.position)?, stored.membership);
+        checkpoint = Some(live(proto::LiveRange {
+            stream_start: stored.stream_start,
+            stream_count: stored.stream_count,
+            offset: 0,
+            length: stored.length,
+            first_index: base.index.to_proto(),
+            entry_count: 1,
+        })?);
+    }
+    let (terms, indexes) = (proto.term_start_term_delta, proto.term_start_index_delta);
+    if terms.len() != indexes.len() {
+        return Err(Malformed);
+    }
+    let term_starts = terms.into_iter().zip(indexes).scan(base, |at: &mut Position, deltas| {
+        at.term = Term(at.term.0.wrapping_add(deltas.0));
+        at.index = LogIndex(at.index.0.wrapping_add(deltas.1));
+        Some(*at)
+    });
+    let memberships = proto.memberships.into_iter().map(|it| (LogIndex(it.index), it.membership));
+    let head = Head {
+        vote: required(proto.vote)?,
+        commit: live(proto.commit_index)?,
+        complete: proto.is_complete,
+        proven: false,
+        base,
+        checkpoint,
+        stretches: live(proto.entries)?,
+        outline: Outline {
+            first_membership,
+            term_starts: term_starts.collect(),
+            memberships: memberships.collect(),
+        },
+        dismissed_at: live(proto.dismissed_at.unwrap_or_default())?,
+        clean_stop: live(proto.clean_stop)?,
+        own_disk: OwnDisk {
+            id: live(proto.disk_id)?,
+            since: live(proto.disk_id_since.unwrap_or_default())?,
+        },
+        registry: live(proto.registry.unwrap_or_default())?,
+    };
+    Ok((required(proto.log)?, head))
+}
+
+impl Format for Stretch {
+    type Proto = proto::LiveRange;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { strand, offsets, first, last } = self;
+        proto::LiveRange {
+            stream_start: strand.start,
+            stream_count: strand.count,
+            offset: offsets.start,
+            length: offsets.end - offsets.start,
+            first_index: first.to_proto(),
+            entry_count: last.0 - first.0 + 1,
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let proto::LiveRange { offset, length, first_index, entry_count, .. } = proto;
+        let is_plausible = (1..=length / entry::HEADER as u64).contains(&entry_count)
+            && first_index.saturating_add(entry_count) <= CEILING
+            && offset.saturating_add(length) < CEILING;
+        if !is_plausible {
+            return Err(Malformed);
+        }
+        Ok(Self {
+            strand: StrandId { start: proto.stream_start, count: proto.stream_count },
+            offsets: offset..offset + length,
+            first: LogIndex(first_index),
+            last: LogIndex(first_index + entry_count - 1),
+        })
+    }
+}
+
+impl Format for Mark {
+    type Proto = proto::Mark;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { disk, write, complete, manifest } = self;
+        proto::Mark {
+            secret: *disk,
+            write: Some(write.to_proto()),
+            replicas: complete.to_proto(),
+            manifest: manifest.clone(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let proto::Mark { secret, write, replicas, manifest } = proto;
+        Ok(Self { disk: secret, write: required(write)?, complete: live(replicas)?, manifest })
+    }
+}
+
+impl Format for Marked {
+    type Proto = proto::MarkedReplica;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { log, proven, vote, last, since } = self;
+        proto::MarkedReplica {
+            log: Some(log.to_proto()),
+            is_current: *proven,
+            vote: Some(vote.to_proto()),
+            last: Some(last.to_proto()),
+            disk_id_since: unless_default(since),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            log: required(proto.log)?,
+            proven: proto.is_current,
+            vote: required(proto.vote)?,
+            last: required(proto.last)?,
+            since: live(proto.disk_id_since.unwrap_or_default())?,
+        })
+    }
+}
+
+/// Every write repeats the manifest, so what a replica seldom has takes no room in it.
+fn unless_default<T: Format + Default + PartialEq>(value: &T) -> Option<T::Proto> {
+    (*value != T::default()).then(|| value.to_proto())
+}

@@ -1,0 +1,141 @@
+//! One of everything that the log stores, held against `fixtures/`.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use weir_types::format::encode;
+use weir_types::sample::{check_sample, check_sample_bytes};
+use weir_types::*;
+
+use super::frame::{Frame, Framing, SegmentId, StrandId, WriteNumber};
+use super::identity::Identity;
+use super::manifest::{Head, Manifest, Stretch, WriteName};
+use super::outline::Outline;
+use super::{entry, envelope};
+use crate::mark::{self, Mark};
+use crate::writer::{MANIFEST_GROWTH, WRITE_GROWTH};
+use crate::*;
+
+const IDENTITY: Identity = Identity { broker: BrokerId(1), segment_size: 1 << 20, secret: 0xfeed };
+const STRAND: StrandId = StrandId { start: 2, count: 3 };
+const WRITE: WriteName =
+    WriteName { life: Life(4), number: WriteNumber { start: 2, count: 5 }, checksum: 6 };
+
+fn at(term: u64, index: u64) -> Position {
+    Position { term: Term(term), index: LogIndex(index) }
+}
+
+fn membership() -> Membership {
+    Membership { voters: [1, 2, 3].map(BrokerId).into(), learners: [BrokerId(4)].into() }
+}
+
+fn stretch(offsets: std::ops::Range<u64>, first: u64, last: u64) -> Stretch {
+    Stretch { strand: STRAND, offsets, first: LogIndex(first), last: LogIndex(last) }
+}
+
+fn manifest() -> Manifest {
+    let mut outline = Outline::at_checkpoint(encode(&membership()));
+    for (position, kind) in [(at(5, 11), EntryKind::Command), (at(7, 15), EntryKind::Membership)] {
+        outline.push(&Entry { position, kind, data: encode(&membership()) });
+    }
+    let since = Registration { term: Term(3), count: 2, disk: DiskId(77) };
+    let mut registry = Registry::default();
+    registry.raise(BrokerId(1), since);
+    let head = Head {
+        vote: Vote { term: Term(8), voted_for: Some(BrokerId(0)) },
+        commit: LogIndex(12),
+        complete: true,
+        proven: true,
+        base: at(4, 10),
+        checkpoint: Some(stretch(0..100, 10, 10)),
+        stretches: vec![stretch(200..900, 9, 14), stretch(0..300, 15, 16)],
+        outline,
+        dismissed_at: at(2, 6),
+        clean_stop: Some(CleanStop { number: 3, life: Life(9) }),
+        own_disk: OwnDisk { id: since.disk, since },
+        registry,
+    };
+    Manifest {
+        cluster_version: ClusterVersion::NEWEST,
+        life: Life(4),
+        previous: WRITE,
+        in_use: Bytes::from_static(&[0b101]),
+        spare: Some(SegmentId(0)),
+        heads: [
+            (LogId::Catalog, Head::default()),
+            (LogId::Shard(ShardId(1), Incarnation(2)), head),
+        ]
+        .into(),
+    }
+}
+
+#[test]
+fn what_has_tagged_fields_encodes_as_it_did() {
+    check_sample("log/membership", &membership());
+    let mut manifest = manifest();
+    for stored in check_sample_bytes("log/manifest", &manifest.encode()) {
+        Manifest::decode(&stored).unwrap();
+    }
+    let identity = envelope::wrap(ClusterVersion::FIRST, &IDENTITY);
+    for stored in check_sample_bytes("log/identity", &identity) {
+        assert_eq!(envelope::unwrap(&stored), Ok(IDENTITY));
+    }
+    let disk = MemoryDisk::new(0);
+    mark::advance(&disk, &IDENTITY, WRITE, &manifest, manifest.encode()).unwrap();
+    for stored in check_sample_bytes("log/mark", &disk.load_mark(IDENTITY.broker).unwrap()) {
+        let mark: Mark = envelope::unwrap(&stored).unwrap();
+        assert!(mark.proves(LogId::Shard(ShardId(1), Incarnation(2))) && mark.manifest().is_some());
+    }
+
+    let read = Manifest::decode(&manifest.encode()).unwrap();
+    manifest.heads.values_mut().for_each(|head| head.proven = false);
+    assert_eq!(format!("{read:?}"), format!("{manifest:?}"));
+}
+
+#[test]
+fn what_is_packed_by_hand_encodes_as_it_did() {
+    let framing = Framing { secret: IDENTITY.secret, block: 512, segment: SegmentId(7) };
+    let frame = Frame { at: 64, write: WRITE.number, strand: STRAND, offset: 8, len: 9 };
+    for stored in check_sample_bytes("log/frame-header", &framing.header(&frame)) {
+        assert_eq!(framing.parse(&stored, frame.at), Some(frame));
+    }
+    let entry = Entry { position: at(5, 1 << 30), kind: EntryKind::Membership, data: "a".into() };
+    check_sample_bytes("log/entry-header", &entry::header(IDENTITY.secret, STRAND, &entry));
+}
+
+/// The largest that a write can do, and the largest changes: a `Reset` that makes a head, and an
+/// append that begins a stretch and a term.
+#[test]
+fn no_change_adds_more_to_the_manifest_than_the_writer_allows_for() {
+    let far = 1 << 61;
+    let strand = StrandId { start: u32::MAX, count: u32::MAX };
+    let stretch = Stretch { strand, ..stretch(far..2 * far - 1, far, far + far / 32) };
+    let mut manifest = Manifest { heads: BTreeMap::new(), ..Manifest::default() };
+    let mut len = manifest.encode().len();
+    let mut growth = |manifest: &Manifest| {
+        let before = std::mem::replace(&mut len, manifest.encode().len());
+        len - before
+    };
+
+    let number = WriteNumber { start: u32::MAX, count: u64::MAX };
+    manifest.previous = WriteName { life: Life(u64::MAX), number, checksum: u32::MAX };
+    (manifest.spare, manifest.in_use) = (Some(SegmentId(u16::MAX)), vec![1; 1 << 13].into());
+    assert!(growth(&manifest) <= WRITE_GROWTH + manifest.in_use.len());
+
+    let log = LogId::Shard(ShardId(u16::MAX), Incarnation(u32::MAX));
+    let head = Head {
+        commit: LogIndex(far),
+        base: at(far, far),
+        checkpoint: Some(stretch.clone()),
+        outline: Outline::at_checkpoint(vec![0; 1 << 16].into()),
+        ..Head::default()
+    };
+    manifest.heads.insert(log, head);
+    assert!(growth(&manifest) <= MANIFEST_GROWTH + (1 << 16));
+
+    let head = manifest.heads.get_mut(&log).unwrap();
+    let data = vec![0; 1 << 16].into();
+    head.outline.push(&Entry { position: at(far - 1, far - 1), kind: EntryKind::Membership, data });
+    head.stretches.push(stretch);
+    assert!(growth(&manifest) <= MANIFEST_GROWTH + (1 << 16));
+}

@@ -1,0 +1,345 @@
+//! What each change does to a replica's head and strands.
+//!
+//! Invariant: after a crash the log holds the changes up to some point, which may lie inside an
+//! `Append`. Only a `Commit` or a `Truncate` may be lost from before that point.
+
+mod merging;
+mod relocation;
+mod repair;
+mod sizing;
+mod truncation;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_types::{BrokerId, ClusterVersion, Life, LogId, LogIndex};
+
+use self::relocation::Relocation;
+use crate::format::checkpoint::{PartialState, PendingCheckpoint};
+use crate::format::entry::{self, Landmark};
+use crate::format::frame::StrandId;
+use crate::format::manifest::{Head, Stretch};
+use crate::recovery::{self, Recovery};
+use crate::writer::Writer;
+use crate::{Change, CleanStop, Disk, Entry, EntryKind, LogError, LogReader, Recovered, space};
+
+/// How much of the waiting checkpoints rides along with a write, and how much a step of `tidy`
+/// writes.
+const CHECKPOINT_PER_WRITE: usize = 64 << 10;
+const CHECKPOINT_PER_STEP: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct LogConfig {
+    pub broker: BrokerId,
+    /// The most that the log may take on disk.
+    pub capacity: u64,
+    pub life: Life,
+    /// The newest cluster version whose disks this build can read.
+    pub knows: ClusterVersion,
+}
+
+/// Its methods block, so a broker gives it a thread.
+pub struct Log {
+    writer: Writer,
+    relocation: Relocation,
+    /// Those of the `Truncate`s that have yet to take effect: at most one for each replica.
+    checkpoints: Vec<PendingCheckpoint>,
+    /// What has come ahead of each replica's next checkpoint.
+    parts: BTreeMap<LogId, PartialState>,
+    /// The strands that may be appended to. One from an earlier start may not: a torn write can
+    /// have left other bytes under its next offsets.
+    growing: BTreeMap<LogId, GrowingStrand>,
+    /// The strands that a merge could not read, since the last `Repair`.
+    damaged: BTreeSet<StrandId>,
+    /// The room that a `Reserve` has asked for.
+    asked: u64,
+    /// As the last `KeepRoom` said.
+    kept_room: u64,
+    failed: bool,
+}
+
+#[derive(Clone, Copy)]
+struct GrowingStrand {
+    strand: StrandId,
+    end: u64,
+    last_landmark: u64,
+}
+
+impl GrowingStrand {
+    fn new(strand: StrandId) -> Self {
+        Self { strand, end: 0, last_landmark: 0 }
+    }
+}
+
+impl Log {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        config: LogConfig,
+    ) -> Result<(Self, BTreeMap<LogId, Recovered>), LogError> {
+        let Recovery { volume, resume, replicas } = recovery::recover(&*disk, &config)?;
+        let segment_limit = space::segment_limit(config.capacity, volume.identity.segment_size)?;
+        let mut log = Self {
+            writer: Writer::new(disk, volume, segment_limit, resume)?,
+            relocation: Relocation::default(),
+            checkpoints: Vec::new(),
+            parts: BTreeMap::new(),
+            growing: BTreeMap::new(),
+            damaged: BTreeSet::new(),
+            asked: 0,
+            kept_room: 0,
+            failed: false,
+        };
+        log.claim_first_segments()?;
+        log.relocation.make_room(&mut log.writer)?;
+        while log.merge_stretches()? {}
+        Ok((log, replicas))
+    }
+
+    /// On return the changes are durable and the mark has advanced. An error must end the process.
+    pub fn write(&mut self, changes: &[(LogId, Change)]) -> Result<(), LogError> {
+        self.unless_failed(|log| {
+            for (id, change) in changes {
+                log.apply(*id, change)?;
+            }
+            // A hint is not worth a write of its own. It goes with the next.
+            if changes.iter().all(|(_, change)| change.is_hint()) {
+                return Ok(());
+            }
+            log.write_checkpoints(CHECKPOINT_PER_WRITE)?;
+            log.writer.flush()
+        })
+    }
+
+    /// A small step of housekeeping, for when no write is waiting. True if there may be more.
+    pub fn tidy(&mut self) -> Result<bool, LogError> {
+        self.unless_failed(|log| {
+            if log.resize()? {
+                return Ok(true);
+            }
+            if log.checkpoints.is_empty() {
+                return Ok(log.merge_stretches()? || log.relocation.step(&mut log.writer)?);
+            }
+            log.write_checkpoints(CHECKPOINT_PER_STEP)?;
+            log.writer.flush().map(|()| true)
+        })
+    }
+
+    /// The last write of a clean stop. Each replica that the mark proved now needs `stop` instead:
+    /// if the mark still did, this disk could go on while a copy of it claimed the proof.
+    pub fn close(mut self, stop: CleanStop) -> Result<(), LogError> {
+        self.unless_failed(|log| {
+            for id in log.writer.give_up_mark()? {
+                log.relocation.make_room(&mut log.writer)?;
+                log.writer.prepare()?;
+                log.writer.head(id).clean_stop = Some(stop);
+            }
+            log.writer.flush()
+        })
+    }
+
+    /// After a reboot, a damaged last write passes for a torn one, and is dropped in silence. So a
+    /// log that has had no write for this long should make one that holds nothing new.
+    pub fn repeat_manifest_after(&self) -> Option<Duration> {
+        (!self.writer.has_repeated).then_some(Duration::from_secs(1))
+    }
+
+    pub fn repeat_manifest(&mut self) -> Result<(), LogError> {
+        self.unless_failed(|log| {
+            log.relocation.make_room(&mut log.writer)?;
+            log.writer.repeat_manifest()
+        })
+    }
+
+    pub fn reader(&self) -> LogReader {
+        LogReader::new(self.writer.volume.clone())
+    }
+
+    fn unless_failed<T>(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<T, LogError>,
+    ) -> Result<T, LogError> {
+        let outcome = if self.failed { Err(LogError::Failed) } else { work(self) };
+        self.failed = outcome.is_err();
+        outcome
+    }
+
+    fn apply(&mut self, log: LogId, change: &Change) -> Result<(), LogError> {
+        // Only appends are refused for want of room: the other changes are how room is made.
+        self.relocation.make_room(&mut self.writer)?;
+        self.writer.prepare()?;
+        match change {
+            Change::Append(entries) => self.append(log, entries)?,
+            Change::Repair(entries) => self.repair(log, entries)?,
+            Change::Discard(from) => self.discard(log, *from)?,
+            Change::Vote(vote) => self.writer.head(log).vote = *vote,
+            Change::Commit(index) => {
+                let head = self.writer.head_for_hint(log).expect("only a log has commits");
+                assert!(*index <= head.last_index(), "commit {index} is beyond the log of {log}");
+                head.commit = head.commit.max(*index);
+            }
+            Change::Truncate(checkpoint) => self.truncate(log, checkpoint),
+            Change::CheckpointPart { position, offset, bytes } => {
+                self.put_part(log, *position, *offset, bytes)?;
+            }
+            Change::Reset(checkpoint) => self.reset(log, checkpoint)?,
+            Change::Prove => {
+                // The replica may count as complete only because of the checkpoint that it copied.
+                self.finish_checkpoint(log)?;
+                let head = self.writer.head(log);
+                head.complete = true;
+                head.proven = true;
+                head.clean_stop = None;
+            }
+            Change::Doubt => {
+                let head = self.writer.head(log);
+                head.complete = false;
+                head.proven = false;
+                head.clean_stop = None;
+            }
+            Change::Dismiss(position) => {
+                let head = self.writer.head(log);
+                head.dismissed_at = head.dismissed_at.max(*position);
+            }
+            Change::Register(broker, registration) => {
+                self.writer.head(log).registry.raise(*broker, *registration);
+            }
+            Change::Identify(own) => {
+                let head = self.writer.head(log);
+                (head.own_disk, head.clean_stop) = (*own, None);
+            }
+            Change::Reserve(bytes) => self.asked = self.asked.max(*bytes),
+            Change::KeepRoom(bytes) => self.kept_room = *bytes,
+            Change::Upgrade(version) => self.writer.upgrade(*version),
+            Change::Remove => {
+                self.drop_parts(log);
+                self.abandon_checkpoint(log);
+                self.growing.remove(&log);
+                self.writer.remove_head(log);
+            }
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, log: LogId, entries: &[Entry]) -> Result<(), LogError> {
+        let Some(first) = entries.first().map(|entry| entry.position.index) else { return Ok(()) };
+        self.discard(log, first)?;
+        entries.iter().try_for_each(|entry| self.append_entry(log, entry))
+    }
+
+    /// Drops whatever entries there are from `from` on.
+    fn discard(&mut self, log: LogId, from: LogIndex) -> Result<(), LogError> {
+        let Some(head) = self.started_head(log).filter(|head| from <= head.last_index()) else {
+            return Ok(());
+        };
+        assert!(from > head.commit, "entry {from} of {log} is committed, and is never dropped");
+        self.drop_from(log, from)
+    }
+
+    fn append_entry(&mut self, log: LogId, entry: &Entry) -> Result<(), LogError> {
+        let index = entry.position.index;
+        if self.started_head(log).is_none_or(|head| head.last_index().next() != index) {
+            return Err(LogError::Gap { log, index });
+        }
+        self.leave_room_for_checkpoints(entry.data.len())?;
+
+        let growing = self.growing.get(&log).copied();
+        let mut growing = growing.unwrap_or_else(|| GrowingStrand::new(self.writer.new_strand()));
+        self.put_entry(&mut growing, entry)?;
+        self.growing.insert(log, growing);
+        let GrowingStrand { strand, end, .. } = growing;
+        if self.writer.head(log).outline.grows_with(entry) {
+            let is_kept_whole = entry.kind == EntryKind::Membership;
+            self.writer.prepare_for(if is_kept_whole { entry.data.len() } else { 0 })?;
+            self.writer.head(log).outline.push(entry);
+        }
+        let head = self.writer.head(log);
+        match head.stretches.last_mut() {
+            Some(stretch) if stretch.strand == strand => {
+                stretch.offsets.end = end;
+                stretch.last = index;
+            }
+            _ => {
+                head.stretches.push(Stretch { strand, offsets: 0..end, first: index, last: index })
+            }
+        }
+        Ok(())
+    }
+
+    fn put_entry(&mut self, to: &mut GrowingStrand, entry: &Entry) -> Result<(), LogError> {
+        let (strand, index, offset) = (to.strand, entry.position.index, to.end);
+        let header = entry::header(self.writer.volume.secret(), strand, entry);
+        self.writer.put(strand, offset, &header)?;
+        to.end = self.put_data(strand, offset + entry::HEADER as u64, &entry.data)?;
+        if offset - to.last_landmark >= self.writer.volume.landmark_spacing() {
+            self.writer.volume.atlas().add_landmark(strand, Landmark { index, offset });
+            to.last_landmark = offset;
+        }
+        Ok(())
+    }
+
+    /// Puts an entry's data a slice at a time, so that even the largest leaves the reserve whole.
+    /// Returns the offset at which it ends.
+    fn put_data(
+        &mut self,
+        strand: StrandId,
+        mut offset: u64,
+        data: &[u8],
+    ) -> Result<u64, LogError> {
+        self.require_reserve()?;
+        for slice in data.chunks(self.slice_bytes()) {
+            self.writer.put(strand, offset, slice)?;
+            offset += slice.len() as u64;
+            self.require_reserve()?;
+        }
+        Ok(offset)
+    }
+
+    fn require_reserve(&mut self) -> Result<(), LogError> {
+        while !self.relocation.make_room(&mut self.writer)? {
+            if !self.writer.wait_to_grow()? {
+                return Err(self.writer.out_of_space());
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops the entries from `from` on, which is after the checkpoint.
+    fn drop_from(&mut self, log: LogId, from: LogIndex) -> Result<(), LogError> {
+        // Where an entry begins has to be read from the disk.
+        self.writer.flush()?;
+        self.growing.remove(&log);
+        let last_kept = LogIndex(from.0 - 1);
+        let head = self.writer.head(log);
+        head.outline.drop_from(from);
+        let base = head.base.index;
+        let stretches = std::mem::take(&mut head.stretches);
+        for mut stretch in stretches {
+            if stretch.first >= from || last_kept == base {
+                self.writer.discard(&stretch);
+                continue;
+            }
+            if stretch.last >= from {
+                // If damage hides the place, some bytes of dropped entries stay. They do no harm.
+                stretch.offsets.end = match self.reader().locate(&stretch, from) {
+                    Ok(offset) => offset,
+                    Err(hidden) => hidden.unwrap_or(stretch.offsets.clone()).end,
+                };
+                stretch.last = last_kept;
+                self.writer.keep_only(stretch.strand, stretch.offsets.clone());
+            }
+            self.writer.head(log).stretches.push(stretch);
+        }
+        Ok(())
+    }
+
+    /// The head of a replica that has a log, and not just a vote.
+    fn started_head(&self, log: LogId) -> Option<&Head> {
+        self.writer.heads().get(&log).filter(|head| head.checkpoint.is_some())
+    }
+
+    /// The most to put before looking at the reserve again.
+    fn slice_bytes(&self) -> usize {
+        self.writer.volume.segment_size() / 4
+    }
+}

@@ -1,0 +1,175 @@
+//! Replacing the start of a replica's log, or all of it, with a checkpoint.
+//!
+//! A checkpoint can be megabytes, and an acknowledgement should not wait behind one. So that of a
+//! `Truncate` goes out a little with each write. That of a `Reset` is written at once, so a
+//! large one should come ahead of it, in parts.
+//!
+//! Invariant: entries are let go of only once the whole checkpoint that covers them has been put.
+
+use weir_types::{LogId, Position};
+
+use super::{Log, relocation};
+use crate::format::checkpoint::{PartialState, PendingCheckpoint};
+use crate::format::entry::Landmark;
+use crate::format::manifest::Head;
+use crate::format::outline::Outline;
+use crate::{Checkpoint, LogError};
+
+impl Log {
+    pub(super) fn truncate(&mut self, log: LogId, checkpoint: &Checkpoint) {
+        let index = checkpoint.position.index;
+        let waiting = self.checkpoints.iter().find(|next| next.log == log);
+        let head = self.writer.head_for_hint(log).expect("only a log can be truncated");
+        let base = waiting.map_or(head.base, |next| next.position).index;
+        assert!(
+            head.checkpoint.is_some() && (base..=head.last_index()).contains(&index),
+            "checkpoint {index} lies outside the log of {log}"
+        );
+        head.commit = head.commit.max(index);
+        self.abandon_checkpoint(log);
+        let next = self.begin_checkpoint(log, checkpoint);
+        self.checkpoints.push(next);
+    }
+
+    pub(super) fn reset(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
+        self.abandon_checkpoint(log);
+        let mut unwritten = self.begin_checkpoint(log, checkpoint);
+        self.leave_room_for_checkpoints(unwritten.bytes_left())?;
+        self.put_checkpoint(&mut unwritten, usize::MAX)?;
+        self.writer.prepare_for(unwritten.membership.len())?;
+        self.growing.remove(&log);
+        let head = self.writer.head(log);
+        let old = head.clone();
+        *head = Head {
+            commit: checkpoint.position.index,
+            base: checkpoint.position,
+            checkpoint: Some(unwritten.stretch),
+            stretches: Vec::new(),
+            outline: Outline::at_checkpoint(unwritten.membership),
+            ..old.clone()
+        };
+        old.all_stretches().for_each(|stretch| self.writer.discard(stretch));
+        Ok(())
+    }
+
+    pub(super) fn put_part(
+        &mut self,
+        log: LogId,
+        position: Position,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<(), LogError> {
+        if offset == 0 {
+            self.drop_parts(log);
+            self.parts.insert(log, PartialState::new(position, self.writer.new_strand()));
+        }
+        let parts = self.parts.get_mut(&log).expect("a checkpoint's first part comes first");
+        assert_eq!((parts.position, parts.len), (position, offset), "its parts come in order");
+        let (strand, mut at) = (parts.strand, parts.extend(bytes));
+        for slice in bytes.chunks(self.slice_bytes()) {
+            self.relocation.make_room(&mut self.writer)?;
+            self.writer.put(strand, at, slice)?;
+            at += slice.len() as u64;
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_parts(&mut self, log: LogId) {
+        if let Some(parts) = self.parts.remove(&log) {
+            self.writer.keep_only(parts.strand, 0..0);
+        }
+    }
+
+    /// Writes about `budget` bytes of the waiting checkpoints, the one nearest its end first.
+    pub(super) fn write_checkpoints(&mut self, mut budget: usize) -> Result<(), LogError> {
+        self.checkpoints.sort_by_key(|next| std::cmp::Reverse(next.bytes_left()));
+        while let Some(mut next) = self.checkpoints.pop() {
+            budget = self.put_checkpoint(&mut next, budget)?;
+            if next.bytes_left() > 0 {
+                self.checkpoints.push(next);
+                break;
+            }
+            self.adopt(next)?;
+        }
+        Ok(())
+    }
+
+    /// A replica spends the quota that its `Truncate` frees at once. These bytes must not take the
+    /// room that the checkpoint needs to free it in fact, so it goes first if room is short.
+    pub(super) fn leave_room_for_checkpoints(&mut self, bytes: usize) -> Result<(), LogError> {
+        let waiting: usize = self.checkpoints.iter().map(PendingCheckpoint::bytes_left).sum();
+        if waiting > 0 && !relocation::grow_to_spare(&mut self.writer, waiting + bytes)? {
+            self.write_checkpoints(usize::MAX)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish_checkpoint(&mut self, log: LogId) -> Result<(), LogError> {
+        let Some(mut next) = self.remove_pending(log) else { return Ok(()) };
+        self.put_checkpoint(&mut next, usize::MAX)?;
+        self.adopt(next)
+    }
+
+    pub(super) fn abandon_checkpoint(&mut self, log: LogId) {
+        if let Some(abandoned) = self.remove_pending(log) {
+            self.writer.discard(&abandoned.stretch);
+        }
+    }
+
+    fn begin_checkpoint(&mut self, log: LogId, checkpoint: &Checkpoint) -> PendingCheckpoint {
+        let is_of_it = |parts: &PartialState| {
+            parts.position == checkpoint.position && parts.len == checkpoint.state.len() as u64
+        };
+        let parts = self.parts.get(&log).is_some_and(is_of_it).then(|| self.parts.remove(&log));
+        let written = (parts.flatten())
+            .unwrap_or_else(|| PartialState::new(checkpoint.position, self.writer.new_strand()));
+        PendingCheckpoint::new(log, self.writer.volume.secret(), written, checkpoint)
+    }
+
+    fn remove_pending(&mut self, log: LogId) -> Option<PendingCheckpoint> {
+        let place = self.checkpoints.iter().position(|next| next.log == log)?;
+        Some(self.checkpoints.remove(place))
+    }
+
+    /// Returns what is left of the budget.
+    fn put_checkpoint(
+        &mut self,
+        next: &mut PendingCheckpoint,
+        mut budget: usize,
+    ) -> Result<usize, LogError> {
+        while next.bytes_left() > 0 && budget > 0 {
+            self.relocation.make_room(&mut self.writer)?;
+            let (offset, bytes) = next.take(budget.min(self.slice_bytes()));
+            self.writer.put(next.stretch.strand, offset, &bytes)?;
+            budget = budget.saturating_sub(bytes.len());
+        }
+        Ok(budget)
+    }
+
+    /// Makes a `Truncate` take effect, now that its checkpoint has been put.
+    fn adopt(&mut self, checkpoint: PendingCheckpoint) -> Result<(), LogError> {
+        let PendingCheckpoint { log, position, membership, stretch, .. } = checkpoint;
+        self.writer.prepare_for(membership.len())?;
+        let head = self.writer.head(log);
+        head.outline.drop_through(position.index, head.last_index(), membership);
+        head.base = position;
+        let covered = head.stretches.partition_point(|stretch| stretch.last <= position.index);
+        let old = head.checkpoint.replace(stretch);
+        let dropped: Vec<_> = head.stretches.drain(..covered).chain(old).collect();
+        if let Some(strand) = head.stretches.first().map(|first| first.strand) {
+            // Only at a landmark is it known, without a read, where an entry begins.
+            let landmark =
+                self.writer.volume.atlas().landmark_before(strand, position.index.next());
+            if let Some(Landmark { index, offset }) = landmark {
+                let first = &mut self.writer.head(log).stretches[0];
+                first.first = index;
+                first.offsets.start = offset;
+                self.writer.keep_only(strand, offset..u64::MAX);
+            }
+        } else {
+            self.growing.remove(&log);
+        }
+        dropped.iter().for_each(|stretch| self.writer.discard(stretch));
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! The mark: the name of the last durable write, kept off the disk (I12).
+//!
+//! Invariant: nothing is acknowledged until the mark names the write that holds it. So a disk whose
+//! newest write is that one, or the one after it, holds all that was acknowledged. No old copy of
+//! the disk does, nor one that went another way from an old copy.
+//!
+//! A mark stays behind when its disk moves to another machine. So one that is older than the disk,
+//! or another disk's, says nothing about it.
+
+use std::io;
+
+use bytes::Bytes;
+use weir_types::{BrokerId, Life, LogId, Position};
+
+use crate::format::envelope;
+use crate::format::identity::Identity;
+use crate::format::manifest::{Head, Manifest, WriteName};
+use crate::{Disk, LogError, Registration, Vote};
+
+/// Names a proof, kept in the bucket, that takes the mark's place after a clean stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CleanStop {
+    /// Counts the broker's clean stops.
+    pub number: u64,
+    /// The process that stopped.
+    pub life: Life,
+}
+
+/// A signal could tear a mark that is larger than one page.
+const PAGE: usize = 4096;
+
+pub struct Mark {
+    /// The secret of the disk's identity.
+    pub disk: u64,
+    pub write: WriteName,
+    /// The replicas whose logs were complete at that write.
+    pub complete: Vec<Marked>,
+    /// That write's manifest, encoded, in case it is damaged on the disk. Empty if it is too large.
+    pub manifest: Bytes,
+}
+
+pub struct Marked {
+    pub log: LogId,
+    pub proven: bool,
+    pub vote: Vote,
+    pub last: Position,
+    pub since: Registration,
+}
+
+/// Makes the mark name this write, whose manifest was written as `encoded`.
+pub fn advance(
+    disk: &dyn Disk,
+    identity: &Identity,
+    write: WriteName,
+    manifest: &Manifest,
+    encoded: Bytes,
+) -> Result<(), LogError> {
+    let marked = |(&log, head): (&LogId, &Head)| {
+        let Head { proven, vote, own_disk, .. } = *head;
+        head.complete.then(|| Marked {
+            log,
+            proven,
+            vote,
+            last: head.last(),
+            since: own_disk.since,
+        })
+    };
+    let complete = manifest.heads.iter().filter_map(marked).collect();
+    let mut mark = Mark { disk: identity.secret, write, complete, manifest: encoded };
+    let wrap = |mark: &Mark| envelope::wrap(manifest.cluster_version, mark);
+    let whole = (mark.manifest.len() < PAGE).then(|| wrap(&mark)).filter(|it| it.len() <= PAGE);
+    let bytes = whole.unwrap_or_else(|| {
+        mark.manifest.clear();
+        wrap(&mark)
+    });
+    disk.store_mark(identity.broker, &bytes).map_err(|source| LogError::Io {
+        action: "store the mark of the log",
+        dir: disk.location().to_owned(),
+        source,
+    })
+}
+
+impl Mark {
+    pub fn manifest(&self) -> Option<Manifest> {
+        Manifest::decode(&self.manifest).ok()
+    }
+
+    pub fn load(disk: &dyn Disk, broker: BrokerId) -> Result<Option<Self>, LogError> {
+        let failed = |source| LogError::io("read the mark of the log", disk.location(), source);
+        envelope::intact(disk, envelope::unwrap(&disk.load_mark(broker).map_err(failed)?))
+    }
+
+    /// Whether it says anything about a disk whose newest write is this one.
+    pub fn bears_on(&self, identity: &Identity, newest: WriteName, manifest: &Manifest) -> bool {
+        // The writes of a disk that was rolled back are numbered anew, but its rejoins are not.
+        let has_rejoined_since = |marked: &Marked| {
+            manifest.heads.get(&marked.log).is_some_and(|head| head.own_disk.since > marked.since)
+        };
+        let is_older =
+            self.write.number < newest.number || self.complete.iter().any(has_rejoined_since);
+        self.disk == identity.secret && (self.write == manifest.previous || !is_older)
+    }
+
+    pub fn proves(&self, log: LogId) -> bool {
+        self.complete.iter().any(|marked| marked.log == log && marked.proven)
+    }
+
+    /// On a disk that is behind the mark: did the writes that it lacks leave this replica alone?
+    pub fn agrees_with(&self, log: LogId, head: &Head) -> bool {
+        let found = (log, head.vote, head.last());
+        self.complete.iter().any(|marked| (marked.log, marked.vote, marked.last) == found)
+    }
+}
+
+pub fn erase(disk: &dyn Disk, broker: BrokerId) -> io::Result<()> {
+    disk.store_mark(broker, &[0; 8])
+}
+
+/// After a failed sync nobody knows what the disk holds, so the mark is erased.
+pub fn sync_failed(disk: &dyn Disk, broker: BrokerId, source: io::Error) -> LogError {
+    if let Err(error) = erase(disk, broker) {
+        tracing::error!(%error, "the mark could not be erased after a failed sync");
+    }
+    LogError::SyncFailed { dir: disk.location().to_owned(), source }
+}

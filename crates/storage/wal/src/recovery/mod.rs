@@ -1,0 +1,251 @@
+//! Works out at start what the disk holds, and how far each replica may trust it.
+//!
+//! Invariant: every entry has passed its checksum or is reported as damaged, and none is dropped. A
+//! replica that is known to have lost writes, and so cannot say what it lacks, is `Incomplete`.
+
+mod last_write;
+mod scan;
+mod survey;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use bytes::Bytes;
+use weir_types::format::decode;
+use weir_types::{BrokerId, ClusterVersion, LogId};
+
+use self::scan::{NewestWrite, WrittenSegment};
+use self::survey::Survey;
+use crate::format::entry;
+use crate::format::frame::{SegmentId, StrandId, WriteNumber};
+use crate::format::identity::Identity;
+use crate::format::manifest::{Head, Manifest};
+use crate::mark::{self, Mark};
+use crate::volume::Volume;
+use crate::writer::Resume;
+use crate::{Checkpoint, Damage, Disk, LogConfig, LogError, Recovered};
+
+type Surveys = BTreeMap<StrandId, Survey>;
+
+pub struct Recovery {
+    pub volume: Volume,
+    pub resume: Resume,
+    pub replicas: BTreeMap<LogId, Recovered>,
+}
+
+pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError> {
+    let unreadable = |source| LogError::io("read the log", disk.location(), source);
+    let volume = Volume::new(Identity::establish(disk, config)?, disk.block_size());
+    let full_size = open_segments(disk, config.broker, &volume)?;
+    let written = WrittenSegment::all(&volume).map_err(unreadable)?;
+    let (newest, broken) = scan::newest(disk, &volume, &written)?;
+
+    let starts = broken.iter().chain(newest.iter().map(|newest| &newest.name.number));
+    let start = starts.map(|number| number.start).max().unwrap_or(0).saturating_add(1);
+    let number = WriteNumber { start, count: 0 };
+    let mut replicas = BTreeMap::new();
+    let Some(mut newest) = newest else {
+        let manifest = Manifest { life: config.life, ..Manifest::default() };
+        return Ok(Recovery { volume, resume: Resume { manifest, number, end: None }, replicas });
+    };
+
+    let refuse_if_too_new = |manifest: &Manifest| {
+        let (found, knows) = (manifest.cluster_version, config.knows);
+        if found > knows {
+            return Err(LogError::TooNew { dir: disk.location().to_owned(), found, knows });
+        }
+        Ok(())
+    };
+    refuse_if_too_new(&newest.manifest)?;
+
+    let mark = Mark::load(disk, config.broker)?;
+    let bears = |mark: &Mark| mark.bears_on(&volume.identity, newest.name, &newest.manifest);
+    if let Some(mark) = mark.filter(bears) {
+        let damaged = last_write::damaged(&volume, &written, &newest, &mark);
+        newest = damaged.map_err(unreadable)?.unwrap_or(newest);
+        refuse_if_too_new(&newest.manifest)?;
+        hold_against(&mark, &mut newest, disk, &volume.identity)?;
+    } else if may_have_lost_writes(&volume, &newest, &broken, &full_size) {
+        tracing::warn!(dir = disk.location(), "the end of the log is damaged");
+        newest.manifest.heads.values_mut().for_each(|head| head.complete = false);
+    }
+
+    let mut surveys = survey(&volume, &written, &newest).map_err(unreadable)?;
+    let version = newest.manifest.cluster_version;
+    newest.manifest.heads.retain(|&log, head| {
+        let Some(found) = describe(log, head, version, &mut surveys) else {
+            return false;
+        };
+        replicas.insert(log, found);
+        true
+    });
+    let manifest = Manifest { life: config.life, previous: newest.name, ..newest.manifest };
+    let resume = Resume { manifest, number, end: Some((newest.segment, newest.end)) };
+    Ok(Recovery { volume, resume, replicas })
+}
+
+/// Holds the newest write against the mark, and notes in each head what that shows (I12).
+fn hold_against(
+    mark: &Mark,
+    newest: &mut NewestWrite,
+    disk: &dyn Disk,
+    identity: &Identity,
+) -> Result<(), LogError> {
+    // The disk is level with the mark, or one write ahead of it: the process merely ended.
+    let is_current = [newest.name, newest.manifest.previous].contains(&mark.write);
+    if is_current {
+        for (&log, head) in &mut newest.manifest.heads {
+            head.proven = mark.proves(log);
+        }
+        // Or one more crash could leave the disk two writes ahead of the mark.
+        mark::advance(disk, identity, newest.name, &newest.manifest, newest.manifest.encode())
+    } else {
+        tracing::warn!(dir = disk.location(), "the log is not as this machine last left it");
+        for (&log, head) in &mut newest.manifest.heads {
+            head.complete &= mark.agrees_with(log, head);
+        }
+        Ok(())
+    }
+}
+
+/// Gives the atlas a place for every segment up to the last. Returns those that are not short.
+fn open_segments(
+    disk: &dyn Disk,
+    broker: BrokerId,
+    volume: &Volume,
+) -> Result<BTreeSet<SegmentId>, LogError> {
+    let failed = |source| LogError::io("open a segment", disk.location(), source);
+    let names = disk.list().map_err(failed)?;
+    let present: BTreeSet<_> =
+        names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
+    let mut full_size = BTreeSet::new();
+    let Some(&last) = present.last() else { return Ok(full_size) };
+    for id in (0..=last.0).map(SegmentId) {
+        let file = present.contains(&id).then(|| disk.open(&id.file_name()));
+        let file = file.transpose().map_err(failed)?;
+        if let Some(file) = &file {
+            // The last process may have died with a write in the page cache only.
+            file.sync().map_err(|source| mark::sync_failed(disk, broker, source))?;
+            let size = file.size().map_err(failed)?;
+            // It was being made. Mending it would need space that the disk may not have.
+            if size == 0 && id == last {
+                break;
+            }
+            if size >= volume.segment_size() as u64 {
+                full_size.insert(id);
+            }
+        }
+        volume.atlas().add_segment(file);
+    }
+    Ok(full_size)
+}
+
+/// With no mark to say so: is there a sign that the newest whole write was not the last durable
+/// one?
+fn may_have_lost_writes(
+    volume: &Volume,
+    newest: &NewestWrite,
+    broken: &[WriteNumber],
+    full_size: &BTreeSet<SegmentId>,
+) -> bool {
+    // Only the very next write can be torn, or the first of a later start.
+    let not_torn = |number: &WriteNumber| *number != newest.name.number.next() && number.count > 0;
+    let moved_on_to = newest.manifest.spare.filter(|_| newest.end > volume.segment_size() / 2);
+    // One bad sector hides no more than a torn write does, but two can hide a write and its successor.
+    let next = [(newest.segment, newest.end)].into_iter().chain(moved_on_to.map(|it| (it, 0)));
+    let blocks = next.flat_map(|(segment, at)| [(segment, at), (segment, at + volume.block)]);
+    let unreadable = blocks.filter(|&(it, at)| last_write::is_unreadable(volume, it, at)).count();
+    broken.iter().any(not_torn)
+        || !full_size.contains(&newest.segment)
+        || moved_on_to.is_some_and(|spare| !full_size.contains(&spare))
+        || unreadable >= 2
+}
+
+/// Fills the atlas, and checks every strand that the manifest names.
+fn survey(
+    volume: &Volume,
+    written: &[WrittenSegment],
+    newest: &NewestWrite,
+) -> io::Result<Surveys> {
+    let mut surveys = Surveys::new();
+    for head in newest.manifest.heads.values() {
+        let first = head.base.index.next();
+        let log = head.stretches.iter().map(|stretch| Survey::of_entries(volume, stretch, first));
+        let all = head.checkpoint.iter().map(|it| Survey::of_checkpoint(volume, it)).chain(log);
+        for (stretch, survey) in head.all_stretches().zip(all) {
+            volume.atlas().add_strand(stretch.strand, stretch.offsets.clone());
+            surveys.insert(stretch.strand, survey);
+        }
+    }
+    let mut doubtful = Vec::new();
+    for segment in written.iter().filter(|segment| newest.manifest.uses(segment.id)) {
+        let (bytes, writes) = segment.read(volume)?;
+        for write in writes.iter().filter(|write| write.number <= newest.name.number) {
+            for frame in &write.frames {
+                let Some(survey) = surveys.get_mut(&frame.strand) else { continue };
+                if write.whole.is_some() {
+                    survey.offer(volume, frame, &bytes[frame.payload()]);
+                    volume.atlas().place(segment.id, frame);
+                } else {
+                    doubtful.push((write.has_manifest, segment.id, *frame));
+                }
+            }
+        }
+    }
+    // A frame of a damaged write may well be intact, but any other copy is better. Of two such
+    // frames, the later may be the repair of the earlier.
+    doubtful.sort_by_key(|&(has_manifest, ..)| has_manifest);
+    for (_, segment, frame) in doubtful.iter().rev() {
+        volume.atlas().place_where_missing(*segment, frame);
+    }
+    surveys.values_mut().try_for_each(|survey| survey.finish(volume))?;
+    Ok(surveys)
+}
+
+/// `None` if the replica has only a vote, and no log.
+fn describe(
+    log: LogId,
+    head: &mut Head,
+    cluster_version: ClusterVersion,
+    surveys: &mut Surveys,
+) -> Option<Recovered> {
+    let stretch = head.checkpoint.as_ref()?;
+    // An empty state, such as a tombstone's, cannot be lost.
+    let empty = (stretch.offsets.end == entry::HEADER as u64).then(Bytes::new);
+    let state = surveys.remove(&stretch.strand)?.data.or(empty);
+    let mut damage = Damage { checkpoint: state.is_none(), entries: Vec::new() };
+    let membership = decode(&head.outline.first_membership).ok()?;
+    let checkpoint =
+        Checkpoint { position: head.base, membership, state: state.unwrap_or_default() };
+
+    let mut footprints = Vec::new();
+    for survey in head.stretches.iter().filter_map(|stretch| surveys.remove(&stretch.strand)) {
+        survey.damage.entries.iter().for_each(|run| damage.add(*run.start(), *run.end()));
+        footprints.extend(survey.footprints);
+    }
+    if !damage.is_empty() {
+        let (entries, first) = (damage.entry_count(), damage.first_entry().map(|it| it.0));
+        tracing::warn!(%log, checkpoint = damage.checkpoint, entries, first, "the log is damaged");
+    }
+
+    let last = head.last();
+    head.proven &= head.complete;
+    head.commit = head.commit.min(last.index).max(head.base.index);
+    let Head { vote, commit, dismissed_at, .. } = *head;
+    Some(Recovered {
+        cluster_version,
+        standing: head.standing(),
+        vote,
+        commit,
+        checkpoint,
+        term_starts: head.outline.term_starts.clone(),
+        membership_entries: head.outline.membership_entries(),
+        last,
+        damage,
+        footprints,
+        dismissed_at,
+        clean_stop: head.clean_stop,
+        own_disk: head.own_disk,
+        registry: head.registry.clone(),
+    })
+}

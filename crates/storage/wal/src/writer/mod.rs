@@ -1,0 +1,308 @@
+//! Turns bytes of strands into durable writes, one segment after another.
+//!
+//! Invariants: a write begins only when the one before it is durable, and on a block of its own.
+//! The atlas lets go of bytes only when a manifest that does not need them is durable. A write can
+//! end anywhere, so the heads must make sense whenever bytes are put.
+
+mod draft;
+mod segments;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use weir_types::{ClusterVersion, LogId};
+
+use self::draft::{Draft, FRAME_OVERHEAD};
+use crate::error::is_out_of_space;
+use crate::format::frame::{CHECKSUM, SegmentId, StrandId, WriteNumber};
+use crate::format::manifest::{Head, Manifest, Stretch, WriteName};
+use crate::mark;
+use crate::volume::Volume;
+use crate::{Disk, LogError};
+
+const LARGEST_WRITE: usize = 4 << 20;
+/// No single change adds this much to the manifest, but for the bytes of a membership.
+pub const MANIFEST_GROWTH: usize = 128;
+/// What a write itself can add to it, beside the bitmap: the names of the write before, and a spare.
+pub const WRITE_GROWTH: usize = 48;
+/// A write with less room than this for bytes is not worth its manifest.
+const SMALLEST_FRAME: usize = 64;
+
+/// Where a log that has just been opened goes on.
+pub struct Resume {
+    pub manifest: Manifest,
+    pub number: WriteNumber,
+    /// The segment being written, and the place in it. `None` if there is no write yet.
+    pub end: Option<(SegmentId, usize)>,
+}
+
+pub struct Writer {
+    disk: Arc<dyn Disk>,
+    pub volume: Volume,
+    manifest: Manifest,
+    /// The room at the end of the draft that is kept for the manifest. It is never too little, also
+    /// when the change that is under way has ended.
+    manifest_room: usize,
+    /// No change has begun since that was measured, so to measure again would gain nothing.
+    is_measured: bool,
+    /// Of the largest that was written.
+    manifest_bytes: usize,
+    /// The heads differ from the disk in more than hints.
+    changed: bool,
+    /// The last write only repeated the manifest before it.
+    pub has_repeated: bool,
+    draft: Draft,
+    /// The part of each strand to keep, once the draft is durable.
+    trims: Vec<(StrandId, Range<u64>)>,
+    number: WriteNumber,
+    strands_made: u32,
+    active: Option<SegmentId>,
+    /// Where in the active segment the draft will go.
+    at: usize,
+    segment_limit: usize,
+    /// The segments from this one on are being given up.
+    pub segments_kept: usize,
+    /// It owns several times what it needs, as a few live bytes pin each segment.
+    pub has_spread: bool,
+    /// As the file system last said.
+    disk_free: u64,
+    /// The disk refused the last segment, whatever it says is free. A quota on its user may do that.
+    is_disk_full: bool,
+    /// A write that finds no space waits for some. At start it is better to say so and stop.
+    pub waits_for_space: bool,
+}
+
+impl Writer {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        volume: Volume,
+        segment_limit: usize,
+        Resume { manifest, number, end }: Resume,
+    ) -> Result<Self, LogError> {
+        let draft = Draft::new(volume.segment_size().min(LARGEST_WRITE))
+            .map_err(|source| LogError::io("map memory for the log", disk.location(), source))?;
+        let mut writer = Self {
+            active: end.map(|(segment, _)| segment),
+            at: end.map_or(volume.segment_size(), |(_, at)| at),
+            disk_free: disk.free_bytes(),
+            disk,
+            volume,
+            manifest,
+            manifest_room: 0,
+            is_measured: false,
+            manifest_bytes: 0,
+            changed: true,
+            has_repeated: false,
+            draft,
+            trims: Vec::new(),
+            number,
+            strands_made: 0,
+            segment_limit,
+            segments_kept: usize::MAX,
+            has_spread: false,
+            is_disk_full: false,
+            waits_for_space: false,
+        };
+        writer.measure(writer.manifest.encode().len());
+        // What recovery found must be durable before the files that show it are mended.
+        writer.flush()?;
+        for segment in (0..writer.segment_count()).map(|place| SegmentId(place as u16)) {
+            match writer.mend(segment) {
+                // The disk filled while it was being made.
+                Err(LogError::DiskFull { .. }) if writer.give_up_if_last_and_free(segment)? => {}
+                mended => drop(mended?),
+            }
+        }
+        Ok(writer)
+    }
+
+    pub fn heads(&self) -> &BTreeMap<LogId, Head> {
+        &self.manifest.heads
+    }
+
+    /// Comes before each change to a head: keeps room for the manifest as the change will leave it.
+    pub fn prepare(&mut self) -> Result<(), LogError> {
+        self.prepare_for(0)
+    }
+
+    /// Likewise, for a change that also puts this many bytes of a membership into the head.
+    pub fn prepare_for(&mut self, membership: usize) -> Result<(), LogError> {
+        let growth = MANIFEST_GROWTH + membership;
+        self.measure_if_short_of(growth);
+        if !self.draft.is_empty() && self.room() < growth {
+            self.flush()?;
+        }
+        self.manifest_room += growth;
+        self.is_measured = false;
+        Ok(())
+    }
+
+    /// For a change, which `prepare` must come before. Makes the head if there is none.
+    pub fn head(&mut self, log: LogId) -> &mut Head {
+        self.changed = true;
+        self.manifest.heads.entry(log).or_default()
+    }
+
+    /// A change through this goes to disk with the next write, but does not cause one.
+    pub fn head_for_hint(&mut self, log: LogId) -> Option<&mut Head> {
+        self.manifest.heads.get_mut(&log)
+    }
+
+    /// Returns the logs that it proved. No later mark proves them either.
+    pub fn give_up_mark(&mut self) -> Result<Vec<LogId>, LogError> {
+        mark::erase(&*self.disk, self.volume.identity.broker)
+            .map_err(|source| self.io_error("erase the mark of the log", source))?;
+        let heads = self.manifest.heads.iter_mut();
+        Ok(heads
+            .filter_map(|(&log, head)| std::mem::take(&mut head.proven).then_some(log))
+            .collect())
+    }
+
+    pub fn upgrade(&mut self, version: ClusterVersion) {
+        self.changed = true;
+        self.manifest.cluster_version = self.manifest.cluster_version.max(version);
+    }
+
+    pub fn remove_head(&mut self, log: LogId) {
+        self.changed = true;
+        let head = self.manifest.heads.remove(&log).unwrap_or_default();
+        head.all_stretches().for_each(|stretch| self.discard(stretch));
+    }
+
+    pub fn new_strand(&mut self) -> StrandId {
+        self.strands_made += 1;
+        let strand = StrandId { start: self.number.start, count: self.strands_made };
+        self.volume.atlas().add_strand(strand, 0..u64::MAX);
+        strand
+    }
+
+    /// The rest of the strand is let go of once the next write is durable.
+    pub fn keep_only(&mut self, strand: StrandId, kept: Range<u64>) {
+        self.changed = true;
+        self.trims.push((strand, kept));
+    }
+
+    pub fn discard(&mut self, stretch: &Stretch) {
+        self.keep_only(stretch.strand, 0..0);
+    }
+
+    /// Adds bytes to the draft, and writes it whenever it is full.
+    pub fn put(&mut self, id: StrandId, mut offset: u64, mut bytes: &[u8]) -> Result<(), LogError> {
+        while !bytes.is_empty() {
+            self.measure_if_short_of(bytes.len().max(SMALLEST_FRAME));
+            if self.room() < SMALLEST_FRAME {
+                self.flush()?;
+            }
+            if self.room() < SMALLEST_FRAME {
+                self.next_segment()?;
+            }
+            let (now, later) = bytes.split_at(bytes.len().min(self.room()));
+            if now.is_empty() {
+                return Err(self.out_of_space());
+            }
+            self.draft.push(id, offset, now);
+            offset += now.len() as u64;
+            bytes = later;
+        }
+        Ok(())
+    }
+
+    pub fn unwritten(&self) -> usize {
+        self.draft.len()
+    }
+
+    /// Makes all that was put or changed durable, and advances the mark.
+    pub fn flush(&mut self) -> Result<(), LogError> {
+        if self.draft.is_empty() && !self.changed {
+            return Ok(());
+        }
+        if self.draft.is_empty() {
+            self.measure_if_short_of(1);
+            if self.room() == 0 {
+                self.next_segment()?;
+            }
+            if self.room() == 0 {
+                return Err(self.out_of_space());
+            }
+        }
+        let active = self.active.expect("there is room, so there is a segment");
+        let file = self.file(active)?;
+        let broker = self.volume.identity.broker;
+        self.describe_segments(active);
+        let framing = self.volume.framing(active);
+        let manifest = self.manifest.encode();
+        assert!(manifest.len() <= self.manifest_room, "the manifest has outgrown its room");
+        self.manifest_bytes = self.manifest_bytes.max(manifest.len());
+        let (blocks, checksum) = self.draft.close(framing, self.at, self.number, &manifest);
+        assert!(self.at + blocks.len() <= self.volume.segment_size(), "a write fits its segment");
+        while let Err(source) = file.write_at(self.at as u64, blocks) {
+            // A file system that copies on write needs free space even within a file. Nothing
+            // counts on this write yet, so it is safe to make the whole of it again.
+            if !(is_out_of_space(&source) && self.waits_for_space && self.disk.wait_for_space()) {
+                return Err(mark::sync_failed(&*self.disk, broker, source));
+            }
+        }
+        self.at += blocks.len();
+
+        let name = WriteName { life: self.manifest.life, number: self.number, checksum };
+        self.measure(manifest.len());
+        mark::advance(&*self.disk, &self.volume.identity, name, &self.manifest, manifest)?;
+        self.manifest.previous = name;
+        self.number = self.number.next();
+        self.changed = false;
+        self.has_repeated = false;
+
+        let mut atlas = self.volume.atlas();
+        self.draft.drain().for_each(|frame| atlas.place(active, &frame));
+        self.trims.drain(..).for_each(|(strand, kept)| atlas.keep_only(strand, kept));
+        atlas.heads.clone_from(&self.manifest.heads);
+        Ok(())
+    }
+
+    pub fn repeat_manifest(&mut self) -> Result<(), LogError> {
+        self.flush()?;
+        self.changed = true;
+        self.flush()?;
+        self.has_repeated = true;
+        Ok(())
+    }
+
+    /// Sets the room from the length of the manifest as it is now.
+    fn measure(&mut self, len: usize) {
+        let bitmap = self.segment_limit.max(self.segment_count()).div_ceil(8);
+        self.manifest_room = len + bitmap + WRITE_GROWTH + MANIFEST_GROWTH;
+        self.is_measured = true;
+    }
+
+    /// Each change takes room for the most that it could add, and adds next to nothing. Only toward
+    /// the end of a write is it worth encoding the manifest to get the difference back.
+    fn measure_if_short_of(&mut self, bytes: usize) {
+        if !self.is_measured && self.room() < bytes {
+            let before = self.manifest_room;
+            self.measure(self.manifest.encode().len());
+            self.manifest_room = self.manifest_room.min(before);
+        }
+    }
+
+    /// The most that the next write may be.
+    fn write_limit(&self) -> usize {
+        (self.volume.segment_size() - self.at).min(self.draft.capacity())
+    }
+
+    /// How many more bytes the draft can take.
+    fn room(&self) -> usize {
+        let taken = self.draft.len() + self.manifest_room + 2 * FRAME_OVERHEAD + CHECKSUM;
+        self.write_limit().saturating_sub(taken)
+    }
+
+    pub fn out_of_space(&self) -> LogError {
+        let dir = self.disk.location().to_owned();
+        let below_capacity = self.segment_count() < self.segment_limit;
+        if below_capacity { LogError::DiskFull { dir } } else { LogError::OverCapacity { dir } }
+    }
+
+    pub fn io_error(&self, action: &'static str, source: std::io::Error) -> LogError {
+        LogError::io(action, self.disk.location(), source)
+    }
+}

@@ -1,0 +1,155 @@
+//! A catalog and a bucket with a little of everything in them: ranges, folds, slots and snapshots.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tokio::time::sleep;
+use weir_catalog::*;
+use weir_index::{Attempt, Chunk, FinishedRun, Layout, MemoryBucket, RangeName, upload};
+use weir_types::*;
+
+use crate::brokers::SCANS;
+
+pub const SHARD: ShardId = ShardId(0);
+
+pub struct Sealed {
+    pub bucket: MemoryBucket,
+    /// Every command that was proposed, and the catalog as it was before.
+    pub past: Vec<(Catalog, Command)>,
+    pub catalog: Catalog,
+}
+
+struct Chair(Mutex<Sealed>);
+
+pub fn batch(compression: Compression, first: i32) -> Batch {
+    let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
+    let builder = BatchBuilder::default().compression(compression).sequence(sequence);
+    builder.record(Timestamp(20), b"scan scan scan").record(Timestamp(10), b"").build()
+}
+
+impl Sealed {
+    pub async fn new() -> Self {
+        let founding = Founding {
+            cluster: ClusterId(1),
+            brokers: 1,
+            shards: 1,
+            replicas: 1,
+            version: ClusterVersion::NEWEST,
+        };
+        Self::kept_during(Catalog::found(founding), Chair::live).await
+    }
+
+    /// A bucket to which a keeper has just archived that catalog.
+    pub async fn archive_of(catalog: Catalog) -> MemoryBucket {
+        Self::kept_during(catalog, async |_, _| sleep(Duration::from_secs(1)).await).await.bucket
+    }
+
+    async fn kept_during(catalog: Catalog, life: impl AsyncFnOnce(&Chair, &MemoryBucket)) -> Self {
+        let bucket = MemoryBucket::new(1);
+        let chair =
+            Arc::new(Chair(Mutex::new(Self { bucket: bucket.clone(), past: vec![], catalog })));
+        let (chore_interval, orphan_interval) = (Duration::from_secs(1), Duration::from_secs(600));
+        let config = KeeperConfig {
+            chore_interval,
+            orphan_interval,
+            fanout: 2,
+            slots_per_snapshot: 5,
+            ..KeeperConfig::default()
+        };
+        tokio::select! {
+            biased;
+            () = life(&chair, &bucket) => {}
+            () = keep(Arc::new(bucket.clone()), chair.clone(), config) => {}
+        }
+        let chair = Arc::into_inner(chair).expect("the keeper has been dropped");
+        chair.0.into_inner().expect("nothing has panicked")
+    }
+}
+
+impl Chair {
+    async fn live(&self, bucket: &MemoryBucket) {
+        let (name, broker) = (|| "scans".to_owned(), BrokerId(0));
+        let settings = vec![("retention.ms".into(), "-1".into())];
+        let changes = vec![("retention.bytes".into(), Some("100000".into()))];
+        let validate_only = false;
+        for command in [
+            Command::Register { broker, info: BrokerInfo::default() },
+            Command::CreateTopic { name: name(), partitions: 1, settings, validate_only },
+            Command::GrowTopic { name: name(), partitions: 2, validate_only },
+            Command::AlterTopic { name: name(), changes, replace: false, validate_only },
+            Command::ClaimSeed { shard: SHARD, incarnation: Incarnation(0), broker },
+            Command::ReserveProducerIds,
+        ] {
+            self.propose(command).await;
+        }
+        for number in 0..5 {
+            let (base, from) = (Offset(number * 2), LogIndex(number));
+            let mut bytes = batch(Compression::None, 0).bytes().to_vec();
+            stamp(&mut bytes, base, LeaderEpoch(1));
+            let chunk =
+                Chunk { bytes: bytes.into(), base, end: base + 2, max_timestamp: Timestamp(20) };
+            let runs =
+                vec![FinishedRun { partition: SCANS, retention_class: 0, chunks: vec![chunk] }];
+            let (generation, incarnation) = Default::default();
+            let range = RangeName {
+                cluster: ClusterId(1),
+                generation,
+                shard: SHARD,
+                incarnation,
+                from,
+                to: from.next(),
+            };
+            let seal =
+                upload(bucket, range, Attempt(1), Layout::new(runs, None), "state".into()).await;
+            self.propose(Command::Seal(seal.expect("the bucket is perfect"))).await;
+            sleep(Duration::from_secs(2)).await;
+        }
+        let (incarnation, among) = Default::default();
+        self.propose(Command::RaiseStart(vec![(SCANS, Offset(1))])).await;
+        self.propose(Command::Revive { shard: SHARD, incarnation, among, salvage: Box::default() })
+            .await;
+        self.propose(Command::AddShards { total: 2, among: [].into() }).await;
+        let partition = PartitionId { index: 1, ..SCANS };
+        self.propose(Command::Move { partitions: vec![partition], to: ShardId(1) }).await;
+        sleep(Duration::from_secs(2)).await;
+        let (id, end) = (self.catalog().moves()[&partition].id, Offset(UNSEALED_OFFSET_LIMIT));
+        let hand_over = HandOver { partition, id, end, term: Term(1), producers: "".into() };
+        for command in [
+            Command::HandOver(hand_over),
+            Command::Arrived { partition, id },
+            Command::Register { broker: BrokerId(1), info: BrokerInfo::default() },
+            Command::ChooseVoters([broker].into()),
+            Command::Drain(BrokerId(1)),
+            Command::Retire(BrokerId(1)),
+        ] {
+            assert!(matches!(self.propose(command).await, Some(Ok(_))));
+        }
+        sleep(Duration::from_secs(5)).await;
+    }
+}
+
+#[async_trait]
+impl Seat for Chair {
+    fn catalog(&self) -> Arc<Catalog> {
+        Arc::new(self.0.lock().expect("nothing has panicked").catalog.clone())
+    }
+
+    async fn changed(&self, since: CatalogVersion) {
+        while self.catalog().version() <= since {
+            sleep(Duration::from_millis(300)).await;
+        }
+    }
+
+    async fn propose(&self, command: Command) -> Option<Result<Outcome, Rejection>> {
+        let Sealed { past, catalog, .. } = &mut *self.0.lock().expect("nothing has panicked");
+        past.push((catalog.clone(), command.clone()));
+        Some(catalog.apply(command))
+    }
+
+    fn wall(&self) -> Timestamp {
+        Timestamp(30)
+    }
+
+    fn alarm(&self, _: &'static str, _: Option<String>) {}
+}

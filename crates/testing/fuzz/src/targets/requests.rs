@@ -1,0 +1,124 @@
+//! A valid request of each kind that Weir serves, in every version that can say it.
+
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::{Encodable, Request, StrBytes};
+use weir_types::Compression;
+
+use crate::sealed::batch;
+
+/// A message with these fields set. Its type cannot be built in one expression.
+macro_rules! with {
+    ($kind:ty { $($field:ident: $value:expr),* $(,)? }) => {{
+        let mut message = <$kind>::default();
+        $(message.$field = $value;)*
+        message
+    }};
+}
+
+/// Without their sizes.
+#[derive(Default)]
+struct Frames(Vec<Vec<u8>>);
+
+pub fn every_kind() -> Vec<Vec<u8>> {
+    let mut frames = Frames::default();
+    frames.partitions();
+    frames.groups();
+    frames.admin();
+    frames.0
+}
+
+fn name<T: From<StrBytes>>(name: &'static str) -> T {
+    StrBytes::from_static_str(name).into()
+}
+
+#[rustfmt::skip]
+impl Frames {
+    fn add<R: Request>(&mut self, request: R) {
+        let before = self.0.len();
+        for version in R::VERSIONS.min..=R::VERSIONS.max.min(12) {
+            let header = with!(RequestHeader { request_api_key: R::KEY, request_api_version: version });
+            let mut frame = Vec::new();
+            let head = header.encode(&mut frame, R::header_version(version));
+            self.0.extend(head.and(request.encode(&mut frame, version)).ok().map(|()| frame));
+        }
+        assert!(self.0.len() > before, "no version of request {} can say this", R::KEY);
+    }
+
+    fn partitions(&mut self) {
+        use {fetch_request::*, list_offsets_request::*, metadata_request::*, produce_request::*};
+        use offset_for_leader_epoch_request::*;
+
+        self.add(ApiVersionsRequest::default());
+        self.add(with!(InitProducerIdRequest { transactional_id: None }));
+        self.add(with!(MetadataRequest { topics: Some(vec![with!(MetadataRequestTopic { name: Some(name("scans")) })]) }));
+        let data = with!(PartitionProduceData { records: Some(batch(Compression::None, 0).bytes().clone()) });
+        let topic = with!(TopicProduceData { name: name("scans"), partition_data: vec![data] });
+        self.add(with!(ProduceRequest { acks: -1, topic_data: vec![topic] }));
+        let partitions = vec![with!(FetchPartition { partition_max_bytes: 1000 })];
+        let topics = vec![with!(FetchTopic { topic: name("scans"), partitions: partitions })];
+        self.add(with!(FetchRequest { topics: topics.clone() }));
+        self.add(with!(FetchRequest { topics: topics, session_epoch: 0, min_bytes: 1, max_wait_ms: 9 }));
+        let topic = with!(ListOffsetsTopic { name: name("scans"), partitions: vec![Default::default()] });
+        self.add(with!(ListOffsetsRequest { topics: vec![topic] }));
+        let topic = with!(OffsetForLeaderTopic { topic: name("scans"), partitions: vec![Default::default()] });
+        self.add(with!(OffsetForLeaderEpochRequest { topics: vec![topic] }));
+    }
+
+    fn groups(&mut self) {
+        use {join_group_request::*, offset_commit_request::*, offset_delete_request::*};
+        use {offset_fetch_request::*, sync_group_request::*};
+
+        self.add(with!(FindCoordinatorRequest { key: name("g") }));
+        self.add(with!(FindCoordinatorRequest { coordinator_keys: vec![name("g")] }));
+        let subscription = b"\0\0\0\0\0\x01\0\x05scans\xff\xff\xff\xff";
+        let protocol = with!(JoinGroupRequestProtocol { name: name("range"), metadata: subscription[..].into() });
+        let join = with!(JoinGroupRequest {
+            group_id: name("g"), session_timeout_ms: 6000, protocol_type: name("consumer"), protocols: vec![protocol],
+        });
+        self.add(join.clone().with_group_instance_id(Some(name("i"))));
+        self.add(join);
+        let assignments = vec![with!(SyncGroupRequestAssignment { member_id: name("m") })];
+        self.add(with!(SyncGroupRequest { group_id: name("g"), member_id: name("m"), assignments: assignments }));
+        self.add(with!(HeartbeatRequest { group_id: name("g"), member_id: name("m") }));
+        self.add(with!(ConsumerGroupHeartbeatRequest { group_id: name("g"), member_id: name("m") }));
+        self.add(with!(LeaveGroupRequest { group_id: name("g"), member_id: name("m") }));
+        let member = with!(leave_group_request::MemberIdentity { group_instance_id: Some(name("i")) });
+        self.add(with!(LeaveGroupRequest { group_id: name("g"), members: vec![member] }));
+        let topic = with!(OffsetCommitRequestTopic { name: name("scans"), partitions: vec![Default::default()] });
+        self.add(with!(OffsetCommitRequest { group_id: name("h"), topics: vec![topic] }));
+        let topic = with!(OffsetFetchRequestTopic { name: name("scans"), partition_indexes: vec![0] });
+        self.add(with!(OffsetFetchRequest { group_id: name("h"), topics: Some(vec![topic]) }));
+        self.add(with!(OffsetFetchRequest { groups: vec![with!(OffsetFetchRequestGroup { group_id: name("h"), topics: None })] }));
+        let topic = with!(OffsetDeleteRequestTopic { name: name("scans"), partitions: vec![Default::default()] });
+        self.add(with!(OffsetDeleteRequest { group_id: name("h"), topics: vec![topic] }));
+        self.add(ListGroupsRequest::default());
+        self.add(with!(DescribeGroupsRequest { groups: vec![name("g")] }));
+        self.add(with!(DeleteGroupsRequest { groups_names: vec![name("h")] }));
+    }
+
+    fn admin(&mut self) {
+        use {create_partitions_request::*, create_topics_request::*, delete_records_request::*};
+        use {alter_configs_request as whole, incremental_alter_configs_request as partial};
+
+        let (key, value) = (name::<StrBytes>("retention.ms"), Some(name::<StrBytes>("1000")));
+        let configs = vec![with!(CreatableTopicConfig { name: key.clone(), value: value.clone() })];
+        let topic = with!(CreatableTopic { name: name("new"), num_partitions: 1, replication_factor: -1, configs: configs });
+        self.add(with!(CreateTopicsRequest { topics: vec![topic] }));
+        self.add(with!(DeleteTopicsRequest { topic_names: vec![name("new")] }));
+        self.add(with!(DeleteTopicsRequest { topics: vec![Default::default()] }));
+        let topic = with!(CreatePartitionsTopic { name: name("new"), count: 2, assignments: None });
+        self.add(with!(CreatePartitionsRequest { topics: vec![topic] }));
+        let topic = with!(DeleteRecordsTopic { name: name("scans"), partitions: vec![Default::default()] });
+        self.add(with!(DeleteRecordsRequest { topics: vec![topic] }));
+        let resource = with!(describe_configs_request::DescribeConfigsResource {
+            resource_type: 2, resource_name: name("scans"), configuration_keys: None,
+        });
+        self.add(with!(DescribeConfigsRequest { resources: vec![resource] }));
+        let configs = vec![with!(whole::AlterableConfig { name: key.clone(), value: value.clone() })];
+        let resource = with!(whole::AlterConfigsResource { resource_type: 2, resource_name: name("scans"), configs: configs });
+        self.add(with!(AlterConfigsRequest { resources: vec![resource] }));
+        let configs = vec![with!(partial::AlterableConfig { name: key, value: value })];
+        let resource = with!(partial::AlterConfigsResource { resource_type: 2, resource_name: name("scans"), configs: configs });
+        self.add(with!(IncrementalAlterConfigsRequest { resources: vec![resource] }));
+    }
+}

@@ -1,0 +1,94 @@
+//! A shard's entries and checkpoints. After the changed one, the true entries are applied too.
+
+use std::time::Duration;
+
+use weir_group::{Committed, GroupChange};
+use weir_shard::{Command, Shard};
+use weir_types::*;
+use weir_wal::{Entry, EntryKind};
+
+use crate::Target;
+use crate::brokers::SCANS;
+use crate::sealed::{SHARD, Sealed, batch};
+
+struct Shards {
+    entries: Vec<Vec<u8>>,
+    checkpoint: Vec<u8>,
+}
+
+pub fn start(_: u64) -> Box<dyn Target> {
+    let sealed = crate::runtime().block_on(Sealed::new());
+    let adopt =
+        |catalog: &weir_catalog::Catalog| Command::Adopt(catalog.brief(SHARD)).encode().to_vec();
+    let produce = |first| {
+        let (mut intake, now) = (weir_shard::Intake::default(), weir_types::Moment::START);
+        let queued = intake.push(now, PartitionId::default(), batch(Compression::None, first), ());
+        let packed = queued.ok().and_then(|()| intake.pack(now, 0.0, 1 << 30, |_| Some(1 << 30)));
+        packed.expect("an empty log has room").data.to_vec()
+    };
+    let committed = Committed { offset: Offset(1), leader_epoch: Some(1), metadata: "m".into() };
+    let (group, offsets) = (|| "g".to_owned(), vec![(SCANS, committed)]);
+    let change = |change| Command::Group(change).encode().to_vec();
+    let entries = vec![
+        adopt(&sealed.past[4].0),
+        produce(0),
+        change(GroupChange::Commit {
+            group: group(),
+            charge: Default::default(),
+            from_member: true,
+            offsets,
+        }),
+        change(GroupChange::Roster {
+            group: group(),
+            charge: Default::default(),
+            roster: Default::default(),
+        }),
+        Command::Cut { age: Duration::from_secs(1) }.encode().to_vec(),
+        produce(2),
+        change(GroupChange::DeleteOffsets { group: group(), partitions: vec![SCANS] }),
+        adopt(
+            sealed
+                .past
+                .iter()
+                .map(|(catalog, _)| catalog)
+                .rfind(|c| !c.brief(SHARD).passages.is_empty())
+                .expect("one has moved"),
+        ),
+        Command::Freeze.encode().to_vec(),
+        Command::Thaw.encode().to_vec(),
+        Command::EvictProducers(vec![(SCANS, weir_shard::Rows { known: 1, temporary: 0 })])
+            .encode()
+            .to_vec(),
+        change(GroupChange::Tick(Duration::from_secs(1))),
+        change(GroupChange::Expire { group: group(), as_of: Default::default(), partitions: None }),
+        change(GroupChange::Delete { group: group() }),
+        Vec::new(),
+    ];
+    let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
+    assert!(entries[..5].iter().all(|entry| apply(&mut shard, entry.clone())));
+    let checkpoint = shard.unsealed()[0].after.bytes().to_vec();
+    Box::new(Shards { entries, checkpoint })
+}
+
+fn apply(shard: &mut Shard, data: Vec<u8>) -> bool {
+    let position = Position { term: Term(1), index: LogIndex(5) };
+    shard
+        .apply(&Entry { position, kind: EntryKind::Command, data: data.into() }, |_, _, _| ())
+        .is_ok()
+}
+
+impl Target for Shards {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        [self.entries.clone(), vec![self.checkpoint.clone(); 5]].concat()
+    }
+
+    fn feed(&mut self, seed: usize, input: Vec<u8>) -> bool {
+        let (checkpoint, entry) = match seed < self.entries.len() {
+            true => (self.checkpoint.clone(), input),
+            false => (input, self.entries[1].clone()),
+        };
+        let Ok(mut shard) = Shard::restore(LogIndex(5), checkpoint.into()) else { return false };
+        apply(&mut shard, entry)
+            && self.entries.iter().all(|entry| apply(&mut shard, entry.clone()))
+    }
+}

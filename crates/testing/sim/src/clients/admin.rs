@@ -1,0 +1,163 @@
+//! The operator's everyday work: topics are created, grown, trimmed, deleted and created again.
+
+use std::rc::Rc;
+
+use tokio::task::spawn_local;
+use weir_catalog::{Command, Outcome, Rejection, Topic};
+use weir_node::{Lookup, Reply, Request};
+use weir_types::{Offset, PartitionId, TopicId};
+
+use super::consumer::look_up;
+use super::producer::{write_one, write_to_replaced};
+use super::{any_broker, next_turn, patiently, some_partitions};
+use crate::cluster::Cluster;
+use crate::oracle::Era;
+use crate::world::World;
+
+const FIRST_TOPIC: &str = "kept";
+const MOST_TOPICS: usize = 4;
+
+/// The other topics come and go.
+pub fn is_kept(topic: &Topic) -> bool {
+    topic.name.starts_with(FIRST_TOPIC)
+}
+
+pub async fn run(world: Rc<World>) {
+    let mut passing = Passing::default();
+    while next_turn(&world).await {
+        let Some(catalog) = world.cluster().catalog() else { continue };
+        if catalog.topic(FIRST_TOPIC).is_none() {
+            create(&world, FIRST_TOPIC.into(), world.plan.partitions, Vec::new()).await;
+            continue;
+        }
+        let topics = Vec::from_iter(catalog.topics());
+        let topic = world.dice.pick(&topics);
+        match world.dice.within(0..8) {
+            0 | 1 if topics.len() < MOST_TOPICS => {
+                let name = format!("{FIRST_TOPIC}-{}", world.dice.within(0..3));
+                create(&world, name, world.dice.within(1..=2), retention(&world)).await;
+            }
+            2..=4 => passing.come_or_go(&world).await,
+            5 if topic.shards.len() < 4 => {
+                let (name, partitions) = (topic.name.clone(), topic.shards.len() as u32 + 1);
+                let grow = Command::GrowTopic { name, partitions, validate_only: false };
+                command(&world, &world.cluster(), grow).await;
+            }
+            6 => drop(delete_records(&world).await),
+            _ => {}
+        }
+        world.rest(0..=600).await;
+    }
+}
+
+/// Creates a topic and writes to it, for as long as some brokers have yet to hear of it.
+pub async fn create_and_fill(world: Rc<World>) {
+    let name = format!("{FIRST_TOPIC}-late-{}", world.dice.within(0..8));
+    let Some(topic) = create(&world, name, world.plan.shards.into(), Vec::new()).await else {
+        return;
+    };
+    for index in (0..world.plan.shards.into()).cycle().take(20) {
+        write_one(&world, PartitionId::new(topic, index)).await;
+    }
+}
+
+/// `None` if its fate is unknown.
+pub async fn command(
+    world: &Rc<World>,
+    cluster: &Cluster,
+    command: Command,
+) -> Option<Result<Outcome, Rejection>> {
+    let broker = any_broker(world, cluster)?;
+    world.note(format_args!("{} is asked {command:?}", broker.id));
+    match patiently(broker.desk.ask(Request::Catalog(command))).await? {
+        Reply::Catalog(outcome) => outcome.ok(),
+        other => panic!("a command got {other:?}"),
+    }
+}
+
+/// A topic that is deleted and created again under the same name.
+#[derive(Default)]
+struct Passing {
+    number: u32,
+    id: Option<TopicId>,
+    /// The last topic of this name, and when it was deleted.
+    deleted: Option<(TopicId, Era)>,
+}
+
+impl Passing {
+    async fn come_or_go(&mut self, world: &Rc<World>) {
+        if let Some(id) = self.id.take() {
+            self.go(world, id).await;
+            // Otherwise it is back at once, before every broker has heard that it went.
+            if world.dice.chance(0.5) {
+                return;
+            }
+        }
+        self.come(world).await;
+    }
+
+    async fn come(&mut self, world: &Rc<World>) {
+        self.id = create(world, self.name(), world.dice.within(1..=2), retention(world)).await;
+        if let Some((old, era)) = self.deleted.take_if(|_| self.id.is_some())
+            && era == world.oracle.borrow().era()
+        {
+            world.counts.borrow_mut().namesakes += 1;
+            spawn_local(write_to_replaced(world.clone(), old, era));
+        }
+    }
+
+    async fn go(&mut self, world: &Rc<World>, id: TopicId) {
+        let era = world.oracle.borrow().era();
+        world.oracle.borrow_mut().topics.may_be_deleted(id);
+        // A revived catalog gives a topic back under another name, if its own has been taken.
+        let named = world.cluster().catalog().and_then(|it| Some(it.topic(&self.name())?.id));
+        let delete = match named.is_some_and(|named| named != id) {
+            true => Command::DeleteTopicById(id),
+            false => Command::DeleteTopic { name: self.name() },
+        };
+        match command(world, &world.cluster(), delete).await {
+            Some(Ok(_)) if era == world.oracle.borrow().era() => {
+                world.oracle.borrow_mut().topics.deleted(id);
+                self.deleted = Some((id, era));
+            }
+            // The deletion may come later, and take a successor of the same name.
+            _ => self.number += 1,
+        }
+    }
+
+    fn name(&self) -> String {
+        format!("passing-{}", self.number)
+    }
+}
+
+async fn create(
+    world: &Rc<World>,
+    name: String,
+    partitions: u32,
+    settings: Vec<(String, String)>,
+) -> Option<TopicId> {
+    let era = world.oracle.borrow().era();
+    let create = Command::CreateTopic { name, partitions, settings, validate_only: false };
+    let Ok(Outcome::Created(id)) = command(world, &world.cluster(), create).await? else {
+        return None;
+    };
+    let mut oracle = world.oracle.borrow_mut();
+    let is_promised = era == oracle.era();
+    oracle.topics.created(id, is_promised);
+    Some(id)
+}
+
+fn retention(world: &World) -> Vec<(String, String)> {
+    let choices = [("retention.ms", "-1"), ("retention.ms", "1500"), ("retention.bytes", "4000")];
+    let (name, value) = world.dice.pick(&choices);
+    vec![(name.into(), value.into())]
+}
+
+async fn delete_records(world: &Rc<World>) -> Option<Result<Outcome, Rejection>> {
+    let cluster = world.cluster();
+    let partition = some_partitions(world, &cluster, 1)?[0];
+    let end = look_up(world, partition, Lookup::Bounds).await?.end;
+    let start = Offset(end.0.saturating_sub(world.dice.pick(&[0, 1, 10, 40])));
+    world.oracle.borrow_mut().records.ask_for_start(partition, start);
+    command(world, &cluster, Command::RaiseStart(vec![(partition, start)])).await
+}

@@ -1,0 +1,97 @@
+//! The clients. They ask the node what the wire would, and tell the oracle what came of it.
+//!
+//! Each finds its leader in the view of any broker that serves, a paused or cut-off one included,
+//! just as a real client acts on old metadata.
+
+pub mod admin;
+pub mod consumer;
+pub mod member;
+pub mod producer;
+mod stock_producer;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::task::{JoinHandle, spawn_local};
+use tokio::time::{sleep, timeout};
+use weir_catalog::Catalog;
+use weir_types::{PartitionId, ShardId};
+
+use crate::cluster::Cluster;
+use crate::process::Process;
+use crate::world::World;
+
+const GIVE_UP_AFTER: Duration = Duration::from_millis(1500);
+
+/// Returns those that commit offsets.
+pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
+    world.oracle.borrow_mut().offsets.expiry = world.plan.group_expiry;
+    spawn_local(admin::run(world.clone()));
+    spawn_local(producer::plain(world.clone()));
+    spawn_local(consumer::search(world.clone()));
+    for _ in 0..world.dice.within(1..=2) {
+        spawn_local(producer::idempotent(world.clone()));
+        spawn_local(stock_producer::run(world.clone()));
+        spawn_local(consumer::run(world.clone()));
+    }
+    for _ in 0..world.plan.more_stock_producers {
+        spawn_local(stock_producer::run(world.clone()));
+    }
+    let member =
+        |_| spawn_local(member::run(world.clone(), world.dice.pick(&member::WITH_MEMBERS)));
+    let outsider = spawn_local(member::run_outsider(world.clone()));
+    (0..world.dice.within(1..=3)).map(member).chain([outsider]).collect()
+}
+
+/// A producer that nobody has told about the restore.
+pub fn start_stray(world: &Rc<World>, survivors: Rc<Cluster>) {
+    spawn_local(producer::stray(world.clone(), survivors));
+}
+
+/// Rests, and says whether to go on.
+async fn next_turn(world: &World) -> bool {
+    world.rest(1..=world.plan.client_rest_ms).await;
+    while world.clients_hold_off.get() {
+        sleep(Duration::from_millis(100)).await;
+    }
+    !world.is_closing.get()
+}
+
+/// Sends the request at once. The client may give up, but the oracle still hears the reply.
+fn patiently<T: 'static, F: Future<Output = Option<T>> + 'static>(
+    request: F,
+) -> impl Future<Output = Option<T>> + use<T, F> {
+    let answer = timeout(GIVE_UP_AFTER, spawn_local(request));
+    async { answer.await.ok()?.ok()? }
+}
+
+/// A client stops asking a broker that has long been silent.
+fn any_broker(world: &World, cluster: &Cluster) -> Option<Rc<Process>> {
+    world.dice.shuffled(cluster.serving().filter(|process| !process.is_long_gone())).pop()
+}
+
+/// Now and then it is any broker at all.
+fn leader(
+    world: &World,
+    cluster: &Cluster,
+    shard: impl Fn(&Catalog) -> Option<ShardId>,
+) -> Option<Rc<Process>> {
+    let asked = any_broker(world, cluster)?;
+    let view = asked.desk.view();
+    match view.leader(shard(&view.catalog)?).filter(|_| world.dice.chance(0.95)) {
+        Some(leader) => cluster.serving().find(|process| process.id == leader.broker),
+        None => Some(asked),
+    }
+}
+
+fn leader_of(world: &World, cluster: &Cluster, partition: PartitionId) -> Option<Rc<Process>> {
+    leader(world, cluster, |catalog| catalog.shard_of(partition))
+}
+
+/// Between one and `most`, if there are any.
+fn some_partitions(world: &World, cluster: &Cluster, most: usize) -> Option<Vec<PartitionId>> {
+    let view = any_broker(world, cluster)?.desk.view();
+    let mut all = world.dice.shuffled(view.catalog.topics().flat_map(|topic| topic.partitions()));
+    all.truncate(world.dice.within(1..=most));
+    (!all.is_empty()).then_some(all)
+}

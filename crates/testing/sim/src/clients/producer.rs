@@ -1,0 +1,178 @@
+//! Producers: a plain one that never retries, and idempotent ones that pipeline and always do.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use futures::future::join_all;
+use weir_node::{Appended, Refusal, Reply, Request};
+use weir_types::{Offset, PartitionId, ProducerId, Sequence, Timestamp, TopicId};
+
+use super::{any_broker, leader_of, next_turn, patiently, some_partitions};
+use crate::cluster::Cluster;
+use crate::oracle::{BatchId, Era};
+use crate::process::Process;
+use crate::world::World;
+
+/// As in Kafka.
+pub(super) const MOST_IN_FLIGHT: usize = 5;
+
+type Results = Vec<Result<Appended, Refusal>>;
+
+pub async fn plain(world: Rc<World>) {
+    while next_turn(&world).await {
+        let era = world.oracle.borrow().era();
+        write_some(&world, &world.cluster(), Some(era)).await;
+    }
+}
+
+pub async fn stray(world: Rc<World>, survivors: Rc<Cluster>) {
+    while next_turn(&world).await {
+        write_some(&world, &survivors, None).await;
+    }
+}
+
+pub async fn idempotent(world: Rc<World>) {
+    while next_turn(&world).await {
+        session(&world).await;
+    }
+}
+
+pub async fn write_one(world: &Rc<World>, partition: PartitionId) -> bool {
+    let Some(leader) = leader_of(world, &world.cluster(), partition) else { return false };
+    let (batch, era) = (compose(world, partition, None, 1), world.oracle.borrow().era());
+    send(world, &leader, vec![batch], Some(era)).await.is_some_and(|results| results[0].is_ok())
+}
+
+/// Writes to a deleted topic at every broker that still takes its name for it. That is where a
+/// record for its namesake would go, so none may be acknowledged.
+pub async fn write_to_replaced(world: Rc<World>, topic: TopicId, era: Era) {
+    let mut requests = Vec::new();
+    for broker in world.cluster().serving() {
+        let view = broker.desk.view();
+        let Some(topic) = view.catalog.topic_by_id(topic) else { continue };
+        let batches = topic.partitions().map(|to| compose(&world, to, None, 1));
+        requests.push(send(&world, &broker, batches.collect(), Some(era)));
+    }
+    let is_taken = join_all(requests).await.iter().flatten().flatten().any(Result::is_ok);
+    let is_promised = era == world.oracle.borrow().era();
+    assert!(!(is_taken && is_promised), "P1: topic {topic} took a record meant for its namesake");
+}
+
+/// One request, whose partitions may be on several shards.
+async fn write_some(world: &Rc<World>, cluster: &Cluster, era: Option<Era>) -> Option<Results> {
+    let partitions = some_partitions(world, cluster, world.plan.partitions as usize)?;
+    let leader = leader_of(world, cluster, partitions[0])?;
+    let batches = partitions.iter().map(|&to| compose(world, to, None, world.dice.within(1..=3)));
+    send(world, &leader, batches.collect(), era).await
+}
+
+/// One producer id's writes to one partition.
+async fn session(world: &Rc<World>) -> Option<()> {
+    let (cluster, era) = (world.cluster(), world.oracle.borrow().era());
+    // It must never be forgotten, so it keeps out of the partitions that are flooded.
+    let is_calm = |id: &PartitionId| world.plan.max_producers.is_none() || id.index > 0;
+    let partition = some_partitions(world, &cluster, 1)?.into_iter().find(is_calm)?;
+    let producer = producer_id(world, &cluster).await?;
+    let (mut unacknowledged, mut next, mut last_base) = (VecDeque::new(), 0, None::<Offset>);
+    while next_turn(world).await && world.dice.chance(0.97) {
+        for _ in 0..world.dice.within(1..=3).min(MOST_IN_FLIGHT - unacknowledged.len()) {
+            let (sequence, count) =
+                (Sequence { producer, epoch: 0, first: next }, world.dice.within(1..=3));
+            unacknowledged.push_back(compose(world, partition, Some(sequence), count));
+            next += count as i32;
+        }
+        let Some(leader) = leader_of(world, &cluster, partition) else { continue };
+        let mut requests = Vec::new();
+        for &batch in &unacknowledged {
+            let era = Some(era).filter(|&era| era == world.oracle.borrow().era())?;
+            requests.push(send(world, &leader, vec![batch], Some(era)));
+            world.rest(0..=2).await;
+        }
+        let answers = join_all(requests).await;
+        // A revived shard has forgotten its producers, and says so in its own way.
+        Some(era).filter(|&era| era == world.oracle.borrow().era())?;
+        for answer in answers {
+            match answer.map(|results| results[0]) {
+                // The reply is lost on its way, so a batch that was written is sent again.
+                Some(Ok(_)) if world.dice.chance(0.05) => break,
+                Some(Ok(Appended { base, .. })) => {
+                    assert!(last_base < Some(base), "I2: producer {producer} was reordered");
+                    last_base = Some(base);
+                    unacknowledged.pop_front();
+                }
+                Some(Err(Refusal::UnknownPartition)) if world.dice.chance(0.3) => return None,
+                Some(Err(
+                    why @ (Refusal::OutOfOrder
+                    | Refusal::Overtaking
+                    | Refusal::StaleSequence
+                    | Refusal::StaleProducerEpoch),
+                )) => {
+                    panic!("I2: the oldest batch of producer {producer} to {partition} is {why:?}")
+                }
+                Some(Err(Refusal::UnknownProducer)) => {
+                    panic!("I2: {partition} has forgotten producer {producer}")
+                }
+                Some(Err(_)) | None => break,
+            }
+        }
+    }
+    Some(())
+}
+
+pub(super) async fn producer_id(world: &Rc<World>, cluster: &Cluster) -> Option<ProducerId> {
+    let reply = patiently(any_broker(world, cluster)?.desk.ask(Request::ProducerId)).await?;
+    let Reply::ProducerId(id) = reply else { panic!("a request for an id got {reply:?}") };
+    let id = id.ok()?;
+    world.oracle.borrow_mut().records.producers.issued(id);
+    Some(id)
+}
+
+pub(super) fn compose(
+    world: &World,
+    to: PartitionId,
+    sequence: Option<Sequence>,
+    count: usize,
+) -> BatchId {
+    // Producers' clocks disagree, so times do not rise with offsets.
+    let times = (0..count).map(|_| Timestamp(world.wall().0 + world.dice.within(-500..=500)));
+    let padding = world.dice.within(0..=world.plan.largest_record);
+    world.oracle.borrow_mut().records.compose(to, sequence, times.collect(), padding)
+}
+
+fn send(
+    world: &Rc<World>,
+    to: &Process,
+    ids: Vec<BatchId>,
+    era: Option<Era>,
+) -> impl Future<Output = Option<Results>> + use<> {
+    patiently(request(world, to, ids, era))
+}
+
+/// Sends the request at once. The oracle hears the reply when the result is awaited.
+pub(super) fn request(
+    world: &Rc<World>,
+    to: &Process,
+    ids: Vec<BatchId>,
+    era: Option<Era>,
+) -> impl Future<Output = Option<Results>> + use<> {
+    world.note(format_args!("{} is sent {ids:?}", to.id));
+    let batches = ids.iter().map(|&id| world.oracle.borrow_mut().records.attempt(id)).collect();
+    let (world, reply) = (world.clone(), to.desk.ask(Request::Produce(batches)));
+    async move {
+        let reply = reply.await?;
+        let Reply::Produced(results) = reply else { panic!("a produce got {reply:?}") };
+        assert_eq!(results.len(), ids.len(), "P8: each batch has one result");
+        let (records, mut counts) =
+            (&mut world.oracle.borrow_mut().records, world.counts.borrow_mut());
+        for (&id, &result) in ids.iter().zip(&results) {
+            world.witness(result.map(|appended| appended.base));
+            counts.acknowledged += u64::from(result.is_ok());
+            counts.refused_as_full += u64::from(result == Err(Refusal::LogFull));
+            match result {
+                Ok(appended) => records.acknowledged(id, appended.base, era),
+                Err(refusal) => records.refused(id, refusal),
+            }
+        }
+        Some(results)
+    }
+}

@@ -1,0 +1,307 @@
+//! Idempotent producers that pipeline as Java and librdkafka do, and whose connections can go dead.
+//!
+//! Both go on at a new leader while the old one still has their requests. They also fall silent, are
+//! evicted, and outlive disasters. None may get a duplicate, a gap or a reordering, or stall (I2).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::sync::oneshot::{self, error::TryRecvError};
+use tokio::task::spawn_local;
+use tokio::time::Instant;
+use weir_node::{Appended, Refusal};
+use weir_types::{BrokerId, LeaderEpoch, Offset, PartitionId, ProducerId, Sequence};
+
+use super::producer::{MOST_IN_FLIGHT, compose, producer_id, request};
+use super::{any_broker, next_turn, some_partitions};
+use crate::oracle::{BatchId, Era};
+use crate::world::World;
+
+/// Longer than an election and five batches at its winner, as the clients' own is.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// No run is issued so many ids, even after a few restores.
+const INVENTED_IDS: u64 = 1 << 50;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Style {
+    /// Five requests on each connection. It retries only its oldest batch.
+    Java,
+    /// Five for the partition. After a refusal it waits for all, and then sends all again.
+    Librdkafka,
+}
+
+/// One producer id's writes to one partition.
+struct Producer {
+    world: Rc<World>,
+    style: Style,
+    id: ProducerId,
+    partition: PartitionId,
+    era: Era,
+    next: i32,
+    /// It never goes back to an earlier one.
+    leader: Option<(LeaderEpoch, BrokerId)>,
+    connections: BTreeMap<BrokerId, Connection>,
+    /// By sequence number.
+    unacknowledged: BTreeMap<i32, Unacknowledged>,
+    acknowledged: BTreeMap<i32, Offset>,
+    /// A disaster may have taken a batch that it will not send again, from behind one that it will.
+    may_have_a_gap: bool,
+    /// The partition may not know it, and it has sent nothing since.
+    is_starting: bool,
+}
+
+struct Unacknowledged {
+    id: BatchId,
+    is_in_flight: bool,
+}
+
+#[derive(Default)]
+struct Connection {
+    in_flight: VecDeque<InFlight>,
+    /// Once either begins, it lasts until the client hangs up.
+    loses_answers: bool,
+    loses_requests: bool,
+}
+
+struct InFlight {
+    first: i32,
+    since: Instant,
+    answer: oneshot::Receiver<Result<Appended, Refusal>>,
+}
+
+pub async fn run(world: Rc<World>) {
+    while next_turn(&world).await {
+        if let Some(producer) = Producer::start(&world).await {
+            world.oracle.borrow_mut().records.producers.at_work += 1;
+            producer.work().await;
+            world.oracle.borrow_mut().records.producers.at_work -= 1;
+        }
+    }
+}
+
+impl Producer {
+    async fn start(world: &Rc<World>) -> Option<Self> {
+        let (cluster, era, dice) = (world.cluster(), world.oracle.borrow().era(), &world.dice);
+        let any = some_partitions(world, &cluster, 1)?[0];
+        Some(Self {
+            world: world.clone(),
+            style: dice.pick(&[Style::Java, Style::Java, Style::Librdkafka]),
+            id: producer_id(world, &cluster).await?,
+            partition: dice.pick(&[any, PartitionId::new(any.topic, 0)]),
+            era,
+            // It has been silent for days, or has written to a deleted topic of the same name.
+            next: dice.pick(&[0, 0, 1000]),
+            leader: None,
+            connections: BTreeMap::new(),
+            unacknowledged: BTreeMap::new(),
+            acknowledged: BTreeMap::new(),
+            may_have_a_gap: false,
+            is_starting: true,
+        })
+    }
+
+    /// `None` if it had to give up.
+    async fn work(mut self) -> Option<()> {
+        let world = self.world.clone();
+        loop {
+            for _ in 0..world.dice.within(5..=100) {
+                self.turn(!world.is_closing.get()).await?;
+            }
+            while !self.unacknowledged.is_empty() {
+                self.turn(false).await?;
+            }
+            if world.is_closing.get() || world.dice.chance(0.4) {
+                return Some(());
+            }
+            self.is_starting = self.be_evicted().await.is_some();
+            world.rest(0..=500).await;
+        }
+    }
+
+    async fn turn(&mut self, has_records: bool) -> Option<()> {
+        self.world.rest(1..=self.world.plan.client_rest_ms.min(100)).await;
+        self.notice_a_disaster();
+        self.refresh_metadata()?;
+        for broker in Vec::from_iter(self.connections.keys().copied()) {
+            self.read_answers(broker)?;
+        }
+        let Some((_, leader)) = self.leader else { return Some(()) };
+        for _ in 0..self.world.dice.within(1..=3) {
+            if let Some(first) = self.next_to_send(leader, has_records) {
+                self.send(leader, first);
+            }
+        }
+        Some(())
+    }
+
+    fn notice_a_disaster(&mut self) {
+        let era = self.world.oracle.borrow().era();
+        if std::mem::replace(&mut self.era, era) != era {
+            let oldest = self.unacknowledged.keys().next().unwrap_or(&self.next);
+            self.may_have_a_gap |= self.acknowledged.range(oldest..).next().is_some();
+            Vec::from_iter(self.connections.keys().copied())
+                .into_iter()
+                .for_each(|it| self.hang_up(it));
+            (self.leader, self.acknowledged) = Default::default();
+        }
+    }
+
+    /// `None` if its topic is gone.
+    fn refresh_metadata(&mut self) -> Option<()> {
+        let cluster = self.world.cluster();
+        if cluster.catalog().is_some_and(|newest| newest.shard_of(self.partition).is_none()) {
+            return None;
+        }
+        let news = any_broker(&self.world, &cluster).and_then(|asked| {
+            let view = asked.desk.view();
+            let leader = view.leader(view.catalog.shard_of(self.partition)?)?;
+            Some((view.epoch(self.partition)?, leader.broker))
+        });
+        self.leader = self.leader.max(news);
+        Some(())
+    }
+
+    fn read_answers(&mut self, broker: BrokerId) -> Option<()> {
+        while let Some(connection) = self.connections.get_mut(&broker)
+            && let Some(request) = connection.in_flight.front_mut()
+        {
+            let (first, is_overdue) = (request.first, request.since.elapsed() > REQUEST_TIMEOUT);
+            match if connection.loses_answers {
+                Err(TryRecvError::Empty)
+            } else {
+                request.answer.try_recv()
+            } {
+                Ok(result) => {
+                    connection.in_flight.pop_front();
+                    self.answered(first, result)?;
+                }
+                Err(TryRecvError::Empty) if !is_overdue => break,
+                Err(_) => self.hang_up(broker),
+            }
+        }
+        Some(())
+    }
+
+    fn hang_up(&mut self, broker: BrokerId) {
+        for InFlight { first, .. } in self.connections.remove(&broker).unwrap_or_default().in_flight
+        {
+            self.unacknowledged.entry(first).and_modify(|batch| batch.is_in_flight = false);
+        }
+    }
+
+    fn answered(&mut self, first: i32, result: Result<Appended, Refusal>) -> Option<()> {
+        let Self { id, partition, style, .. } = *self;
+        let producers = &mut self.world.oracle.borrow_mut().records.producers;
+        let is_excused = self.may_have_a_gap || producers.is_at_risk(id);
+        let is_oldest = self.unacknowledged.keys().next() == Some(&first);
+        match result {
+            Ok(Appended { base, .. }) => {
+                let before = self.acknowledged.range(..first).next_back().map(|(_, &at)| at);
+                let after = self.acknowledged.range(first..).next().map(|(_, &at)| at);
+                let is_in_order = before < Some(base) && after.is_none_or(|after| base < after);
+                assert!(
+                    is_in_order || is_excused,
+                    "I2: batch {first} of producer {id} was reordered"
+                );
+                let is_late = self.acknowledged.range(first..).count() >= MOST_IN_FLIGHT;
+                self.world.counts.borrow_mut().late_retries += u64::from(is_late);
+                self.acknowledged.insert(first, base);
+                self.unacknowledged.remove(&first);
+                producers.close(partition, id);
+            }
+            // A real client would stall, stop for good, or send it again under a new epoch.
+            Err(why @ (Refusal::OutOfOrder | Refusal::StaleSequence)) if is_oldest => {
+                assert!(
+                    is_excused,
+                    "I2: the oldest batch of {style:?} producer {id}, {first}, is {why:?}"
+                );
+                return None;
+            }
+            Err(_) => {
+                self.unacknowledged.get_mut(&first).expect("it was sent").is_in_flight = false
+            }
+        }
+        Some(())
+    }
+
+    fn next_to_send(&mut self, leader: BrokerId, has_records: bool) -> Option<i32> {
+        let batches = || self.unacknowledged.iter().map(|(&first, it)| (first, it.is_in_flight));
+        let to_retry = batches().position(|(_, is_in_flight)| !is_in_flight);
+        let in_flight = match self.style {
+            Style::Java => self.connections.get(&leader).map_or(0, |it| it.in_flight.len()),
+            Style::Librdkafka => batches().filter(|&(_, is_in_flight)| is_in_flight).count(),
+        };
+        match (to_retry, self.style) {
+            _ if in_flight >= MOST_IN_FLIGHT => None,
+            (None, _) => has_records.then(|| self.compose()),
+            (Some(0), Style::Java) => batches().next().map(|(first, _)| first),
+            (Some(_), Style::Java) => None,
+            // Those before it are in flight again only if they are with the same leader.
+            (Some(at), Style::Librdkafka) => {
+                let here = self.connections.get(&leader).map_or(0, |it| it.in_flight.len());
+                batches().nth(at).map(|(first, _)| first).filter(|_| in_flight == at && here == at)
+            }
+        }
+    }
+
+    fn compose(&mut self) -> i32 {
+        let (first, count) = (self.next, self.world.dice.within(1..=3));
+        let sequence = Sequence { producer: self.id, epoch: 0, first };
+        let id = compose(&self.world, self.partition, Some(sequence), count);
+        self.unacknowledged.insert(first, Unacknowledged { id, is_in_flight: false });
+        self.world.oracle.borrow_mut().records.producers.open(self.partition, self.id);
+        self.next += count as i32;
+        first
+    }
+
+    fn send(&mut self, to: BrokerId, first: i32) {
+        let (world, partition, id) = (self.world.clone(), self.partition, self.id);
+        let Some(process) = world.cluster().serving().find(|it| it.id == to) else { return };
+        let batch = self.unacknowledged.get_mut(&first).expect("it was composed");
+        batch.is_in_flight = true;
+        world.note(format_args!("{:?} producer {id} sends {first} to {partition}", self.style));
+        let (tell, answer) = oneshot::channel();
+        let connection = self.connections.entry(to).or_default();
+        connection.in_flight.push_back(InFlight { first, since: Instant::now(), answer });
+        // Most often the first, since overtaking that one is what a partition cannot see.
+        let risk = if std::mem::take(&mut self.is_starting) { 0.3 } else { 0.02 };
+        if !world.is_closing.get() && world.dice.chance(risk) {
+            connection.loses_answers = true;
+            connection.loses_requests |= world.dice.chance(0.5);
+        }
+        if connection.loses_requests {
+            return;
+        }
+
+        let reply = request(&world, &process, vec![batch.id], Some(self.era));
+        world.oracle.borrow_mut().records.producers.open(partition, id);
+        spawn_local(async move {
+            let results = reply.await;
+            world.note(format_args!("producer {id} has {results:?} for {first}"));
+            world.oracle.borrow_mut().records.producers.close(partition, id);
+            results.map(|results| tell.send(results[0]))
+        });
+    }
+
+    /// Floods its own partition with invented ids, while it has nothing to retry. Only the first of
+    /// a topic's partitions is ever flooded, so that the others show that they lose nothing by it.
+    async fn be_evicted(&self) -> Option<()> {
+        let (world, partition) = (&self.world, self.partition);
+        let is_idle = world.oracle.borrow().records.producers.is_idle(partition, self.id);
+        let ids = world.plan.max_producers.filter(|_| is_idle && partition.index == 0)?;
+        let leader =
+            world.cluster().serving().find(|it| Some(it.id) == self.leader.map(|it| it.1))?;
+        let invent = |_| {
+            let producer = ProducerId(INVENTED_IDS + world.dice.number() % INVENTED_IDS);
+            let sequence = Some(Sequence { producer, epoch: 0, first: 0 });
+            world.oracle.borrow_mut().records.compose(partition, sequence, vec![world.wall()], 0)
+        };
+        let batches = (0..=ids).map(invent).collect();
+        world.oracle.borrow_mut().records.producers.begin_flood(partition);
+        let results = request(world, &leader, batches, Some(self.era)).await;
+        world.oracle.borrow_mut().records.producers.end_flood(partition);
+        world.counts.borrow_mut().evictions += u64::from(results?.iter().all(Result::is_ok));
+        Some(())
+    }
+}

@@ -1,0 +1,60 @@
+//! The loss of every broker, and the operator's way on from it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use weir_catalog::Command;
+use weir_types::Life;
+
+use crate::bucket::ARCHIVE;
+use crate::clients::{self, admin};
+use crate::cluster::Cluster;
+use crate::faults;
+use crate::world::World;
+
+/// Survivors go on acknowledging, sealing and deleting for as long as they can.
+pub async fn restore(world: &Rc<World>, with_survivors: bool) {
+    let old = world.cluster();
+    // A cluster that has archived nothing has left nothing to restore.
+    if !world.bucket.store.keys().iter().any(|key| key.starts_with(ARCHIVE)) {
+        return;
+    }
+    world.counts.borrow_mut().disasters += 1;
+    match with_survivors {
+        true => clients::start_stray(world, old),
+        false => old.destroy(world),
+    }
+    replace_cluster(world).await;
+    world.oracle.borrow_mut().lose_the_cluster();
+    resume_soon(world);
+}
+
+pub async fn replace_cluster(world: &Rc<World>) {
+    let (brokers, life) = (world.dice.within(3..=5), Life(world.dice.number()));
+    let mut is_first_try = true;
+    let restore = async || {
+        if !std::mem::take(&mut is_first_try) {
+            faults::calm(world);
+        }
+        let restored = weir_catalog::restore(&*world.bucket, brokers, life).await;
+        restored.inspect_err(|error| world.note(format_args!("restore fails: {error}"))).ok()
+    };
+    let catalog = world.eventually("P2: the cluster is restored", restore).await;
+    world.note(format_args!("RESTORED generation {}", catalog.generation()));
+    Cluster::begin(world, &catalog);
+}
+
+/// The operator keeps trying, through whatever faults come next.
+fn resume_soon(world: &Rc<World>) {
+    let (world, cluster) = (world.clone(), world.cluster());
+    spawn_local(async move {
+        world.rest(0..=2000).await;
+        while !cluster.is_destroyed.get()
+            && admin::command(&world, &cluster, Command::Resume).await.is_none_or(|r| r.is_err())
+        {
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+}

@@ -1,0 +1,58 @@
+//! Disks that someone else has filled, and that stay full. A shard with a majority and a bucket must
+//! drain all the same (I11).
+
+use std::rc::Rc;
+
+use weir_index::Faults;
+use weir_types::ShardId;
+
+use crate::bucket::healthy;
+use crate::faults::Strike;
+use crate::world::World;
+use crate::{faults, lasting};
+
+pub fn fill_all(world: &World) {
+    world.cluster().machines.iter().for_each(|machine| machine.disk.set_full(true));
+}
+
+/// Every other fault ends.
+pub async fn drain(world: &Rc<World>) {
+    faults::calm(world);
+    fill_all(world);
+    lasting::demand_progress(world).await;
+    faults::calm(world);
+}
+
+/// One broker's disk is full while the others' logs grow. Then one of those dies for good, and the
+/// rest restart, so that no leader can commit anything until its log has been emptied.
+pub async fn need_a_full_voter(world: &Rc<World>) {
+    let (cluster, dead) = (world.cluster(), lasting::choose_a_minority(world).await);
+    let others = Vec::from_iter(cluster.machines.iter().filter(|it| it.id != dead.id).cloned());
+    world.dice.pick(&others).disk.set_full(true);
+    world.bucket.store.set_faults(Faults { down: true, ..healthy() });
+    world.rest(3000..=15_000).await;
+
+    dead.kill(world, &cluster);
+    for machine in others.iter().filter(|_| world.dice.chance(0.7)) {
+        machine.kill(world, &cluster);
+        machine.start(world, &cluster);
+    }
+    world.rest(0..=3000).await;
+    world.bucket.heal();
+    lasting::demand_progress(world).await;
+    faults::calm(world);
+}
+
+/// A shard's preferred leader has a full disk, and is the only one that both the other voters reach.
+pub async fn link_voters_by_a_full_one(world: &Rc<World>) {
+    let (cluster, machine) = (world.cluster(), lasting::choose_a_minority(world).await);
+    let catalog = world.eventually("a broker serves", async || cluster.catalog()).await;
+    let (preferred, others) = catalog.shards()[&ShardId(0)].replicas.split_first().expect("three");
+    cluster.machine(*preferred).disk.set_full(true);
+    let strike = Strike { world, cluster, machine, lasts: lasting::FOR_GOOD };
+    strike.sever(|from, to| others.contains(&from) && others.contains(&to));
+    world.rest(3000..=3000).await;
+    lasting::wait_for_leaders_to_rest(world, *preferred).await;
+    lasting::demand_progress(world).await;
+    faults::calm(world);
+}

@@ -1,0 +1,218 @@
+//! Faults that do not end.
+//!
+//! A cluster that only waits a fault out passes every test whose faults are brief. So here one
+//! broker, which is a minority of every log, stays ill for as long as it takes the others to show
+//! that they can do without it: every partition takes a write, serves it, and seals it, every group
+//! is served, the logs drain, and the leaders come to rest.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use weir_catalog::Command;
+use weir_node::Lookup;
+use weir_types::{BrokerId, LogId, PartitionId, Term};
+
+use crate::clients::{admin, consumer, member};
+use crate::faults::Strike;
+use crate::harm::Victim;
+use crate::machine::Machine;
+use crate::world::World;
+use crate::{Fault, audit, faults, reshaping, storm, wrong_bucket};
+
+pub const FOR_GOOD: Duration = Duration::from_secs(24 * 3600);
+/// By then every broker has been heard in its present life, so "in sync" is no old news.
+const SETTLES_IN_MS: u64 = 1000;
+/// Longer than a stand-in leads before it hands back, so that a slow flap is no rest.
+const LEADERS_REST_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Illness {
+    /// Its process has ended, and its sockets have closed.
+    Dead,
+    /// Its machine has gone without a word.
+    Unplugged,
+    CutOff,
+    /// It hears the others, who do not hear it.
+    Unheard,
+    /// The others hear it, and it does not hear them.
+    Deaf,
+    /// From one other broker only.
+    HalfCutOff,
+    Paused,
+    /// It runs for 10 ms in every 200.
+    Stuttering,
+    DiskStalled,
+    DiskFull,
+    WrongBucket,
+}
+
+impl Illness {
+    pub const ALL: [Self; 11] = [
+        Self::Dead,
+        Self::Unplugged,
+        Self::CutOff,
+        Self::Unheard,
+        Self::Deaf,
+        Self::HalfCutOff,
+        Self::Paused,
+        Self::Stuttering,
+        Self::DiskStalled,
+        Self::DiskFull,
+        Self::WrongBucket,
+    ];
+
+    fn befall(self, strike: Strike) {
+        let (world, ill) = (strike.world, strike.machine.id);
+        world.note(format_args!("{ill} is {self:?} for good"));
+        match self {
+            Self::Dead | Self::Unplugged => {
+                strike.machine.is_losing_power.set(self == Self::Unplugged);
+                strike.machine.kill(world, &strike.cluster);
+            }
+            Self::CutOff => strike.sever(|from, to| from == ill || to == ill),
+            Self::Unheard => strike.sever(|from, _| from == ill),
+            Self::Deaf => strike.sever(|_, to| to == ill),
+            Self::HalfCutOff => {
+                let others = Vec::from_iter(strike.brokers().filter(|&other| other != ill));
+                let pair = [ill, world.dice.pick(&others)];
+                strike.sever(|from, to| pair.contains(&from) && pair.contains(&to));
+            }
+            Self::Paused => strike.machine.process().iter().for_each(|process| process.pause()),
+            Self::Stuttering => strike.stutter(),
+            Self::DiskStalled => strike.machine.stalled_until.set(Instant::now() + strike.lasts),
+            Self::DiskFull => strike.machine.disk.set_full(true),
+            Self::WrongBucket => strike.give_the_wrong_bucket(),
+        }
+    }
+}
+
+/// One broker of a whole cluster falls ill, and gets well only once the others have made progress.
+pub async fn endure(world: &Rc<World>, illness: Illness) {
+    let (cluster, machine) = (world.cluster(), choose_a_minority(world).await);
+    let ill = machine.id;
+    illness.befall(Strike { world, cluster, machine, lasts: FOR_GOOD });
+    world.rest(0..=3000).await;
+
+    demand_progress(world).await;
+    if illness == Illness::WrongBucket {
+        wrong_bucket::wait_until_it_leads_nothing(world, ill).await;
+    }
+    if world.plan.faults.contains(&Fault::CleanReboot) {
+        reboot_another(world, ill).await;
+    }
+    wait_for_leaders_to_rest(world, ill).await;
+    demand_progress(world).await;
+    // One that stutters is never silent for a timeout, so it may go on leading the catalog. Seals
+    // then take 200 ms each, and a full log slows its producers to that rate without emptying.
+    // It must still empty once they hold off.
+    world.clients_hold_off.set(illness == Illness::Stuttering);
+    storm::catch_up(world).await;
+    world.clients_hold_off.set(false);
+    world.counts.borrow_mut().illnesses_endured += 1;
+    faults::calm(world);
+}
+
+/// A broker that was stopped cleanly must come back without the one that is ill.
+async fn reboot_another(world: &Rc<World>, ill: BrokerId) {
+    let cluster = world.cluster();
+    let others = Vec::from_iter(cluster.machines.iter().filter(|it| it.id != ill).cloned());
+    let (machine, lasts) = (world.dice.pick(&others), world.dice.millis_of_any_scale(1000));
+    Strike { world, cluster, machine, lasts }.reboot_cleanly();
+    world.rest(1500..=1500).await;
+}
+
+/// Returns once the cluster is whole, and so can do without that broker.
+pub async fn choose_a_minority(world: &Rc<World>) -> Rc<Machine> {
+    storm::recover(world).await;
+    // A catalog that has just been revived is whole with one voter, and then with two.
+    let has_its_voters = async || {
+        reshaping::undrain(world);
+        world.cluster().catalog().filter(|catalog| catalog.voters().len() >= 3)
+    };
+    world.eventually("the catalog wants three voters", has_its_voters).await;
+    world.rest(SETTLES_IN_MS..=2 * SETTLES_IN_MS).await;
+    storm::recover(world).await;
+    let cluster = world.cluster();
+    // Rot may come to light at any time, and two brokers in trouble are no minority.
+    let rotten = cluster.victim.get().and_then(Victim::rotten);
+    let any = world.dice.pick(&cluster.machines);
+    rotten.map_or(any, |broker| cluster.machine(broker).clone())
+}
+
+pub async fn demand_progress(world: &Rc<World>) {
+    let cluster = world.cluster();
+    let resume = async || admin::command(world, &cluster, Command::Resume).await?.ok();
+    world.eventually("the catalog takes a command", resume).await;
+    let catalog = world.eventually("a broker serves", async || cluster.catalog()).await;
+    let partitions = catalog.topics().flat_map(|topic| topic.partitions());
+    join_all(partitions.map(|id| write_read_and_seal(world, id))).await;
+    member::check_every_group(world).await;
+}
+
+async fn write_read_and_seal(world: &Rc<World>, id: PartitionId) {
+    audit::write_and_read_back(world, id).await;
+    let mut goal = None;
+    let is_sealed = async || {
+        if world.cluster().catalog().is_some_and(|now| now.shard_of(id).is_none()) {
+            return Some(());
+        }
+        let found = consumer::look_up(world, id, Lookup::Bounds).await?;
+        (found.sealed_end >= *goal.get_or_insert(found.end)).then_some(())
+    };
+    world.eventually(&format!("partition {id} is sealed"), is_sealed).await;
+}
+
+/// Progress between elections that never end would pass every other check.
+pub async fn wait_for_leaders_to_rest(world: &World, ill: BrokerId) {
+    let cluster = world.cluster();
+    let terms = || -> Option<Vec<Term>> {
+        let catalog = cluster.catalog()?;
+        let shards = catalog.shards().iter().map(|(&id, info)| LogId::Shard(id, info.incarnation));
+        shards.chain([LogId::Catalog]).map(|log| Some(cluster.report(log)?.term)).collect()
+    };
+    let (mut last, mut since) = (None, Instant::now());
+    let have_rested = async || {
+        let now = terms();
+        if now.is_none() || now != last {
+            (last, since) = (now, Instant::now());
+        }
+        (since.elapsed() >= LEADERS_REST_FOR).then_some(())
+    };
+    world.eventually(&format!("the leaders rest, with broker {ill} ill"), have_rested).await;
+}
+
+/// Every broker is killed in turn, and started again without its mark.
+pub async fn reboot_in_turn(world: &Rc<World>) {
+    let cluster = world.cluster();
+    let (gap, downtime) = (world.dice.millis_of_any_scale(2000), world.dice.within(0..=3000));
+    for machine in world.dice.shuffled(cluster.machines.clone()) {
+        machine.kill(world, &cluster);
+        machine.disk.power_loss();
+        machine.start_after(world, &cluster, world.dice.millis_of_any_scale(downtime));
+        sleep(gap).await;
+    }
+}
+
+impl Strike<'_> {
+    /// Nothing is delivered when it ends: no socket keeps messages for so long.
+    pub fn sever(&self, is_cut: impl Fn(BrokerId, BrokerId) -> bool) {
+        self.cut(is_cut);
+        let mut cuts = self.cluster.network.cuts.borrow_mut();
+        cuts.values_mut().for_each(|cut| cut.holds_messages = false);
+    }
+
+    pub fn stutter(self) {
+        stutter_until(self.world, self.machine, Instant::now() + self.lasts);
+    }
+}
+
+fn stutter_until(world: &Rc<World>, machine: Rc<Machine>, end: Instant) {
+    let Some(process) = machine.process().filter(|_| Instant::now() < end) else { return };
+    process.pause();
+    world.after(Duration::from_millis(190), move |world| {
+        process.resume();
+        world.after(Duration::from_millis(10), move |world| stutter_until(world, machine, end));
+    });
+}

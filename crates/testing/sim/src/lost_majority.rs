@@ -1,0 +1,208 @@
+//! Disasters that take a majority of some logs, and leave survivors. The `operator` does the rest.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use weir_types::{BrokerId, LogId};
+use weir_wal::Change;
+
+use crate::clients::admin;
+use crate::cluster::Cluster;
+use crate::faults::Strike;
+use crate::harm::Victim;
+use crate::world::{PATIENCE, World};
+use crate::{Fault, faults, reshaping, storm};
+
+/// What becomes of the brokers that a disaster takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// They start again on empty disks.
+    Wiped,
+    /// They are given up for lost, and come back with their disks once the rest has gone on.
+    BackLater,
+    /// They are given up for lost, but are only cut off, and go on as a catalog of their own.
+    NeverStopped,
+}
+
+impl Fate {
+    pub const ALL: [Self; 3] = [Self::Wiped, Self::BackLater, Self::NeverStopped];
+}
+
+/// Most or all of one shard's replicas lose that log alone.
+pub async fn lose_a_shard(world: &Rc<World>) {
+    let cluster = settle(world).await;
+    if world.plan.faults.contains(&Fault::MovePartitions) {
+        reshaping::move_partitions(world);
+        sleep(world.dice.millis_of_any_scale(400)).await;
+        storm::recover(world).await;
+    }
+    let (dice, catalog) = (&world.dice, cluster.catalog().expect("the cluster is whole"));
+    let (&shard, info) = dice.pick(&Vec::from_iter(catalog.shards()));
+    let log = LogId::Shard(shard, info.incarnation);
+    cluster.losses.logs.borrow_mut().insert(log);
+    for broker in dice.shuffled(info.replicas.clone()).into_iter().take(dice.within(2..=3)) {
+        world.note(format_args!("{broker} loses shard {shard}"));
+        let machine = cluster.machine(broker);
+        machine.kill(world, &cluster);
+        let (mut opened, _) = machine.open_log(world).expect("the disk is sound");
+        opened.write(&[(log, Change::Remove)]).expect("the disk is sound");
+        machine.start(world, &cluster);
+    }
+    let is_revived = async || {
+        let incarnation = cluster.catalog()?.shards()[&shard].incarnation;
+        cluster.report(LogId::Shard(shard, incarnation)).filter(|_| incarnation > info.incarnation)
+    };
+    world.eventually("the shard is revived", is_revived).await;
+}
+
+/// Most or all of the catalog's voters are lost, with whatever shards they held.
+pub async fn lose_the_catalog(world: &Rc<World>, fate: Fate) {
+    let (cluster, dice) = (settle(world).await, &world.dice);
+    let catalog = cluster.catalog().expect("the cluster is whole");
+    let mut victims = dice.shuffled(catalog.voters());
+    let majority = victims.len() / 2 + 1;
+    // The leader is the one that can be ahead of all the others.
+    let leader = cluster.report(LogId::Catalog).and_then(|report| report.leader);
+    if dice.chance(0.7) {
+        victims.sort_by_key(|&voter| Some(voter) != leader);
+    }
+    victims.truncate(dice.within(majority..=majority + 1).min(cluster.machines.len() - 1));
+    // Rot may come to light at any time, so that disk cannot be counted on to survive.
+    if let Some(rotten) = cluster.victim.get().and_then(Victim::rotten)
+        && !victims.contains(&rotten)
+    {
+        return;
+    }
+    let victims = BTreeSet::from_iter(victims);
+    world.note(format_args!("{victims:?} will be {fate:?}"));
+    world.oracle.borrow_mut().lose_the_catalog();
+    let lasts = run_ahead(world, &cluster, &victims).await;
+    note_lost_logs(&cluster, &victims, fate);
+
+    let strike = |machine| Strike { world, cluster: cluster.clone(), machine, lasts };
+    let (lost, spared): (Vec<_>, Vec<_>) =
+        cluster.machines.iter().cloned().partition(|machine| victims.contains(&machine.id));
+    if fate != Fate::NeverStopped {
+        lost.iter().for_each(|machine| machine.kill(world, &cluster));
+    }
+    world.call_off_faults();
+    world.bucket.heal();
+    cluster.network.cuts.take();
+    match fate {
+        Fate::Wiped => lost.iter().for_each(|machine| {
+            machine.disk.wipe();
+            machine.start_after(world, &cluster, dice.millis_of_any_scale(4000));
+        }),
+        Fate::BackLater => *cluster.losses.gone.borrow_mut() = victims.clone(),
+        Fate::NeverStopped => {
+            *cluster.losses.far_side.borrow_mut() = victims.clone();
+            let apart = Strike { lasts: 2 * PATIENCE, ..strike(lost[0].clone()) };
+            apart.cut(|from, to| victims.contains(&from) != victims.contains(&to));
+        }
+    }
+    if dice.chance(0.4) {
+        sleep(dice.millis(0..=3000)).await;
+        dice.pick(&[Fault::BucketErrors, Fault::BucketDown, Fault::BadWeather]).strike(world);
+    }
+    // A survivor restarts or reboots, perhaps in the middle of a revival.
+    if dice.chance(0.4) {
+        sleep(dice.millis_of_any_scale(4000)).await;
+        let machine = dice.pick(&spared);
+        machine.is_losing_power.set(dice.chance(0.5));
+        Strike { lasts: dice.millis(0..=500), ..strike(machine) }.kill();
+    }
+
+    let goes_on = async || {
+        let revived = cluster.catalog().filter(|it| it.incarnation() > catalog.incarnation())?;
+        let mut shards = revived.shards().iter();
+        let is_led = |(&id, info): (_, &weir_catalog::ShardInfo)| {
+            let report = cluster.report(LogId::Shard(id, info.incarnation));
+            report.is_some_and(|it| {
+                it.adopted > catalog.version()
+                    && it.in_sync.iter().all(|it| fate == Fate::Wiped || !victims.contains(it))
+            })
+        };
+        (fate == Fate::NeverStopped || shards.all(is_led)).then_some(())
+    };
+    world.eventually("the survivors go on", goes_on).await;
+    world.rest(0..=3000).await;
+    world.drains.borrow_mut().lose_track_of(cluster.machines.iter().map(|machine| machine.id));
+    cluster.losses.gone.take();
+    cluster.losses.far_side.take();
+    // A log that was revived on fewer brokers would not survive the faults that come next.
+    let has_grown = async || {
+        storm::recover(world).await;
+        let catalog = cluster.catalog()?;
+        let sizes = catalog.shards().values().map(|info| info.replicas.len());
+        let is_full = sizes.chain([catalog.voters().len()]).all(|size| size >= 3);
+        (is_full && cluster.is_whole()).then_some(())
+    };
+    world.eventually("every log has three replicas again", has_grown).await;
+    cluster.losses.logs.take();
+    world.oracle.borrow_mut().lose_the_catalog();
+}
+
+/// The operator must know who the members are, so no replica may be moving.
+async fn settle(world: &Rc<World>) -> Rc<Cluster> {
+    faults::calm(world);
+    sleep(Duration::from_secs(1)).await;
+    storm::recover(world).await;
+    world.counts.borrow_mut().disasters += 1;
+    let cluster = world.cluster();
+    // Every disk is current again, so the operator may vouch for any.
+    cluster.victim.update(|victim| victim.filter(|it| it.rotten().is_some()));
+    cluster
+}
+
+/// Lets the victims get ahead of the archive, of the other brokers' logs, or of both.
+async fn run_ahead(
+    world: &Rc<World>,
+    cluster: &Rc<Cluster>,
+    victims: &BTreeSet<BrokerId>,
+) -> Duration {
+    let (dice, lasts) = (&world.dice, world.dice.millis(0..=2500));
+    if world.plan.faults.contains(&Fault::MovePartitions) {
+        reshaping::move_partitions(world);
+        sleep(dice.millis_of_any_scale(400)).await;
+    }
+    if dice.chance(0.7) {
+        world.bucket.refuses_the_archive.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+    let leader = cluster.report(LogId::Catalog).and_then(|report| report.leader);
+    if let Some(leader) = leader.filter(|leader| victims.contains(leader) && dice.chance(0.7)) {
+        let machine = cluster.machine(leader).clone();
+        let strike = Strike { world, cluster: cluster.clone(), machine, lasts: 2 * lasts };
+        strike.cut(|from, to| from == leader && !victims.contains(&to));
+    }
+    for _ in 0..dice.within(1..=4) {
+        spawn_local(admin::create_and_fill(world.clone()));
+    }
+    // If this one leads a shard, it is left with entries that its successor replaces.
+    let spared = cluster.machines.iter().filter(|machine| !victims.contains(&machine.id));
+    if let Some(machine) = dice.shuffled(spared.cloned()).pop().filter(|_| dice.chance(0.5)) {
+        let id = machine.id;
+        let strike = Strike { world, cluster: cluster.clone(), machine, lasts: 2 * lasts };
+        strike.cut(|from, to| from == id || to == id);
+    }
+    sleep(lasts).await;
+    lasts
+}
+
+/// A replica may be on its way in or out, so this counts whoever may be a voter.
+fn note_lost_logs(cluster: &Cluster, victims: &BTreeSet<BrokerId>, fate: Fate) {
+    let mut lost = cluster.losses.logs.borrow_mut();
+    lost.insert(LogId::Catalog);
+    for process in cluster.processes().filter(|_| fate != Fate::NeverStopped) {
+        let view = process.desk.view();
+        for (&log, holding) in view.brokers.get(&process.id).into_iter().flat_map(|it| &it.holdings)
+        {
+            let voters = &holding.remains.voters;
+            if !voters.is_empty() && voters.difference(victims).count() <= voters.len() / 2 {
+                lost.insert(log);
+            }
+        }
+    }
+}

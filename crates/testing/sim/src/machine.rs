@@ -1,0 +1,150 @@
+//! One broker's machine: a disk and a wall clock, on which one process runs after another.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use weir_node::Event;
+use weir_types::{BrokerId, ClusterVersion, Life, LogId};
+use weir_wal::{DiskImage, Log, LogConfig, LogError, MemoryDisk, Recovered};
+
+use crate::bucket::WatchedBucket;
+use crate::cluster::Cluster;
+use crate::network::Inbound;
+use crate::process::Process;
+use crate::world::World;
+
+const RESTART_AFTER_AN_ERROR_MS: u64 = 1000;
+
+pub struct Machine {
+    pub id: BrokerId,
+    pub disk: MemoryDisk,
+    /// The disk and the marks of another machine, which the broker may be moved to.
+    pub spare: MemoryDisk,
+    /// No process starts here again.
+    pub is_scrapped: Cell<bool>,
+    /// What a rollback goes back to.
+    pub backups: RefCell<Vec<DiskImage>>,
+    pub stalled_until: Cell<Instant>,
+    /// The write at which the process dies is cut short by a power loss.
+    pub is_losing_power: Cell<bool>,
+    /// Or has yet to have any. Only such a log may fail for want of space.
+    pub has_lost_files: Cell<bool>,
+    pub wall_skew_ms: Arc<AtomicI64>,
+    /// What its settings lead to, if that is not the cluster's bucket.
+    pub wrong_bucket: RefCell<Option<Arc<WatchedBucket>>>,
+    pub inbound: RefCell<Inbound>,
+    process: RefCell<Option<Rc<Process>>>,
+}
+
+impl Machine {
+    pub fn new(world: &World, id: BrokerId) -> Rc<Self> {
+        let disk = MemoryDisk::new(world.dice.number());
+        disk.set_size(world.plan.disk_size_of(id));
+        Rc::new(Self {
+            id,
+            disk,
+            has_lost_files: Cell::new(true),
+            spare: MemoryDisk::new(0),
+            is_scrapped: Cell::new(false),
+            backups: RefCell::default(),
+            stalled_until: Cell::new(Instant::now()),
+            is_losing_power: Cell::new(false),
+            wall_skew_ms: Arc::default(),
+            wrong_bucket: RefCell::default(),
+            inbound: RefCell::default(),
+            process: RefCell::default(),
+        })
+    }
+
+    pub fn process(&self) -> Option<Rc<Process>> {
+        self.process.borrow().clone()
+    }
+
+    /// For the process that runs, which is ended whenever this changes.
+    pub fn bucket(&self, world: &World) -> Arc<WatchedBucket> {
+        self.wrong_bucket.borrow().as_ref().unwrap_or(&world.bucket).clone()
+    }
+
+    pub fn open_log(&self, world: &World) -> Result<(Log, BTreeMap<LogId, Recovered>), LogError> {
+        let (capacity, life) = (world.plan.log_capacity_of(self.id), Life(world.dice.number()));
+        Log::open(
+            Arc::new(self.disk.clone()),
+            LogConfig { broker: self.id, capacity, life, knows: ClusterVersion::NEWEST },
+        )
+    }
+
+    /// Starts a process, unless one runs.
+    pub fn start(self: &Rc<Self>, world: &Rc<World>, cluster: &Rc<Cluster>) {
+        if self.process().is_some() || cluster.is_destroyed.get() || self.is_scrapped.get() {
+            return;
+        }
+        let (log, recovered) = match self.open_log(world) {
+            Ok(opened) => opened,
+            // A log that has lost files needs space to be made again.
+            Err(LogError::DiskFull { .. })
+                if self.has_lost_files.get() || self.disk.files().len() < 3 =>
+            {
+                return self.start_after(world, cluster, world.dice.millis(100..=1000));
+            }
+            Err(error) => return self.fail(world, cluster, &error),
+        };
+        for (log, Recovered { standing, vote, checkpoint, commit, last, .. }) in &recovered {
+            let (from, members) = (checkpoint.position, &checkpoint.membership);
+            let entries = format_args!("{from:?} to {last:?}, committed to {commit}");
+            world.note(format_args!(
+                "{} has {log}: {standing:?} {vote:?} {entries} {members:?}",
+                self.id
+            ));
+        }
+        world.note(format_args!("{} starts", self.id));
+        self.has_lost_files.set(false);
+        self.inbound.borrow_mut().drop_arrived(Instant::now());
+        let process = Process::start(world, cluster, self, log, recovered);
+        for peer in cluster.processes().filter(|peer| peer.id != self.id) {
+            peer.desk.tell(Event::PeerUp(self.id));
+            process.desk.tell(Event::PeerUp(peer.id));
+        }
+        self.process.replace(Some(process));
+    }
+
+    pub fn start_after(self: &Rc<Self>, world: &Rc<World>, cluster: &Rc<Cluster>, wait: Duration) {
+        let (machine, cluster) = (self.clone(), cluster.clone());
+        world.after(wait, move |world| machine.start(world, &cluster));
+    }
+
+    /// Ends the process. Peers see its sockets close, unless the whole machine went.
+    pub fn kill(&self, world: &World, cluster: &Cluster) {
+        let loses_power = self.is_losing_power.take();
+        world.note(format_args!(
+            "{} {}",
+            self.id,
+            if loses_power { "loses power" } else { "ends" }
+        ));
+        if loses_power {
+            self.disk.power_loss()
+        } else {
+            self.disk.restart()
+        }
+        let Some(process) = self.process.take() else { return };
+        process.end();
+        for peer in cluster.processes().filter(|peer| !loses_power && peer.id != self.id) {
+            peer.desk.tell(Event::PeerClosed(self.id));
+        }
+    }
+
+    /// The log has ended the process, which only a faulty disk may make it do.
+    pub fn fail(self: &Rc<Self>, world: &Rc<World>, cluster: &Rc<Cluster>, error: &LogError) {
+        world.note(format_args!("{} fails: {error}", self.id));
+        let is_the_disk = self.disk.has_crashed()
+            || matches!(error, LogError::SyncFailed { .. })
+            || (matches!(error, LogError::DiskFull { .. }) && self.has_lost_files.get());
+        assert!(is_the_disk, "I11: broker {} stops on a sound disk: {error}", self.id);
+        self.kill(world, cluster);
+        self.start_after(world, cluster, world.dice.millis_of_any_scale(RESTART_AFTER_AN_ERROR_MS));
+    }
+}

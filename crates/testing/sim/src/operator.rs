@@ -1,0 +1,135 @@
+//! An operator who does whatever the status advises, in every run, and knows no more than one could.
+//!
+//! That is which brokers are gone for good, and which disk was put back from a copy. The oracle
+//! forgives a loss only if a disaster did take that shard's majority, and then only what no
+//! surviving disk holds. So advice that is hasty, or names the wrong survivor, fails the run.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use weir_node::{Advice, Event, Remedy};
+use weir_shard::{Shard, Verdict};
+use weir_types::{BrokerId, ClusterVersion, Life, LogId, Position, Stripped};
+use weir_wal::{Log, LogConfig, MemoryDisk};
+
+use crate::cluster::Cluster;
+use crate::machine::Machine;
+use crate::oracle::Held;
+use crate::world::World;
+
+/// What a disaster has done to a cluster.
+#[derive(Default)]
+pub struct Losses {
+    /// The operator has given up waiting for these.
+    pub gone: RefCell<BTreeSet<BrokerId>>,
+    /// The logs whose majority is lost.
+    pub logs: RefCell<BTreeSet<LogId>>,
+    /// It is cut off with a majority of the catalog's voters, which still runs.
+    pub far_side: RefCell<BTreeSet<BrokerId>>,
+}
+
+pub async fn run(world: Rc<World>) {
+    loop {
+        world.rest(100..=600).await;
+        let cluster = world.cluster();
+        let far_side = cluster.losses.far_side.borrow().clone();
+        let within_reach =
+            cluster.processes().filter(|it| it.is_running() && !far_side.contains(&it.id));
+        let Some(asked) = world.dice.shuffled(within_reach).pop() else { continue };
+        // It takes a while to read advice, and what has changed by then was only passing news.
+        let read = asked.desk.view().advice();
+        if read.is_empty() {
+            continue;
+        }
+        world.rest(1600..=2000).await;
+        let is_fresh = asked.is_running() && asked.running_since.get().elapsed().as_millis() > 1600;
+        let view = asked.desk.view();
+        for advice in view.advice().into_iter().filter(|it| is_fresh && read.contains(it)) {
+            // The oracle needs a catalog to tell what a shard held, and news of a leader may be old.
+            let has_catalog = view.catalog_leader().is_some() && cluster.catalog().is_some();
+            if advice.log == LogId::Catalog || has_catalog {
+                follow(&world, &cluster, advice);
+            }
+        }
+    }
+}
+
+fn follow(world: &World, cluster: &Cluster, advice: Advice) {
+    let Advice { log, bring_back, last_resort } = &advice;
+    let tell = |broker, event| cluster.machine(broker).process().map(|it| it.desk.tell(event));
+    let losses = &cluster.losses;
+    let is_gone = |broker| {
+        losses.gone.borrow().contains(broker)
+            || (*log == LogId::Catalog && losses.far_side.borrow().contains(broker))
+    };
+    match last_resort {
+        // It is said to lose nothing, so the operator need not even wait.
+        Remedy::Vouch(brokers) => {
+            let is_old_copy = |&broker| cluster.victim.get().is_some_and(|it| it.is(broker));
+            if !brokers.iter().any(is_old_copy) {
+                world.note(format_args!("OPERATOR follows {advice:?}"));
+                world.counts.borrow_mut().vouches += 1;
+                brokers.iter().for_each(|&broker| _ = tell(broker, Event::Vouch(Some(*log))));
+            }
+        }
+        Remedy::Revive { from } if bring_back.iter().all(is_gone) => {
+            world.note(format_args!("OPERATOR follows {advice:?}"));
+            if losses.logs.borrow_mut().remove(log) {
+                world.counts.borrow_mut().revivals += 1;
+                forgive(world, cluster, *log);
+            }
+            let any = || world.dice.shuffled(cluster.serving()).pop().map(|it| it.id);
+            from.or_else(any).and_then(|broker| tell(broker, Event::Revive(*log)));
+        }
+        Remedy::Revive { .. } => {}
+    }
+}
+
+fn forgive(world: &World, cluster: &Cluster, log: LogId) {
+    let LogId::Shard(shard, _) = log else { return };
+    let catalog = cluster.catalog().expect("no shard is revived before a broker serves");
+    let survivors = cluster.machines.iter().filter(|machine| {
+        let is_rotten = cluster.victim.get().and_then(|it| it.rotten()) == Some(machine.id);
+        !is_rotten && !cluster.losses.gone.borrow().contains(&machine.id)
+    });
+    let sealed = catalog.history().last_recorded(shard);
+    let held = Vec::from_iter(survivors.flat_map(|machine| held_by(world, machine, log, sealed)));
+    world.oracle.borrow_mut().lose_shard(&catalog, shard, &held);
+}
+
+/// The batches in one log on one disk, found without the broker's help.
+fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<Position>) -> Vec<Held> {
+    let (disk, mut held) = (MemoryDisk::new(0), Vec::new());
+    disk.roll_back(&machine.disk.image());
+    let capacity = world.plan.log_capacity_of(machine.id);
+    let config =
+        LogConfig { broker: machine.id, capacity, life: Life(0), knows: ClusterVersion::NEWEST };
+    let (opened, mut found) = Log::open(Arc::new(disk), config).expect("a sound disk opens");
+    let Some(found) = found.remove(&log) else { return held };
+    let mut at = found.checkpoint.position.index;
+    // A tombstone has no state.
+    let Ok(mut shard) = Shard::restore(at, found.checkpoint.state) else { return held };
+    while at < found.last.index {
+        for entry in opened.reader().read(log, at.next(), found.last.index, 1 << 20).expect("sound")
+        {
+            at = entry.position.index;
+            // This log was replaced from here on, or sooner, so nothing later in it was acknowledged.
+            if sealed.is_some_and(|sealed| sealed.index == at && sealed != entry.position) {
+                assert!(
+                    at > found.commit,
+                    "{sealed:?} was sealed, and {log} committed another entry"
+                );
+                return Vec::new();
+            }
+            let keep = |partition, batch: &Stripped, verdict| {
+                if let Verdict::Appended(appended, _) = verdict {
+                    held.push(Held::new(partition, batch, appended.base, at <= found.commit));
+                }
+            };
+            shard.apply(&entry, keep).expect("a sound entry applies");
+        }
+    }
+    held
+}

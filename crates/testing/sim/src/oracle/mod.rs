@@ -1,0 +1,55 @@
+//! What clients have been told, and so what they may be told next.
+//!
+//! The oracle knows nothing of the cluster's insides. It hears of each request as it is sent and of
+//! each reply as it leaves the node, and panics at the first that breaks a promise.
+
+mod offsets;
+mod producers;
+mod records;
+mod survivors;
+mod topics;
+
+use weir_catalog::Catalog;
+use weir_types::ShardId;
+
+pub use offsets::{Offsets, Stay};
+pub use records::{BatchId, Expected, Records};
+pub use survivors::Held;
+pub use topics::Topics;
+
+#[derive(Default)]
+pub struct Oracle {
+    pub records: Records,
+    pub offsets: Offsets,
+    pub topics: Topics,
+}
+
+/// How many disasters there have been. What was unsealed at one may be lost, so a request that
+/// spans one neither makes a promise nor is held to any, except that no offset is used twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Era(u32);
+
+impl Oracle {
+    pub fn era(&self) -> Era {
+        self.records.era
+    }
+
+    pub fn lose_the_cluster(&mut self) {
+        self.records.lose_unsealed(|_| true);
+        self.offsets.lose(|_| true);
+        self.topics.lose_unarchived();
+    }
+
+    /// Its last changes may be lost, but no record may be, nor the topic that holds it.
+    pub fn lose_the_catalog(&mut self) {
+        self.records.lose_unsealed(|_| false);
+        self.topics.lose_unarchived();
+    }
+
+    /// What the survivors' disks have `held` must be kept.
+    pub fn lose_shard(&mut self, catalog: &Catalog, shard: ShardId, held: &[Held]) {
+        // The catalog may have lost a topic that only this shard had records of.
+        self.records.lose_all_but(held, |id| catalog.shard_of(id).is_none_or(|on| on == shard));
+        self.offsets.lose(|group| catalog.shard_of_group(group) == Some(shard));
+    }
+}

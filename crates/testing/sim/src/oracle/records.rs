@@ -1,0 +1,397 @@
+//! P1 to P6: every batch that was sent, and every offset at which one has been seen.
+//!
+//! A disaster makes a partition skip 2³² offsets, and no run writes nearly that many. So an offset's
+//! high bits tell its *stretch*: offsets are dense within one, and holes lie between them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_catalog::Catalog;
+use weir_node::{Lookup, Refusal};
+use weir_types::{
+    Batch, BatchBuilder, BatchView, LeaderEpoch, Offset, PartitionId, RecordTime, Sequence,
+    Timestamp, UNSEALED_OFFSET_LIMIT, batches,
+};
+
+use super::producers::Producers;
+use super::{Era, Held, Topics};
+
+/// The broker stamps a base offset and a leader epoch among these first bytes of a batch.
+const STAMPED: usize = 16;
+
+#[derive(Default)]
+pub struct Records {
+    pub(super) era: Era,
+    pub producers: Producers,
+    sent: Vec<Sent>,
+    partitions: BTreeMap<PartitionId, Partition>,
+    /// How far any broker's wall clock has been ahead.
+    skew_ms: i64,
+}
+
+/// Each record's value ends in the id of its batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchId(usize);
+
+impl BatchId {
+    pub(super) fn in_records(bytes: &[u8]) -> Self {
+        // A count of no headers follows the last value.
+        let id = bytes[..bytes.len() - 1].last_chunk().map_or(0, |id| u64::from_be_bytes(*id));
+        Self(id as usize)
+    }
+}
+
+struct Sent {
+    partition: PartitionId,
+    batch: Batch,
+    times: Vec<Timestamp>,
+    /// The attempts to write it that have not been definitely refused.
+    attempts: u32,
+    seen_at: Option<Offset>,
+}
+
+#[derive(Default)]
+struct Partition {
+    /// By base offset. Lost ones stay, since their offsets must never be used again.
+    seen: BTreeMap<Offset, Seen>,
+    /// By stretch: everything before this has been acknowledged or shown, and must stay readable.
+    promised: BTreeMap<u64, Offset>,
+    /// By stretch: the part of that which must outlive even a disaster.
+    sealed: BTreeMap<u64, Offset>,
+    /// By where each was first seen: a survivor held them, and they have yet to be read again.
+    owed: BTreeMap<Offset, BatchId>,
+    start_shown: Offset,
+    /// The highest offset that a group was allowed to commit, until there is a disaster.
+    committed: Offset,
+    /// The highest start that anybody has asked for.
+    start_asked: Offset,
+    /// The highest that a batch or a lookup has shown.
+    epoch: LeaderEpoch,
+}
+
+struct Seen {
+    id: BatchId,
+    end: Offset,
+    epoch: Option<LeaderEpoch>,
+}
+
+/// What was promised of a partition when a read of it began (I4).
+#[derive(Clone, Copy, Debug)]
+pub struct Expected {
+    pub partition: PartitionId,
+    pub era: Era,
+    start: Offset,
+    end: Offset,
+    committed: Offset,
+    epoch: LeaderEpoch,
+}
+
+pub(super) fn stretch(offset: Offset) -> u64 {
+    offset.0 / UNSEALED_OFFSET_LIMIT
+}
+
+fn raise(ends: &mut BTreeMap<u64, Offset>, to: Offset) {
+    let end = ends.entry(stretch(to)).or_default();
+    *end = to.max(*end);
+}
+
+impl Records {
+    /// Makes a batch with one record for each of `times`.
+    pub fn compose(
+        &mut self,
+        partition: PartitionId,
+        sequence: Option<Sequence>,
+        times: Vec<Timestamp>,
+        padding: usize,
+    ) -> BatchId {
+        let id = BatchId(self.sent.len());
+        let value = [&vec![b'.'; padding][..], &(id.0 as u64).to_be_bytes()].concat();
+        let builder = sequence.into_iter().fold(BatchBuilder::default(), BatchBuilder::sequence);
+        let batch = times.iter().fold(builder, |batch, &time| batch.record(time, &value)).build();
+        self.sent.push(Sent { partition, batch, times, attempts: 0, seen_at: None });
+        id
+    }
+
+    pub fn attempt(&mut self, id: BatchId) -> (PartitionId, Batch) {
+        let sent = &mut self.sent[id.0];
+        sent.attempts += 1;
+        (sent.partition, sent.batch.clone())
+    }
+
+    pub fn refused(&mut self, id: BatchId, refusal: Refusal) {
+        let sent = &mut self.sent[id.0];
+        sent.attempts -= u32::from(refusal != Refusal::FateUnknown);
+        let is_sound = sent.attempts > 0 || sent.seen_at.is_none();
+        assert!(is_sound, "I2: {id:?} is at {:?}, and was refused: {refusal:?}", sent.seen_at);
+    }
+
+    /// With no era, it was by a cluster that has been given up.
+    pub fn acknowledged(&mut self, id: BatchId, base: Offset, era: Option<Era>) {
+        let end = self.see(id, base, None);
+        if era == Some(self.era) {
+            raise(&mut self.of(self.sent[id.0].partition).promised, end);
+        }
+    }
+
+    pub fn expect(&mut self, partition: PartitionId) -> Expected {
+        let (era, known) = (self.era, self.of(partition));
+        let end = known.promised.values().last().copied().unwrap_or_default();
+        let Partition { start_shown: start, committed, epoch, .. } = *known;
+        Expected { partition, era, start, end, committed, epoch }
+    }
+
+    /// The furthest that a consumer may have read, counting records that have since been lost.
+    pub fn reached(&self, partition: PartitionId) -> Offset {
+        let Some(known) = self.partitions.get(&partition) else { return Offset(0) };
+        let seen = known.seen.values().last().map(|seen| seen.end);
+        seen.max(known.promised.values().last().copied()).unwrap_or_default()
+    }
+
+    pub fn committed(&mut self, partition: PartitionId, offset: Offset) {
+        if self.era == Era::default() {
+            let known = self.of(partition);
+            known.committed = known.committed.max(offset);
+        }
+    }
+
+    /// A read was told that the partition holds `bounds`.
+    pub fn bounds(&mut self, expected: Expected, bounds: Range<Offset>) {
+        let (id, Range { start, end }) = (expected.partition, bounds);
+        if expected.era != self.era {
+            return;
+        }
+        assert!(end >= expected.end, "P6: {id} had reached {}, and ends at {end}", expected.end);
+        let committed = expected.committed;
+        assert!(end >= committed, "P7: a group has {committed} for {id}, which ends at {end}");
+        assert!(
+            start >= expected.start,
+            "I4: {id} began at {}, and now at {start}",
+            expected.start
+        );
+        assert!(start <= end, "P3: {id} begins at {start}, and ends at {end}");
+        let known = self.of(id);
+        raise(&mut known.promised, end);
+        known.start_shown = known.start_shown.max(start);
+    }
+
+    /// Clients ignore a leader whose epoch is lower than one that they have seen.
+    pub fn leader_epoch(&mut self, expected: Expected, epoch: LeaderEpoch) {
+        let Expected { partition, epoch: before, .. } = expected;
+        assert!(epoch >= before, "the leader epoch of {partition} fell from {before} to {epoch}");
+        self.of(partition).epoch = self.of(partition).epoch.max(epoch);
+    }
+
+    /// A start may pass only records that were deleted on purpose or have expired.
+    pub fn check_start(
+        &mut self,
+        id: PartitionId,
+        start: Offset,
+        retention: Option<Duration>,
+        wall: Timestamp,
+    ) {
+        let oldest_kept =
+            retention.map_or(Timestamp::MIN, |age| Timestamp(wall.0 + self.skew_ms) - age);
+        let asked = self.of(id).start_asked;
+        for RecordTime { offset, timestamp } in self.promised_among(id, asked..start) {
+            assert!(timestamp <= oldest_kept, "P1: {id} begins at {start}, past {offset}");
+        }
+    }
+
+    pub fn ask_for_start(&mut self, partition: PartitionId, start: Offset) {
+        let known = self.of(partition);
+        known.start_asked = known.start_asked.max(start);
+    }
+
+    pub fn allow_for_skew(&mut self, skew_ms: i64) {
+        self.skew_ms = self.skew_ms.max(skew_ms);
+    }
+
+    pub fn sealed(&mut self, expected: Expected, end: Offset) {
+        if expected.era == self.era {
+            let known = self.of(expected.partition);
+            let last = known.seen.range(..end).next_back().map(|(_, seen)| seen.end);
+            if let Some(last) = last.filter(|&last| last <= end && stretch(last) == stretch(end)) {
+                raise(&mut known.sealed, last);
+            }
+        }
+    }
+
+    /// A read from `offset` gave these batches. Returns where the next read should begin.
+    pub fn read(&mut self, expected: Expected, mut offset: Offset, pieces: &[Bytes]) -> Offset {
+        let partition = expected.partition;
+        for piece in pieces {
+            let whole: usize = batches(piece).map(|batch| batch.bytes().len()).sum();
+            assert_eq!(whole, piece.len(), "P4: a read of {partition} gave part of a batch");
+            for batch in batches(piece) {
+                let base = batch.base_offset();
+                assert!(
+                    batch.end_offset() > offset,
+                    "P3: {partition} went from {offset} to {base}"
+                );
+                self.skip(partition, offset..base);
+                let id = self.identify(partition, batch);
+                offset = self.see(id, base, Some(batch.leader_epoch()));
+                if expected.era == self.era {
+                    self.of(partition).owed.retain(|_, owed| *owed != id);
+                }
+            }
+        }
+        offset
+    }
+
+    /// A reader was sent past `offsets`, which only a hole may make it do (I9).
+    pub fn skip(&mut self, id: PartitionId, offsets: Range<Offset>) {
+        let Range { start: from, end: to } = offsets;
+        if from < to {
+            let before = self.of(id).seen.range(..to).next_back().map_or(0, |(&at, _)| stretch(at));
+            assert!(before < stretch(to), "I9: a read of {id} skips from {from} to {to}");
+            let from = from.max(self.of(id).start_asked);
+            let lost = self.promised_among(id, from..to).next();
+            assert!(lost.is_none(), "P2: the hole from {from} to {to} in {id} covers {lost:?}");
+        }
+    }
+
+    /// A search from `start` on must not pass over any record that was promised when it began.
+    pub fn searched(
+        &self,
+        expected: Expected,
+        start: Offset,
+        lookup: Lookup,
+        found: Option<RecordTime>,
+    ) {
+        let id = expected.partition;
+        if expected.era != self.era {
+            return;
+        }
+        let is_better = |other: &RecordTime| match (lookup, found) {
+            (Lookup::Bounds, _) => false,
+            (Lookup::Time(time), _) => {
+                other.timestamp >= time && found.is_none_or(|found| other.offset < found.offset)
+            }
+            (Lookup::Newest, None) => true,
+            (Lookup::Newest, Some(found)) => {
+                (other.timestamp, found.offset) > (found.timestamp, other.offset)
+            }
+        };
+        let better = self.promised_among(id, start..expected.end).find(is_better);
+        assert!(better.is_none(), "P4: {lookup:?} in {id} found {found:?}, and not {better:?}");
+        if let Some(found) = found {
+            let there = self.promised_among(id, found.offset..found.offset.next()).next();
+            assert!(there.is_none_or(|there| there == found), "P4: {found:?} in {id} is {there:?}");
+        }
+    }
+
+    /// A disaster may lose a partition, but none that had a record which it must keep.
+    pub fn check_none_is_missing(&self, catalog: &Catalog, topics: &Topics) {
+        for (&id, known) in &self.partitions {
+            let is_missing =
+                catalog.topic_by_id(id.topic).is_some() && catalog.shard_of(id).is_none();
+            assert!(!is_missing || known.sealed.is_empty(), "P2: partition {id} is gone");
+            if catalog.shard_of(id).is_none() && !topics.is_doomed(id.topic) {
+                let kept = self.promised_among(id, Offset(0)..Offset(u64::MAX)).next();
+                assert!(kept.is_none() && known.owed.is_empty(), "P1: partition {id} is gone");
+            }
+        }
+    }
+
+    /// Call once every partition has been read from its start to its end.
+    pub fn check_nothing_is_owed(&self, catalog: &Catalog) {
+        for (&id, known) in
+            self.partitions.iter().filter(|(id, _)| catalog.shard_of(**id).is_some())
+        {
+            let lost = known.owed.range(known.start_shown.max(known.start_asked)..).next();
+            assert!(lost.is_none(), "P1: a survivor had {lost:?} of {id}, and it is lost");
+        }
+    }
+
+    pub(super) fn lose_all_but(&mut self, held: &[Held], is_lost: impl Fn(PartitionId) -> bool) {
+        let is_promised = |it: &&Held| {
+            let known = self.partitions.get(&it.partition);
+            known.and_then(|known| known.seen.get(&it.base)).is_some_and(|seen| seen.id == it.id)
+        };
+        let kept = Vec::from_iter(held.iter().filter(is_promised));
+        self.lose_unsealed(is_lost);
+        for &Held { partition, id, base, is_committed } in kept {
+            let known = self.of(partition);
+            match is_committed {
+                true => raise(&mut known.promised, known.seen[&base].end),
+                false => drop(known.owed.insert(base, id)),
+            }
+        }
+    }
+
+    pub(super) fn lose_unsealed(&mut self, is_lost: impl Fn(PartitionId) -> bool) {
+        self.era.0 += 1;
+        for (_, known) in self.partitions.iter_mut().filter(|(id, _)| is_lost(**id)) {
+            (known.promised, known.start_shown) = (known.sealed.clone(), Offset(0));
+            known.committed = Offset(0);
+        }
+    }
+
+    fn identify(&self, partition: PartitionId, batch: BatchView) -> BatchId {
+        let (bytes, base) = (batch.bytes(), batch.base_offset());
+        let id = BatchId::in_records(bytes);
+        let sent = self.sent.get(id.0).filter(|sent| sent.partition == partition);
+        let is_intact = sent.is_some_and(|sent| sent.batch.bytes()[STAMPED..] == bytes[STAMPED..]);
+        assert!(is_intact, "P1: nobody sent the batch at {base} of {partition}");
+        id
+    }
+
+    /// Returns the batch's end.
+    fn see(&mut self, id: BatchId, base: Offset, epoch: Option<LeaderEpoch>) -> Offset {
+        let sent = &mut self.sent[id.0];
+        let (partition, end) = (sent.partition, base + sent.times.len() as u64);
+        assert!(sent.attempts > 0, "P5: {id:?} was refused, and is at {base} of {partition}");
+        // A disaster forgets producers, so a retry that comes after one is a new batch.
+        let before = sent.seen_at.replace(base).filter(|&at| stretch(at) == stretch(base));
+        let sequence = sent.batch.view().sequence();
+        let before =
+            before.filter(|_| !sequence.is_some_and(|it| self.producers.is_at_risk(it.producer)));
+        assert!(before.is_none_or(|at| at == base), "I2: {id:?} is at {before:?} and at {base}");
+
+        let seen = &mut self.of(partition).seen;
+        if let Some((&at, other)) = seen.range(..end).next_back().filter(|(_, s)| s.end > base) {
+            let is_same = (at, other.id) == (base, id);
+            assert!(
+                is_same,
+                "P1, P3: {partition} had {:?} at {at}, now {id:?} at {base}",
+                other.id
+            );
+        }
+        let earlier =
+            seen.range(..base).next_back().filter(|(at, _)| stretch(**at) == stretch(base));
+        let earlier = earlier.and_then(|(_, earlier)| earlier.epoch);
+        assert!(epoch.is_none() || earlier <= epoch, "P4: epochs fall at {base} of {partition}");
+        let seen = seen.entry(base).or_insert(Seen { id, end, epoch });
+        seen.epoch = seen.epoch.or(epoch);
+        assert!(epoch.is_none() || epoch == seen.epoch, "P4: {id:?} has two leader epochs");
+        self.of(partition).epoch = self.of(partition).epoch.max(epoch.unwrap_or_default());
+        end
+    }
+
+    /// The records among `offsets` that have been seen, and that no disaster may have taken.
+    fn promised_among(
+        &self,
+        id: PartitionId,
+        offsets: Range<Offset>,
+    ) -> impl Iterator<Item = RecordTime> {
+        let known = self.partitions.get(&id).filter(|_| !offsets.is_empty());
+        let Range { start, end } = offsets;
+        let promised = known.into_iter().flat_map(move |known| {
+            let first = known.seen.range(..=start).next_back().map_or(start, |(&base, _)| base);
+            let is_promised =
+                |seen: &Seen| known.promised.get(&stretch(seen.end)) >= Some(&seen.end);
+            known.seen.range(first..end).filter(move |(_, seen)| is_promised(seen))
+        });
+        promised
+            .flat_map(|(&base, seen)| (base.0..).map(Offset).zip(&self.sent[seen.id.0].times))
+            .filter(move |(offset, _)| (start..end).contains(offset))
+            .map(|(offset, &timestamp)| RecordTime { offset, timestamp })
+    }
+
+    fn of(&mut self, partition: PartitionId) -> &mut Partition {
+        self.partitions.entry(partition).or_default()
+    }
+}

@@ -1,0 +1,244 @@
+//! What a seed decides before its run begins.
+//!
+//! Each run meets only some kinds of fault. With all of them at once a cluster is mostly down, and
+//! the rare states that need one fault many times over are never reached.
+
+use std::time::Duration;
+
+use weir_node::{ExpiryRules, PlanRules, SealRules};
+use weir_types::BrokerId;
+
+use crate::dice::Dice;
+use crate::{Fate, Fault, Illness};
+
+/// It repairs and balances within the few seconds that a run lasts.
+const HASTY_PLANNER: PlanRules = PlanRules {
+    repair_after: Duration::from_secs(1),
+    moves_partitions: true,
+    balance_after: Duration::from_secs(2),
+    balance_above: 1000,
+};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    pub brokers: u16,
+    /// So many more start a few seconds after the others, and join.
+    pub latecomers: u16,
+    pub shards: u16,
+    /// Of the first topic.
+    pub partitions: u32,
+    pub log_capacity: u64,
+    /// All but broker 2 have this many times as much.
+    pub larger_logs: u64,
+    /// A pass takes some 16 MiB of it, since the logs here are small.
+    pub scrub_rate: u64,
+    /// The size of each disk, in percent of its broker's `log.capacity`.
+    pub disk_percent: u64,
+    pub seal: SealRules,
+    pub planner: PlanRules,
+    pub group_expiry: ExpiryRules,
+    pub fanout: usize,
+    pub largest_record: usize,
+    /// A bound so low that producers are evicted.
+    pub max_producers: Option<usize>,
+    /// Besides the one or two that every run has.
+    pub more_stock_producers: usize,
+    /// The longest that a client rests between two requests.
+    pub client_rest_ms: u64,
+    pub network_latency: Duration,
+    pub longest_fsync_ms: u64,
+    pub faults: Vec<Fault>,
+    /// The longest time between two faults of a storm.
+    pub fault_gap_ms: u64,
+    pub acts: Vec<Act>,
+    /// After the audit every broker is lost, and a restored cluster must pass the same audit.
+    pub ends_in_a_restore: bool,
+    /// False plants a bug, to show that the oracle would notice it.
+    pub waits_for_fsync: bool,
+}
+
+/// Clients work through all of a run's acts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Act {
+    /// The plan's faults strike at random for this long.
+    Storm(Duration),
+    Strike(Fault),
+    Wait(Duration),
+    /// The bucket is down until faults end, or another of its own takes over.
+    LoseTheBucket,
+    /// Faults end, and every log gets all its replicas back in sync.
+    Recover,
+    /// One broker falls ill for good, and the others must do all the work without it.
+    Endure(Illness),
+    /// Something else takes all the free space of every disk, until faults end.
+    FillTheDisks,
+    /// Faults end, but every disk is full, and the cluster must work all the same.
+    DrainOnFullDisks,
+    /// A broker dies for good, just when one whose disk is full has fallen behind.
+    NeedAFullVoter,
+    /// Two voters cannot reach each other, and the third has a full disk.
+    LinkVotersByAFullOne,
+    /// Every broker is killed, one after the other, and started without its mark.
+    RebootInTurn,
+    /// Several disks are damaged at once, and all of it must be repaired at no loss.
+    Rot,
+    /// No log is left more than half full, though the clients go on.
+    CatchUp,
+    /// A new cluster is restored from the bucket and resumed. The old one is lost, or runs on.
+    Restore {
+        with_survivors: bool,
+    },
+    /// A majority loses one shard's log, and the operator revives it.
+    Revive,
+    /// A majority of the catalog's voters is lost, and the operator does as the status advises.
+    LoseTheCatalog(Fate),
+    /// A broker dies or is drained, and the others take over all that it held.
+    LoseABroker {
+        is_drained: bool,
+    },
+}
+
+impl Plan {
+    pub fn of(seed: u64) -> Self {
+        let dice = Dice::new(!seed);
+        let share = dice.pick(&[0.1, 0.25, 0.5]);
+        let mut faults: Vec<_> = Fault::ALL.into_iter().filter(|_| dice.chance(share)).collect();
+        faults.push(dice.pick(&Fault::ALL));
+        Self {
+            seed,
+            brokers: dice.within(3..=5),
+            latecomers: 0,
+            shards: dice.within(1..=4),
+            partitions: dice.within(1..=6),
+            log_capacity: dice.pick(&[1 << 20, 1 << 20, 2 << 20, 4 << 20]),
+            larger_logs: 1,
+            seal: SealRules {
+                size: dice.pick(&[4 << 10, 16 << 10, 64 << 10]),
+                interval: dice.millis(200..=2000),
+            },
+            planner: dice.pick(&[PlanRules::default(), PlanRules::default(), HASTY_PLANNER]),
+            fanout: dice.within(2..=4),
+            largest_record: dice.pick(&[20, 300, 3000]),
+            client_rest_ms: dice.pick(&[60, 150, 400]),
+            network_latency: dice.millis(0..=2),
+            longest_fsync_ms: dice.pick(&[1, 4, 20]),
+            faults,
+            fault_gap_ms: dice.pick(&[300, 1000, 2000]),
+            acts: acts(&dice),
+            ends_in_a_restore: dice.chance(0.1),
+            disk_percent: dice.pick(&[200, 200, 200, 70, 40]),
+            waits_for_fsync: true,
+            group_expiry: ExpiryRules {
+                interval: dice.millis(300..=2000),
+                retention: dice.chance(0.25).then(|| dice.millis(1000..=4000)),
+            },
+            max_producers: dice.chance(0.4).then_some(128),
+            more_stock_producers: 0,
+            scrub_rate: dice.pick(&[0, 2 << 20, 16 << 20]),
+        }
+    }
+
+    /// The seed's plan for a cluster that keeps changing shape, so that most of its faults and
+    /// disasters strike in the middle of a move.
+    pub fn reshaping(seed: u64) -> Self {
+        let (mut plan, dice) = (Self::of(seed), Dice::new(seed.rotate_left(32) ^ 1));
+        (plan.shards, plan.latecomers) = (plan.shards.max(2), dice.within(0..=1));
+        plan.planner = PlanRules { repair_after: dice.millis(0..=3000), ..HASTY_PLANNER };
+        let more = [Fault::MovePartitions, Fault::MovePartitions, Fault::Drain, Fault::AddShard];
+        plan.faults.extend((0..plan.faults.len()).map(|_| dice.pick(&more)));
+        for act in std::mem::take(&mut plan.acts) {
+            if matches!(act, Act::Restore { .. } | Act::LoseTheBucket) {
+                let wait = Act::Wait(dice.millis_of_any_scale(400));
+                plan.acts.extend([Act::Strike(Fault::MovePartitions), wait]);
+            }
+            plan.acts.push(act);
+        }
+        if dice.chance(0.3) {
+            let loss = Act::LoseABroker { is_drained: dice.chance(0.5) };
+            plan.acts.extend([loss, Act::Storm(dice.millis(0..=3000))]);
+            // It is taken back, and given replicas again on a disk that holds its tombstones.
+            if dice.chance(0.7) {
+                let storm = || Act::Storm(dice.millis(2000..=8000));
+                plan.acts.extend([Act::Recover, storm(), loss, Act::Recover, storm()]);
+            }
+        }
+        plan
+    }
+
+    /// The same plan with logs of unequal size.
+    pub fn lopsided(self) -> Self {
+        let dice = Dice::new(self.seed.rotate_left(32) ^ 2);
+        Self { larger_logs: dice.pick(&[2, 8, 64]), ..self }
+    }
+
+    /// The same plan, after damage on several disks at once.
+    pub fn rotting(mut self) -> Self {
+        self.acts.splice(..0, [Act::Rot; 3]);
+        self
+    }
+
+    /// The same plan, which then ends with a fault that does not.
+    pub fn lasting(mut self) -> Self {
+        let dice = Dice::new(self.seed.rotate_left(32) ^ 3);
+        let illness = Act::Endure(dice.pick(&Illness::ALL));
+        self.acts.push(if dice.chance(0.8) { illness } else { Act::NeedAFullVoter });
+        self
+    }
+
+    /// The same plan, in which the catalog then loses its majority.
+    pub fn with_survivors(mut self) -> Self {
+        let dice = Dice::new(self.seed.rotate_left(32) ^ 4);
+        self.brokers += dice.pick(&[0, 0, 2]);
+        for _ in 0..dice.within(1..=2) {
+            let storm = Act::Storm(dice.millis(0..=2000));
+            self.acts.extend([Act::LoseTheCatalog(dice.pick(&Fate::ALL)), storm]);
+        }
+        self
+    }
+
+    pub(crate) fn disk_size_of(&self, broker: BrokerId) -> u64 {
+        self.log_capacity_of(broker) * self.disk_percent / 100
+    }
+
+    pub(crate) fn log_capacity_of(&self, broker: BrokerId) -> u64 {
+        self.log_capacity * if broker == BrokerId(2) { 1 } else { self.larger_logs }
+    }
+}
+
+fn acts(dice: &Dice) -> Vec<Act> {
+    let mut acts = Vec::from_iter(dice.chance(0.8).then_some(Act::Recover));
+    acts.extend(dice.chance(0.2).then_some(Act::Rot));
+    let disasters = dice.pick(&[0, 0, 0, 0, 0, 1, 1, 2]);
+    let storm = || Act::Storm(dice.millis(3000..=12_000) / (disasters + 1));
+    for _ in 0..disasters {
+        let restore = Act::Restore { with_survivors: dice.chance(0.4) };
+        acts.push(storm());
+        if dice.chance(0.3) {
+            acts.extend([Act::Strike(Fault::ArchiveDown), Act::Wait(dice.millis(0..=1500))]);
+        }
+        let fate = dice.pick(&Fate::ALL);
+        acts.push(dice.pick(&[restore, Act::Revive, Act::LoseTheCatalog(fate)]));
+    }
+    if dice.chance(0.1) {
+        acts.extend([Act::LoseTheBucket, Act::Wait(dice.millis(0..=20_000))]);
+    }
+    acts.push(storm());
+    acts.extend(dice.chance(0.1).then_some(Act::Rot));
+    if dice.chance(0.2) {
+        acts.push(Act::Endure(dice.pick(&Illness::ALL)));
+        acts.extend(dice.chance(0.3).then_some(Act::RebootInTurn));
+    } else if dice.chance(0.05) {
+        acts.push(Act::NeedAFullVoter);
+    } else if dice.chance(0.05) {
+        let outage = Act::Wait(dice.millis(0..=10_000));
+        acts.extend([
+            Act::Recover,
+            Act::LoseTheBucket,
+            Act::FillTheDisks,
+            outage,
+            Act::DrainOnFullDisks,
+        ]);
+    }
+    acts
+}

@@ -1,0 +1,328 @@
+//! One life of a broker: what its threads do, as tasks that are paused and ended together.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tokio::task::{spawn_local, yield_now};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use weir_catalog::{BrokerInfo, Catalog};
+use weir_cold::{ColdConfig, ColdReader};
+use weir_node::{Event, Flush, Node, NodeConfig, Outbox, Timing};
+use weir_types::{BrokerId, Life, LogId, Moment};
+use weir_wal::{Log, LogError, LogReader, Recovered};
+
+use crate::cluster::Cluster;
+use crate::desk::Desk;
+use crate::machine::Machine;
+use crate::world::World;
+use crate::{faults, keeper};
+
+/// A node that asks to be polled again this often in one instant would burn a core.
+const MOST_TURNS_AT_ONCE: u32 = 10_000;
+const PEERS_ARE_HEARD_AFTER: Duration = Duration::from_millis(2);
+const LOOK_AT_DISK_EVERY: Duration = Duration::from_millis(250);
+const STALL_STEP: Duration = Duration::from_millis(200);
+
+/// How fast a process's monotonic clock may run.
+pub const FASTEST_CLOCK: f64 = 1.3;
+
+pub struct Process {
+    pub id: BrokerId,
+    pub desk: Arc<Desk>,
+    pub cold: ColdReader,
+    /// How far its monotonic clock has jumped.
+    pub clock_ahead: Cell<Duration>,
+    /// When it started, or was last resumed.
+    pub running_since: Cell<Instant>,
+    /// It has been told to stop, and will lead nothing more.
+    pub is_leaving: Cell<bool>,
+    paused_at: Cell<Instant>,
+    state: Cell<State>,
+    held_up: RefCell<Vec<Waker>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Running,
+    Paused,
+    Ended,
+}
+
+/// What the tasks of one process share.
+struct Threads {
+    world: Rc<World>,
+    cluster: Rc<Cluster>,
+    machine: Rc<Machine>,
+    process: Rc<Process>,
+    reader: LogReader,
+    flushes: UnboundedSender<Flush>,
+}
+
+impl Process {
+    pub fn start(
+        world: &Rc<World>,
+        cluster: &Rc<Cluster>,
+        machine: &Rc<Machine>,
+        log: Log,
+        recovered: BTreeMap<LogId, Recovered>,
+    ) -> Rc<Self> {
+        let (peer, log_capacity) =
+            (format!("broker-{}", machine.id), world.plan.log_capacity_of(machine.id));
+        let info = BrokerInfo { peer, log_capacity, ..BrokerInfo::default() };
+        let config = NodeConfig {
+            me: machine.id,
+            info,
+            life: Life(world.dice.number()),
+            log_capacity,
+            scrub_rate: world.plan.scrub_rate,
+            seal: world.plan.seal,
+            timing: Timing::default(),
+            plan: world.plan.planner,
+            group_expiry: world.plan.group_expiry,
+            entry_pace: world.dice.millis(0..=2),
+            fetch_pace: world.dice.millis(0..=8),
+            max_producers: world.plan.max_producers.unwrap_or(usize::MAX),
+        };
+        let mut node = Node::new(Moment::START, config, recovered);
+        node.handle(Moment::START, Event::Space(log.space()));
+        let view = node.poll(Moment::START).view.clone().expect("a new node has news");
+        let memory = world.dice.pick(&[256 << 10, 16 << 20]);
+        let cold = ColdConfig { memory, ..ColdConfig::default() };
+        let process = Rc::new(Self {
+            id: machine.id,
+            desk: Arc::new(Desk::new(view)),
+            cold: ColdReader::new(machine.bucket(world), Handle::current(), cold),
+            clock_ahead: Cell::default(),
+            running_since: Cell::new(Instant::now()),
+            is_leaving: Cell::new(false),
+            paused_at: Cell::new(Instant::now()),
+            state: Cell::new(State::Running),
+            held_up: RefCell::default(),
+        });
+
+        let (flushes, to_flush) = mpsc::unbounded_channel();
+        let threads = Rc::new(Threads {
+            world: world.clone(),
+            cluster: cluster.clone(),
+            machine: machine.clone(),
+            process: process.clone(),
+            reader: log.reader(),
+            flushes,
+        });
+        process.spawn(threads.clone().turn_the_node(node));
+        process.spawn(threads.write_the_log(log, to_flush));
+        process.spawn(keeper::run(world.clone(), machine.clone(), process.desk.clone()));
+        process
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.state.get() == State::Running
+    }
+
+    /// It has been paused for longer than any passing fault lasts.
+    pub fn is_long_gone(&self) -> bool {
+        !self.is_running() && self.paused_at.get().elapsed() > faults::LONGEST_FAULT
+    }
+
+    pub fn pause(&self) {
+        if self.is_running() {
+            self.paused_at.set(Instant::now());
+            self.state.set(State::Paused);
+        }
+    }
+
+    pub fn resume(&self) {
+        if self.state.get() == State::Paused {
+            self.state.set(State::Running);
+            self.running_since.set(Instant::now());
+            self.held_up.take().into_iter().for_each(Waker::wake);
+        }
+    }
+
+    pub fn end(&self) {
+        self.state.set(State::Ended);
+        self.desk.close();
+    }
+
+    fn spawn(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
+        let process = self.clone();
+        spawn_local(async move {
+            let mut task = pin!(task);
+            poll_fn(|cx| match process.state.get() {
+                State::Running => task.as_mut().poll(cx),
+                State::Paused => {
+                    process.held_up.borrow_mut().push(cx.waker().clone());
+                    Poll::Pending
+                }
+                State::Ended => Poll::Ready(()),
+            })
+            .await;
+        });
+    }
+}
+
+impl Threads {
+    async fn turn_the_node(self: Rc<Self>, mut node: Node) {
+        let Self { world, machine, process, .. } = &*self;
+        let (started, clock_rate) =
+            (Instant::now(), world.dice.pick(&[1.0, 1.0, 1.0, 0.8, FASTEST_CLOCK]));
+        let (mut wake, mut turns) = (Moment::START, (started, 0));
+        let mut alarm = pin!(sleep_until(started));
+        loop {
+            let instant = Instant::now();
+            let uptime = (instant - started).mul_f64(clock_rate) + process.clock_ahead.get();
+            let now = Moment::START + uptime;
+
+            let mut events = process.desk.take_events();
+            // Clients may be heard first after a pause, before the news that another leads.
+            let hears_at = process.running_since.get() + PEERS_ARE_HEARD_AFTER;
+            while instant >= hears_at
+                && let Some((from, message)) = machine.inbound.borrow_mut().take_arrived(instant)
+            {
+                events.push(Event::Message(from, message));
+            }
+            if !events.is_empty() || wake <= now {
+                events.into_iter().for_each(|event| node.handle(now, event));
+                self.empty(node.poll(now));
+                process.desk.check_nobody_hangs(process.running_since.get());
+                wake = node.next_wake(now);
+                turns = (instant, if turns.0 == instant { turns.1 + 1 } else { 0 });
+                assert!(turns.1 < MOST_TURNS_AT_ONCE, "broker {} never rests", machine.id);
+            }
+            if wake <= now {
+                yield_now().await;
+                continue;
+            }
+            let due = instant + (wake - now).div_f64(clock_rate) + Duration::from_nanos(2);
+            let due =
+                machine.inbound.borrow().next_arrival().map_or(due, |at| at.max(hears_at).min(due));
+            if alarm.deadline() != due {
+                alarm.as_mut().reset(due);
+            }
+            tokio::select! {
+                biased;
+                () = process.desk.work.notified() => {}
+                () = &mut alarm => {}
+            }
+        }
+    }
+
+    fn empty(self: &Rc<Self>, outbox: &mut Outbox) {
+        let Self { world, cluster, machine, process, .. } = &**self;
+        if let Some(flush) = outbox.flush.take() {
+            if !world.plan.waits_for_fsync {
+                process.desk.tell(Event::Flushed(flush.id));
+            }
+            drop(self.flushes.send(flush));
+        }
+        for (to, message) in outbox.messages.drain(..) {
+            if let Some(to) = cluster.route(machine, to) {
+                cluster.network.send(world, machine.id, &to, message);
+            }
+        }
+        if let Some(view) = outbox.view.take() {
+            check_history_only_grows(&process.desk.view().catalog, &view.catalog);
+            if !Arc::ptr_eq(&process.desk.view().catalog, &view.catalog) {
+                world.oracle.borrow_mut().offsets.saw(&view.catalog);
+            }
+            process.desk.publish(view);
+        }
+        for (ticket, reply) in outbox.replies.drain(..) {
+            world.note(format_args!("{} replies {reply:?}", machine.id));
+            process.desk.answer(ticket, reply);
+        }
+        for job in outbox.blocking_jobs.drain(..) {
+            let this = self.clone();
+            process.spawn(async move {
+                this.wait_for_the_disk().await;
+                let done = job.run(&this.reader);
+                this.world.rest(0..=2).await;
+                this.process.desk.tell(Event::Done(done));
+            });
+        }
+        for job in outbox.bucket_jobs.drain(..) {
+            let this = self.clone();
+            process.spawn(async move {
+                let is_upload = job.is_upload();
+                let done = job.run(&*this.machine.bucket(&this.world), this.world.wall()).await;
+                if is_upload {
+                    faults::spring_trap(&this.world, &this.cluster, &this.machine);
+                }
+                this.process.desk.tell(Event::Done(done));
+            });
+        }
+    }
+
+    async fn write_the_log(self: Rc<Self>, mut log: Log, mut flushes: UnboundedReceiver<Flush>) {
+        let (mut is_untidy, mut look_at) = (true, Instant::now());
+        loop {
+            self.process.desk.tell(Event::Space(log.space()));
+            let first = match log.repeat_manifest_after() {
+                _ if is_untidy => Ok(flushes.try_recv().ok()),
+                Some(idle) => timeout(idle, flushes.recv()).await,
+                None => Ok(timeout(LOOK_AT_DISK_EVERY, flushes.recv()).await.ok().flatten()),
+            };
+            let mut has_more = match first {
+                Ok(first) => self.write_and_tidy(&mut log, first, &mut flushes).await,
+                Err(_) => log.repeat_manifest().map(|()| true),
+            };
+            if has_more.is_ok() && Instant::now() >= look_at {
+                look_at = Instant::now() + LOOK_AT_DISK_EVERY;
+                has_more = log.look_at_disk().map(|()| true);
+            }
+            match has_more {
+                Ok(more) => is_untidy = more,
+                Err(error) => return self.machine.fail(&self.world, &self.cluster, &error),
+            }
+            let used = self.machine.disk.used_bytes();
+            let capacity = self.world.plan.log_capacity_of(self.machine.id);
+            assert!(used <= capacity, "I11: broker {} takes {used} bytes of disk", self.machine.id);
+        }
+    }
+
+    async fn write_and_tidy(
+        &self,
+        log: &mut Log,
+        first: Option<Flush>,
+        more: &mut UnboundedReceiver<Flush>,
+    ) -> Result<bool, LogError> {
+        let Some(mut all) = first else {
+            self.wait_for_the_disk().await;
+            return log.tidy();
+        };
+        while let Ok(flush) = more.try_recv() {
+            all.id = flush.id;
+            all.changes.extend(flush.changes);
+        }
+        self.wait_for_the_disk().await;
+        log.write(&all.changes)?;
+        self.process.desk.tell(Event::Flushed(all.id));
+        log.tidy()
+    }
+
+    async fn wait_for_the_disk(&self) {
+        // A stall may be called off early.
+        while self.machine.stalled_until.get() > Instant::now() {
+            sleep_until(self.machine.stalled_until.get().min(Instant::now() + STALL_STEP)).await;
+        }
+        sleep(self.world.dice.millis(0..=self.world.plan.longest_fsync_ms)).await;
+    }
+}
+
+/// A late seal of a range with no records would show to no client, until a restore lost commits.
+fn check_history_only_grows(before: &Catalog, after: &Catalog) {
+    // A revived catalog may lack a seal that was never archived, and so never counted.
+    let is_same_log = before.incarnation() == after.incarnation();
+    for shard in before.history().shards().filter(|_| is_same_log) {
+        let (was, is) = (before.recorded_end(shard), after.recorded_end(shard));
+        assert!(was <= is, "P2: shard {shard} was recorded through {was}, and now through {is}");
+    }
+}

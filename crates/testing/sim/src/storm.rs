@@ -1,0 +1,87 @@
+//! The course of one run: a cluster is founded, works through its acts, and is audited.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep};
+use weir_catalog::{Catalog, Founding};
+use weir_index::Faults;
+use weir_types::{ClusterId, ClusterVersion, LogId};
+
+use crate::bucket::healthy;
+use crate::cluster::Cluster;
+use crate::world::World;
+use crate::{
+    Act, Fault, audit, clients, disaster, faults, full_disks, lasting, lost_majority, operator,
+    reshaping, rot,
+};
+
+pub async fn play(world: Rc<World>) {
+    let (brokers, shards) = (world.plan.brokers, world.plan.shards);
+    let founding = Founding {
+        cluster: ClusterId(1),
+        brokers,
+        shards,
+        replicas: 3,
+        version: ClusterVersion::NEWEST,
+    };
+    Cluster::begin(&world, &Catalog::found(founding));
+    let members = clients::start(&world);
+    spawn_local(operator::run(world.clone()));
+    for &act in &world.plan.acts {
+        world.note(format_args!("ACT {act:?}"));
+        match act {
+            Act::Storm(lasts) => storm(&world, lasts).await,
+            Act::Strike(fault) => fault.strike(&world),
+            Act::Wait(lasts) => sleep(lasts).await,
+            Act::LoseTheBucket => world.bucket.store.set_faults(Faults { down: true, ..healthy() }),
+            Act::Recover => recover(&world).await,
+            Act::Endure(illness) => lasting::endure(&world, illness).await,
+            Act::FillTheDisks => full_disks::fill_all(&world),
+            Act::DrainOnFullDisks => full_disks::drain(&world).await,
+            Act::NeedAFullVoter => full_disks::need_a_full_voter(&world).await,
+            Act::LinkVotersByAFullOne => full_disks::link_voters_by_a_full_one(&world).await,
+            Act::RebootInTurn => lasting::reboot_in_turn(&world).await,
+            Act::Rot => rot::spread(&world).await,
+            Act::CatchUp => catch_up(&world).await,
+            Act::Restore { with_survivors } => disaster::restore(&world, with_survivors).await,
+            Act::LoseABroker { is_drained } => reshaping::lose_a_broker(&world, is_drained).await,
+            Act::Revive => lost_majority::lose_a_shard(&world).await,
+            Act::LoseTheCatalog(fate) => lost_majority::lose_the_catalog(&world, fate).await,
+        }
+    }
+    audit::conclude(&world, &members).await;
+}
+
+pub async fn recover(world: &Rc<World>) {
+    faults::calm(world);
+    let is_whole = async || {
+        reshaping::undrain(world);
+        world.cluster().is_whole().then_some(())
+    };
+    world.eventually("every log is whole", is_whole).await;
+}
+
+pub async fn catch_up(world: &World) {
+    let has_room = async || {
+        let cluster = world.cluster();
+        let catalog = cluster.catalog()?;
+        let shards = catalog.shards().iter().map(|(&id, info)| LogId::Shard(id, info.incarnation));
+        let has_room = |log| cluster.report(log).is_some_and(|report| report.fullness < 0.5);
+        shards.chain([LogId::Catalog]).all(has_room).then_some(())
+    };
+    world.eventually("the backlog is sealed", has_room).await;
+}
+
+async fn storm(world: &Rc<World>, lasts: Duration) {
+    let (end, plan) = (Instant::now() + lasts, &world.plan);
+    while Instant::now() < end {
+        if plan.faults.contains(&Fault::RollBack) {
+            let machine = world.dice.pick(&world.cluster().machines);
+            machine.backups.borrow_mut().push(machine.disk.image());
+        }
+        world.rest(0..=plan.fault_gap_ms).await;
+        world.dice.pick(&plan.faults).strike(world);
+    }
+}

@@ -1,0 +1,129 @@
+//! One broker is restarted with bucket settings that lead somewhere else, and later put right.
+//!
+//! The bucket that it gets fails the run if a range or a slot is written there, or anything deleted.
+
+use std::future::pending;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tokio::task::spawn_local;
+use tokio::time::timeout;
+use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection, Seat, keep, restore};
+use weir_index::MemoryBucket;
+use weir_node::BucketStanding;
+use weir_types::{BrokerId, CatalogVersion, ClusterId, ClusterVersion, Life, Timestamp};
+
+use crate::bucket::WatchedBucket;
+use crate::cluster::Cluster;
+use crate::faults::Strike;
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug)]
+enum Mistake {
+    Empty,
+    AnotherClusters,
+    /// Made at this instant, so it may well hold the whole archive.
+    Copy,
+    /// Its claim would fence the cluster.
+    RestoredCopy,
+    /// As with a wrong endpoint.
+    Unreachable,
+}
+
+impl Strike<'_> {
+    pub fn give_the_wrong_bucket(self) {
+        use Mistake::{AnotherClusters, Copy, Empty, RestoredCopy, Unreachable};
+
+        let Self { world, cluster, machine, lasts } = self;
+        let mistake =
+            world.dice.pick(&[Empty, AnotherClusters, Copy, Copy, RestoredCopy, Unreachable]);
+        let (world, calms) = (world.clone(), world.calms());
+        spawn_local(async move {
+            let bucket = make(&world, mistake).await;
+            // That takes a while, and faults may have been called off meanwhile.
+            if world.calms() != calms {
+                return;
+            }
+            world.after(Duration::ZERO, move |world| {
+                // What is promised is that one broker's settings do no harm.
+                if cluster.machines.iter().any(|it| it.wrong_bucket.borrow().is_some()) {
+                    return;
+                }
+                world.note(format_args!("{} gets a wrong bucket: {mistake:?}", machine.id));
+                world.counts.borrow_mut().wrong_buckets += 1;
+                machine.wrong_bucket.replace(Some(Arc::new(bucket)));
+                machine.kill(world, &cluster);
+                machine.start(world, &cluster);
+                // It takes two rounds of retries to tell a wrong endpoint from an outage.
+                let times_as_long = if matches!(mistake, Unreachable) { 12 } else { 3 };
+                world.after(lasts * times_as_long, move |world| put_right(world, &cluster));
+            });
+        });
+    }
+}
+
+pub async fn wait_until_it_leads_nothing(world: &World, ill: BrokerId) {
+    let stands_aside = async || {
+        let view = world.cluster().machine(ill).process()?.desk.view();
+        let says_so = view.brokers.get(&ill)?.bucket.standing == BucketStanding::Wrong;
+        (says_so && view.logs.values().all(|log| log.leader != Some(ill))).then_some(())
+    };
+    world.eventually("the broker with the wrong bucket leads nothing", stands_aside).await;
+}
+
+pub fn put_right(world: &Rc<World>, cluster: &Rc<Cluster>) {
+    for machine in cluster.machines.iter().filter(|it| it.wrong_bucket.take().is_some()) {
+        machine.kill(world, cluster);
+        machine.start(world, cluster);
+    }
+}
+
+async fn make(world: &World, mistake: Mistake) -> WatchedBucket {
+    let (store, original) = (MemoryBucket::new(world.dice.number()), &world.bucket.store);
+    if matches!(mistake, Mistake::Copy | Mistake::RestoredCopy) {
+        original.keys().iter().for_each(|key| store.replace(key, original.peek(key)));
+    }
+    match mistake {
+        Mistake::AnotherClusters => {
+            let archiving = keep(Arc::new(store.clone()), Arc::new(Stranger), <_>::default());
+            let _ = timeout(Duration::from_millis(1), archiving).await;
+        }
+        // A copy from before the first slot cannot be restored from, and is left as it is.
+        Mistake::RestoredCopy => drop(restore(&store, 3, Life(world.dice.number())).await),
+        Mistake::Empty | Mistake::Copy | Mistake::Unreachable => {}
+    }
+    WatchedBucket::wrong(store, matches!(mistake, Mistake::Unreachable))
+}
+
+/// The leader of another cluster, which gets as far as archiving its founding.
+struct Stranger;
+
+#[async_trait]
+impl Seat for Stranger {
+    fn catalog(&self) -> Arc<Catalog> {
+        let founding = Founding {
+            cluster: ClusterId(2),
+            brokers: 1,
+            shards: 1,
+            replicas: 1,
+            version: ClusterVersion::NEWEST,
+        };
+        Arc::new(Catalog::found(founding))
+    }
+
+    async fn changed(&self, _: CatalogVersion) {
+        pending().await
+    }
+
+    async fn propose(&self, _: Command) -> Option<Result<Outcome, Rejection>> {
+        pending().await
+    }
+
+    fn wall(&self) -> Timestamp {
+        Timestamp(0)
+    }
+
+    fn alarm(&self, _: &'static str, _: Option<String>) {}
+}
