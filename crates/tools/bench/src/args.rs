@@ -16,6 +16,7 @@ const EXAMPLES: &str = "\
 Examples:
   weir bench peak --cluster .weir --scale 0.1 --plot peak.svg
   weir bench bulk --bootstrap 127.0.0.1:9092 --pids $(scripts/kafka pids /tmp/kafka)
+  weir bench peak --cluster .weir --set data=events     (JSON in place of random bytes)
   weir bench peak --cluster .weir --set 'producers.*.compression=lz4' --set random_share=0.3
 
 On two machines, whose clocks must agree for end-to-end latency to mean anything:

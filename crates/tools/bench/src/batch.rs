@@ -83,16 +83,17 @@ fn write_records(
     for (index, due) in (0..).zip(dues) {
         let stamp = &Stamp { due, ..like };
         let delay = (stamp.due.millis() - first_millis) as u64;
-        let value_bytes = u64::from(stamp.bytes) - KEY_BYTES as u64;
-        let varints = [delay, index, KEY_BYTES as u64, value_bytes].map(zigzag_bytes);
-        put_zigzag(out, 2 + varints.iter().sum::<u64>() + u64::from(stamp.bytes));
-        out.push(0); // No attributes.
-        put_zigzag(out, delay);
-        put_zigzag(out, index);
-        put_zigzag(out, KEY_BYTES as u64);
-        out.extend_from_slice(&stamp.key());
-        put_zigzag(out, value_bytes);
-        payloads.write_value(stamp, out);
+        payloads.write_value(stamp, out, |out, value_bytes| {
+            let (key_bytes, value_bytes) = (KEY_BYTES as u64, value_bytes as u64);
+            let varints = [delay, index, key_bytes, value_bytes].map(zigzag_bytes);
+            put_zigzag(out, 2 + varints.iter().sum::<u64>() + key_bytes + value_bytes);
+            out.push(0); // No attributes.
+            put_zigzag(out, delay);
+            put_zigzag(out, index);
+            put_zigzag(out, key_bytes);
+            out.extend_from_slice(&stamp.key());
+            put_zigzag(out, value_bytes);
+        });
         out.push(0); // No headers.
     }
 }

@@ -12,7 +12,7 @@
 //! |---|---|
 //! | what to run | `args`, `workload`, `layout`, `part`, `topic_names` |
 //! | running it | `run`, `produce`, `consume`, `client`, `clock` |
-//! | the bytes | `record`, `batch`, `compression`, `primitives` |
+//! | the bytes | `record`, `event`, `batch`, `compression`, `primitives` |
 //! | what came of it | `check`, `tally`, `observe`, `report` |
 //! | the floor to measure against | [`null_broker`] |
 
@@ -23,6 +23,7 @@ mod client;
 mod clock;
 mod compression;
 mod consume;
+mod event;
 mod layout;
 pub mod null_broker;
 mod observe;

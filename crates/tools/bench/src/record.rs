@@ -2,18 +2,33 @@
 //!
 //! Invariant: no two records of a run have the same stamp, and every byte after the stamp depends
 //! on all of it and on the run. The key is the producer and the partition; the value opens with
-//! the time at which the record was due to be sent.
+//! the time at which the record was due to be sent. Those 16 bytes count as data like the rest.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use serde::{Deserialize, Serialize};
+
 use crate::clock::Time;
+use crate::event::{self, Event};
 use crate::layout::{Partition, ProducerNo};
 
 pub const KEY_BYTES: usize = 8;
 pub const STAMP_BYTES: usize = KEY_BYTES + 8;
+/// The mean size of a record that holds an event.
+pub const EVENT_RECORD_BYTES: u32 = (STAMP_BYTES + event::MEAN_BYTES) as u32;
 
 /// What fills the share of a value that is not random.
 const REPEATED: u64 = u64::from_le_bytes(*b"parcel, ");
+
+/// What follows the stamp.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Data {
+    #[default]
+    Random,
+    /// One [`Event`] a record.
+    Events,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Stamp {
@@ -21,7 +36,7 @@ pub struct Stamp {
     pub partition: Partition,
     /// Rises strictly from each of a producer's records to the next.
     pub due: Time,
-    /// Of key and value together.
+    /// Of key and value together. For an event, the mean.
     pub bytes: u32,
 }
 
@@ -39,19 +54,33 @@ impl Stamp {
 #[derive(Clone, Copy)]
 pub struct Payloads {
     salt: u64,
+    data: Data,
     random_share: f64,
 }
 
 impl Payloads {
-    pub fn new(run_id: &str, random_share: f64) -> Payloads {
+    pub fn new(run_id: &str, data: Data, random_share: f64) -> Payloads {
         let salt = BuildHasherDefault::<DefaultHasher>::new().hash_one(run_id);
-        Payloads { salt, random_share }
+        Payloads { salt, data, random_share }
     }
 
+    /// `introduce` is told the value's length, and writes what must come before it.
     #[inline]
-    pub fn write_value(&self, stamp: &Stamp, out: &mut Vec<u8>) {
+    pub fn write_value(
+        &self,
+        stamp: &Stamp,
+        out: &mut Vec<u8>,
+        introduce: impl FnOnce(&mut Vec<u8>, usize),
+    ) {
+        let event = (self.data == Data::Events).then(|| self.event(stamp));
+        let bytes =
+            event.as_ref().map_or(stamp.bytes as usize - STAMP_BYTES, |it| it.bytes().len());
+        introduce(out, STAMP_BYTES - KEY_BYTES + bytes);
         out.extend_from_slice(&stamp.due.0.to_be_bytes());
-        let (start, bytes) = (out.len(), stamp.bytes as usize - STAMP_BYTES);
+        if let Some(event) = &event {
+            return out.extend_from_slice(event.bytes());
+        }
+        let start = out.len();
         out.resize(start + bytes.next_multiple_of(8), 0);
         let mut next = self.filler(stamp);
         out[start..].as_chunks_mut().0.iter_mut().for_each(|word| *word = next().to_le_bytes());
@@ -68,11 +97,19 @@ impl Payloads {
             due: Time(u64::from_be_bytes(*due)),
             bytes: (KEY_BYTES + value.len()) as u32,
         };
+        if self.data == Data::Events {
+            let stamp = Stamp { bytes: EVENT_RECORD_BYTES, ..stamp };
+            return (self.event(&stamp).bytes() == filler).then_some(stamp);
+        }
         let mut next = self.filler(&stamp);
         let (words, rest) = filler.as_chunks::<8>();
         let wrong = words.iter().fold(0, |wrong, word| wrong | u64::from_le_bytes(*word) ^ next());
         let mut last = rest.iter().zip(next().to_le_bytes());
         (wrong == 0 && last.all(|(&is, ought)| is == ought)).then_some(stamp)
+    }
+
+    fn event(&self, stamp: &Stamp) -> Event {
+        Event::new(stamp.fingerprint() ^ self.salt, stamp.due.millis() as u64)
     }
 
     /// One multiplication for eight bytes: replay checks 3 GB of these a second.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::compression::Compression;
-use crate::record;
+use crate::record::{self, Data};
 
 const BUILT_IN: [(&str, &str); 4] = [
     ("peak", include_str!("../../../../workloads/peak.toml")),
@@ -26,7 +26,10 @@ pub struct Workload {
     /// Decides which partitions are hot. It is fixed so that runs compare; their data is fresh.
     #[serde(default)]
     pub seed: u64,
-    /// The share of each value that is random. The rest repeats, and so compresses.
+    /// With `events`, every record is a stamp and an event, whatever its class's `record_bytes`.
+    #[serde(default)]
+    pub data: Data,
+    /// Of `random` data: the share of each value that is random. The rest repeats, and so compresses.
     #[serde(default = "wholly")]
     pub random_share: f64,
     pub topics: Topics,
@@ -164,13 +167,26 @@ impl Workload {
         for setting in settings {
             apply(&mut table, setting).with_context(|| format!("--set {setting}"))?;
         }
-        let workload: Workload = table.try_into().with_context(|| format!("in workload {name}"))?;
+        let mut workload: Workload =
+            table.try_into().with_context(|| format!("in workload {name}"))?;
+        if workload.data == Data::Events {
+            let classes = workload.producers.values_mut();
+            classes.for_each(|class| class.record_bytes = record::EVENT_RECORD_BYTES);
+        }
         workload.validate().with_context(|| format!("in workload {name}"))?;
         Ok(workload)
     }
 
     pub fn records_per_s(&self) -> f64 {
         self.producers.values().map(|class| class.records_per_s).sum()
+    }
+
+    /// About what a producer's codec makes of each byte in a large batch.
+    pub fn compressed_share(&self) -> f64 {
+        match self.data {
+            Data::Random => self.random_share.max(0.1),
+            Data::Events => 0.4,
+        }
     }
 
     fn validate(&self) -> Result<()> {

@@ -5,7 +5,7 @@ use crate::batch::{Idempotence, Writer};
 use crate::clock::Time;
 use crate::compression::Compression;
 use crate::layout::{GroupNo, ProducerNo};
-use crate::record::{Payloads, Stamp};
+use crate::record::{Data, EVENT_RECORD_BYTES, Payloads, Stamp};
 
 const GROUP: GroupNo = GroupNo(0);
 const PARTITION: Partition = Partition(3);
@@ -16,7 +16,7 @@ fn block() -> BlockSize {
 }
 
 fn payloads() -> Payloads {
-    Payloads::new("run", 1.0)
+    Payloads::new("run", Data::Random, 1.0)
 }
 
 /// Two producers take turns, a millisecond apart.
@@ -175,8 +175,23 @@ fn any_changed_byte_of_a_record_is_caught_even_under_a_new_checksum() {
 fn a_record_of_another_partition_or_run_is_caught() {
     let stray = Stamp { partition: Partition(4), ..sent()[0] };
     assert_eq!(read(0, &log(&[stray])).err(), Some(Wrong::Altered));
-    let stale = batch(Payloads::new("another", 1.0), 0, &sent()[..1], Compression::None);
+    let stale =
+        batch(Payloads::new("another", Data::Random, 1.0), 0, &sent()[..1], Compression::None);
     assert_eq!(read(0, &[stale]).err(), Some(Wrong::Altered));
+}
+
+#[test]
+fn an_event_is_recognised_only_to_its_last_byte() {
+    let payloads = Payloads::new("run", Data::Events, 1.0);
+    let (stamp, mut value) = (Stamp { bytes: EVENT_RECORD_BYTES, ..sent()[7] }, Vec::new());
+    payloads.write_value(&stamp, &mut value, |_, _| {});
+    assert_eq!(payloads.recognise(&stamp.key(), &value), Some(stamp));
+    for at in 0..value.len() {
+        assert_eq!(payloads.recognise(&stamp.key(), &value[..at]), None);
+        value[at] ^= 1;
+        assert_eq!(payloads.recognise(&stamp.key(), &value), None, "byte {at}");
+        value[at] ^= 1;
+    }
 }
 
 #[test]

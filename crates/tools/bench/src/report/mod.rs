@@ -18,6 +18,7 @@ pub use monitor::Monitor;
 pub use outcome::Outcome;
 use outcome::Second;
 
+use crate::record::Data;
 use crate::tally::Percentiles;
 
 const MB: f64 = 1e6;
@@ -25,6 +26,7 @@ const MB: f64 = 1e6;
 #[derive(Serialize)]
 pub struct Report {
     workload: String,
+    data: Data,
     scale: f64,
     run_id: String,
     warmup_s: u64,
@@ -90,6 +92,7 @@ impl Report {
         let (tally, flow) = (&outcome.tally, outcome.tally.flow);
         Report {
             workload: outcome.name.clone(),
+            data: outcome.workload.data,
             scale: outcome.scale,
             run_id: outcome.run_id.clone(),
             warmup_s: outcome.workload.warmup.as_secs(),

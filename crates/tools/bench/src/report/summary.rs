@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use super::{Brokers, Finding, Generator, Replay, Report, Sealing};
+use crate::record::Data;
 use crate::tally::Percentiles;
 
 const VIOLATIONS_SHOWN: usize = 10;
@@ -41,7 +42,8 @@ impl Display for Report {
 impl Report {
     fn what_ran(&self) -> String {
         let Report { workload, scale, run_id, warmup_s, duration_s, .. } = self;
-        format!("{workload} x{scale}, {duration_s} s after {warmup_s} s, run {run_id}")
+        let data = if self.data == Data::Events { " with events" } else { "" };
+        format!("{workload}{data} x{scale}, {duration_s} s after {warmup_s} s, run {run_id}")
     }
 
     fn requests(&self) -> String {

@@ -29,7 +29,7 @@ impl Bench {
             workload: workload.clone(),
             layout: Layout::new(workload, run_id),
             leaders: Leaders::new(bootstrap),
-            payloads: Payloads::new(run_id, workload.random_share),
+            payloads: Payloads::new(run_id, workload.data, workload.random_share),
             block: outcome.block_size(),
             tallies,
             evidence: Mutex::default(),

@@ -83,7 +83,7 @@ impl<'a> Sender<'a> {
         let (mut producers, mut routes, mut rates) = (Vec::new(), Routes::default(), Vec::new());
         for &(plan, id) in hand {
             let class = &plan.class;
-            let records = batch_records(class, bench.workload.random_share);
+            let records = batch_records(class, bench.workload.compressed_share());
             // Until leaders move, a link's routes lie side by side.
             let mut streams = plan.streams.clone();
             streams.sort_by_cached_key(|&(to, _)| (bench.leaders.of(to).map(|l| l.broker), to));
@@ -315,8 +315,8 @@ impl<'a> Sender<'a> {
 }
 
 /// How many records fill a batch. Like Java, it counts on the compression that it expects.
-fn batch_records(class: &Producers, random_share: f64) -> usize {
-    let ratio = if class.compression == Compression::None { 1.0 } else { random_share.max(0.1) };
+fn batch_records(class: &Producers, compressed_share: f64) -> usize {
+    let ratio = if class.compression == Compression::None { 1.0 } else { compressed_share };
     let room = f64::from(class.batch_bytes.saturating_sub(HEADER_BYTES));
     ((room / ratio / f64::from(class.record_bytes + RECORD_OVERHEAD_BYTES)) as usize).max(1)
 }
