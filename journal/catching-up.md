@@ -17,7 +17,7 @@ socket, so theirs were written off too. A follower with a stalled disk was sent 
 
 Reading the disk one piece at a time, and truncation overtaking the newcomer, were suspected too. Neither had to change.
 
-**Change** (`raft/leader/window.rs`).
+**Change** (`raft/leader/inflights.rs`).
 
 1. *Time is no evidence of loss.* A leader that hears nothing sends an empty append down the same socket, after the last
    entry. It arrives behind the others, so "I lack that entry" means that they are lost. Only then are they sent again.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_index::{Bucket, OBJECTS, probe, retry};
-use weir_types::{Life, Timestamp};
+use weir_types::{BootId, Timestamp};
 
 use crate::archive::{Archive, Body, catch_up, read_catalog, try_read_catalog};
 use crate::{ArchiveError, Catalog, Heartbeat, RollCall};
@@ -65,13 +65,13 @@ pub async fn rehearse_restore(bucket: &dyn Bucket, brokers: u16) -> Result<Catal
 /// Builds the next generation's catalog from the archive alone, and fences the generation before.
 ///
 /// The result is read-only until `Resume`, and places its shards once `brokers` have registered.
-/// `life` must be drawn at random: it tells this restore's claim from a rival's.
+/// `boot_id` must be drawn at random: it tells this restore's claim from a rival's.
 pub async fn restore(
     bucket: &dyn Bucket,
     brokers: u16,
-    life: Life,
+    boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
-    let (archive, body) = (Archive(bucket), Body::Claim { brokers, by: life });
+    let (archive, body) = (Archive(bucket), Body::Claim { brokers, by: boot_id });
     loop {
         match try_restore(archive, &body).await {
             Err(ArchiveError::Overtaken { slot }) => archive.give_notice(slot).await?,

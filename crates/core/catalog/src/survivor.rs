@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use weir_index::Bucket;
-use weir_types::{BrokerId, Life};
+use weir_types::{BootId, BrokerId};
 
 use crate::archive::{Archive, Body, catch_up, read_catalog};
 use crate::{ArchiveError, Catalog, SlotNumber};
@@ -16,12 +16,12 @@ use crate::{ArchiveError, Catalog, SlotNumber};
 const MOST_RACES_LOST: usize = 8;
 
 /// Archives what only `survivor` has, and claims the slot after that, which stops the old voters
-/// from archiving. The new voters are chosen from `up`. `life` must be drawn at random.
+/// from archiving. The new voters are chosen from `up`. `boot_id` must be drawn at random.
 pub async fn revive(
     bucket: &dyn Bucket,
     survivor: &Catalog,
     up: BTreeSet<BrokerId>,
-    life: Life,
+    boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
     let archive = Archive(bucket);
     let mut catalog = match read_catalog(archive).await {
@@ -31,7 +31,7 @@ pub async fn revive(
         }
         Err(error) => return Err(error),
     };
-    let (first_tried, claim) = (catalog.archive.next_slot, Body::Revival { up, by: life });
+    let (first_tried, claim) = (catalog.archive.next_slot, Body::Revival { up, by: boot_id });
     let mut races_lost = 0;
     loop {
         check_descent(survivor, &catalog)?;

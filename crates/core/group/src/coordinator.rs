@@ -12,7 +12,7 @@ use crate::expiry::Expiry;
 use crate::horizon::Horizon;
 use crate::live::LiveGroups;
 use crate::member_id::MemberIds;
-use crate::membership::Membership;
+use crate::membership::GroupMembership;
 use crate::outbox::{Awaited, Outbox};
 use crate::queue::Queue;
 use crate::{
@@ -378,11 +378,13 @@ impl Coordinator {
         groups: &Groups,
         name: &str,
         founder: &str,
-        event: impl FnOnce(&mut Membership, &mut Self) -> T,
+        event: impl FnOnce(&mut GroupMembership, &mut Self) -> T,
     ) -> T {
         let mut membership = self.live.take(name).unwrap_or_else(|| match groups.get(name) {
-            Some(group) => Membership::new(name.into(), group.owner.clone(), group.roster(), now),
-            None => Membership::new(name.into(), founder.into(), &Roster::default(), now),
+            Some(group) => {
+                GroupMembership::new(name.into(), group.owner.clone(), group.roster(), now)
+            }
+            None => GroupMembership::new(name.into(), founder.into(), &Roster::default(), now),
         });
         let result = event(&mut membership, self);
         membership.advance(now, &mut self.outbox);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use weir_types::PartitionId;
 
 use crate::live::LiveGroups;
-use crate::membership::Membership;
+use crate::membership::GroupMembership;
 use crate::{
     Committed, DescribedMember, Description, GroupRefusal, GroupState, Groups, Listing, limits,
     subscription,
@@ -44,7 +44,7 @@ pub(crate) fn list(groups: &Groups, live: &LiveGroups, after: Option<&str>) -> V
     first.map(|name| listing(groups, name, live.get(name))).collect()
 }
 
-fn listing(groups: &Groups, group: &str, live: Option<&Membership>) -> Listing {
+fn listing(groups: &Groups, group: &str, live: Option<&GroupMembership>) -> Listing {
     let (state, protocol_type) = match (live, groups.roster(group)) {
         (Some(live), _) => (live.state(), live.agreement.protocol_type.clone()),
         (None, Some(roster)) => (GroupState::Empty, roster.agreement.protocol_type.clone()),
@@ -53,7 +53,11 @@ fn listing(groups: &Groups, group: &str, live: Option<&Membership>) -> Listing {
     Listing { group: group.to_owned(), protocol_type, state }
 }
 
-pub(crate) fn description(groups: &Groups, group: &str, live: Option<&Membership>) -> Description {
+pub(crate) fn description(
+    groups: &Groups,
+    group: &str,
+    live: Option<&GroupMembership>,
+) -> Description {
     let Listing { state, protocol_type, .. } = listing(groups, group, live);
     let protocol =
         live.filter(|_| state == GroupState::Stable).map(|live| &live.agreement.protocol);
@@ -75,7 +79,7 @@ pub(crate) fn description(groups: &Groups, group: &str, live: Option<&Membership
 
 /// Those of the topics that a member subscribes to. One that cannot be understood might read any.
 pub(crate) fn subscribed<'a>(
-    live: Option<&Membership>,
+    live: Option<&GroupMembership>,
     among: &BTreeSet<&'a [u8]>,
 ) -> Result<BTreeSet<&'a [u8]>, GroupRefusal> {
     let mut topics = BTreeSet::new();

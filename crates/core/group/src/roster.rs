@@ -104,7 +104,7 @@ pub(crate) mod tests {
     use super::*;
     use crate::Groups;
     use crate::groups::Group;
-    use crate::membership::Membership;
+    use crate::membership::GroupMembership;
 
     pub fn roster() -> Arc<Roster> {
         let profile = Profile {
@@ -141,7 +141,7 @@ pub(crate) mod tests {
     #[test]
     fn a_new_coordinator_copies_no_profile() {
         let roster = roster();
-        let membership = Membership::new("billing".into(), "".into(), &roster, Moment::START);
+        let membership = GroupMembership::new("billing".into(), "".into(), &roster, Moment::START);
         assert!(Arc::ptr_eq(&membership.members["m"].profile, &roster.members["m"]));
     }
 }

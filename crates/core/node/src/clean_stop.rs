@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::Catalog;
 use weir_index::{Bucket, BucketError};
-use weir_types::{BrokerId, ClusterId, Life, Moment};
+use weir_types::{BootId, BrokerId, ClusterId, Moment};
 use weir_wal::CleanStop;
 
 use crate::interface::job::Transfer;
@@ -68,7 +68,11 @@ impl Proofs {
 
     /// The proof means nothing until `Log::close` names it, so an attempt may be given up at any
     /// point. It deletes the older ones, which leaves each broker four keys at most.
-    pub async fn publish(&self, bucket: &dyn Bucket, life: Life) -> Result<CleanStop, BucketError> {
+    pub async fn publish(
+        &self,
+        bucket: &dyn Bucket,
+        boot_id: BootId,
+    ) -> Result<CleanStop, BucketError> {
         let keys = self.list(bucket).await?;
         let highest = keys.iter().map(|(number, _)| *number).max().unwrap_or(0);
         let old = keys.into_iter().filter(|(number, _)| *number < highest);
@@ -77,8 +81,8 @@ impl Proofs {
             // They only take up room, and the next stop tries again.
             let _ = bucket.delete(&old).await;
         }
-        let stop = CleanStop { number: highest.saturating_add(1), life };
-        match bucket.create(&self.proof(stop), vec![note(life)]).await {
+        let stop = CleanStop { number: highest.saturating_add(1), boot_id };
+        match bucket.create(&self.proof(stop), vec![note(boot_id)]).await {
             Ok(()) | Err(BucketError::AlreadyExists) => Ok(stop),
             Err(error) => Err(error),
         }
@@ -89,23 +93,23 @@ impl Proofs {
         &self,
         bucket: &dyn Bucket,
         stop: CleanStop,
-        life: Life,
+        boot_id: BootId,
     ) -> Result<bool, BucketError> {
         // In any other bucket than the one that has the proof, every claim would succeed.
         if !self.list(bucket).await?.iter().any(|(_, key)| *key == self.proof(stop)) {
             return Ok(false);
         }
         let key = format!("{}{:020}-taken", self.prefix, stop.number);
-        let is_ours = match bucket.create(&key, vec![note(life)]).await {
+        let is_ours = match bucket.create(&key, vec![note(boot_id)]).await {
             Ok(()) => true,
-            Err(BucketError::AlreadyExists) => bucket.get(&key, None).await? == note(life),
+            Err(BucketError::AlreadyExists) => bucket.get(&key, None).await? == note(boot_id),
             Err(error) => return Err(error),
         };
         Ok(is_ours && self.list(bucket).await?.iter().all(|(number, _)| *number <= stop.number))
     }
 
-    fn proof(&self, CleanStop { number, life }: CleanStop) -> String {
-        format!("{}{number:020}-stopped-{:016x}", self.prefix, life.0)
+    fn proof(&self, CleanStop { number, boot_id }: CleanStop) -> String {
+        format!("{}{number:020}-stopped-{:016x}", self.prefix, boot_id.0)
     }
 
     /// Each key, with its number.
@@ -126,8 +130,8 @@ impl Proofs {
     }
 }
 
-fn note(life: Life) -> Bytes {
-    format!("{:016x}\n", life.0).into()
+fn note(boot_id: BootId) -> Bytes {
+    format!("{:016x}\n", boot_id.0).into()
 }
 
 /// The claim of the proof that the disk names. The replicas rejoin meanwhile, so a start does not
@@ -143,10 +147,10 @@ impl Claim {
         Self { stop, try_at: now, failure: None }
     }
 
-    pub fn try_if_due(&mut self, now: Moment, proofs: Proofs, life: Life, out: &mut Output) {
+    pub fn try_if_due(&mut self, now: Moment, proofs: Proofs, boot_id: BootId, out: &mut Output) {
         if now >= self.try_at {
             self.try_at = Moment::NEVER;
-            out.transfer(Transfer::ClaimCleanStop { proofs, stop: self.stop, life });
+            out.transfer(Transfer::ClaimCleanStop { proofs, stop: self.stop, boot_id });
         }
     }
 
@@ -171,17 +175,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_one_life_ever_claims_a_proof_and_few_keys_are_left() {
+    async fn only_one_boot_ever_claims_a_proof_and_few_keys_are_left() {
         let (bucket, proofs, mut stops) = (MemoryBucket::new(1), proofs(), Vec::new());
-        for life in (1..10).map(Life) {
-            let stop = proofs.publish(&bucket, life).await.unwrap();
+        for boot_id in (1..10).map(BootId) {
+            let stop = proofs.publish(&bucket, boot_id).await.unwrap();
             // The second time is a retry after a lost reply.
             for _ in 0..2 {
-                assert_eq!(proofs.claim(&bucket, stop, Life(life.0 + 1)).await, Ok(true));
+                assert_eq!(proofs.claim(&bucket, stop, BootId(boot_id.0 + 1)).await, Ok(true));
             }
             stops.push(stop);
             for &stop in &stops {
-                assert_eq!(proofs.claim(&bucket, stop, Life(99)).await, Ok(false));
+                assert_eq!(proofs.claim(&bucket, stop, BootId(99)).await, Ok(false));
             }
             assert!(bucket.keys().len() <= 4);
         }
@@ -190,20 +194,20 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_proof_that_lands_again_after_it_was_deleted_stays_spent() {
         let (bucket, proofs) = (MemoryBucket::new(1), proofs());
-        let first = proofs.publish(&bucket, Life(1)).await.unwrap();
-        assert_eq!(proofs.claim(&bucket, first, Life(2)).await, Ok(true));
-        for life in [Life(2), Life(3)] {
-            proofs.publish(&bucket, life).await.unwrap();
+        let first = proofs.publish(&bucket, BootId(1)).await.unwrap();
+        assert_eq!(proofs.claim(&bucket, first, BootId(2)).await, Ok(true));
+        for boot_id in [BootId(2), BootId(3)] {
+            proofs.publish(&bucket, boot_id).await.unwrap();
         }
-        bucket.create(&proofs.proof(first), vec![note(Life(1))]).await.unwrap();
-        assert_eq!(proofs.claim(&bucket, first, Life(99)).await, Ok(false));
+        bucket.create(&proofs.proof(first), vec![note(BootId(1))]).await.unwrap();
+        assert_eq!(proofs.claim(&bucket, first, BootId(99)).await, Ok(false));
     }
 
     #[tokio::test(start_paused = true)]
     async fn nothing_is_claimed_in_a_bucket_that_lacks_the_proof() {
-        let stop = proofs().publish(&MemoryBucket::new(1), Life(1)).await.unwrap();
+        let stop = proofs().publish(&MemoryBucket::new(1), BootId(1)).await.unwrap();
         let another = MemoryBucket::new(2);
-        assert_eq!(proofs().claim(&another, stop, Life(2)).await, Ok(false));
+        assert_eq!(proofs().claim(&another, stop, BootId(2)).await, Ok(false));
         assert!(another.keys().is_empty());
     }
 }

@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use weir_catalog::Catalog;
 use weir_group::{Commit, End, limits};
 use weir_shard::Shard;
-use weir_types::{Life, Moment, Offset, PartitionId, ShardId, Ticket};
+use weir_types::{BootId, Moment, Offset, PartitionId, ShardId, Ticket};
 
 use crate::hosting::Hosts;
 
@@ -49,13 +49,13 @@ pub(crate) struct EndsResponse {
 /// With the asker's life, so that an answer to an earlier process passes for no answer to this one.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RequestId {
-    pub life: Life,
+    pub boot_id: BootId,
     pub serial: u64,
     pub shard: ShardId,
 }
 
 pub(crate) struct Commits {
-    life: Life,
+    boot_id: BootId,
     last_serial: u64,
     known: FxHashMap<PartitionId, Known>,
     /// When `known` is this large, deleted topics are taken out of it.
@@ -106,11 +106,11 @@ impl EndsRequest {
 }
 
 impl Commits {
-    pub fn new(life: Life) -> Self {
+    pub fn new(boot_id: BootId) -> Self {
         let (known, waiting, unanswered, silent_since) = Default::default();
         let (last_serial, prune_at, in_doubt, due) = (0, 0, 0, Moment::NEVER);
         Self {
-            life,
+            boot_id,
             last_serial,
             known,
             prune_at,
@@ -155,8 +155,8 @@ impl Commits {
     }
 
     pub fn answered(&mut self, now: Moment, response: EndsResponse) {
-        let RequestId { life, serial, shard } = response.id;
-        if life != self.life {
+        let RequestId { boot_id, serial, shard } = response.id;
+        if boot_id != self.boot_id {
             return;
         }
         self.silent_since.remove(&shard);
@@ -220,7 +220,7 @@ impl Commits {
             self.last_serial += 1;
             self.unanswered.insert(shard, (self.last_serial, now + ASK_AGAIN_AFTER));
             self.silent_since.entry(shard).or_insert(now);
-            let id = RequestId { life: self.life, serial: self.last_serial, shard };
+            let id = RequestId { boot_id: self.boot_id, serial: self.last_serial, shard };
             EndsRequest { id, partitions: Vec::from_iter(partitions) }
         };
         wanted.into_iter().map(request).collect()

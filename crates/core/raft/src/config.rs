@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use weir_types::{BrokerId, Life, Moment};
+use weir_types::{BootId, BrokerId, Moment};
 use weir_wal::Membership;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicaConfig {
     pub me: BrokerId,
     /// Never used before for this log on this broker. It also seeds the timeouts.
-    pub life: Life,
+    pub boot_id: BootId,
     pub timing: Timing,
     /// Its share of `log.capacity`, until the node sets a [`Quota`].
     pub quota: u64,
@@ -58,7 +58,7 @@ pub struct Usage {
 
 /// What the node has told it since it started. `Replica`'s setters say what each is for.
 #[derive(Default)]
-pub(crate) struct Orders {
+pub(crate) struct NodeOrders {
     /// It has no voters until the node has said.
     pub wanted: Membership,
     pub contacts: BTreeSet<BrokerId>,

@@ -18,21 +18,21 @@
 //! ```
 //!
 //! Each part keeps its own state to itself, and no role calls another. An entry goes from `leader`
-//! into `local`, through `leader/replication` to a peer's `following`, and out as an
+//! into `raft_core`, through `leader/replication` to a peer's `following`, and out as an
 //! `Effect::Apply`.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod config;
-mod dice;
 mod effect;
 mod election;
 mod following;
 mod format;
 mod leader;
-mod local;
 mod message;
+mod raft_core;
 mod raft_event;
+mod random;
 mod rejoin;
 mod repair;
 mod replica;
@@ -42,8 +42,8 @@ mod trouble;
 pub use config::{Quota, ReplicaConfig, Timing, Usage};
 pub use effect::{Effect, ReadId, WriteId};
 pub use leader::NotLeader;
-pub use local::Round;
 pub use message::{Lane, Message};
+pub use raft_core::ReadRound;
 pub use raft_event::{RaftEvent, TransferReason};
 pub use replica::{DamageNews, Remains, Replica};
 pub use trouble::{DamagedPart, Trouble};

@@ -3,19 +3,19 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_types::{Life, LogIndex, Position, Term};
+use weir_types::{BootId, LogIndex, Position, Term};
 use weir_wal::{Checkpoint, DiskId, Entry, Membership, Registry};
 
-use crate::Round;
-use crate::rejoin::Testimony;
+use crate::ReadRound;
+use crate::rejoin::RecoveryResponse;
 
 #[derive(Clone, Debug)]
 pub struct Message {
-    pub(crate) sender: Life,
+    pub(crate) sender: BootId,
     /// Only a challenge goes to whichever life is there.
-    pub(crate) receiver: Option<Life>,
+    pub(crate) receiver: Option<BootId>,
     pub(crate) credentials: Credentials,
-    pub(crate) body: Body,
+    pub(crate) body: Rpc,
 }
 
 /// Which disk speaks, and which disks it takes the voters to have.
@@ -38,37 +38,37 @@ pub enum Lane {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) enum Body {
+pub(crate) enum Rpc {
     /// Which life are you?
     Challenge(Challenge),
-    Proof(Challenge),
+    ChallengeResponse(Challenge),
 
-    Canvass(Canvass),
-    Vote(Choice),
+    VoteRequest(VoteRequest),
+    VoteResponse(VoteResponse),
     /// The leader hands over: stand at once.
-    Stand {
+    TimeoutNow {
         term: Term,
     },
 
-    Heartbeat(Heartbeat),
-    Alive(Alive),
-    Append(Append),
-    Appended {
+    HeartbeatRequest(HeartbeatRequest),
+    HeartbeatResponse(HeartbeatResponse),
+    AppendRequest(AppendRequest),
+    AppendAccepted {
         term: Term,
         through: LogIndex,
     },
-    Mismatch(Mismatch),
-    Install {
+    AppendRejected(AppendRejected),
+    InstallSnapshot {
         term: Term,
-        checkpoint: Parcel,
+        checkpoint: Snapshot,
     },
 
     /// What does your disk hold?
-    Ask(Nonce),
-    Answer(Nonce, Testimony),
-    Ruling(Ruling),
-    NextPiece(NextPiece),
-    CopiedCheckpoint(Nonce, Parcel),
+    RecoveryRequest(Nonce),
+    RecoveryResponse(Nonce, RecoveryResponse),
+    NotAVoter(NotAVoter),
+    CopyRequest(CopyRequest),
+    CopiedCheckpoint(Nonce, Snapshot),
     CopiedEntries {
         nonce: Nonce,
         commit: LogIndex,
@@ -78,16 +78,16 @@ pub(crate) enum Body {
     CopyGone(Nonce),
 
     /// This is damaged on my disk.
-    WantCopy(Wanted),
-    GoodEntries(Piece),
-    GoodCheckpoint(Parcel),
-    WantPart(Part),
-    Part(Part),
-    NoCopy(Wanted, NoCopy),
+    RepairRequest(WantedCopy),
+    RepairEntries(Piece),
+    RepairSnapshot(Snapshot),
+    PartRequest(SnapshotPart),
+    PartResponse(SnapshotPart),
+    RepairRefused(WantedCopy, NoCopy),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Wanted {
+pub(crate) enum WantedCopy {
     /// This one, or any later one.
     Checkpoint(Position),
     Entries {
@@ -96,7 +96,7 @@ pub(crate) enum Wanted {
     },
 }
 
-impl Wanted {
+impl WantedCopy {
     pub fn start(self) -> Position {
         match self {
             Self::Checkpoint(position) | Self::Entries { first: position, .. } => position,
@@ -120,31 +120,31 @@ pub(crate) struct Challenge(pub u64);
 
 /// A candidate's request for a vote.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Canvass {
+pub(crate) struct VoteRequest {
     pub term: Term,
-    pub ballot: Ballot,
+    pub campaign: Campaign,
     pub last: Position,
 }
 
 /// The answer to a canvass.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Choice {
+pub(crate) struct VoteResponse {
     pub term: Term,
-    pub ballot: Ballot,
+    pub campaign: Campaign,
     pub granted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Ballot {
+pub(crate) enum Campaign {
     /// A pre-vote, which changes nothing.
-    Trial,
-    Real,
+    PreVote,
+    Election,
     /// Called by the leader itself, so nobody waits for that leader to fall silent.
-    HandOver,
+    Transfer,
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Append {
+pub(crate) struct AppendRequest {
     pub term: Term,
     /// The index of the leader's checkpoint.
     pub base: LogIndex,
@@ -154,35 +154,35 @@ pub(crate) struct Append {
     pub is_late: bool,
 }
 
-/// The follower's log does not hold the entry that an append came `after`. It may hold `guess`.
+/// The follower's log does not hold the entry that an append came `after`. It may hold `hint`.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Mismatch {
+pub(crate) struct AppendRejected {
     pub term: Term,
     pub after: LogIndex,
-    pub guess: Position,
+    pub hint: Position,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Heartbeat {
+pub(crate) struct HeartbeatRequest {
     pub term: Term,
     /// As much of what is committed as this follower is known to hold.
     pub commit: LogIndex,
     /// All that is committed, once the leader knows it.
     pub goal: Option<LogIndex>,
-    pub round: Round,
+    pub round: ReadRound,
 }
 
 /// The answer to a heartbeat.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Alive {
+pub(crate) struct HeartbeatResponse {
     pub term: Term,
-    pub round: Round,
-    pub report: Report,
+    pub round: ReadRound,
+    pub report: FollowerReport,
 }
 
 /// What a follower tells its leader about itself.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Report {
+pub(crate) struct FollowerReport {
     /// Its share of `log.capacity`.
     pub quota: u64,
     /// Its share of the disk that is really there, and what it has left of that.
@@ -210,7 +210,7 @@ pub(crate) struct Nonce(pub u64);
 
 /// A confirmed leader's word that the asker is no voter, and so need not wait for every voter.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Ruling {
+pub(crate) struct NotAVoter {
     pub term: Term,
     pub checkpoint: Position,
     pub commit: LogIndex,
@@ -220,7 +220,7 @@ pub(crate) struct Ruling {
 
 /// A copier's request.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct NextPiece {
+pub(crate) struct CopyRequest {
     pub nonce: Nonce,
     pub target: Position,
     /// The index of the copier's checkpoint, if it has a log.
@@ -237,7 +237,7 @@ pub(crate) struct Piece {
 
 /// A checkpoint whose state travels outside the header, or is only offered (`snapshot`).
 #[derive(Clone, Debug)]
-pub(crate) struct Parcel {
+pub(crate) struct Snapshot {
     pub position: Position,
     pub membership: Membership,
     pub offer: Option<Offer>,
@@ -253,20 +253,20 @@ pub(crate) struct Offer {
 
 /// Some bytes of an offered state. There are none in a request for them.
 #[derive(Clone, Debug)]
-pub(crate) struct Part {
+pub(crate) struct SnapshotPart {
     pub offer: Offer,
     pub offset: u32,
     pub bytes: Bytes,
 }
 
-impl From<Checkpoint> for Parcel {
+impl From<Checkpoint> for Snapshot {
     fn from(Checkpoint { position, membership, state }: Checkpoint) -> Self {
         Self { position, membership, offer: None, state }
     }
 }
 
-impl From<Parcel> for Checkpoint {
-    fn from(Parcel { position, membership, offer, state }: Parcel) -> Self {
+impl From<Snapshot> for Checkpoint {
+    fn from(Snapshot { position, membership, offer, state }: Snapshot) -> Self {
         assert!(offer.is_none(), "an offered state is downloaded before it is used");
         Self { position, membership, state }
     }
@@ -275,14 +275,14 @@ impl From<Parcel> for Checkpoint {
 impl Message {
     pub fn lane(&self) -> Lane {
         match self.body {
-            Body::Append(Append { is_late: false, .. }) => Lane::Data,
-            Body::Append(_)
-            | Body::Install { .. }
-            | Body::CopiedCheckpoint(..)
-            | Body::CopiedEntries { .. }
-            | Body::GoodEntries(_)
-            | Body::GoodCheckpoint(_)
-            | Body::Part(_) => Lane::Bulk,
+            Rpc::AppendRequest(AppendRequest { is_late: false, .. }) => Lane::Data,
+            Rpc::AppendRequest(_)
+            | Rpc::InstallSnapshot { .. }
+            | Rpc::CopiedCheckpoint(..)
+            | Rpc::CopiedEntries { .. }
+            | Rpc::RepairEntries(_)
+            | Rpc::RepairSnapshot(_)
+            | Rpc::PartResponse(_) => Lane::Bulk,
             _ => Lane::Control,
         }
     }
@@ -294,21 +294,21 @@ impl Piece {
     }
 }
 
-impl Body {
+impl Rpc {
     /// Whether it is one of Raft's own. The rest are how a replica that has no voice gets one.
     pub(crate) fn needs_a_voice(&self) -> bool {
         matches!(
             self,
-            Self::Canvass(_)
-                | Self::Vote(_)
-                | Self::Stand { .. }
-                | Self::Heartbeat(_)
-                | Self::Alive(_)
-                | Self::Append(_)
-                | Self::Appended { .. }
-                | Self::Mismatch(_)
-                | Self::Install { .. }
-                | Self::Ruling(_)
+            Self::VoteRequest(_)
+                | Self::VoteResponse(_)
+                | Self::TimeoutNow { .. }
+                | Self::HeartbeatRequest(_)
+                | Self::HeartbeatResponse(_)
+                | Self::AppendRequest(_)
+                | Self::AppendAccepted { .. }
+                | Self::AppendRejected(_)
+                | Self::InstallSnapshot { .. }
+                | Self::NotAVoter(_)
         )
     }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use weir_types::{BrokerId, LogIndex};
 
-use crate::message::Wanted;
+use crate::message::WantedCopy;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Trouble {
@@ -58,11 +58,11 @@ pub enum DamagedPart {
     Entries { first: LogIndex, last: LogIndex },
 }
 
-impl From<Wanted> for DamagedPart {
-    fn from(wanted: Wanted) -> Self {
+impl From<WantedCopy> for DamagedPart {
+    fn from(wanted: WantedCopy) -> Self {
         match wanted {
-            Wanted::Checkpoint(position) => Self::Checkpoint(position.index),
-            Wanted::Entries { first, last } => Self::Entries { first: first.index, last },
+            WantedCopy::Checkpoint(position) => Self::Checkpoint(position.index),
+            WantedCopy::Entries { first, last } => Self::Entries { first: first.index, last },
         }
     }
 }

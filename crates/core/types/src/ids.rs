@@ -87,7 +87,7 @@ number! {
 }
 number! {
     /// One run of a process or a replica. Drawn at random: no disk is trusted to count them.
-    Life(u64)
+    BootId(u64)
 }
 number! {
     /// Names a client's request until it has been answered.

@@ -15,7 +15,7 @@ use weir_cold::{ColdConfig, ColdReader};
 use weir_index::S3Bucket;
 use weir_kafka::{Fairness, Security, WireConfig};
 use weir_node::{Event, LogReport, Node, NodeConfig, SealRules, View};
-use weir_types::{BrokerId, Life};
+use weir_types::{BootId, BrokerId};
 use weir_wal::{Log, LogReader};
 
 use crate::accepting::Entrance;
@@ -47,12 +47,12 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     let pools = Pools::start()?;
     let entered = pools.background.enter();
 
-    let life = Life(rand::random());
-    let (log, recovered) = founding::open_log(settings, life)?;
+    let boot_id = BootId(rand::random());
+    let (log, recovered) = founding::open_log(settings, boot_id)?;
     let ports = Ports::bind(settings)?;
 
     let clock = Clock::start();
-    let mut config = settings.node(life)?;
+    let mut config = settings.node(boot_id)?;
     config.info.build = build.into();
     let mut node = Node::new(clock.now(), config.clone(), recovered);
     let first_view = node.poll(clock.now()).view.clone().expect("a new node has news");
@@ -213,13 +213,13 @@ impl<'a> Broker<'a> {
         outlets: Outlets,
         listener: std::net::TcpListener,
     ) -> Result<()> {
-        let (address, life) = (self.config.info.peer.clone(), self.config.life);
+        let (address, boot_id) = (self.config.info.peer.clone(), self.config.boot_id);
         let join = self.settings.join.clone();
         let trust = Trust::new(self.settings.secret()?, self.pools.peer_logins.handle().clone());
         let handle = self.node.clone();
         threads::dedicated("node".into(), None, move || async move {
             let listener = TcpListener::from_std(listener).expect("this thread has a reactor");
-            let peers = Peers::start(address, life, listener, join, trust, handle.clone());
+            let peers = Peers::start(address, boot_id, listener, join, trust, handle.clone());
             NodeThread::new(handle, outlets, peers).run(node, clock).await;
         })?;
         Ok(())
@@ -242,7 +242,8 @@ impl<'a> Broker<'a> {
         log: oneshot::Receiver<Log>,
     ) -> Result<()> {
         let accepting = self.pools.logins.spawn(entrance.accept(kafka));
-        let stopping = stopping::stop_when_told(&self.node, &*self.bucket, self.config.life, log);
+        let stopping =
+            stopping::stop_when_told(&self.node, &*self.bucket, self.config.boot_id, log);
         tokio::select! {
             failed = accepting => failed?.context("cannot serve Kafka clients; check kafka.listen"),
             stopped = stopping => stopped,

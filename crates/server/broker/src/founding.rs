@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use weir_catalog::{Catalog, Founding, claim_unused};
 use weir_index::{BucketConfig, S3Bucket};
-use weir_types::{BrokerId, ClusterId, Life, LogId};
+use weir_types::{BootId, BrokerId, ClusterId, LogId};
 use weir_wal::{FileDisk, Log, LogConfig, Recovered};
 
 use crate::{Settings, still_running};
@@ -49,7 +49,7 @@ pub async fn restore(settings: &Settings, brokers: u16, if_running: IfRunning) -
     if if_running != IfRunning::EndIt {
         still_running::check_none_is(settings, &bucket).await?;
     }
-    begin(settings, log, weir_catalog::restore(&bucket, brokers, Life(rand::random())).await?)
+    begin(settings, log, weir_catalog::restore(&bucket, brokers, BootId(rand::random())).await?)
 }
 
 /// Whether the broker's `data_dir` holds any replica. Files alone do not say so: a founding that was
@@ -58,13 +58,13 @@ pub fn holds_log(settings: &Settings) -> Result<bool> {
     if !settings.data_dir.exists() {
         return Ok(false);
     }
-    let (_, recovered) = open_log(settings, Life(rand::random()))?;
+    let (_, recovered) = open_log(settings, BootId(rand::random()))?;
     Ok(!recovered.is_empty())
 }
 
 pub(crate) fn open_log(
     settings: &Settings,
-    life: Life,
+    boot_id: BootId,
 ) -> Result<(Log, BTreeMap<LogId, Recovered>)> {
     settings.check()?;
     let disk = FileDisk::open(&settings.data_dir, settings.log.mark_dir.as_deref())?;
@@ -74,14 +74,14 @@ pub(crate) fn open_log(
     let config = LogConfig {
         broker: BrokerId(settings.id),
         capacity: settings.log.capacity.0,
-        life,
+        boot_id,
         knows: settings.newest_version(),
     };
     Ok(Log::open(Arc::new(disk), config)?)
 }
 
 fn open_empty_log(settings: &Settings) -> Result<Log> {
-    let (log, recovered) = open_log(settings, Life(rand::random()))?;
+    let (log, recovered) = open_log(settings, BootId(rand::random()))?;
     let dir = settings.data_dir.display();
     ensure!(recovered.is_empty(), "{dir} already belongs to a cluster; just run `weir broker`");
     Ok(log)

@@ -12,12 +12,12 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use weir_index::Bucket;
 use weir_node::{Event, Proofs, View};
-use weir_types::Life;
+use weir_types::BootId;
 use weir_wal::{CleanStop, Log};
 
 use crate::node_thread::{Input, NodeHandle};
 
-const HAND_OVER_WITHIN: Duration = Duration::from_secs(1);
+const TRANSFER_WITHIN: Duration = Duration::from_secs(1);
 /// After handing over, so that clients are told where to go instead of finding a closed socket.
 const REDIRECT_FOR: Duration = Duration::from_millis(300);
 /// With the next, this stays under the ten seconds that Docker allows.
@@ -29,7 +29,7 @@ const TRIES: u32 = 3;
 pub(crate) async fn stop_when_told(
     node: &NodeHandle,
     bucket: &dyn Bucket,
-    life: Life,
+    boot_id: BootId,
     log: oneshot::Receiver<Log>,
 ) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
@@ -38,8 +38,10 @@ pub(crate) async fn stop_when_told(
         _ = tokio::signal::ctrl_c() => {}
     }
     tracing::info!("handing over, then stopping");
-    let (_, published) =
-        tokio::join!(hand_over(node), timeout(PUBLISH_WITHIN, publish(node, bucket, life)));
+    let (_, published) = tokio::join!(
+        transfer_leadership(node),
+        timeout(PUBLISH_WITHIN, publish(node, bucket, boot_id))
+    );
     let stopped = match published.unwrap_or_else(|late| Err(late.into())) {
         Ok(stop) => timeout(CLOSE_WITHIN, close(node, log, stop)).await,
         Err(why) => Ok(Err(why)),
@@ -53,23 +55,23 @@ pub(crate) async fn stop_when_told(
     Ok(())
 }
 
-async fn hand_over(node: &NodeHandle) {
+async fn transfer_leadership(node: &NodeHandle) {
     node.tell(Event::Leave);
     let leads_nothing = |view: &View| view.logs.values().all(|log| log.leader != Some(node.me));
     // If no other broker can take over, the shards must elect as after a crash.
-    let _ = timeout(HAND_OVER_WITHIN, node.wait_for(leads_nothing)).await;
+    let _ = timeout(TRANSFER_WITHIN, node.wait_for(leads_nothing)).await;
     sleep(REDIRECT_FOR).await;
 }
 
-async fn publish(node: &NodeHandle, bucket: &dyn Bucket, life: Life) -> Result<CleanStop> {
+async fn publish(node: &NodeHandle, bucket: &dyn Bucket, boot_id: BootId) -> Result<CleanStop> {
     let proofs = Proofs::for_stop(&node.view(), node.me)?;
     for _ in 1..TRIES {
-        if let Ok(stop) = proofs.publish(bucket, life).await {
+        if let Ok(stop) = proofs.publish(bucket, boot_id).await {
             return Ok(stop);
         }
         sleep(REDIRECT_FOR / TRIES).await;
     }
-    Ok(proofs.publish(bucket, life).await?)
+    Ok(proofs.publish(bucket, boot_id).await?)
 }
 
 /// The node must say nothing more, since a copy of the disk may speak for it from now on.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use weir_types::{
-    BrokerId, ClusterVersion, Incarnation, Life, LogId, LogIndex, Position, ShardId, Term,
+    BootId, BrokerId, ClusterVersion, Incarnation, LogId, LogIndex, Position, ShardId, Term,
 };
 use weir_wal::{Change, Checkpoint, Entry, EntryKind, FileDisk, Log, LogConfig, Membership};
 
@@ -28,7 +28,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let config = LogConfig {
             broker: BrokerId(0),
             capacity: 4 << 30,
-            life: Life(1),
+            boot_id: BootId(1),
             knows: ClusterVersion::NEWEST,
         };
         Log::open(Arc::new(disk), config).map(|(log, _)| (log, mark))

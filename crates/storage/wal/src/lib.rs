@@ -22,13 +22,12 @@
 //! | `writer` | turns bytes of strands into durable writes, and advances the `mark` |
 //! | `scrub` | looks for `damage` before a reader meets it |
 //! | `reader` | reads entries back, from any thread |
-//! | `volume`, `atlas` | the bytes of a strand, and where each live one is |
+//! | `volume`, `segment_map` | the bytes of a strand, and where each live one is |
 //! | `format`, `space` | how things lie on disk, and how much of it the log owns |
 //! | `disk` | the disk, real or simulated |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod atlas;
 mod change;
 mod damage;
 mod disk;
@@ -40,6 +39,7 @@ mod reader;
 mod recovery;
 mod registry;
 mod scrub;
+mod segment_map;
 mod space;
 mod volume;
 mod writer;

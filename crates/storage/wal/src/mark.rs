@@ -10,11 +10,11 @@
 use std::io;
 
 use bytes::Bytes;
-use weir_types::{BrokerId, Life, LogId, Position};
+use weir_types::{BootId, BrokerId, LogId, Position};
 
 use crate::format::envelope;
-use crate::format::identity::Identity;
-use crate::format::manifest::{Head, Manifest, WriteName};
+use crate::format::identity::DiskIdentity;
+use crate::format::manifest::{Manifest, ReplicaMetadata, WriteName};
 use crate::{Disk, LogError, Registration, Vote};
 
 /// Names a proof, kept in the bucket, that takes the mark's place after a clean stop.
@@ -23,7 +23,7 @@ pub struct CleanStop {
     /// Counts the broker's clean stops.
     pub number: u64,
     /// The process that stopped.
-    pub life: Life,
+    pub boot_id: BootId,
 }
 
 /// A signal could tear a mark that is larger than one page.
@@ -50,22 +50,22 @@ pub struct Marked {
 /// Makes the mark name this write, whose manifest was written as `encoded`.
 pub fn advance(
     disk: &dyn Disk,
-    identity: &Identity,
+    identity: &DiskIdentity,
     write: WriteName,
     manifest: &Manifest,
     encoded: Bytes,
 ) -> Result<(), LogError> {
-    let marked = |(&log, head): (&LogId, &Head)| {
-        let Head { proven, vote, own_disk, .. } = *head;
-        head.complete.then(|| Marked {
+    let marked = |(&log, metadata): (&LogId, &ReplicaMetadata)| {
+        let ReplicaMetadata { proven, vote, own_disk, .. } = *metadata;
+        metadata.complete.then(|| Marked {
             log,
             proven,
             vote,
-            last: head.last(),
+            last: metadata.last(),
             since: own_disk.since,
         })
     };
-    let complete = manifest.heads.iter().filter_map(marked).collect();
+    let complete = manifest.replicas.iter().filter_map(marked).collect();
     let mut mark = Mark { disk: identity.secret, write, complete, manifest: encoded };
     let wrap = |mark: &Mark| envelope::wrap(manifest.cluster_version, mark);
     let whole = (mark.manifest.len() < PAGE).then(|| wrap(&mark)).filter(|it| it.len() <= PAGE);
@@ -91,10 +91,18 @@ impl Mark {
     }
 
     /// Whether it says anything about a disk whose newest write is this one.
-    pub fn bears_on(&self, identity: &Identity, newest: WriteName, manifest: &Manifest) -> bool {
+    pub fn bears_on(
+        &self,
+        identity: &DiskIdentity,
+        newest: WriteName,
+        manifest: &Manifest,
+    ) -> bool {
         // The writes of a disk that was rolled back are numbered anew, but its rejoins are not.
         let has_rejoined_since = |marked: &Marked| {
-            manifest.heads.get(&marked.log).is_some_and(|head| head.own_disk.since > marked.since)
+            manifest
+                .replicas
+                .get(&marked.log)
+                .is_some_and(|metadata| metadata.own_disk.since > marked.since)
         };
         let is_older =
             self.write.number < newest.number || self.complete.iter().any(has_rejoined_since);
@@ -106,8 +114,8 @@ impl Mark {
     }
 
     /// On a disk that is behind the mark: did the writes that it lacks leave this replica alone?
-    pub fn agrees_with(&self, log: LogId, head: &Head) -> bool {
-        let found = (log, head.vote, head.last());
+    pub fn agrees_with(&self, log: LogId, metadata: &ReplicaMetadata) -> bool {
+        let found = (log, metadata.vote, metadata.last());
         self.complete.iter().any(|marked| (marked.log, marked.vote, marked.last) == found)
     }
 }

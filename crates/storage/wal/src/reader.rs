@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use weir_types::{LogId, LogIndex};
 
-use crate::format::entry::{self, Input, Landmark, Parsed, Parser};
-use crate::format::manifest::Stretch;
+use crate::format::entry::{self, Parsed, Parser, ParserInput, SparseIndexEntry};
+use crate::format::manifest::LiveRange;
 use crate::volume::Volume;
 use crate::{Entry, ReadError, footprint};
 
@@ -19,9 +19,9 @@ pub struct LogReader {
 }
 
 /// Where a read begins, and about where it ends.
-struct Route {
-    stretch: Stretch,
-    start: Landmark,
+struct ReadRoute {
+    live_range: LiveRange,
+    start: SparseIndexEntry,
     last: LogIndex,
     end: u64,
 }
@@ -47,7 +47,7 @@ impl LogReader {
         {
             // The log may have been truncated or overwritten under the read.
             let now = self.route(log, from, through).ok_or(ReadError::Gone)?;
-            if (now.stretch.strand, now.start) == (route.stretch.strand, route.start) {
+            if (now.live_range.stream, now.start) == (route.live_range.stream, route.start) {
                 return Err(error);
             }
             route = now;
@@ -57,30 +57,41 @@ impl LogReader {
 
     /// The size of the segments that hold something live.
     pub fn used_bytes(&self) -> u64 {
-        let atlas = self.volume.atlas();
-        ((atlas.segment_count() - atlas.empty().len()) * self.volume.segment_size()) as u64
+        let segment_map = self.volume.segment_map();
+        ((segment_map.segment_count() - segment_map.empty().len()) * self.volume.segment_size())
+            as u64
     }
 
     /// The size of all segments, with those that wait to be used again.
     pub fn disk_bytes(&self) -> u64 {
-        (self.volume.atlas().segment_count() * self.volume.segment_size()) as u64
+        (self.volume.segment_map().segment_count() * self.volume.segment_size()) as u64
     }
 
     /// A read keeps to one strand, so that it cannot join entries from before and after an
     /// overwrite.
-    fn route(&self, log: LogId, from: LogIndex, through: LogIndex) -> Option<Route> {
-        let atlas = self.volume.atlas();
-        let stretch = atlas.heads.get(&log)?.stretch_of(from).filter(|_| from <= through)?.clone();
-        let (strand, last) = (stretch.strand, through.min(stretch.last));
-        let start = atlas.landmark_before(strand, from).unwrap_or(stretch.start());
-        let beyond = atlas.landmark_after(strand, last);
-        let end = beyond.map_or(stretch.offsets.end, |landmark| landmark.offset);
-        Some(Route { stretch, start, last, end })
+    fn route(&self, log: LogId, from: LogIndex, through: LogIndex) -> Option<ReadRoute> {
+        let segment_map = self.volume.segment_map();
+        let live_range = segment_map
+            .replicas
+            .get(&log)?
+            .live_range_of(from)
+            .filter(|_| from <= through)?
+            .clone();
+        let (stream, last) = (live_range.stream, through.min(live_range.last));
+        let start = segment_map.index_entry_before(stream, from).unwrap_or(live_range.start());
+        let beyond = segment_map.index_entry_after(stream, last);
+        let end = beyond.map_or(live_range.offsets.end, |index_entry| index_entry.offset);
+        Some(ReadRoute { live_range, start, last, end })
     }
 
-    fn follow(&self, route: &Route, from: LogIndex, out: &mut Entries) -> Result<(), ReadError> {
-        let mut parser = Parser::new(self.volume.secret(), &route.stretch, route.start, from);
-        let reach = self.volume.landmark_spacing().saturating_add(out.max_bytes as u64);
+    fn follow(
+        &self,
+        route: &ReadRoute,
+        from: LogIndex,
+        out: &mut Entries,
+    ) -> Result<(), ReadError> {
+        let mut parser = Parser::new(self.volume.secret(), &route.live_range, route.start, from);
+        let reach = self.volume.index_interval().saturating_add(out.max_bytes as u64);
         let end = route.end.min(route.start.offset.saturating_add(reach));
         while parser.next().index <= route.last {
             match parser.pop() {
@@ -92,7 +103,7 @@ impl LogReader {
                     return Err(ReadError::Damaged { first: run.first, last: run.last });
                 }
                 None if out.admits(parser.lacks().saturating_sub(entry::HEADER)) => {
-                    let bytes = self.read_for(&parser, &route.stretch, end);
+                    let bytes = self.read_for(&parser, &route.live_range, end);
                     parser.feed(bytes.ok_or(ReadError::Damaged { first: from, last: from })?);
                 }
                 Some(Parsed::Intact(_)) | None => break,
@@ -105,33 +116,36 @@ impl LogReader {
     /// unless not even those could be read.
     pub(crate) fn locate(
         &self,
-        stretch: &Stretch,
+        live_range: &LiveRange,
         index: LogIndex,
     ) -> Result<u64, Option<Range<u64>>> {
-        let after = self.volume.atlas().landmark_after(stretch.strand, index);
-        let end = after.map_or(stretch.offsets.end, |after| after.offset);
-        let (start, previous) = (self.start_for(stretch, index), LogIndex(index.0 - 1));
-        let mut parser = Parser::new(self.volume.secret(), stretch, start, previous);
+        let after = self.volume.segment_map().index_entry_after(live_range.stream, index);
+        let end = after.map_or(live_range.offsets.end, |after| after.offset);
+        let (start, previous) = (self.start_for(live_range, index), LogIndex(index.0 - 1));
+        let mut parser = Parser::new(self.volume.secret(), live_range, start, previous);
         while parser.next().index < index {
             match parser.pop() {
                 Some(Parsed::Damaged(run)) if run.last >= index => return Err(Some(run.offsets)),
                 Some(_) => {}
-                None => parser.feed(self.read_for(&parser, stretch, end).ok_or(None)?),
+                None => parser.feed(self.read_for(&parser, live_range, end).ok_or(None)?),
             }
         }
         Ok(parser.next().offset)
     }
 
-    pub(crate) fn start_for(&self, stretch: &Stretch, index: LogIndex) -> Landmark {
-        self.volume.atlas().landmark_before(stretch.strand, index).unwrap_or(stretch.start())
+    pub(crate) fn start_for(&self, live_range: &LiveRange, index: LogIndex) -> SparseIndexEntry {
+        self.volume
+            .segment_map()
+            .index_entry_before(live_range.stream, index)
+            .unwrap_or(live_range.start())
     }
 
     /// The next bytes for a parser that is expected to stop at `end`. Damage can take it further.
-    fn read_for(&self, parser: &Parser, stretch: &Stretch, end: u64) -> Option<Input> {
+    fn read_for(&self, parser: &Parser, live_range: &LiveRange, end: u64) -> Option<ParserInput> {
         let from = parser.fed();
         let ahead = end.checked_sub(from).filter(|&ahead| ahead > 0);
-        let wanted = parser.lacks().max(ahead.unwrap_or(self.volume.landmark_spacing()) as usize);
-        let read = self.volume.read_input(stretch.strand, from, wanted, WIDEST_GAP);
+        let wanted = parser.lacks().max(ahead.unwrap_or(self.volume.index_interval()) as usize);
+        let read = self.volume.read_input(live_range.stream, from, wanted, WIDEST_GAP);
         read.inspect_err(|error| tracing::warn!(%error, "a read of the log failed")).ok()
     }
 }

@@ -7,7 +7,7 @@
 use weir_types::{LogId, LogIndex};
 
 use crate::format::entry::{Parsed, Parser};
-use crate::format::manifest::Stretch;
+use crate::format::manifest::LiveRange;
 use crate::{Damage, LogReader};
 
 /// What one step found.
@@ -26,16 +26,18 @@ impl LogReader {
     /// Checks entries from `from` on, until it has read about `bytes`. From index 0 it checks the
     /// checkpoint instead.
     pub fn scrub(&self, log: LogId, from: LogIndex, bytes: usize) -> Scrubbed {
-        let Some(head) = self.volume.atlas().heads.get(&log).cloned() else {
+        let Some(metadata) = self.volume.segment_map().replicas.get(&log).cloned() else {
             return Scrubbed::default();
         };
-        let (base, is_checkpoint) = (head.base.index, from == LogIndex(0));
+        let (base, is_checkpoint) = (metadata.base.index, from == LogIndex(0));
         let from = if is_checkpoint { base } else { from.max(base.next()) };
-        let stretch = if is_checkpoint { head.checkpoint.as_ref() } else { head.stretch_of(from) };
-        let Some(stretch) = stretch else { return Scrubbed::default() };
+        let live_range =
+            if is_checkpoint { metadata.checkpoint.as_ref() } else { metadata.live_range_of(from) };
+        let Some(live_range) = live_range else { return Scrubbed::default() };
 
-        let mut scrubbed = Scrubbed { last: head.last_index(), ..self.check(stretch, from, bytes) };
-        if !self.is_unchanged(log, stretch) {
+        let mut scrubbed =
+            Scrubbed { last: metadata.last_index(), ..self.check(live_range, from, bytes) };
+        if !self.is_unchanged(log, live_range) {
             // What was dropped under the read looks like damage.
             let next = Some(if is_checkpoint { LogIndex(0) } else { from });
             return Scrubbed { damage: Damage::default(), next, ..scrubbed };
@@ -47,11 +49,11 @@ impl LogReader {
         scrubbed
     }
 
-    fn check(&self, stretch: &Stretch, from: LogIndex, bytes: usize) -> Scrubbed {
-        let start = self.start_for(stretch, from);
-        let mut parser = Parser::new(self.volume.secret(), stretch, start, from);
+    fn check(&self, live_range: &LiveRange, from: LogIndex, bytes: usize) -> Scrubbed {
+        let start = self.start_for(live_range, from);
+        let mut parser = Parser::new(self.volume.secret(), live_range, start, from);
         let mut scrubbed = Scrubbed::default();
-        while parser.next().index <= stretch.last {
+        while parser.next().index <= live_range.last {
             match parser.pop() {
                 Some(Parsed::Intact(_)) => {}
                 Some(Parsed::Damaged(run)) => scrubbed.damage.add(run.first, run.last),
@@ -59,7 +61,7 @@ impl LogReader {
                 None => {
                     let wanted = parser.lacks().max(bytes);
                     let (read, cost) =
-                        self.volume.read_strictly(stretch.strand, parser.fed(), wanted);
+                        self.volume.read_strictly(live_range.stream, parser.fed(), wanted);
                     scrubbed.bytes += cost as u64;
                     parser.feed(read);
                 }
@@ -69,10 +71,14 @@ impl LogReader {
     }
 
     /// It may have grown, but has lost nothing.
-    fn is_unchanged(&self, log: LogId, was: &Stretch) -> bool {
-        let covers = |now: &Stretch| {
-            now.strand == was.strand && now.first == was.first && now.last >= was.last
+    fn is_unchanged(&self, log: LogId, was: &LiveRange) -> bool {
+        let covers = |now: &LiveRange| {
+            now.stream == was.stream && now.first == was.first && now.last >= was.last
         };
-        self.volume.atlas().heads.get(&log).is_some_and(|head| head.all_stretches().any(covers))
+        self.volume
+            .segment_map()
+            .replicas
+            .get(&log)
+            .is_some_and(|metadata| metadata.all_live_ranges().any(covers))
     }
 }

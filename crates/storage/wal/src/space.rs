@@ -37,7 +37,7 @@ pub struct Space {
 
 /// What the log holds, with the checkpoints that it has yet to write.
 #[derive(Clone, Copy, Default)]
-pub struct Live {
+pub struct LiveBytes {
     pub entries: u64,
     pub checkpoints: u64,
     pub largest_checkpoint: u64,
@@ -71,7 +71,7 @@ const FEWEST_TO_OWN: usize = 7;
 
 impl Segments {
     /// How many to own while the log holds this much, and has been asked for room for `asked` more.
-    pub fn wanted(&self, live: Live, asked: u64) -> usize {
+    pub fn wanted(&self, live: LiveBytes, asked: u64) -> usize {
         // With a sixth to spare, a log whose disk is taken has not yet used up the quotas that are left.
         let spare = (live.total() / 6).max(2 * self.size).max(asked);
         let usable = live.total() + live.largest_checkpoint + spare;
@@ -95,7 +95,7 @@ impl Segments {
         if gives_back { self.limit.min(2 * wanted) } else { self.limit }.max(wanted.min(self.owned))
     }
 
-    pub fn space(&self, live: Live, kept: usize) -> Space {
+    pub fn space(&self, live: LiveBytes, kept: usize) -> Space {
         let (usable, attainable) = (self.usable(self.owned.min(kept)), self.attainable());
         // The next checkpoint may be somewhat larger than the last.
         let held_back = |usable: u64| live.largest_checkpoint + usable / 26;
@@ -134,7 +134,7 @@ impl Segments {
     }
 }
 
-impl Live {
+impl LiveBytes {
     fn total(self) -> u64 {
         self.entries + self.checkpoints
     }
@@ -167,6 +167,6 @@ pub fn segment_limit(capacity: u64, segment_size: u32) -> Result<usize, LogError
 }
 
 /// How many bytes of entries lie between two that the atlas can find without reading.
-pub fn landmark_spacing(segment_size: usize) -> u64 {
+pub fn index_interval(segment_size: usize) -> u64 {
     (segment_size as u64 / 256).clamp(128, 128 << 10)
 }

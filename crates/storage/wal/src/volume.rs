@@ -9,28 +9,28 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 
-use crate::atlas::{Atlas, Fragment, Segment};
 use crate::disk::{self, LARGEST_READ};
-use crate::format::entry::Input;
-use crate::format::frame::{self, Framing, SegmentId, StrandId};
-use crate::format::identity::Identity;
+use crate::format::entry::ParserInput;
+use crate::format::frame::{self, Framing, SegmentId, StreamId};
+use crate::format::identity::DiskIdentity;
+use crate::segment_map::{Fragment, Segment, SegmentMap};
 use crate::{DiskFile, space};
 
 /// A handle: its clones share one atlas.
 #[derive(Clone)]
 pub struct Volume {
-    pub identity: Identity,
+    pub identity: DiskIdentity,
     pub block: usize,
-    atlas: Arc<Mutex<Atlas>>,
+    segment_map: Arc<Mutex<SegmentMap>>,
 }
 
 impl Volume {
-    pub fn new(identity: Identity, block: usize) -> Self {
-        Self { identity, block, atlas: Arc::default() }
+    pub fn new(identity: DiskIdentity, block: usize) -> Self {
+        Self { identity, block, segment_map: Arc::default() }
     }
 
-    pub fn atlas(&self) -> MutexGuard<'_, Atlas> {
-        self.atlas.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn segment_map(&self) -> MutexGuard<'_, SegmentMap> {
+        self.segment_map.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn framing(&self, segment: SegmentId) -> Framing {
@@ -45,41 +45,41 @@ impl Volume {
         self.identity.segment_size as usize
     }
 
-    pub fn landmark_spacing(&self) -> u64 {
-        space::landmark_spacing(self.segment_size())
+    pub fn index_interval(&self) -> u64 {
+        space::index_interval(self.segment_size())
     }
 
     /// Some unchecked bytes of a strand, about `wanted` or fewer, and all from one fragment. `None`
     /// if it has none at `from`.
-    pub fn read(&self, id: StrandId, from: u64, wanted: usize) -> io::Result<Option<Bytes>> {
+    pub fn read(&self, id: StreamId, from: u64, wanted: usize) -> io::Result<Option<Bytes>> {
         self.read_across(id, from, wanted, 0)
     }
 
     /// Like `read_across`, but for a parser, which can go on past bytes that are missing.
     pub fn read_input(
         &self,
-        id: StrandId,
+        id: StreamId,
         from: u64,
         wanted: usize,
         gap: u32,
-    ) -> io::Result<Input> {
+    ) -> io::Result<ParserInput> {
         Ok(match self.read_across(id, from, wanted, gap)? {
-            Some(bytes) => Input::Bytes(bytes),
+            Some(bytes) => ParserInput::Bytes(bytes),
             None => {
-                let next = self.atlas().fragments(id, from..u64::MAX).next();
-                Input::Missing(next.map_or(u64::MAX, |(offset, _)| offset) - from)
+                let next = self.segment_map().fragments(id, from..u64::MAX).next();
+                ParserInput::Missing(next.map_or(u64::MAX, |(offset, _)| offset) - from)
             }
         })
     }
 
     /// Like `read_input`, but from the disk itself, and whatever a restart would not find is
     /// missing. Also says about how much it read for that.
-    pub fn read_strictly(&self, id: StrandId, from: u64, wanted: usize) -> (Input, usize) {
-        let atlas = self.atlas();
-        let fragment = atlas.neighbours(id, from, wanted, 0).pop();
-        let segment = fragment.and_then(|it| atlas.segment(it.segment));
+    pub fn read_strictly(&self, id: StreamId, from: u64, wanted: usize) -> (ParserInput, usize) {
+        let segment_map = self.segment_map();
+        let fragment = segment_map.neighbours(id, from, wanted, 0).pop();
+        let segment = fragment.and_then(|it| segment_map.segment(it.segment));
         let file = segment.and_then(|segment| Some((segment.file.clone()?, segment.reuses)));
-        drop(atlas);
+        drop(segment_map);
         let mut is_framed = true;
         if let Some((fragment, (file, reuses))) = fragment.zip(file) {
             file.forget_cached();
@@ -89,17 +89,20 @@ impl Volume {
                 let header = disk::read(&*file, self.block, at..at + frame::HEADER);
                 let framing = self.framing(fragment.segment);
                 is_framed = header.is_ok_and(|header| framing.parse(&header, at).is_some())
-                    || self.atlas().segment(fragment.segment).is_none_or(|it| it.reuses != reuses);
+                    || self
+                        .segment_map()
+                        .segment(fragment.segment)
+                        .is_none_or(|it| it.reuses != reuses);
             }
         }
         let input = match self.read_input(id, from, wanted, 0) {
             Ok(input) if is_framed => input,
-            _ => Input::Missing(fragment.map_or(1, |it| it.len.into())),
+            _ => ParserInput::Missing(fragment.map_or(1, |it| it.len.into())),
         };
         let read = match (&input, fragment) {
             (_, Some(fragment)) if fragment.several_frames => fragment.span as usize,
-            (Input::Bytes(bytes), _) => bytes.len(),
-            (Input::Missing(_), _) => 0,
+            (ParserInput::Bytes(bytes), _) => bytes.len(),
+            (ParserInput::Missing(_), _) => 0,
         };
         (input, read + 2 * self.block)
     }
@@ -107,21 +110,21 @@ impl Volume {
     /// Like `read`, but its one read of the disk goes on across gaps that are narrower than `gap`.
     fn read_across(
         &self,
-        id: StrandId,
+        id: StreamId,
         from: u64,
         wanted: usize,
         gap: u32,
     ) -> io::Result<Option<Bytes>> {
         loop {
-            let atlas = self.atlas();
-            let fragments = atlas.neighbours(id, from, wanted, gap);
+            let segment_map = self.segment_map();
+            let fragments = segment_map.neighbours(id, from, wanted, gap);
             let Some(&first) = fragments.first() else { return Ok(None) };
-            let Some(Segment { file: Some(file), reuses, .. }) = atlas.segment(first.segment)
+            let Some(Segment { file: Some(file), reuses, .. }) = segment_map.segment(first.segment)
             else {
                 return Ok(None);
             };
             let (file, reuses) = (file.clone(), *reuses);
-            drop(atlas);
+            drop(segment_map);
             let bytes = if fragments.len() == 1 && !first.several_frames {
                 let at = first.payload().start;
                 let len = wanted.clamp(1, LARGEST_READ).min(first.len as usize);
@@ -130,7 +133,7 @@ impl Volume {
                 self.gather(&*file, id, from, &fragments)?
             };
             // If the segment was written over during the read, look the bytes up again.
-            if self.atlas().segment(first.segment).is_some_and(|now| now.reuses == reuses) {
+            if self.segment_map().segment(first.segment).is_some_and(|now| now.reuses == reuses) {
                 return Ok(Some(bytes));
             }
         }
@@ -140,7 +143,7 @@ impl Volume {
     fn gather(
         &self,
         file: &dyn DiskFile,
-        id: StrandId,
+        id: StreamId,
         from: u64,
         fragments: &[Fragment],
     ) -> io::Result<Bytes> {
@@ -165,7 +168,7 @@ impl Volume {
     /// The bytes of a frame that cannot be found stay zero, and its entries fail their checksums.
     fn copy_frames(
         &self,
-        id: StrandId,
+        id: StreamId,
         from: u64,
         fragment: &Fragment,
         span: &[u8],
@@ -175,7 +178,7 @@ impl Volume {
         for frame in self.framing(fragment.segment).frames(span, base) {
             let start = frame.offset.max(from);
             let end = frame.offsets().end.min(from + u64::from(fragment.len));
-            if frame.strand == id && start < end {
+            if frame.stream == id && start < end {
                 let payload = &span[frame.payload().start - base..];
                 let len = (end - start) as usize;
                 let wanted = &payload[(start - frame.offset) as usize..][..len];

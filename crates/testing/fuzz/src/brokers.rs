@@ -35,7 +35,7 @@ impl Brokers {
             replicas: count as u8,
             version: ClusterVersion::NEWEST,
         };
-        let start = |me| start(BrokerId(me), Life(seed << 8 | u64::from(me)), Some(founding));
+        let start = |me| start(BrokerId(me), BootId(seed << 8 | u64::from(me)), Some(founding));
         let mut brokers = Self {
             now: Moment::START,
             brokers: (0..count).map(start).collect(),
@@ -54,8 +54,8 @@ impl Brokers {
         brokers
     }
 
-    pub fn wipe(&mut self, at: usize, life: Life) {
-        self.brokers[at] = start(BrokerId(at as u16), life, None);
+    pub fn wipe(&mut self, at: usize, boot_id: BootId) {
+        self.brokers[at] = start(BrokerId(at as u16), boot_id, None);
         self.connect();
     }
 
@@ -114,10 +114,10 @@ impl Brokers {
     }
 }
 
-fn start(me: BrokerId, life: Life, founding: Option<Founding>) -> (Node, Log) {
+fn start(me: BrokerId, boot_id: BootId, founding: Option<Founding>) -> (Node, Log) {
     let (disk, config) = (
         MemoryDisk::new(0),
-        LogConfig { broker: me, capacity: CAPACITY, life, knows: ClusterVersion::NEWEST },
+        LogConfig { broker: me, capacity: CAPACITY, boot_id, knows: ClusterVersion::NEWEST },
     );
     let open = || Log::open(Arc::new(disk.clone()), config).expect("the disk is perfect");
     if let Some(founding) = founding.filter(|_| me == BrokerId(0)) {
@@ -127,7 +127,7 @@ fn start(me: BrokerId, life: Life, founding: Option<Founding>) -> (Node, Log) {
     let config = NodeConfig {
         me,
         info: Default::default(),
-        life,
+        boot_id,
         log_capacity: CAPACITY,
         seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
         timing: Timing::default(),

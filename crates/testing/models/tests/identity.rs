@@ -60,10 +60,10 @@ fn each_rule_of_superseding_is_needed() {
 
 /// Here a reply always follows its request at once. Over a network the first is needed by itself.
 #[test]
-fn ignoring_a_superseded_disk_and_its_standing_down_each_cover_for_the_other() {
+fn ignoring_a_superseded_disk_and_its_going_mute_each_cover_for_the_other() {
     assert_safe(Identity { without: vec![Rule::IgnoreOthers], ..replacing() });
-    assert_safe(Identity { without: vec![Rule::StandDown], ..replacing() });
-    assert_needs(replacing(), &[Rule::IgnoreOthers, Rule::StandDown]);
+    assert_safe(Identity { without: vec![Rule::GoMute], ..replacing() });
+    assert_needs(replacing(), &[Rule::IgnoreOthers, Rule::GoMute]);
 }
 
 #[test]

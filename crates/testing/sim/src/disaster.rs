@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_catalog::Command;
-use weir_types::Life;
+use weir_types::BootId;
 
 use crate::bucket::ARCHIVE;
 use crate::clients::{self, admin};
@@ -32,13 +32,13 @@ pub async fn restore(world: &Rc<World>, with_survivors: bool) {
 }
 
 pub async fn replace_cluster(world: &Rc<World>) {
-    let (brokers, life) = (world.dice.within(3..=5), Life(world.dice.number()));
+    let (brokers, boot_id) = (world.dice.within(3..=5), BootId(world.dice.number()));
     let mut is_first_try = true;
     let restore = async || {
         if !std::mem::take(&mut is_first_try) {
             faults::calm(world);
         }
-        let restored = weir_catalog::restore(&*world.bucket, brokers, life).await;
+        let restored = weir_catalog::restore(&*world.bucket, brokers, boot_id).await;
         restored.inspect_err(|error| world.note(format_args!("restore fails: {error}"))).ok()
     };
     let catalog = world.eventually("P2: the cluster is restored", restore).await;

@@ -12,7 +12,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout};
 use weir_index::Faults;
 use weir_node::{Event, Proofs};
-use weir_types::{BrokerId, Life};
+use weir_types::{BootId, BrokerId};
 use weir_wal::CleanStop;
 
 use crate::bucket::healthy;
@@ -206,7 +206,7 @@ impl Strike<'_> {
 
 async fn publish(world: &World, machine: &Machine, process: &Process) -> Option<CleanStop> {
     let proofs = Proofs::for_stop(&process.desk.view(), process.id).ok()?;
-    let life = Life(world.dice.number());
+    let boot_id = BootId(world.dice.number());
     let bucket = machine.bucket(world);
-    timeout(PUBLISH_WITHIN, proofs.publish(&*bucket, life)).await.ok()?.ok()
+    timeout(PUBLISH_WITHIN, proofs.publish(&*bucket, boot_id)).await.ok()?.ok()
 }

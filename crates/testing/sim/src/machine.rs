@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use weir_node::Event;
-use weir_types::{BrokerId, ClusterVersion, Life, LogId};
+use weir_types::{BootId, BrokerId, ClusterVersion, LogId};
 use weir_wal::{DiskImage, Log, LogConfig, LogError, MemoryDisk, Recovered};
 
 use crate::bucket::WatchedBucket;
@@ -71,10 +71,11 @@ impl Machine {
     }
 
     pub fn open_log(&self, world: &World) -> Result<(Log, BTreeMap<LogId, Recovered>), LogError> {
-        let (capacity, life) = (world.plan.log_capacity_of(self.id), Life(world.dice.number()));
+        let (capacity, boot_id) =
+            (world.plan.log_capacity_of(self.id), BootId(world.dice.number()));
         Log::open(
             Arc::new(self.disk.clone()),
-            LogConfig { broker: self.id, capacity, life, knows: ClusterVersion::NEWEST },
+            LogConfig { broker: self.id, capacity, boot_id, knows: ClusterVersion::NEWEST },
         )
     }
 

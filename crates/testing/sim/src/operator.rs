@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use weir_node::{Advice, Event, Remedy};
 use weir_shard::{Shard, Verdict};
-use weir_types::{BrokerId, ClusterVersion, Life, LogId, Position, Stripped};
+use weir_types::{BootId, BrokerId, ClusterVersion, LogId, Position, Stripped};
 use weir_wal::{Log, LogConfig, MemoryDisk};
 
 use crate::cluster::Cluster;
@@ -104,8 +104,12 @@ fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<Position
     let (disk, mut held) = (MemoryDisk::new(0), Vec::new());
     disk.roll_back(&machine.disk.image());
     let capacity = world.plan.log_capacity_of(machine.id);
-    let config =
-        LogConfig { broker: machine.id, capacity, life: Life(0), knows: ClusterVersion::NEWEST };
+    let config = LogConfig {
+        broker: machine.id,
+        capacity,
+        boot_id: BootId(0),
+        knows: ClusterVersion::NEWEST,
+    };
     let (opened, mut found) = Log::open(Arc::new(disk), config).expect("a sound disk opens");
     let Some(found) = found.remove(&log) else { return held };
     let mut at = found.checkpoint.position.index;

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use weir_catalog::{BrokerInfo, Catalog};
 use weir_cold::{ColdConfig, ColdReader};
 use weir_node::{Event, Flush, Node, NodeConfig, Outbox, Timing};
-use weir_types::{BrokerId, Life, LogId, Moment};
+use weir_types::{BootId, BrokerId, LogId, Moment};
 use weir_wal::{Log, LogError, LogReader, Recovered};
 
 use crate::cluster::Cluster;
@@ -80,7 +80,7 @@ impl Process {
         let config = NodeConfig {
             me: machine.id,
             info,
-            life: Life(world.dice.number()),
+            boot_id: BootId(world.dice.number()),
             log_capacity,
             scrub_rate: world.plan.scrub_rate,
             seal: world.plan.seal,

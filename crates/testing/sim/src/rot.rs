@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use weir_catalog::Catalog;
 use weir_index::Faults;
-use weir_types::{BrokerId, ClusterVersion, Life, LogId, LogIndex, Position};
+use weir_types::{BootId, BrokerId, ClusterVersion, LogId, LogIndex, Position};
 use weir_wal::{Log, LogConfig, Recovered, Standing};
 
 use crate::bucket::healthy;
@@ -151,8 +151,12 @@ fn inspect(world: &World, machine: &Machine, has_mark: bool) -> (Log, Logs) {
         disk.power_loss();
     }
     let capacity = world.plan.log_capacity_of(machine.id);
-    let config =
-        LogConfig { broker: machine.id, capacity, life: Life(0), knows: ClusterVersion::NEWEST };
+    let config = LogConfig {
+        broker: machine.id,
+        capacity,
+        boot_id: BootId(0),
+        knows: ClusterVersion::NEWEST,
+    };
     Log::open(Arc::new(disk), config).expect("damage does not keep a log from opening")
 }
 

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection, Seat, keep, restore};
 use weir_index::MemoryBucket;
 use weir_node::BucketStanding;
-use weir_types::{BrokerId, CatalogVersion, ClusterId, ClusterVersion, Life, Timestamp};
+use weir_types::{BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, Timestamp};
 
 use crate::bucket::WatchedBucket;
 use crate::cluster::Cluster;
@@ -91,7 +91,7 @@ async fn make(world: &World, mistake: Mistake) -> WatchedBucket {
             let _ = timeout(Duration::from_millis(1), archiving).await;
         }
         // A copy from before the first slot cannot be restored from, and is left as it is.
-        Mistake::RestoredCopy => drop(restore(&store, 3, Life(world.dice.number())).await),
+        Mistake::RestoredCopy => drop(restore(&store, 3, BootId(world.dice.number())).await),
         Mistake::Empty | Mistake::Copy | Mistake::Unreachable => {}
     }
     WatchedBucket::wrong(store, matches!(mistake, Mistake::Unreachable))

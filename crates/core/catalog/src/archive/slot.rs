@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use weir_types::{BrokerId, CatalogVersion, Generation, Life};
+use weir_types::{BootId, BrokerId, CatalogVersion, Generation};
 
 use crate::backlog::Applied;
 use crate::catalog::ArchiveEnd;
@@ -54,12 +54,12 @@ pub(crate) enum Body {
     /// `by` tells a restore that lost its reply whether the claim is its own or a rival's.
     Claim {
         brokers: u16,
-        by: Life,
+        by: BootId,
     },
     /// Begins the catalog's next incarnation, with voters from among the brokers that are `up`.
     Revival {
         up: BTreeSet<BrokerId>,
-        by: Life,
+        by: BootId,
     },
 }
 

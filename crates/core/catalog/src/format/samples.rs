@@ -270,7 +270,7 @@ fn a_brief_keeps_its_encoding() {
 
 #[tokio::test]
 async fn the_archives_objects_and_their_keys_keep_their_encoding() {
-    let (catalog, by) = (catalog(), Life(1 << 60));
+    let (catalog, by) = (catalog(), BootId(1 << 60));
     for (name, body) in [
         ("first", Body::Founding),
         ("commands", Body::Commands(vec![applied(56), applied(57)])),

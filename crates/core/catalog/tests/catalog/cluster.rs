@@ -18,7 +18,7 @@ use weir_index::{
     Attempt, Chunk, FinishedRun, Layout, MemoryBucket, RangeName, Seal, Uncached, upload,
 };
 use weir_types::{
-    BatchBuilder, BrokerId, CatalogVersion, ClusterId, ClusterVersion, LeaderEpoch, Life, Offset,
+    BatchBuilder, BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, LeaderEpoch, Offset,
     PartitionId, ShardId, Timestamp, TopicId, batches, stamp,
 };
 
@@ -105,7 +105,7 @@ impl Cluster {
 
     /// The next generation, from the bucket alone. This one is left as it is.
     pub async fn restored(&self) -> Self {
-        self.succeeded_by(restore(&self.bucket, 3, Life(self.draw())).await.unwrap())
+        self.succeeded_by(restore(&self.bucket, 3, BootId(self.draw())).await.unwrap())
     }
 
     pub fn succeeded_by(&self, catalog: Catalog) -> Self {

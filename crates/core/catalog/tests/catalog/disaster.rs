@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use weir_catalog::{ArchiveError, Command, Outcome, Rejection, restore};
 use weir_index::{Bucket, BucketError, Faults, Listed, MemoryBucket, download_checkpoint};
 use weir_types::{
-    BrokerId, Generation, Incarnation, LeaderEpoch, Life, LogIndex, Offset, PartitionId, ShardId,
+    BootId, BrokerId, Generation, Incarnation, LeaderEpoch, LogIndex, Offset, PartitionId, ShardId,
     UNSEALED_OFFSET_LIMIT as HOLE,
 };
 
@@ -175,7 +175,7 @@ async fn of_two_restores_at_once_only_one_can_seal() {
 
 #[tokio::test(start_paused = true)]
 async fn a_restore_refuses_an_archive_with_a_gap_and_gets_round_a_damaged_snapshot() {
-    let nothing = restore(&MemoryBucket::new(1), 3, Life(1)).await;
+    let nothing = restore(&MemoryBucket::new(1), 3, BootId(1)).await;
     assert_eq!(nothing.unwrap_err(), ArchiveError::Empty);
 
     let (old, scans) = sealed(40).await;
@@ -183,7 +183,7 @@ async fn a_restore_refuses_an_archive_with_a_gap_and_gets_round_a_damaged_snapsh
     let key = old.keys("archive/slots").into_iter().nth_back(1).unwrap();
     let slot = old.bucket.peek(&key);
     old.bucket.replace(&key, None);
-    let refusal = restore(&old.bucket, 3, Life(1)).await.unwrap_err();
+    let refusal = restore(&old.bucket, 3, BootId(1)).await.unwrap_err();
     assert_eq!(refusal, ArchiveError::Missing { key: key.clone() });
 
     old.bucket.replace(&key, slot);
@@ -287,7 +287,7 @@ async fn a_restore_that_pauses_while_its_slot_is_filled_and_pruned_loses_nothing
     let (old, scans) = sealed(3).await;
     let _survivor = old.keeper();
     let paused = Paused(old.bucket.clone(), Instant::now() + Duration::from_secs(300));
-    let (restored, ()) = tokio::join!(restore(&paused, 3, Life(1)), old.seal(SHARD, 60));
+    let (restored, ()) = tokio::join!(restore(&paused, 3, BootId(1)), old.seal(SHARD, 60));
     assert_eq!(old.succeeded_by(restored.unwrap()).read(scans).await.len(), 63);
     old.seal(SHARD, 1).await;
     assert_eq!(old.now().fenced_by(), Some(Generation(1)));
@@ -364,7 +364,7 @@ async fn a_survivor_that_would_win_every_race_gives_way_and_its_successor_does_n
         let new = tokio::select! {
             biased;
             () = stay_busy(&old, 10) => panic!("the restore waits for the old cluster to fall silent"),
-            new = restore(&distant, 3, Life(1)) => old.succeeded_by(new.unwrap()),
+            new = restore(&distant, 3, BootId(1)) => old.succeeded_by(new.unwrap()),
         };
         let _keeper = new.keeper();
         new.apply(Command::Resume).unwrap();
@@ -388,7 +388,7 @@ async fn a_cluster_goes_on_once_the_notice_of_an_abandoned_restore_is_deleted() 
     tokio::select! {
         biased;
         () = notice_is_given => {}
-        _ = restore(&distant, 3, Life(1)) => panic!("the restore met no rival"),
+        _ = restore(&distant, 3, BootId(1)) => panic!("the restore met no rival"),
         () = stay_busy(&cluster, 10) => panic!("the restore gave no notice"),
     }
     cluster.seal(SHARD, 20).await;

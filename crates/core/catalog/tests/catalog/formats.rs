@@ -1,5 +1,5 @@
 use weir_catalog::restore;
-use weir_types::{Life, crc32c};
+use weir_types::{BootId, crc32c};
 
 use crate::disaster::sealed;
 
@@ -12,6 +12,6 @@ async fn an_archive_in_a_newer_format_is_refused_by_name_and_never_passed_over()
     cluster
         .bucket
         .replace(&newest, Some([&body[..], &crc32c(&body).to_be_bytes()].concat().into()));
-    let refusal = restore(&cluster.bucket, 3, Life(1)).await.unwrap_err().to_string();
+    let refusal = restore(&cluster.bucket, 3, BootId(1)).await.unwrap_err().to_string();
     assert!(refusal.contains("format 200") && refusal.contains("upgrade"), "{refusal}");
 }

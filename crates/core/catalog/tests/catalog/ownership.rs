@@ -10,7 +10,7 @@ use weir_catalog::{
 };
 use weir_index::{Attempt, Faults, Kind, MemoryBucket, ObjectKey, RangeName, Seal};
 use weir_types::{
-    BrokerId, ClusterId, ClusterVersion, Generation, Life, LogIndex, ShardId, Timestamp,
+    BootId, BrokerId, ClusterId, ClusterVersion, Generation, LogIndex, ShardId, Timestamp,
 };
 
 use crate::cluster::{Cluster, SHARD, founding, settle};
@@ -57,7 +57,7 @@ async fn a_later_cluster_version_is_refused_in_a_founding_a_slot_and_a_snapshot(
     let later = ClusterVersion(ClusterVersion::NEWEST.0 + 1);
     let is_refused = async |bucket: &MemoryBucket| {
         let before = bucket.counts().puts;
-        assert_eq!(restore(bucket, 3, Life(1)).await.err(), Some(ArchiveError::TooNew(later)));
+        assert_eq!(restore(bucket, 3, BootId(1)).await.err(), Some(ArchiveError::TooNew(later)));
         assert_eq!(bucket.counts().puts, before);
     };
     let (bucket, founding) =

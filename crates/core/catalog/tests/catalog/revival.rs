@@ -3,7 +3,9 @@
 use weir_catalog::{
     ArchiveError, Brief, Catalog, Command, Outcome, Rejection, Salvage, revive, verify,
 };
-use weir_types::{BrokerId, Incarnation, Life, Offset, PartitionId, UNSEALED_OFFSET_LIMIT as HOLE};
+use weir_types::{
+    BootId, BrokerId, Incarnation, Offset, PartitionId, UNSEALED_OFFSET_LIMIT as HOLE,
+};
 
 use crate::cluster::{Cluster, SHARD, create, grow, settle};
 
@@ -15,7 +17,7 @@ async fn archive(cluster: &Cluster) {
 }
 
 async fn try_revive(old: &Cluster, survivor: &Catalog) -> Result<Catalog, ArchiveError> {
-    revive(&old.bucket, survivor, [BrokerId(2)].into(), Life(old.draw())).await
+    revive(&old.bucket, survivor, [BrokerId(2)].into(), BootId(old.draw())).await
 }
 
 async fn revived(old: &Cluster, survivor: &Catalog) -> Cluster {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use weir_catalog::{Catalog, Command, restore, verify};
 use weir_index::{Extent, Faults, MemoryBucket, Seal};
-use weir_types::{Life, LogIndex, Offset, PartitionId, ShardId};
+use weir_types::{BootId, LogIndex, Offset, PartitionId, ShardId};
 
 use crate::cluster::{Cluster, RunningKeeper, founding, settle};
 
@@ -55,7 +55,7 @@ async fn storm(seed: u64) {
         // The old keepers live on, and their operator deletes everything.
         let survivor = cluster;
         let catalog = loop {
-            if let Ok(catalog) = restore(&survivor.bucket, 3, Life(survivor.draw())).await {
+            if let Ok(catalog) = restore(&survivor.bucket, 3, BootId(survivor.draw())).await {
                 break catalog;
             }
         };

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use weir_types::{Moment, Ticket};
 
-use super::{Membership, Phase};
+use super::{GroupMembership, Phase};
 use crate::horizon::Horizon;
 use crate::member::Member;
 use crate::member_id::MemberIds;
@@ -14,7 +14,7 @@ use crate::outbox::Outbox;
 use crate::roster::Profile;
 use crate::{GroupRefusal, GroupReply, Join, Joined, limits, subscription};
 
-impl Membership {
+impl GroupMembership {
     /// The group may weigh `room` bytes. Unless it is refused, the ticket is answered or held.
     pub fn join(
         &mut self,

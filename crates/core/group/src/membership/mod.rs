@@ -26,7 +26,7 @@ use crate::outbox::Outbox;
 use crate::roster::Agreement;
 use crate::{Caller, ChangeId, GroupRefusal, GroupReply, GroupState, Leaver, Roster, limits};
 
-pub(crate) struct Membership {
+pub(crate) struct GroupMembership {
     pub name: Arc<str>,
     /// The user whose share its members take.
     pub owner: Arc<str>,
@@ -70,7 +70,7 @@ enum Save {
     RetryAt(Moment),
 }
 
-impl Membership {
+impl GroupMembership {
     /// Everyone on the roster gets a whole session in which to find this coordinator.
     pub fn new(name: Arc<str>, owner: Arc<str>, roster: &Roster, now: Moment) -> Self {
         let horizons = roster.horizons.iter().copied().chain(std::iter::repeat(Horizon::NONE));

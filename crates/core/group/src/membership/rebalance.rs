@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_types::{Moment, Ticket};
 
-use super::{Membership, Phase, Save};
+use super::{GroupMembership, Phase, Save};
 use crate::horizon::Horizon;
 use crate::member::Member;
 use crate::outbox::{Awaited, Outbox};
@@ -24,7 +24,7 @@ use crate::{
 /// A roster that outweighs what its members have sent by no more than this is saved at once.
 const UNPACED_BYTES: usize = 4 << 10;
 
-impl Membership {
+impl GroupMembership {
     /// The group may weigh `room` bytes. Unless it is refused, the ticket is held.
     pub fn sync(
         &mut self,

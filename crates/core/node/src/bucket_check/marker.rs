@@ -1,14 +1,14 @@
 //! The small object by which one process shows the others which bucket it writes to.
 
 use weir_index::{Bucket, BucketError, retry};
-use weir_types::{BrokerId, ClusterId, Life};
+use weir_types::{BootId, BrokerId, ClusterId};
 
 /// Its key is new with each process, so no copy of a bucket has it unless that process put it there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Marker {
     pub cluster: ClusterId,
     pub broker: BrokerId,
-    pub life: Life,
+    pub boot_id: BootId,
 }
 
 impl Marker {
@@ -34,8 +34,8 @@ impl Marker {
         let directory = self.directory();
         let listed = retry(|| bucket.list(&directory, None)).await?;
         let mut keys = Vec::from_iter(listed.into_iter().map(|listed| listed.key));
-        let is_a_life = |name: &str| name.len() == 16 && u64::from_str_radix(name, 16).is_ok();
-        keys.retain(|key| *key != self.key() && is_a_life(&key[directory.len()..]));
+        let is_a_boot_id = |name: &str| name.len() == 16 && u64::from_str_radix(name, 16).is_ok();
+        keys.retain(|key| *key != self.key() && is_a_boot_id(&key[directory.len()..]));
         if keys.is_empty() { Ok(()) } else { retry(|| bucket.delete(&keys)).await }
     }
 
@@ -44,6 +44,6 @@ impl Marker {
     }
 
     fn key(self) -> String {
-        format!("{}{:016x}", self.directory(), self.life.0)
+        format!("{}{:016x}", self.directory(), self.boot_id.0)
     }
 }

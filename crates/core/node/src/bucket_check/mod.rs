@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use weir_catalog::{ArchiveError, Catalog};
 use weir_index::BucketError;
-use weir_types::{BrokerId, ClusterId, Incarnation, Life, LogId, Moment};
+use weir_types::{BootId, BrokerId, ClusterId, Incarnation, LogId, Moment};
 
 use self::answering::Answering;
 use self::jobs::{CheckJob, Checked};
@@ -78,7 +78,7 @@ pub(crate) struct Question {
 
 pub(crate) struct BucketCheck {
     me: BrokerId,
-    life: Life,
+    boot_id: BootId,
     report: BucketReport,
     trouble: Option<String>,
     stage: Stage,
@@ -105,10 +105,10 @@ enum Stage {
 }
 
 impl BucketCheck {
-    pub fn new(me: BrokerId, life: Life) -> Self {
+    pub fn new(me: BrokerId, boot_id: BootId) -> Self {
         Self {
             me,
-            life,
+            boot_id,
             report: BucketReport { standing: BucketStanding::Checking, ..BucketReport::default() },
             trouble: None,
             stage: Stage::Resting { until: Moment::START },
@@ -333,7 +333,7 @@ impl BucketCheck {
     }
 
     fn marker(&self, catalog: &Catalog) -> Marker {
-        Marker { cluster: catalog.cluster(), broker: self.me, life: self.life }
+        Marker { cluster: catalog.cluster(), broker: self.me, boot_id: self.boot_id }
     }
 
     fn stand(&mut self, standing: BucketStanding, trouble: Option<String>) {

@@ -17,12 +17,12 @@ async fn survivor() -> (BucketCheck, Catalog, Directory) {
     for broker in (0..3).map(BrokerId) {
         lost.apply(Command::Register { broker, info: BrokerInfo::default() }).unwrap();
     }
-    let catalog = revive(&MemoryBucket::new(1), &lost, [ME].into(), Life(1)).await.unwrap();
+    let catalog = revive(&MemoryBucket::new(1), &lost, [ME].into(), BootId(1)).await.unwrap();
 
     let mut directory = Directory::default();
     directory.brokers.insert(ME, BrokerReport::default());
     directory.logs.insert(LogId::Catalog, LogReport { leader: Some(ME), ..LogReport::default() });
-    let mut check = BucketCheck::new(ME, Life(2));
+    let mut check = BucketCheck::new(ME, BootId(2));
     check.finished(Moment::START, Checked::Own(Ok(())), &catalog, &directory);
     (check, catalog, directory)
 }

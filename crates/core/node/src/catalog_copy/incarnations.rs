@@ -6,7 +6,7 @@
 
 use weir_catalog::Catalog;
 use weir_raft::{Message, Replica, ReplicaConfig};
-use weir_types::{BrokerId, Incarnation, Life, LogId, LogIndex, Moment, Position};
+use weir_types::{BootId, BrokerId, Incarnation, LogId, LogIndex, Moment, Position};
 use weir_wal::{Checkpoint, Membership};
 
 use super::CatalogCopy;
@@ -69,7 +69,7 @@ impl CatalogCopy {
         self.since_checkpoint = 0;
         self.decoding = Default::default();
         config.replica(
-            Life(config.life.0.wrapping_add(next.0.into())),
+            BootId(config.boot_id.0.wrapping_add(next.0.into())),
             crate::quotas::for_catalog(config.log_capacity),
         )
     }

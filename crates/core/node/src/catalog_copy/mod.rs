@@ -82,7 +82,7 @@ pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
 
 impl CatalogCopy {
     pub fn open(now: Moment, config: &NodeConfig, recovered: Option<Recovered>) -> Self {
-        let replica = config.replica(config.life, quotas::for_catalog(config.log_capacity));
+        let replica = config.replica(config.boot_id, quotas::for_catalog(config.log_capacity));
         let mut replica = Replica::open(replica, recovered, now);
         // Until its checkpoint says how many brokers there are.
         replica.expect_peers(usize::MAX);
@@ -97,7 +97,7 @@ impl CatalogCopy {
             replica,
             incarnation: Incarnation(0),
             catalog: Arc::new(Catalog::found(unknown)),
-            proposals: Proposals::new(config.life),
+            proposals: Proposals::new(config.boot_id),
             leading: None,
             has_news: true,
             contact: Contact::default(),

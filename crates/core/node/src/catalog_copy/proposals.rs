@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::Command;
-use weir_types::{Life, LogId, LogIndex, Moment, Position, Term, Ticket, format};
+use weir_types::{BootId, LogId, LogIndex, Moment, Position, Term, Ticket, format};
 
 use crate::Refusal;
 
@@ -19,7 +19,7 @@ const MOST_PENDING: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ProposalId {
-    pub origin: Life,
+    pub origin: BootId,
     pub number: u64,
 }
 
@@ -54,7 +54,7 @@ pub(crate) enum Purpose {
 }
 
 pub(crate) struct Proposals {
-    life: Life,
+    boot_id: BootId,
     last_number: u64,
     /// The last entry applied.
     reached: Position,
@@ -73,8 +73,8 @@ struct Pending {
 }
 
 impl Proposals {
-    pub fn new(life: Life) -> Self {
-        Self { life, last_number: 0, reached: Position::default(), pending: BTreeMap::new() }
+    pub fn new(boot_id: BootId) -> Self {
+        Self { boot_id, last_number: 0, reached: Position::default(), pending: BTreeMap::new() }
     }
 
     pub fn is_full(&self) -> bool {
@@ -87,7 +87,7 @@ impl Proposals {
 
     pub fn propose(&mut self, now: Moment, command: Command, purpose: Purpose) {
         self.last_number += 1;
-        let id = ProposalId { origin: self.life, number: self.last_number };
+        let id = ProposalId { origin: self.boot_id, number: self.last_number };
         let entry = format::encode(&Proposal { id, command });
         // A seed is granted only once, so its claim must not be given up while it may yet succeed.
         let deadline =
@@ -105,7 +105,7 @@ impl Proposals {
 
     /// What to send now to a leader, given the last entry that it is known to have applied.
     pub fn due(&mut self, now: Moment, leader: Position) -> impl Iterator<Item = Forwarded> {
-        let (origin, reached) = (self.life, self.reached);
+        let (origin, reached) = (self.boot_id, self.reached);
         // News of a leader can be older than the log, and an idle log would never say so again.
         let is_over = leader.term < reached.term;
         self.pending.iter_mut().filter_map(move |(&number, pending)| {
@@ -138,7 +138,7 @@ impl Proposals {
 
     /// Says who was waiting for it, if it is one of ours.
     pub fn applied(&mut self, id: ProposalId) -> Option<Purpose> {
-        if id.origin != self.life {
+        if id.origin != self.boot_id {
             return None;
         }
         self.pending.remove(&id.number).map(|pending| pending.purpose)
@@ -200,8 +200,8 @@ mod tests {
         Position { term: Term(term), index: LogIndex(index) }
     }
 
-    fn proposing(life: u64) -> Proposals {
-        let mut proposals = Proposals::new(Life(life));
+    fn proposing(boot_id: u64) -> Proposals {
+        let mut proposals = Proposals::new(BootId(boot_id));
         proposals.propose(NOW, Command::Resume, Purpose::Unwatched);
         proposals
     }
@@ -224,21 +224,21 @@ mod tests {
     }
 
     #[test]
-    fn a_leader_forgets_old_lives_and_still_takes_no_command_twice() {
+    fn a_leader_forgets_old_boots_and_still_takes_no_command_twice() {
         let (mut taken, end) = (Taken::default(), 3 * Taken::REMEMBERED as u64);
         let mut unheard = proposing(end);
         assert_eq!(unheard.due(NOW, at(1, 0)).count(), 1);
-        for life in 0..end {
-            let forwarded = proposing(life).due(NOW, at(1, life)).next().unwrap();
+        for boot_id in 0..end {
+            let forwarded = proposing(boot_id).due(NOW, at(1, boot_id)).next().unwrap();
             assert!(!taken.may_contain(&forwarded));
-            taken.insert(LogIndex(life + 1), forwarded.id);
+            taken.insert(LogIndex(boot_id + 1), forwarded.id);
         }
         assert_eq!(taken.ids.len(), Taken::REMEMBERED);
 
         let resend = |it: &mut Proposals| it.due(NOW + RESEND_AFTER, at(1, end)).next().unwrap();
-        for life in 0..end {
-            let mut origin = proposing(life);
-            let late_copy = origin.due(NOW, at(1, life)).next().unwrap();
+        for boot_id in 0..end {
+            let mut origin = proposing(boot_id);
+            let late_copy = origin.due(NOW, at(1, boot_id)).next().unwrap();
             assert!(taken.may_contain(&late_copy) && taken.may_contain(&resend(&mut origin)));
         }
         unheard.reached(at(1, end));

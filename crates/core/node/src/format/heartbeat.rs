@@ -209,11 +209,11 @@ impl Format for Question {
     type Proto = proto::MarkerQuery;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { marker: Marker { cluster, broker, life }, round } = *self;
+        let Self { marker: Marker { cluster, broker, boot_id }, round } = *self;
         proto::MarkerQuery {
             cluster_id: cluster.to_proto(),
             broker: broker.to_proto(),
-            boot_id: life.to_proto(),
+            boot_id: boot_id.to_proto(),
             round,
         }
     }
@@ -221,7 +221,7 @@ impl Format for Question {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let proto::MarkerQuery { cluster_id, broker, boot_id, round } = proto;
         let marker =
-            Marker { cluster: live(cluster_id)?, broker: live(broker)?, life: live(boot_id)? };
+            Marker { cluster: live(cluster_id)?, broker: live(broker)?, boot_id: live(boot_id)? };
         Ok(Self { marker, round })
     }
 }

@@ -138,12 +138,16 @@ impl Format for RequestId {
     type Proto = proto::BoundsRequestId;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { life, serial, shard } = *self;
-        proto::BoundsRequestId { boot_id: life.to_proto(), number: serial, shard: shard.to_proto() }
+        let Self { boot_id, serial, shard } = *self;
+        proto::BoundsRequestId {
+            boot_id: boot_id.to_proto(),
+            number: serial,
+            shard: shard.to_proto(),
+        }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        Ok(Self { life: live(proto.boot_id)?, serial: proto.number, shard: live(proto.shard)? })
+        Ok(Self { boot_id: live(proto.boot_id)?, serial: proto.number, shard: live(proto.shard)? })
     }
 }
 

@@ -21,7 +21,7 @@ use crate::{BrokerReport, BucketStanding, Holding, LogReport, PeerMessage};
 
 const LOG: LogId = LogId::Shard(ShardId(3), Incarnation(2));
 const PARTITION: PartitionId = PartitionId::new(TopicId(7), 300);
-const PROPOSAL: ProposalId = ProposalId { origin: Life(0xfeed_f00d_0000_0001), number: 12 };
+const PROPOSAL: ProposalId = ProposalId { origin: BootId(0xfeed_f00d_0000_0001), number: 12 };
 
 fn proposal() -> Proposal {
     Proposal { id: PROPOSAL, command: Command::DeleteTopic { name: "scans".into() } }
@@ -29,7 +29,7 @@ fn proposal() -> Proposal {
 
 fn announcement(standing: BucketStanding) -> Announcement {
     let position = |index| Position { term: Term(5), index: LogIndex(index) };
-    let marker = Marker { cluster: ClusterId(77), broker: BrokerId(1), life: Life(u64::MAX) };
+    let marker = Marker { cluster: ClusterId(77), broker: BrokerId(1), boot_id: BootId(u64::MAX) };
     let question = Question { marker, round: 2 };
     let remains = Remains {
         voters: [BrokerId(0), BrokerId(1)].into(),
@@ -72,8 +72,12 @@ fn announcement(standing: BucketStanding) -> Announcement {
 
 /// The first thing that a replica with no log says.
 fn replica_message() -> weir_raft::Message {
-    let config =
-        ReplicaConfig { me: BrokerId(1), life: Life(9), timing: Timing::default(), quota: 1 << 20 };
+    let config = ReplicaConfig {
+        me: BrokerId(1),
+        boot_id: BootId(9),
+        timing: Timing::default(),
+        quota: 1 << 20,
+    };
     let (mut replica, mut effects) = (Replica::open(config, None, Moment::START), Vec::new());
     replica.set_contacts([BrokerId(0)].into());
     replica.poll(Moment::START, &mut effects);
@@ -109,7 +113,7 @@ fn every_message_encodes_as_its_sample_does() {
     let to_catalog = Body::Replica(LogId::Catalog, Incarnation(1), replica_message());
     check_frame("to-catalog-replica", to_catalog);
 
-    let id = RequestId { life: Life(9), serial: 6, shard: ShardId(3) };
+    let id = RequestId { boot_id: BootId(9), serial: 6, shard: ShardId(3) };
     check_frame(
         "bounds-request",
         Body::AskEnds(LOG, EndsRequest { id, partitions: vec![PARTITION] }),

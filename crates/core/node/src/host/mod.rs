@@ -93,7 +93,7 @@ impl Host {
     pub fn confirm_read(&mut self, now: Moment, is_patient: bool, key: ReadKey) -> bool {
         let may_wait = is_patient || self.is_busy(now);
         let Some(lead) = &mut self.lead else { return false };
-        lead.confirmations.wait(now, may_wait, Reader::Records(key));
+        lead.read_index.wait(now, may_wait, Reader::Records(key));
         true
     }
 
@@ -109,7 +109,7 @@ impl Host {
     pub fn tell_ends(&mut self, now: Moment, asker: BrokerId, request: EndsRequest) {
         let is_busy = self.is_busy(now);
         if let Some(lead) = &mut self.lead {
-            lead.confirmations.wait(now, is_busy, Reader::Ends(asker, Box::new(request)));
+            lead.read_index.wait(now, is_busy, Reader::Ends(asker, Box::new(request)));
         }
     }
 

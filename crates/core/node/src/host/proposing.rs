@@ -61,7 +61,7 @@ impl Host {
                 continue;
             }
             // The commit of this entry will confirm the leader to the readers who are waiting.
-            lead.confirmations.ask(&mut self.replica);
+            lead.read_index.ask(&mut self.replica);
             // If everything was sealed until now, the other brokers must hear that it is not.
             self.has_news |= self.unsealed_bytes() == 0;
             // A producer that waits for each acknowledgement has nobody to share an entry with.
@@ -77,9 +77,9 @@ impl Host {
         }
         // Those for whom no entry came in time get a round of heartbeats.
         if let Some(lead) = &mut self.lead
-            && lead.confirmations.ask_at() <= cx.now
+            && lead.read_index.ask_at() <= cx.now
         {
-            lead.confirmations.ask(&mut self.replica);
+            lead.read_index.ask(&mut self.replica);
         }
     }
 

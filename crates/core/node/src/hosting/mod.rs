@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use weir_catalog::{Catalog, ShardInfo};
 use weir_raft::{Replica, ReplicaConfig, TransferReason};
-use weir_types::{BrokerId, Incarnation, Life, LogId, Moment, ShardId};
+use weir_types::{BootId, BrokerId, Incarnation, LogId, Moment, ShardId};
 use weir_wal::{Membership, Recovered};
 
 use self::seeds::{Claim, Seeds};
@@ -25,7 +25,7 @@ use crate::{BucketStanding, NodeConfig, quotas};
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
 const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
 /// Each new leader reads a range back from its disk, so shards are handed back one at a time.
-const BETWEEN_HAND_OVERS: Duration = Duration::from_secs(1);
+const BETWEEN_LEADERSHIP_TRANSFERS: Duration = Duration::from_secs(1);
 
 pub(crate) type Hosts = BTreeMap<ShardId, Host>;
 
@@ -39,7 +39,7 @@ pub(crate) struct Hosting {
     /// What each broker gives a shard replica, as far as the catalog can tell.
     configured_quotas: BTreeMap<BrokerId, u64>,
     replicas_started: u64,
-    next_hand_over: Moment,
+    next_leadership_transfer: Moment,
 }
 
 impl Hosting {
@@ -90,18 +90,18 @@ impl Hosting {
 
     /// A broker that will not answer clients must not keep a shard from them. The preferred leader
     /// comes first, since any other would soon have to hand over again.
-    pub fn hand_over_all(&mut self, cx: &Context, why: TransferReason) {
+    pub fn transfer_all_leadership(&mut self, cx: &Context, why: TransferReason) {
         for host in self.hosts.values_mut().filter(|host| host.replica.takes_proposals()) {
             if let Some(preferred) = ready_preferred_leader(cx, host) {
-                host.replica.hand_over(Some(preferred), why);
+                host.replica.transfer_leadership(Some(preferred), why);
             }
             // This does nothing if the hand-over above has begun.
-            host.replica.hand_over(None, why);
+            host.replica.transfer_leadership(None, why);
         }
     }
 
     /// For a broker that is out of touch with the catalog.
-    pub fn hand_over_to_better_connected(&mut self, cx: &Context) {
+    pub fn transfer_to_better_connected(&mut self, cx: &Context) {
         for host in self.hosts.values_mut().filter(|host| host.replica.takes_proposals()) {
             let is_better = |&voter: &BrokerId| {
                 cx.directory.is_ready(voter)
@@ -109,7 +109,7 @@ impl Hosting {
                     && host.replica.is_fit_to_lead(voter, cx.now)
             };
             if let Some(voter) = host.replica.in_sync(cx.now).into_iter().find(is_better) {
-                host.replica.hand_over(Some(voter), TransferReason::Unfit);
+                host.replica.transfer_leadership(Some(voter), TransferReason::Unfit);
             }
         }
     }
@@ -198,11 +198,11 @@ impl Hosting {
         host.replica.set_wanted(Membership { voters, ..Membership::default() });
 
         if host.leading_since().is_some_and(|since| cx.now - since >= LEAD_AT_LEAST)
-            && cx.now >= self.next_hand_over
+            && cx.now >= self.next_leadership_transfer
             && let Some(preferred) = ready_preferred_leader(cx, host)
         {
-            host.replica.hand_over(Some(preferred), TransferReason::Preferred);
-            self.next_hand_over = cx.now + BETWEEN_HAND_OVERS;
+            host.replica.transfer_leadership(Some(preferred), TransferReason::Preferred);
+            self.next_leadership_transfer = cx.now + BETWEEN_LEADERSHIP_TRANSFERS;
         }
     }
 
@@ -215,9 +215,9 @@ impl Hosting {
     ) -> &mut Host {
         // A replica that is removed and later started again must not be taken for its former self.
         self.replicas_started += 1;
-        let life = Life(config.life.0.wrapping_add(self.replicas_started << 32));
+        let boot_id = BootId(config.boot_id.0.wrapping_add(self.replicas_started << 32));
         let quota = quotas::for_shard(config.log_capacity, self.shares.max(self.hosts.len() + 1));
-        let replica = replica(config.replica(life, quota));
+        let replica = replica(config.replica(boot_id, quota));
         self.hosts.insert(id, Host::new(id, incarnation, replica));
         self.hosts.get_mut(&id).expect("just inserted")
     }

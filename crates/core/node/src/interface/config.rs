@@ -6,7 +6,7 @@ use weir_catalog::BrokerInfo;
 use weir_group::ExpiryRules;
 use weir_raft::{ReplicaConfig, Timing};
 use weir_shard::SealRules;
-use weir_types::{BrokerId, Life};
+use weir_types::{BootId, BrokerId};
 
 use crate::PlanRules;
 
@@ -15,7 +15,7 @@ pub struct NodeConfig {
     pub me: BrokerId,
     pub info: BrokerInfo,
     /// Also the seed of everything that the node draws at random.
-    pub life: Life,
+    pub boot_id: BootId,
     pub log_capacity: u64,
     /// How many bytes of the log are read each second in search of damage.
     pub scrub_rate: u64,
@@ -32,7 +32,7 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
-    pub(crate) fn replica(&self, life: Life, quota: u64) -> ReplicaConfig {
-        ReplicaConfig { me: self.me, life, timing: self.timing, quota }
+    pub(crate) fn replica(&self, boot_id: BootId, quota: u64) -> ReplicaConfig {
+        ReplicaConfig { me: self.me, boot_id, timing: self.timing, quota }
     }
 }

@@ -14,7 +14,7 @@ use weir_index::{
 use weir_raft::ReadId;
 use weir_shard::{Checkpoint, Contents, ReadBack, Salvage, Salvaged, Shard, Slab, SlabOrder};
 use weir_types::format::Undecodable;
-use weir_types::{BrokerId, Life, LogId, LogIndex, Position, Term, Timestamp};
+use weir_types::{BootId, BrokerId, LogId, LogIndex, Position, Term, Timestamp};
 use weir_wal::{CleanStop, Entry, LogReader, ReadError, Scrubbed};
 
 use crate::Proofs;
@@ -64,13 +64,13 @@ pub(crate) enum Transfer {
     ReviveCatalog {
         survivor: Box<Catalog>,
         up: BTreeSet<BrokerId>,
-        by: Life,
+        by: BootId,
     },
     Check(CheckJob),
     ClaimCleanStop {
         proofs: Proofs,
         stop: CleanStop,
-        life: Life,
+        boot_id: BootId,
     },
     /// In place of one that is damaged.
     DownloadCheckpoint {
@@ -207,8 +207,8 @@ impl BucketJob {
             Transfer::Check(job) => {
                 Done(LogId::Catalog, Finished::Checked(job.run(bucket, wall).await))
             }
-            Transfer::ClaimCleanStop { proofs, stop, life } => {
-                let claimed = proofs.claim(bucket, stop, life).await;
+            Transfer::ClaimCleanStop { proofs, stop, boot_id } => {
+                let claimed = proofs.claim(bucket, stop, boot_id).await;
                 Done(LogId::Catalog, Finished::CleanStopClaimed(claimed))
             }
             Transfer::DownloadSeed { log, checkpoint } => {

@@ -2,7 +2,7 @@
 //!
 //! | module | its job |
 //! |---|---|
-//! | `confirmations` | holds readers until a quorum has confirmed the leader |
+//! | `read_index` | holds readers until a quorum has confirmed the leader |
 //! | `briefing` | copies the catalog's briefs into the log |
 //! | `sealing` | sees the ranges into the bucket |
 //! | `coordination` | coordinates the groups |
@@ -14,10 +14,10 @@
 //! needs to outlive it.
 
 mod briefing;
-mod confirmations;
 mod coordination;
 mod eviction;
 mod mover;
+mod read_index;
 pub(crate) mod sealing;
 pub(crate) mod traffic;
 
@@ -29,11 +29,11 @@ use weir_shard::{Applied, Room, Shard, Tail};
 use weir_types::{Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
 use self::briefing::Briefing;
-use self::confirmations::Confirmations;
-pub(crate) use self::confirmations::Reader;
 use self::coordination::Coordination;
 use self::eviction::Eviction;
 use self::mover::Mover;
+use self::read_index::ReadIndexQueue;
+pub(crate) use self::read_index::Reader;
 use self::sealing::Sealing;
 use self::traffic::TrafficGauge;
 use crate::context::Context;
@@ -45,7 +45,7 @@ pub(crate) struct Lead {
     pub term: Term,
     pub since: Moment,
     pub tail: Tail,
-    pub confirmations: Confirmations,
+    pub read_index: ReadIndexQueue,
     pub mover: Mover,
     pub gauge: TrafficGauge,
     pub coordination: Coordination,
@@ -69,7 +69,7 @@ impl Lead {
             term,
             since: now,
             tail: Tail::new(cx.config.seal.size / 2),
-            confirmations: Confirmations::new(),
+            read_index: ReadIndexQueue::new(),
             mover: Mover::new(now, id, term, shard),
             gauge: TrafficGauge::new(now, shard),
             id,
@@ -91,7 +91,7 @@ impl Lead {
         request: GroupRequest,
     ) {
         if request.is_read() {
-            self.confirmations.wait(cx.now, is_busy, Reader::Group(ticket, Box::new(request)));
+            self.read_index.wait(cx.now, is_busy, Reader::Group(ticket, Box::new(request)));
         } else {
             self.coordination.request(cx.now, cx.catalog, shard, ticket, request);
         }
@@ -143,10 +143,10 @@ impl Lead {
     }
 
     pub fn next_wake(&self, replica: &Replica) -> Moment {
-        if self.confirmations.has_confirmed(replica) {
+        if self.read_index.has_confirmed(replica) {
             return Moment::START;
         }
-        self.confirmations.ask_at().min(self.coordination.next_wake())
+        self.read_index.ask_at().min(self.coordination.next_wake())
     }
 
     /// The age of the oldest unsealed record.
@@ -171,7 +171,7 @@ impl Lead {
     /// Answers everyone who was waiting for this lead.
     pub fn abdicate(self, cx: &mut Context) {
         self.coordination.abdicate(cx.out);
-        for reader in self.confirmations.abdicate() {
+        for reader in self.read_index.abdicate() {
             match reader {
                 Reader::Records(key) => cx.reads.confirmed(cx.now, key, None),
                 Reader::Ends(..) => {}
@@ -185,7 +185,7 @@ impl Lead {
     }
 
     fn admit_confirmed_readers(&mut self, cx: &mut Context, shard: &Shard, replica: &Replica) {
-        for reader in self.confirmations.take_confirmed(replica) {
+        for reader in self.read_index.take_confirmed(replica) {
             match reader {
                 Reader::Records(key) => cx.reads.confirmed(cx.now, key, Some(self.id)),
                 Reader::Ends(asker, request) => match request.answer(shard, cx.catalog) {

@@ -32,7 +32,7 @@ impl Node {
         self.plan(now);
         self.bucket_check.poll(now, &self.copy.catalog, &self.directory, &mut self.out);
         self.avoid_leading_if_it_cannot_seal(now);
-        self.hand_over_if_unfit(now);
+        self.transfer_leadership_if_unfit(now);
         self.scrub(now);
     }
 
@@ -135,24 +135,24 @@ impl Node {
         for (log, replica) in self.replicas() {
             replica.avoid_leading(has_wrong_bucket || (lacks_catalog && log != LogId::Catalog));
             if has_wrong_bucket {
-                replica.hand_over(None, TransferReason::WrongBucket);
+                replica.transfer_leadership(None, TransferReason::WrongBucket);
             }
         }
     }
 
     /// A broker that is stopping, cannot answer clients yet, or cannot seal should lead no shard.
-    fn hand_over_if_unfit(&mut self, now: Moment) {
+    fn transfer_leadership_if_unfit(&mut self, now: Moment) {
         if self.leaving {
             self.replicas().for_each(|(_, replica)| replica.leave());
-            self.copy.replica.hand_over(None, TransferReason::Stopping);
+            self.copy.replica.transfer_leadership(None, TransferReason::Stopping);
         }
         if self.leaving || self.duplicate || !self.caught_up {
             let why = if self.leaving { TransferReason::Stopping } else { TransferReason::Unfit };
             let (hosting, cx) = self.hosting_and_context(now);
-            hosting.hand_over_all(&cx, why);
+            hosting.transfer_all_leadership(&cx, why);
         } else if self.copy.contact.is_lost(now) {
             let (hosting, cx) = self.hosting_and_context(now);
-            hosting.hand_over_to_better_connected(&cx);
+            hosting.transfer_to_better_connected(&cx);
         }
     }
 }

@@ -26,7 +26,7 @@ impl Node {
         if self.bucket_check.is_shared(&self.directory)
             && let Some(proofs) = Proofs::of(&self.copy.catalog, self.config.me)
         {
-            claim.try_if_due(now, proofs, self.config.life, &mut self.out);
+            claim.try_if_due(now, proofs, self.config.boot_id, &mut self.out);
         } else if self.bucket_check.trouble().is_some() {
             claim.failure = Some("no other broker is known to have the same bucket".into());
             self.expect_claim_until(now);

@@ -25,12 +25,12 @@ pub(super) struct Layout<'a> {
     view: &'a View,
     health: &'a Health,
     /// Those that have a leader. The others have no majority, and could not change anyway.
-    logs: Vec<Log<'a>>,
+    logs: Vec<PlannedLog<'a>>,
     /// How many shard replicas each broker should have.
     held: BTreeMap<BrokerId, usize>,
 }
 
-struct Log<'a> {
+struct PlannedLog<'a> {
     id: LogId,
     wanted: Vec<BrokerId>,
     /// How many it should have.
@@ -38,7 +38,7 @@ struct Log<'a> {
     report: &'a LogReport,
 }
 
-impl Log<'_> {
+impl PlannedLog<'_> {
     /// It has the voters that it should have, all in sync, and a shard has no other member.
     fn is_whole(&self) -> bool {
         let LogReport { in_sync, members, .. } = self.report;
@@ -57,7 +57,7 @@ impl<'a> Layout<'a> {
         let own = (LogId::Catalog, Vec::from_iter(catalog.voters()), catalog.voters_wanted());
         let logs = [own].into_iter().chain(shards).filter_map(|(id, wanted, size)| {
             let report = view.logs.get(&id).filter(|report| report.leader.is_some())?;
-            Some(Log { id, wanted, size, report })
+            Some(PlannedLog { id, wanted, size, report })
         });
         let mut held = BTreeMap::new();
         for &broker in catalog.shards().values().flat_map(|info| &info.replicas) {
@@ -106,7 +106,7 @@ impl<'a> Layout<'a> {
     }
 
     /// One of the log's brokers that is gone, or else one that is draining.
-    fn must_leave(&self, log: &Log) -> Option<BrokerId> {
+    fn must_leave(&self, log: &PlannedLog) -> Option<BrokerId> {
         // The log's own leader must miss the broker too: only our link to it may be broken.
         let is_lost =
             |it: &BrokerId| self.health.gone.contains(it) && !log.report.in_sync.contains(it);
@@ -116,7 +116,7 @@ impl<'a> Layout<'a> {
     }
 
     /// How much less crowded the racks get, and then how much more even the brokers.
-    fn gain(&self, log: &Log, out: BrokerId, spare: BrokerId) -> Option<(usize, usize)> {
+    fn gain(&self, log: &PlannedLog, out: BrokerId, spare: BrokerId) -> Option<(usize, usize)> {
         let rack_mates = |of| self.rack_mates(log, Some(out), of);
         let racks = rack_mates(out).checked_sub(rack_mates(spare))?;
         let brokers = match log.id {
@@ -126,7 +126,7 @@ impl<'a> Layout<'a> {
         (racks > 0 || brokers > 0).then_some((racks, brokers))
     }
 
-    fn best_spare(&self, log: &Log, out: Option<BrokerId>) -> Option<BrokerId> {
+    fn best_spare(&self, log: &PlannedLog, out: Option<BrokerId>) -> Option<BrokerId> {
         let spares = self.health.fit.iter().copied().filter(|it| !log.wanted.contains(it));
         spares.min_by_key(|&spare| {
             let has_the_log = log.report.in_sync.contains(&spare);
@@ -135,7 +135,7 @@ impl<'a> Layout<'a> {
     }
 
     /// How many of the log's brokers, `out` aside, are in the same rack as `broker`.
-    fn rack_mates(&self, log: &Log, out: Option<BrokerId>, broker: BrokerId) -> usize {
+    fn rack_mates(&self, log: &PlannedLog, out: Option<BrokerId>, broker: BrokerId) -> usize {
         let rack = |id| self.view.catalog.brokers().get(&id).map(|info| &info.rack);
         log.wanted.iter().filter(|&&it| Some(it) != out && rack(it) == rack(broker)).count()
     }
@@ -146,7 +146,7 @@ impl<'a> Layout<'a> {
 
     /// Whether a newcomer is fetching the log. One that is down does not count, or it would hold up
     /// every other repair.
-    fn is_copying(&self, log: &Log) -> bool {
+    fn is_copying(&self, log: &PlannedLog) -> bool {
         let LogReport { members, in_sync, .. } = log.report;
         let is_changing = !members.iter().eq(BTreeSet::from_iter(&log.wanted));
         let is_behind = |it: &BrokerId| self.view.is_up(*it) && !in_sync.contains(it);
@@ -177,7 +177,7 @@ impl<'a> Layout<'a> {
     /// The operator will switch a retired broker off, so every log must be heard to do without it.
     fn retire_the_drained(&mut self) {
         let catalog = &self.view.catalog;
-        let does_without = |log: &Log, broker: &BrokerId| match log.id {
+        let does_without = |log: &PlannedLog, broker: &BrokerId| match log.id {
             LogId::Catalog => log.is_whole(),
             LogId::Shard(..) => !log.report.members.contains(broker),
         };

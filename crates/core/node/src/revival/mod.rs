@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_catalog::{Catalog, Outcome, Rejection};
-use weir_types::{Life, LogId, Moment};
+use weir_types::{BootId, LogId, Moment};
 
 use self::shard::ShardRevival;
 use crate::Refusal;
@@ -51,17 +51,17 @@ impl Revivals {
         self.shards
             .retain(|&log, it| it.is_busy() || !(is_led(log) || is_replaced(cx.catalog, &log)));
 
-        let life = cx.config.life;
+        let boot_id = cx.config.boot_id;
         let mut next_name = || {
             self.jobs += 1;
-            life.0.wrapping_add(self.jobs)
+            boot_id.0.wrapping_add(self.jobs)
         };
         if let Some(revival) = self.catalog.as_mut().filter(|it| cx.now >= it.try_at) {
             if cx.bucket_check.is_right_by_those_left(cx.now, cx.directory) {
                 revival.try_at = Moment::NEVER;
                 let up = cx.directory.brokers.keys().copied().collect();
                 let survivor = Box::new(cx.catalog.clone());
-                cx.out.transfer(Transfer::ReviveCatalog { survivor, up, by: Life(next_name()) });
+                cx.out.transfer(Transfer::ReviveCatalog { survivor, up, by: BootId(next_name()) });
             } else {
                 revival.failure = Some(UNSURE_OF_THE_BUCKET.into());
             }

@@ -33,10 +33,10 @@ pub struct Broker {
     pub held_uploads: Option<VecDeque<BucketJob>>,
 }
 
-pub fn open(disk: &MemoryDisk, life: Life) -> (Log, BTreeMap<LogId, weir_wal::Recovered>) {
+pub fn open(disk: &MemoryDisk, boot_id: BootId) -> (Log, BTreeMap<LogId, weir_wal::Recovered>) {
     Log::open(
         Arc::new(disk.clone()),
-        LogConfig { broker: ME, capacity: CAPACITY, life, knows: ClusterVersion::NEWEST },
+        LogConfig { broker: ME, capacity: CAPACITY, boot_id, knows: ClusterVersion::NEWEST },
     )
     .unwrap()
 }
@@ -54,7 +54,7 @@ pub fn founding() -> Vec<(LogId, Change)> {
 
 pub fn founded_disk() -> MemoryDisk {
     let disk = MemoryDisk::new(1);
-    open(&disk, Life(1)).0.write(&founding()).unwrap();
+    open(&disk, BootId(1)).0.write(&founding()).unwrap();
     disk
 }
 
@@ -65,29 +65,29 @@ pub fn creation(name: &str, partitions: u32) -> Request {
 
 impl Broker {
     pub async fn found() -> Self {
-        let mut broker = Self::start(founded_disk(), Life(2)).await;
+        let mut broker = Self::start(founded_disk(), BootId(2)).await;
         broker.create("scans", 1).await;
         broker
     }
 
-    pub async fn start(disk: MemoryDisk, life: Life) -> Self {
-        let mut broker = Self::new(disk, life);
+    pub async fn start(disk: MemoryDisk, boot_id: BootId) -> Self {
+        let mut broker = Self::new(disk, boot_id);
         broker.run().await;
         broker
     }
 
     /// It has not run yet.
-    pub fn new(disk: MemoryDisk, life: Life) -> Self {
-        Self::knowing(ClusterVersion::NEWEST, disk, life)
+    pub fn new(disk: MemoryDisk, boot_id: BootId) -> Self {
+        Self::knowing(ClusterVersion::NEWEST, disk, boot_id)
     }
 
     /// Likewise, of a build that knows no later cluster version.
-    pub fn knowing(knows: ClusterVersion, disk: MemoryDisk, life: Life) -> Self {
-        let (log, recovered) = open(&disk, life);
+    pub fn knowing(knows: ClusterVersion, disk: MemoryDisk, boot_id: BootId) -> Self {
+        let (log, recovered) = open(&disk, boot_id);
         let config = NodeConfig {
             me: ME,
             info: BrokerInfo { knows, ..BrokerInfo::default() },
-            life,
+            boot_id,
             log_capacity: CAPACITY,
             seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
             timing: Timing::default(),

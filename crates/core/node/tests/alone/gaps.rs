@@ -11,7 +11,7 @@ async fn a_batch_that_overtakes_one_sent_to_the_old_leader_is_asked_to_retry() {
     assert_eq!(broker.produce_as(7, 0, 0).await, Ok(Offset(0)));
     assert_eq!(broker.produce_as(7, 0, 2).await, Err(Refusal::OutOfOrder));
 
-    let mut broker = Broker::start(broker.disk, Life(3)).await;
+    let mut broker = Broker::start(broker.disk, BootId(3)).await;
     assert_eq!(broker.produce_as(7, 0, 2).await, Err(Refusal::Overtaking));
     assert_eq!(broker.produce_as(7, 0, 1).await, Ok(Offset(1)));
     assert_eq!(broker.produce_as(7, 0, 2).await, Ok(Offset(2)));
@@ -23,7 +23,7 @@ async fn so_is_one_that_overtakes_the_first_of_its_producer_or_epoch() {
     assert_eq!(broker.produce_as(7, 0, 0).await, Ok(Offset(0)));
     assert_eq!(broker.produce_as(8, 0, 1).await, Err(Refusal::UnknownProducer));
 
-    let mut broker = Broker::start(broker.disk, Life(3)).await;
+    let mut broker = Broker::start(broker.disk, BootId(3)).await;
     for (producer, epoch, refusal) in
         [(8, 0, Refusal::UnknownProducer), (7, 1, Refusal::Overtaking)]
     {
@@ -41,7 +41,7 @@ async fn a_gap_is_excused_only_among_the_batches_that_may_have_been_in_flight() 
         broker.produce_as(producer, 0, first).await.unwrap();
     }
 
-    let mut broker = Broker::start(broker.disk, Life(3)).await;
+    let mut broker = Broker::start(broker.disk, BootId(3)).await;
     for written in 0..=5 {
         let producer = written as u64;
         for first in 5..5 + written {

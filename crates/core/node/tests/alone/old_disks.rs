@@ -16,7 +16,7 @@ async fn a_shard_whose_every_log_ends_before_its_recorded_history_stops() {
     assert!(broker.view.as_ref().unwrap().catalog.recorded_end(SHARD) > LogIndex(0));
 
     broker.log.write(&old_log).unwrap();
-    let mut broker = Broker::start(broker.disk, Life(3)).await;
+    let mut broker = Broker::start(broker.disk, BootId(3)).await;
     assert_eq!(broker.produce().await, Err(Refusal::NoMajority));
     let bounds = broker.ask(Request::Lookup(vec![(SCANS, Lookup::Bounds)])).await;
     assert!(matches!(&bounds, Reply::Found(found) if found[0].is_err()), "{bounds:?}");
@@ -37,8 +37,8 @@ async fn a_fresh_seed_does_not_pass_for_a_log_that_was_lost() {
         let is_hint = |(_, change): &(LogId, Change)| matches!(change, Change::Commit(_));
         let entries = catalog.iter().filter(|change| !is_hint(change)).cloned();
         let changes = Vec::from_iter(entries.chain([(LogId::Catalog, Change::Commit(hint))]));
-        open(&disk, Life(3)).0.write(&changes).unwrap();
-        let mut broker = Broker::start(disk, Life(4)).await;
+        open(&disk, BootId(3)).0.write(&changes).unwrap();
+        let mut broker = Broker::start(disk, BootId(4)).await;
         assert!(broker.produce().await.is_err(), "with the catalog committed to {hint}");
     }
 }

@@ -50,9 +50,9 @@ async fn topics_that_are_created_while_the_bucket_is_down_do_not_fill_the_log_fo
 async fn briefs_that_free_less_than_they_take_do_not_fill_the_log_for_good() {
     let mut broker = with_large_briefs_and_no_bucket().await;
     // Each new leader cuts a small range.
-    for life in 3..8 {
+    for boot_id in 3..8 {
         broker.produce().await.unwrap();
-        broker = Broker::new(broker.disk, Life(life));
+        broker = Broker::new(broker.disk, BootId(boot_id));
         broker.held_uploads = Some(VecDeque::new());
         broker.run().await;
     }
@@ -95,7 +95,7 @@ async fn a_batch_that_could_never_fit_in_the_log_is_refused_for_good_and_holds_u
 async fn an_idle_broker_on_a_short_disk_neither_gives_up_segments_nor_makes_them_again() {
     let disk = founded_disk();
     disk.set_size(CAPACITY);
-    let mut broker = Broker::start(disk, Life(2)).await;
+    let mut broker = Broker::start(disk, BootId(2)).await;
     assert!(broker.log.space().short_at.is_some());
     let settled = broker.log.space();
     for _ in 0..1000 {

@@ -17,7 +17,7 @@ fn catalog_so_far(broker: &Broker) -> Vec<(LogId, Change)> {
 /// It comes back with its shards' logs as they are, and that catalog.
 async fn restart_with(mut broker: Broker, catalog: &[(LogId, Change)]) -> Broker {
     broker.log.write(catalog).unwrap();
-    Broker::start(broker.disk, Life(3)).await
+    Broker::start(broker.disk, BootId(3)).await
 }
 
 async fn move_scans(broker: &mut Broker, to: ShardId) {

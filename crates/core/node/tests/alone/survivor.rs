@@ -23,7 +23,7 @@ async fn three_unsealed_ranges() -> (Broker, Vec<Change>) {
 
 /// The broker restarts, and so leads in a later term, in which it seals the first range alone.
 async fn seal_the_first_range_in_a_later_term(broker: Broker) -> Broker {
-    let mut broker = Broker::new(broker.disk, Life(3));
+    let mut broker = Broker::new(broker.disk, BootId(3));
     broker.held_uploads = Some(VecDeque::new());
     broker.run().await;
     broker.finish_an_upload().await;
@@ -43,7 +43,7 @@ async fn revive_from(mut broker: Broker, mut writes: Vec<Change>) -> Offset {
     broker.log.write(&[(LOG, Change::Remove)]).unwrap();
     broker.log.write(&Vec::from_iter(writes.into_iter().map(|change| (LOG, change)))).unwrap();
 
-    let mut broker = Broker::start(broker.disk, Life(4)).await;
+    let mut broker = Broker::start(broker.disk, BootId(4)).await;
     broker.revive(LOG).await;
     let catalog = &broker.view.as_ref().unwrap().catalog;
     assert_eq!(catalog.shards()[&SHARD].incarnation, Incarnation(1));

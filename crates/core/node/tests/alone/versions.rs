@@ -13,7 +13,7 @@ const NEW: ClusterVersion = ClusterVersion::NEWEST;
 fn disk_with(changes: impl IntoIterator<Item = (LogId, Change)>) -> MemoryDisk {
     let (disk, mut changes) = (MemoryDisk::new(1), Vec::from_iter(changes));
     changes.retain(|(_, change)| !matches!(change, Change::Upgrade(_)));
-    open(&disk, Life(1)).0.write(&changes).unwrap();
+    open(&disk, BootId(1)).0.write(&changes).unwrap();
     disk
 }
 
@@ -28,12 +28,13 @@ fn founded_at_old_version() -> Vec<(LogId, Change)> {
 #[tokio::test(start_paused = true)]
 async fn an_old_build_applies_nothing_after_the_upgrade_and_does_nothing_more() {
     let founded = founded_at_old_version();
-    let mut new = Broker::start(disk_with(founded.clone()), Life(2)).await;
+    let mut new = Broker::start(disk_with(founded.clone()), BootId(2)).await;
     new.create("before", 1).await;
     new.ask(Request::Catalog(Command::Upgrade { to: NEW })).await;
     new.create("after", 1).await;
 
-    let mut old = Broker::knowing(OLD, disk_with(founded.into_iter().chain(new.written)), Life(3));
+    let mut old =
+        Broker::knowing(OLD, disk_with(founded.into_iter().chain(new.written)), BootId(3));
     for _ in 0..500 {
         if old.view.as_ref().is_none_or(|view| view.too_old_for.is_none()) {
             old.turn().await;
@@ -53,7 +54,7 @@ async fn an_old_build_applies_nothing_after_the_upgrade_and_does_nothing_more() 
 #[tokio::test(start_paused = true)]
 async fn a_catalog_that_has_lost_the_upgrade_is_raised_to_the_version_of_the_disks() {
     let disk = disk_with(founded_at_old_version());
-    open(&disk, Life(2)).0.write(&[(LogId::Catalog, Change::Upgrade(NEW))]).unwrap();
-    let broker = Broker::start(disk, Life(3)).await;
+    open(&disk, BootId(2)).0.write(&[(LogId::Catalog, Change::Upgrade(NEW))]).unwrap();
+    let broker = Broker::start(disk, BootId(3)).await;
     assert_eq!(broker.view.unwrap().catalog.cluster_version(), NEW);
 }

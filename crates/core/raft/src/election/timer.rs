@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use weir_types::{BrokerId, Moment};
 
-use crate::dice::Dice;
+use crate::random::Jitter;
 use crate::{ReplicaConfig, Timing};
 
 pub(crate) struct Timer {
     timing: Timing,
-    dice: Dice,
-    stand_at: Moment,
+    jitter: Jitter,
+    campaign_at: Moment,
     /// Until then it stands again after a few round trips instead of a whole timeout.
     eager_until: Moment,
     patient_until: Moment,
@@ -32,8 +32,8 @@ impl Timer {
     pub(super) fn new(config: &ReplicaConfig, now: Moment) -> Self {
         let mut timer = Self {
             timing: config.timing,
-            dice: Dice::new(config),
-            stand_at: now,
+            jitter: Jitter::new(config),
+            campaign_at: now,
             eager_until: Moment::START,
             patient_until: Moment::START,
             heard_leader_at: now,
@@ -45,19 +45,20 @@ impl Timer {
 
     /// When to stand.
     pub fn due(&self) -> Moment {
-        self.stand_at.max(self.patient_until)
+        self.campaign_at.max(self.patient_until)
     }
 
     /// Gives whoever leads, or is about to, a whole timeout.
     pub fn wait(&mut self, now: Moment) {
-        self.stand_at = now + self.dice.between(self.timing.election_min, self.timing.election_max);
+        self.campaign_at =
+            now + self.jitter.between(self.timing.election_min, self.timing.election_max);
         self.eager_until = Moment::START;
         self.suspicion = None;
     }
 
     /// Stands at once, and keeps trying for a while.
     pub fn hasten(&mut self, now: Moment) {
-        self.stand_at = now;
+        self.campaign_at = now;
         self.eager_until = now + self.timing.election_max;
     }
 
@@ -65,7 +66,7 @@ impl Timer {
     pub(super) fn restart(&mut self, now: Moment) {
         if self.is_eager(now) {
             let round_trip = self.timing.round_trip();
-            self.stand_at = now + self.dice.between(round_trip * 3, round_trip * 5);
+            self.campaign_at = now + self.jitter.between(round_trip * 3, round_trip * 5);
         } else {
             self.wait(now);
         }
@@ -73,14 +74,14 @@ impl Timer {
 
     pub(super) fn retry_if_eager(&mut self, now: Moment) {
         if self.is_eager(now) {
-            self.stand_at = now;
+            self.campaign_at = now;
         }
     }
 
     /// Leaves a rival the time for its trial. One that gave up its own stands again right after.
     pub(super) fn give_way(&mut self, now: Moment, has_withdrawn: bool) {
         let later = now + self.timing.round_trip() * 3;
-        self.stand_at = if has_withdrawn { later } else { self.stand_at.max(later) };
+        self.campaign_at = if has_withdrawn { later } else { self.campaign_at.max(later) };
     }
 
     fn is_eager(&self, now: Moment) -> bool {
@@ -113,7 +114,7 @@ impl Timer {
     /// Prepares to stand, a round trip later for each of the voters that are to go first.
     pub(super) fn suspect(&mut self, now: Moment, leader: BrokerId, turn: u32) {
         self.suspicion = Some(Suspicion { leader, since: now });
-        self.stand_at = now + self.timing.round_trip() * (2 + turn);
+        self.campaign_at = now + self.timing.round_trip() * (2 + turn);
         self.eager_until = now + self.timing.election_min;
     }
 
@@ -137,11 +138,11 @@ impl Timer {
         }
     }
 
-    pub(super) fn is_loyal(&self, now: Moment) -> bool {
+    pub(super) fn heard_leader_recently(&self, now: Moment) -> bool {
         // A heartbeat shorter than the least timeout, or the first to stand would find the others
         // still loyal.
-        let loyal_for = self.timing.election_min.saturating_sub(self.timing.heartbeat);
-        now - self.heard_leader_at < loyal_for
+        let sticky_for = self.timing.election_min.saturating_sub(self.timing.heartbeat);
+        now - self.heard_leader_at < sticky_for
             && self.suspicion.is_none_or(|suspicion| self.is_fresh(suspicion, now))
     }
 

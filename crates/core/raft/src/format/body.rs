@@ -11,18 +11,18 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
 use super::{CEILING, position, require, term};
-use crate::Round;
+use crate::ReadRound;
 use crate::message::*;
-use crate::rejoin::{Electorate, Testimony};
+use crate::rejoin::{RecoveryResponse, VoterSet};
 
-impl Body {
+impl Rpc {
     pub(super) fn to_proto(&self) -> Kind {
         let copied = |nonce: &Nonce, commit: LogIndex, copy| {
             let (nonce, commit_index) = (nonce.0, commit.to_proto());
             Kind::CopyResponse(proto::CopyResponse { nonce, commit_index, copy: Some(copy) })
         };
         match self {
-            Self::Append(Append { term, base, commit, piece, is_late: _ }) => {
+            Self::AppendRequest(AppendRequest { term, base, commit, piece, is_late: _ }) => {
                 Kind::AppendRequest(proto::AppendRequest {
                     term: term.to_proto(),
                     checkpoint_index: base.to_proto(),
@@ -30,18 +30,18 @@ impl Body {
                     entries: Some(piece.to_proto()),
                 })
             }
-            Self::Appended { term, through } => Kind::AppendAccepted(proto::AppendAccepted {
+            Self::AppendAccepted { term, through } => Kind::AppendAccepted(proto::AppendAccepted {
                 term: term.to_proto(),
                 match_index: through.to_proto(),
             }),
-            Self::Mismatch(Mismatch { term, after, guess }) => {
+            Self::AppendRejected(AppendRejected { term, after, hint }) => {
                 Kind::AppendRejected(proto::AppendRejected {
                     term: term.to_proto(),
                     rejected_index: after.to_proto(),
-                    hint: Some(guess.to_proto()),
+                    hint: Some(hint.to_proto()),
                 })
             }
-            Self::Heartbeat(Heartbeat { term, commit, goal, round }) => {
+            Self::HeartbeatRequest(HeartbeatRequest { term, commit, goal, round }) => {
                 Kind::HeartbeatRequest(proto::HeartbeatRequest {
                     term: term.to_proto(),
                     commit_index: commit.to_proto(),
@@ -49,34 +49,40 @@ impl Body {
                     read_round: round.0,
                 })
             }
-            Self::Alive(alive) => Kind::HeartbeatResponse(alive.to_proto()),
-            Self::Canvass(Canvass { term, ballot, last }) => {
+            Self::HeartbeatResponse(response) => Kind::HeartbeatResponse(response.to_proto()),
+            Self::VoteRequest(VoteRequest { term, campaign, last }) => {
                 Kind::VoteRequest(proto::VoteRequest {
                     term: term.to_proto(),
-                    campaign: ballot.to_proto(),
+                    campaign: campaign.to_proto(),
                     last: Some(last.to_proto()),
                 })
             }
-            Self::Vote(Choice { term, ballot, granted }) => {
+            Self::VoteResponse(VoteResponse { term, campaign, granted }) => {
                 Kind::VoteResponse(proto::VoteResponse {
                     term: term.to_proto(),
-                    campaign: ballot.to_proto(),
+                    campaign: campaign.to_proto(),
                     is_granted: *granted,
                 })
             }
-            Self::Stand { term } => Kind::TimeoutNow(proto::TimeoutNow { term: term.to_proto() }),
-            Self::Install { term, checkpoint } => Kind::InstallSnapshot(proto::InstallSnapshot {
-                term: term.to_proto(),
-                snapshot: Some(checkpoint.to_proto()),
-            }),
+            Self::TimeoutNow { term } => {
+                Kind::TimeoutNow(proto::TimeoutNow { term: term.to_proto() })
+            }
+            Self::InstallSnapshot { term, checkpoint } => {
+                Kind::InstallSnapshot(proto::InstallSnapshot {
+                    term: term.to_proto(),
+                    snapshot: Some(checkpoint.to_proto()),
+                })
+            }
 
             Self::Challenge(challenge) => Kind::Challenge(challenge.0),
-            Self::Proof(challenge) => Kind::ChallengeResponse(challenge.0),
+            Self::ChallengeResponse(challenge) => Kind::ChallengeResponse(challenge.0),
 
-            Self::Ask(nonce) => Kind::RecoveryRequest(proto::RecoveryRequest { nonce: nonce.0 }),
-            Self::Answer(nonce, testimony) => {
-                let Testimony { term, last, is_complete, settled, pending, dismissed_at } =
-                    testimony;
+            Self::RecoveryRequest(nonce) => {
+                Kind::RecoveryRequest(proto::RecoveryRequest { nonce: nonce.0 })
+            }
+            Self::RecoveryResponse(nonce, response) => {
+                let RecoveryResponse { term, last, is_complete, settled, pending, dismissed_at } =
+                    response;
                 Kind::RecoveryResponse(proto::RecoveryResponse {
                     nonce: nonce.0,
                     term: term.to_proto(),
@@ -87,7 +93,7 @@ impl Body {
                     dismissed_at: Some(dismissed_at.to_proto()),
                 })
             }
-            Self::Ruling(Ruling { term, checkpoint, commit, is_learner }) => {
+            Self::NotAVoter(NotAVoter { term, checkpoint, commit, is_learner }) => {
                 Kind::NotAVoter(proto::NotAVoter {
                     term: term.to_proto(),
                     checkpoint: Some(checkpoint.to_proto()),
@@ -95,7 +101,7 @@ impl Body {
                     is_learner: *is_learner,
                 })
             }
-            Self::NextPiece(NextPiece { nonce, target, base, after }) => {
+            Self::CopyRequest(CopyRequest { nonce, target, base, after }) => {
                 Kind::CopyRequest(proto::CopyRequest {
                     nonce: nonce.0,
                     target: Some(target.to_proto()),
@@ -111,16 +117,16 @@ impl Body {
             }
             Self::CopyGone(nonce) => copied(nonce, LogIndex(0), Copied::Gone(Unit {})),
 
-            Self::WantCopy(wanted) => Kind::RepairRequest(wanted.to_proto()),
-            Self::GoodEntries(piece) => Kind::RepairEntries(piece.to_proto()),
-            Self::GoodCheckpoint(checkpoint) => Kind::RepairSnapshot(checkpoint.to_proto()),
-            Self::NoCopy(wanted, why) => Kind::RepairRefused(proto::RepairRefused {
+            Self::RepairRequest(wanted) => Kind::RepairRequest(wanted.to_proto()),
+            Self::RepairEntries(piece) => Kind::RepairEntries(piece.to_proto()),
+            Self::RepairSnapshot(checkpoint) => Kind::RepairSnapshot(checkpoint.to_proto()),
+            Self::RepairRefused(wanted, why) => Kind::RepairRefused(proto::RepairRefused {
                 request: Some(wanted.to_proto()),
                 reason: Some(why.to_proto()),
             }),
 
-            Self::WantPart(part) => Kind::ChunkRequest(part.to_proto()),
-            Self::Part(part) => Kind::ChunkResponse(part.to_proto()),
+            Self::PartRequest(part) => Kind::ChunkRequest(part.to_proto()),
+            Self::PartResponse(part) => Kind::ChunkResponse(part.to_proto()),
         }
     }
 
@@ -132,47 +138,47 @@ impl Body {
                 let piece = Piece::from_proto(it.entries.ok_or(Malformed)?, payload)?;
                 require(piece.last().term <= term)?;
                 let (base, commit) = (live(it.checkpoint_index)?, live(it.commit_index)?);
-                Self::Append(Append { term, base, commit, piece, is_late: false })
+                Self::AppendRequest(AppendRequest { term, base, commit, piece, is_late: false })
             }
             Kind::AppendAccepted(it) => {
-                Self::Appended { term: term(it.term)?, through: live(it.match_index)? }
+                Self::AppendAccepted { term: term(it.term)?, through: live(it.match_index)? }
             }
-            Kind::AppendRejected(it) => Self::Mismatch(Mismatch {
+            Kind::AppendRejected(it) => Self::AppendRejected(AppendRejected {
                 term: term(it.term)?,
                 after: live(it.rejected_index)?,
-                guess: position(it.hint)?,
+                hint: position(it.hint)?,
             }),
-            Kind::HeartbeatRequest(it) => Self::Heartbeat(Heartbeat {
+            Kind::HeartbeatRequest(it) => Self::HeartbeatRequest(HeartbeatRequest {
                 term: term(it.term)?,
                 commit: live(it.commit_index)?,
                 goal: live(it.leader_commit_index)?,
-                round: Round(it.read_round),
+                round: ReadRound(it.read_round),
             }),
-            Kind::HeartbeatResponse(it) => Self::Alive(live(it)?),
-            Kind::VoteRequest(it) => Self::Canvass(Canvass {
+            Kind::HeartbeatResponse(it) => Self::HeartbeatResponse(live(it)?),
+            Kind::VoteRequest(it) => Self::VoteRequest(VoteRequest {
                 term: term(it.term)?,
-                ballot: live(it.campaign)?,
+                campaign: live(it.campaign)?,
                 last: position(it.last)?,
             }),
-            Kind::VoteResponse(it) => Self::Vote(Choice {
+            Kind::VoteResponse(it) => Self::VoteResponse(VoteResponse {
                 term: term(it.term)?,
-                ballot: live(it.campaign)?,
+                campaign: live(it.campaign)?,
                 granted: it.is_granted,
             }),
-            Kind::TimeoutNow(it) => Self::Stand { term: term(it.term)? },
+            Kind::TimeoutNow(it) => Self::TimeoutNow { term: term(it.term)? },
             Kind::InstallSnapshot(it) => {
                 let term = term(it.term)?;
-                let checkpoint = Parcel::from_proto(it.snapshot.ok_or(Malformed)?, payload)?;
+                let checkpoint = Snapshot::from_proto(it.snapshot.ok_or(Malformed)?, payload)?;
                 require(checkpoint.position.term <= term)?;
-                Self::Install { term, checkpoint }
+                Self::InstallSnapshot { term, checkpoint }
             }
 
             Kind::Challenge(count) => Self::Challenge(Challenge(count)),
-            Kind::ChallengeResponse(count) => Self::Proof(Challenge(count)),
+            Kind::ChallengeResponse(count) => Self::ChallengeResponse(Challenge(count)),
 
-            Kind::RecoveryRequest(it) => Self::Ask(Nonce(it.nonce)),
+            Kind::RecoveryRequest(it) => Self::RecoveryRequest(Nonce(it.nonce)),
             Kind::RecoveryResponse(it) => {
-                let testimony = Testimony {
+                let response = RecoveryResponse {
                     term: term(it.term)?,
                     last: it.last.map(|last| position(Some(last))).transpose()?,
                     is_complete: it.is_complete,
@@ -180,15 +186,15 @@ impl Body {
                     pending: live(it.pending_voters)?,
                     dismissed_at: position(it.dismissed_at)?,
                 };
-                Self::Answer(Nonce(it.nonce), testimony)
+                Self::RecoveryResponse(Nonce(it.nonce), response)
             }
-            Kind::NotAVoter(it) => Self::Ruling(Ruling {
+            Kind::NotAVoter(it) => Self::NotAVoter(NotAVoter {
                 term: term(it.term)?,
                 checkpoint: position(it.checkpoint)?,
                 commit: live(it.commit_index)?,
                 is_learner: it.is_learner,
             }),
-            Kind::CopyRequest(it) => Self::NextPiece(NextPiece {
+            Kind::CopyRequest(it) => Self::CopyRequest(CopyRequest {
                 nonce: Nonce(it.nonce),
                 target: position(it.target)?,
                 base: live(it.checkpoint_index)?,
@@ -200,49 +206,55 @@ impl Body {
                     Self::CopiedEntries { nonce, commit: live(it.commit_index)?, piece }
                 }
                 (nonce, Copied::Snapshot(snapshot)) => {
-                    Self::CopiedCheckpoint(nonce, Parcel::from_proto(snapshot, payload)?)
+                    Self::CopiedCheckpoint(nonce, Snapshot::from_proto(snapshot, payload)?)
                 }
                 (nonce, Copied::Gone(_)) => Self::CopyGone(nonce),
             },
 
-            Kind::RepairRequest(it) => Self::WantCopy(live(it)?),
-            Kind::RepairEntries(it) => Self::GoodEntries(Piece::from_proto(it, payload)?),
-            Kind::RepairSnapshot(it) => Self::GoodCheckpoint(Parcel::from_proto(it, payload)?),
-            Kind::RepairRefused(it) => Self::NoCopy(required(it.request)?, required(it.reason)?),
+            Kind::RepairRequest(it) => Self::RepairRequest(live(it)?),
+            Kind::RepairEntries(it) => Self::RepairEntries(Piece::from_proto(it, payload)?),
+            Kind::RepairSnapshot(it) => Self::RepairSnapshot(Snapshot::from_proto(it, payload)?),
+            Kind::RepairRefused(it) => {
+                Self::RepairRefused(required(it.request)?, required(it.reason)?)
+            }
 
-            Kind::ChunkRequest(it) => Self::WantPart(Part::from_proto(it, Bytes::new())?),
-            Kind::ChunkResponse(it) => Self::Part(Part::from_proto(it, std::mem::take(payload))?),
+            Kind::ChunkRequest(it) => {
+                Self::PartRequest(SnapshotPart::from_proto(it, Bytes::new())?)
+            }
+            Kind::ChunkResponse(it) => {
+                Self::PartResponse(SnapshotPart::from_proto(it, std::mem::take(payload))?)
+            }
         })
     }
 }
 
-impl Format for Ballot {
+impl Format for Campaign {
     type Proto = i32;
 
     fn to_proto(&self) -> i32 {
         i32::from(match self {
-            Self::Trial => proto::Campaign::PreVote,
-            Self::Real => proto::Campaign::Election,
-            Self::HandOver => proto::Campaign::Transfer,
+            Self::PreVote => proto::Campaign::PreVote,
+            Self::Election => proto::Campaign::Election,
+            Self::Transfer => proto::Campaign::Transfer,
         })
     }
 
     fn from_proto(proto: i32) -> Decoded<Self> {
         match proto.try_into() {
-            Ok(proto::Campaign::PreVote) => Ok(Self::Trial),
-            Ok(proto::Campaign::Election) => Ok(Self::Real),
-            Ok(proto::Campaign::Transfer) => Ok(Self::HandOver),
+            Ok(proto::Campaign::PreVote) => Ok(Self::PreVote),
+            Ok(proto::Campaign::Election) => Ok(Self::Election),
+            Ok(proto::Campaign::Transfer) => Ok(Self::Transfer),
             Ok(proto::Campaign::Unspecified) | Err(_) => Err(Malformed),
         }
     }
 }
 
-impl Format for Alive {
+impl Format for HeartbeatResponse {
     type Proto = proto::HeartbeatResponse;
 
     fn to_proto(&self) -> Self::Proto {
         let Self { term, round, report } = *self;
-        let Report {
+        let FollowerReport {
             quota,
             available,
             unspent,
@@ -271,7 +283,7 @@ impl Format for Alive {
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        let report = Report {
+        let report = FollowerReport {
             quota: proto.quota_bytes,
             available: proto.available_bytes,
             unspent: proto.unspent_bytes,
@@ -283,11 +295,11 @@ impl Format for Alive {
             is_applying_from_disk: proto.is_applying_from_disk,
             is_damaged: proto.is_damaged,
         };
-        Ok(Self { term: term(proto.term)?, round: Round(proto.read_round), report })
+        Ok(Self { term: term(proto.term)?, round: ReadRound(proto.read_round), report })
     }
 }
 
-impl Format for Electorate {
+impl Format for VoterSet {
     type Proto = proto::recovery_response::Voters;
 
     fn to_proto(&self) -> Self::Proto {
@@ -300,7 +312,7 @@ impl Format for Electorate {
     }
 }
 
-impl Format for Wanted {
+impl Format for WantedCopy {
     type Proto = proto::RepairRequest;
 
     fn to_proto(&self) -> Self::Proto {

@@ -19,7 +19,7 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{Position, Term};
 
-use crate::message::{Body, Credentials, Message};
+use crate::message::{Credentials, Message, Rpc};
 
 /// No real term or index comes near this, so arithmetic on one from the network cannot overflow.
 const CEILING: u64 = 1 << 62;
@@ -50,7 +50,7 @@ impl Message {
         let header = bytes.get(..len).ok_or(Malformed)?;
         let header = proto::Message::decode(header).map_err(|_| Malformed)?;
         bytes.advance(len);
-        let body = Body::from_proto(header.body.ok_or(Malformed)?, &mut bytes)?;
+        let body = Rpc::from_proto(header.body.ok_or(Malformed)?, &mut bytes)?;
         require(bytes.is_empty())?;
         Ok(Self {
             sender: live(header.sender_boot_id)?,

@@ -8,18 +8,18 @@ use weir_types::format::{Decoded, Format, decode, live, required};
 use weir_wal::{Entry, EntryKind, Membership};
 
 use super::{position, require, term};
-use crate::message::{Append, Body, Offer, Parcel, Part, Piece};
+use crate::message::{AppendRequest, Offer, Piece, Rpc, Snapshot, SnapshotPart};
 
-impl Body {
+impl Rpc {
     pub(super) fn payload(&self) -> impl Iterator<Item = &Bytes> {
         let (entries, state): (&[Entry], _) = match self {
-            Self::Append(Append { piece, .. })
+            Self::AppendRequest(AppendRequest { piece, .. })
             | Self::CopiedEntries { piece, .. }
-            | Self::GoodEntries(piece) => (&piece.entries, None),
-            Self::Install { checkpoint, .. }
+            | Self::RepairEntries(piece) => (&piece.entries, None),
+            Self::InstallSnapshot { checkpoint, .. }
             | Self::CopiedCheckpoint(_, checkpoint)
-            | Self::GoodCheckpoint(checkpoint) => (&[], Some(&checkpoint.state)),
-            Self::Part(part) => (&[], Some(&part.bytes)),
+            | Self::RepairSnapshot(checkpoint) => (&[], Some(&checkpoint.state)),
+            Self::PartResponse(part) => (&[], Some(&part.bytes)),
             _ => (&[], None),
         };
         entries.iter().map(|entry| &entry.data).chain(state)
@@ -65,7 +65,7 @@ impl Piece {
     }
 }
 
-impl Parcel {
+impl Snapshot {
     pub(super) fn to_proto(&self) -> proto::Snapshot {
         let Self { position, membership, offer, state: _ } = self;
         proto::Snapshot {
@@ -83,7 +83,7 @@ impl Parcel {
     }
 }
 
-impl Part {
+impl SnapshotPart {
     pub(super) fn to_proto(&self) -> proto::SnapshotChunk {
         let Self { offer, offset, bytes: _ } = self;
         proto::SnapshotChunk { offer: Some(offer.to_proto()), offset: (*offset).into() }

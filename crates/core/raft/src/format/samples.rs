@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use weir_types::format::encode;
 use weir_types::sample::{check_sample, check_sample_bytes};
-use weir_types::{BrokerId, Life, LogIndex, Position, Term};
+use weir_types::{BootId, BrokerId, LogIndex, Position, Term};
 use weir_wal::{DiskId, Entry, EntryKind, Membership, Registration, Registry, Standing};
 
 use crate::message::*;
-use crate::rejoin::{Electorate, Testimony};
-use crate::{DamagedPart, Remains, Round, Trouble};
+use crate::rejoin::{RecoveryResponse, VoterSet};
+use crate::{DamagedPart, ReadRound, Remains, Trouble};
 
 fn at(term: u64, index: u64) -> Position {
     Position { term: Term(term), index: LogIndex(index) }
@@ -22,11 +22,11 @@ fn membership() -> Membership {
     Membership { voters: brokers(&[1, 2, 3]), learners: brokers(&[4]) }
 }
 
-fn message(body: Body) -> Message {
+fn message(body: Rpc) -> Message {
     let mut registry = Registry::default();
     registry.raise(BrokerId(2), Registration { term: Term(3), count: 4, disk: DiskId(5) });
     let credentials = Credentials { disk: DiskId(6), digest: 7, registry: Some(registry) };
-    Message { sender: Life(8), receiver: Some(Life(9)), credentials, body }
+    Message { sender: BootId(8), receiver: Some(BootId(9)), credentials, body }
 }
 
 fn frame(message: &Message) -> Vec<Bytes> {
@@ -35,21 +35,21 @@ fn frame(message: &Message) -> Vec<Bytes> {
     parts
 }
 
-fn bodies() -> Vec<Body> {
-    let (term, commit, round, nonce) = (Term(9), LogIndex(20), Round(30), Nonce(40));
+fn bodies() -> Vec<Rpc> {
+    let (term, commit, round, nonce) = (Term(9), LogIndex(20), ReadRound(30), Nonce(40));
     let command = |position| Entry { position, kind: EntryKind::Command, data: "data".into() };
     let change =
         Entry { position: at(8, 23), kind: EntryKind::Membership, data: encode(&membership()) };
     let plain = Piece { after: at(7, 21), entries: vec![command(at(7, 22)), command(at(7, 23))] };
     let mixed = Piece { after: at(7, 21), entries: vec![command(at(7, 22)), change] };
     let offer = Offer { number: 3, size: 5000 };
-    let parcel = |offer, state: &'static str| Parcel {
+    let snapshot = |offer, state: &'static str| Snapshot {
         position: at(6, 19),
         membership: membership(),
         offer,
         state: state.into(),
     };
-    let report = Report {
+    let report = FollowerReport {
         quota: 1,
         available: 2,
         unspent: 3,
@@ -61,44 +61,55 @@ fn bodies() -> Vec<Body> {
         is_applying_from_disk: true,
         is_damaged: true,
     };
-    let testimony = Testimony {
+    let response = RecoveryResponse {
         term,
         last: Some(at(8, 25)),
         is_complete: true,
-        settled: Electorate { as_of: LogIndex(11), voters: brokers(&[1, 2]) },
-        pending: Some(Electorate { as_of: LogIndex(12), voters: brokers(&[1, 2, 3]) }),
+        settled: VoterSet { as_of: LogIndex(11), voters: brokers(&[1, 2]) },
+        pending: Some(VoterSet { as_of: LogIndex(12), voters: brokers(&[1, 2, 3]) }),
         dismissed_at: at(2, 5),
     };
-    let wanted = Wanted::Entries { first: at(7, 22), last: LogIndex(24) };
+    let wanted = WantedCopy::Entries { first: at(7, 22), last: LogIndex(24) };
     let base = LogIndex(19);
     vec![
-        Body::Append(Append { term, base, commit, piece: plain.clone(), is_late: false }),
-        Body::Appended { term, through: LogIndex(23) },
-        Body::Mismatch(Mismatch { term, after: LogIndex(21), guess: at(6, 20) }),
-        Body::Heartbeat(Heartbeat { term, commit, goal: Some(LogIndex(22)), round }),
-        Body::Alive(Alive { term, round, report }),
-        Body::Canvass(Canvass { term, ballot: Ballot::Trial, last: at(8, 25) }),
-        Body::Canvass(Canvass { term, ballot: Ballot::HandOver, last: at(8, 25) }),
-        Body::Vote(Choice { term, ballot: Ballot::Real, granted: true }),
-        Body::Stand { term },
-        Body::Install { term, checkpoint: parcel(None, "state") },
-        Body::Challenge(Challenge(0)),
-        Body::Proof(Challenge(2)),
-        Body::Ask(nonce),
-        Body::Answer(nonce, testimony),
-        Body::Ruling(Ruling { term, checkpoint: at(6, 19), commit, is_learner: true }),
-        Body::NextPiece(NextPiece { nonce, target: at(8, 25), base: Some(base), after: at(7, 21) }),
-        Body::CopiedEntries { nonce, commit, piece: mixed },
-        Body::CopiedCheckpoint(nonce, parcel(Some(offer), "")),
-        Body::CopyGone(nonce),
-        Body::WantCopy(Wanted::Checkpoint(at(6, 19))),
-        Body::GoodEntries(plain),
-        Body::GoodCheckpoint(parcel(None, "state")),
-        Body::NoCopy(wanted, NoCopy::DamagedThrough(LogIndex(23))),
-        Body::NoCopy(wanted, NoCopy::NotInLog),
-        Body::NoCopy(wanted, NoCopy::MaybeLost),
-        Body::WantPart(Part { offer, offset: 1000, bytes: Bytes::new() }),
-        Body::Part(Part { offer, offset: 1000, bytes: "part".into() }),
+        Rpc::AppendRequest(AppendRequest {
+            term,
+            base,
+            commit,
+            piece: plain.clone(),
+            is_late: false,
+        }),
+        Rpc::AppendAccepted { term, through: LogIndex(23) },
+        Rpc::AppendRejected(AppendRejected { term, after: LogIndex(21), hint: at(6, 20) }),
+        Rpc::HeartbeatRequest(HeartbeatRequest { term, commit, goal: Some(LogIndex(22)), round }),
+        Rpc::HeartbeatResponse(HeartbeatResponse { term, round, report }),
+        Rpc::VoteRequest(VoteRequest { term, campaign: Campaign::PreVote, last: at(8, 25) }),
+        Rpc::VoteRequest(VoteRequest { term, campaign: Campaign::Transfer, last: at(8, 25) }),
+        Rpc::VoteResponse(VoteResponse { term, campaign: Campaign::Election, granted: true }),
+        Rpc::TimeoutNow { term },
+        Rpc::InstallSnapshot { term, checkpoint: snapshot(None, "state") },
+        Rpc::Challenge(Challenge(0)),
+        Rpc::ChallengeResponse(Challenge(2)),
+        Rpc::RecoveryRequest(nonce),
+        Rpc::RecoveryResponse(nonce, response),
+        Rpc::NotAVoter(NotAVoter { term, checkpoint: at(6, 19), commit, is_learner: true }),
+        Rpc::CopyRequest(CopyRequest {
+            nonce,
+            target: at(8, 25),
+            base: Some(base),
+            after: at(7, 21),
+        }),
+        Rpc::CopiedEntries { nonce, commit, piece: mixed },
+        Rpc::CopiedCheckpoint(nonce, snapshot(Some(offer), "")),
+        Rpc::CopyGone(nonce),
+        Rpc::RepairRequest(WantedCopy::Checkpoint(at(6, 19))),
+        Rpc::RepairEntries(plain),
+        Rpc::RepairSnapshot(snapshot(None, "state")),
+        Rpc::RepairRefused(wanted, NoCopy::DamagedThrough(LogIndex(23))),
+        Rpc::RepairRefused(wanted, NoCopy::NotInLog),
+        Rpc::RepairRefused(wanted, NoCopy::MaybeLost),
+        Rpc::PartRequest(SnapshotPart { offer, offset: 1000, bytes: Bytes::new() }),
+        Rpc::PartResponse(SnapshotPart { offer, offset: 1000, bytes: "part".into() }),
     ]
 }
 

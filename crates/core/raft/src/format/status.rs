@@ -7,9 +7,9 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{BrokerId, format_as_inner};
 
-use crate::{DamagedPart, Remains, Round, Trouble};
+use crate::{DamagedPart, ReadRound, Remains, Trouble};
 
-format_as_inner!(Round(u64));
+format_as_inner!(ReadRound(u64));
 
 impl Format for Remains {
     type Proto = proto::Remains;

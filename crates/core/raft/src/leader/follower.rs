@@ -4,20 +4,20 @@ use std::time::Duration;
 
 use weir_types::{LogIndex, Moment};
 
-use super::window::Window;
-use crate::Round;
-use crate::message::Report;
+use super::inflights::Inflights;
+use crate::ReadRound;
+use crate::message::FollowerReport;
 
 pub(super) struct Follower {
     /// What it said of itself in its last answer to a heartbeat.
-    pub report: Report,
+    pub report: FollowerReport,
     /// The latest round of confirmation that it has answered.
-    pub round: Round,
+    pub round: ReadRound,
     /// The highest commit index that it has been sent.
     pub told_commit: LogIndex,
     /// The earliest that it may be sent the checkpoint again.
-    pub install_at: Moment,
-    pub window: Window,
+    pub snapshot_at: Moment,
+    pub inflights: Inflights,
     heard_at: Option<Moment>,
     kept_up_at: Option<Moment>,
 }
@@ -26,11 +26,15 @@ impl Follower {
     pub fn new(now: Moment) -> Self {
         Self {
             // Until it has said, only what the catalog knows of its quota holds anybody back.
-            report: Report { quota: u64::MAX, available: u64::MAX, ..Report::default() },
-            round: Round::default(),
+            report: FollowerReport {
+                quota: u64::MAX,
+                available: u64::MAX,
+                ..FollowerReport::default()
+            },
+            round: ReadRound::default(),
             told_commit: LogIndex(0),
-            install_at: now,
-            window: Window::new(now),
+            snapshot_at: now,
+            inflights: Inflights::new(now),
             heard_at: None,
             kept_up_at: None,
         }

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use weir_types::{BrokerId, LogIndex, Moment};
 
 use super::follower::Follower;
-use crate::Round;
-use crate::local::Local;
+use crate::ReadRound;
+use crate::raft_core::RaftCore;
 
 /// Every other member, voter or learner.
 #[derive(Default)]
@@ -15,11 +15,11 @@ pub(super) struct Followers(BTreeMap<BrokerId, Follower>);
 
 impl Followers {
     /// Makes them those of the membership in force.
-    pub fn enrol(&mut self, local: &Local) {
-        let members = local.store().membership();
+    pub fn enrol(&mut self, raft: &RaftCore) {
+        let members = raft.store().membership();
         self.0.retain(|&peer, _| members.includes(peer));
-        for &peer in members.voters.union(&members.learners).filter(|&&it| it != local.config.me) {
-            self.0.entry(peer).or_insert_with(|| Follower::new(local.now));
+        for &peer in members.voters.union(&members.learners).filter(|&&it| it != raft.config.me) {
+            self.0.entry(peer).or_insert_with(|| Follower::new(raft.now));
         }
     }
 
@@ -39,54 +39,54 @@ impl Followers {
         self.0.keys().copied().collect()
     }
 
-    pub fn voters(&self, local: &Local) -> impl Iterator<Item = (BrokerId, &Follower)> {
-        local.store().voters().iter().filter_map(|&voter| Some((voter, self.get(voter)?)))
+    pub fn voters(&self, raft: &RaftCore) -> impl Iterator<Item = (BrokerId, &Follower)> {
+        raft.store().voters().iter().filter_map(|&voter| Some((voter, self.get(voter)?)))
     }
 
     /// It has answered lately.
-    pub fn is_live(&self, local: &Local, peer: BrokerId) -> bool {
-        let timeout = local.config.timing.election_max;
-        self.get(peer).is_some_and(|follower| follower.was_heard_within(timeout, local.now))
+    pub fn is_live(&self, raft: &RaftCore, peer: BrokerId) -> bool {
+        let timeout = raft.config.timing.election_max;
+        self.get(peer).is_some_and(|follower| follower.was_heard_within(timeout, raft.now))
     }
 
-    pub fn live_voters(&self, local: &Local) -> impl Iterator<Item = (BrokerId, &Follower)> {
-        self.voters(local).filter(|&(voter, _)| self.is_live(local, voter))
+    pub fn live_voters(&self, raft: &RaftCore) -> impl Iterator<Item = (BrokerId, &Follower)> {
+        self.voters(raft).filter(|&(voter, _)| self.is_live(raft, voter))
     }
 
     /// One whose broker is shutting down still votes, but it will not stand. And an operator who
     /// restarts the brokers in turn must not be told that it is still here.
-    pub fn staying_voters(&self, local: &Local) -> impl Iterator<Item = (BrokerId, &Follower)> {
-        self.voters(local).filter(|(_, follower)| !follower.report.is_leaving)
+    pub fn staying_voters(&self, raft: &RaftCore) -> impl Iterator<Item = (BrokerId, &Follower)> {
+        self.voters(raft).filter(|(_, follower)| !follower.report.is_leaving)
     }
 
     /// The voters that would stand if they were asked to.
-    pub fn heirs(&self, local: &Local) -> impl Iterator<Item = (BrokerId, &Follower)> {
-        let willing = self.staying_voters(local).filter(|(_, it)| !it.report.avoids_leading);
-        willing.filter(|&(voter, it)| !it.report.is_damaged && self.is_live(local, voter))
+    pub fn transferees(&self, raft: &RaftCore) -> impl Iterator<Item = (BrokerId, &Follower)> {
+        let willing = self.staying_voters(raft).filter(|(_, it)| !it.report.avoids_leading);
+        willing.filter(|&(voter, it)| !it.report.is_damaged && self.is_live(raft, voter))
     }
 
     /// The voters that have kept up lately, and the leader itself, in order. None is damaged.
-    pub fn in_sync(&self, local: &Local, now: Moment) -> Vec<BrokerId> {
-        let lately = local.config.timing.election_max * 2;
-        let others = self.staying_voters(local).filter(|(_, it)| it.kept_up_within(lately, now));
-        let me = local.store().damage.is_empty().then_some(local.config.me);
+    pub fn in_sync(&self, raft: &RaftCore, now: Moment) -> Vec<BrokerId> {
+        let lately = raft.config.timing.election_max * 2;
+        let others = self.staying_voters(raft).filter(|(_, it)| it.kept_up_within(lately, now));
+        let me = raft.store().damage.is_empty().then_some(raft.config.me);
         let mut voters: Vec<_> = others.map(|(voter, _)| voter).chain(me).collect();
         voters.sort_unstable();
         voters
     }
 
-    pub fn have_answered(&self, local: &Local, round: Round) -> bool {
-        is_quorum(local, self.voters(local).filter(|(_, it)| it.round >= round).count())
+    pub fn have_answered(&self, raft: &RaftCore, round: ReadRound) -> bool {
+        is_quorum(raft, self.voters(raft).filter(|(_, it)| it.round >= round).count())
     }
 
     /// How far every live follower has the log.
-    pub fn replicated_everywhere(&self, local: &Local) -> Option<LogIndex> {
-        let live = self.0.keys().filter(|&&peer| self.is_live(local, peer));
-        live.map(|&peer| local.library.matched(peer)).min()
+    pub fn replicated_everywhere(&self, raft: &RaftCore) -> Option<LogIndex> {
+        let live = self.0.keys().filter(|&&peer| self.is_live(raft, peer));
+        live.map(|&peer| raft.raft_rs.matched(peer)).min()
     }
 }
 
 /// Whether this many voters and the leader are a majority.
-pub(super) fn is_quorum(local: &Local, followers: usize) -> bool {
-    followers >= local.store().voters().len() / 2
+pub(super) fn is_quorum(raft: &RaftCore, followers: usize) -> bool {
+    followers >= raft.store().voters().len() / 2
 }

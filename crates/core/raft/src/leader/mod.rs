@@ -2,12 +2,12 @@
 
 mod follower;
 mod followers;
-mod hand_over;
+mod inflights;
 mod membership;
-mod petitions;
+mod membership_queries;
 mod quota;
 mod replication;
-mod window;
+mod transfer;
 
 use std::time::Duration;
 
@@ -16,12 +16,12 @@ use weir_types::{BrokerId, LogIndex, Moment, Position, format};
 use weir_wal::{EntryKind, Membership, Standing, footprint};
 
 use self::followers::{Followers, is_quorum};
-use self::hand_over::HandOver;
-use self::membership::Step;
-use self::petitions::Petitions;
+use self::membership::MembershipStep;
+use self::membership_queries::MembershipQueries;
 use self::replication::Replication;
+use self::transfer::LeadershipTransfer;
 use crate::config::LEADER_BACKLOG_BYTES;
-use crate::local::Local;
+use crate::raft_core::RaftCore;
 use crate::{RaftEvent, TransferReason};
 
 /// The entry was not taken, and never will be.
@@ -29,186 +29,190 @@ use crate::{RaftEvent, TransferReason};
 #[error("this replica does not lead its log, or cannot take an entry just now")]
 pub struct NotLeader;
 
-pub(crate) struct Leader {
+pub(crate) struct LeaderState {
     pub replication: Replication,
     since: Moment,
     heartbeat_at: Moment,
     commit_notice: CommitNotice,
     /// The commit index at which entries have been waiting, and since when.
     waiting_at: Option<(LogIndex, Moment)>,
-    hand_over: Option<HandOver>,
-    petitions: Petitions,
+    transfer: Option<LeadershipTransfer>,
+    membership_queries: MembershipQueries,
 }
 
-impl Leader {
+impl LeaderState {
     /// The library has just won, and the term's first entry has been appended.
-    pub fn new(local: &mut Local) -> Self {
-        let (now, first) = (local.now, local.store().last.index);
-        assert_eq!(local.standing, Standing::Current, "only a disk that is current leads (I12)");
-        assert_eq!(local.store().last.term, local.term(), "a term opens with an entry of its own");
-        local.confirmation.begin_term(first);
-        local.is_full = false;
+    pub fn new(raft: &mut RaftCore) -> Self {
+        let (now, first) = (raft.now, raft.store().last.index);
+        assert_eq!(raft.standing, Standing::Current, "only a disk that is current leads (I12)");
+        assert_eq!(raft.store().last.term, raft.term(), "a term opens with an entry of its own");
+        raft.read_index.begin_term(first);
+        raft.is_full = false;
         Self {
-            replication: Replication::new(local),
+            replication: Replication::new(raft),
             since: now,
             heartbeat_at: now,
             commit_notice: CommitNotice { last: first, grew_at: Moment::START, due: now },
             waiting_at: None,
-            hand_over: None,
-            petitions: Petitions::default(),
+            transfer: None,
+            membership_queries: MembershipQueries::default(),
         }
     }
 
-    pub fn takes_proposals(&self, local: &Local) -> bool {
-        self.hand_over.is_none() && local.writes.backlog() <= LEADER_BACKLOG_BYTES
+    pub fn takes_proposals(&self, raft: &RaftCore) -> bool {
+        self.transfer.is_none() && raft.writes.backlog() <= LEADER_BACKLOG_BYTES
     }
 
     pub fn propose(
         &mut self,
-        local: &mut Local,
+        raft: &mut RaftCore,
         kind: EntryKind,
         data: Bytes,
     ) -> Result<Position, NotLeader> {
         let bytes = footprint(data.len());
-        if !self.takes_proposals(local) || !local.has_room_to_propose(bytes) {
+        if !self.takes_proposals(raft) || !raft.has_room_to_propose(bytes) {
             return Err(NotLeader);
         }
-        let position = local.originate(kind, data);
-        self.replication.on_proposal(local, kind, bytes);
-        local.confirmation.ride_on(position.index);
+        let position = raft.originate(kind, data);
+        self.replication.on_proposal(raft, kind, bytes);
+        raft.read_index.ride_on(position.index);
         Ok(position)
     }
 
     /// Returns whether there is such an heir. A hand-over that is under way goes on unchanged.
-    pub fn hand_over(
+    pub fn transfer_leadership(
         &mut self,
-        local: &mut Local,
+        raft: &mut RaftCore,
         to: Option<BrokerId>,
         why: TransferReason,
     ) -> bool {
-        let Some(hand_over) = HandOver::to(local, self.followers(), to) else { return false };
-        if self.hand_over.is_none() {
-            local.tell(RaftEvent::Transferring { to: hand_over.heir, why });
-            self.hand_over = Some(hand_over);
+        let Some(transfer) = LeadershipTransfer::to(raft, self.followers(), to) else {
+            return false;
+        };
+        if self.transfer.is_none() {
+            raft.tell(RaftEvent::Transferring { to: transfer.transferee, why });
+            self.transfer = Some(transfer);
         }
         true
     }
 
     /// If the peer is no voter, it will be told so.
-    pub fn on_petition(&mut self, local: &mut Local, peer: BrokerId) {
-        self.petitions.file(local, peer);
+    pub fn on_membership_query(&mut self, raft: &mut RaftCore, peer: BrokerId) {
+        self.membership_queries.add(raft, peer);
     }
 
-    pub fn on_new_life(&mut self, local: &mut Local, peer: BrokerId) {
-        self.petitions.withdraw(peer);
-        self.replication.on_new_life(local, peer);
+    pub fn on_new_boot(&mut self, raft: &mut RaftCore, peer: BrokerId) {
+        self.membership_queries.withdraw(peer);
+        self.replication.on_new_boot(raft, peer);
     }
 
     /// Looked at once in each heartbeat, and not before the voters have had the time to answer.
-    pub fn has_lost_quorum(&self, local: &Local, patient_until: Moment) -> bool {
-        let grace = (self.since + local.config.timing.election_max).max(patient_until);
-        local.now >= self.heartbeat_at.max(grace)
-            && !is_quorum(local, self.followers().live_voters(local).count())
+    pub fn has_lost_quorum(&self, raft: &RaftCore, patient_until: Moment) -> bool {
+        let grace = (self.since + raft.config.timing.election_max).max(patient_until);
+        raft.now >= self.heartbeat_at.max(grace)
+            && !is_quorum(raft, self.followers().live_voters(raft).count())
     }
 
     /// Voters whose disks are full or stalled still answer heartbeats. Whoever waits for an entry,
     /// or to read behind it, would hang (P8). Nobody waits for a term's first entry.
-    pub fn is_stalled(&mut self, local: &Local) -> bool {
-        if local.now < self.heartbeat_at {
+    pub fn is_stalled(&mut self, raft: &RaftCore) -> bool {
+        if raft.now < self.heartbeat_at {
             return false;
         }
-        let (commit, last) = (local.store().commit, local.store().last.index);
+        let (commit, last) = (raft.store().commit, raft.store().last.index);
         let is_waiting = (self.replication.first..last).contains(&commit);
-        let since = self.waiting_at.filter(|&(at, _)| at == commit).map_or(local.now, |it| it.1);
+        let since = self.waiting_at.filter(|&(at, _)| at == commit).map_or(raft.now, |it| it.1);
         self.waiting_at = is_waiting.then_some((commit, since));
-        let is_full = self.followers().voters(local).any(|(_, it)| it.report.full_since.is_some());
-        local.now - since >= local.config.timing.commit_patience(is_full) && is_waiting
+        let is_full = self.followers().voters(raft).any(|(_, it)| it.report.full_since.is_some());
+        raft.now - since >= raft.config.timing.commit_patience(is_full) && is_waiting
     }
 
-    pub fn silent_voters(&self, local: &Local) -> Vec<BrokerId> {
-        let voters = self.followers().voters(local).map(|(voter, _)| voter);
-        voters.filter(|&voter| !self.followers().is_live(local, voter)).collect()
+    pub fn silent_voters(&self, raft: &RaftCore) -> Vec<BrokerId> {
+        let voters = self.followers().voters(raft).map(|(voter, _)| voter);
+        voters.filter(|&voter| !self.followers().is_live(raft, voter)).collect()
     }
 
     /// Returns when to look again.
-    pub fn run(&mut self, local: &mut Local) -> Moment {
-        if local.now >= self.heartbeat_at {
-            self.heartbeat_at = local.now + local.config.timing.heartbeat;
-            self.replication.send_heartbeats(local);
-            if let Some(heir) = hand_over::heir_if_stalled(local, self.followers()) {
-                self.hand_over(local, Some(heir), TransferReason::DiskStalled);
-            } else if let Some(heir) = hand_over::heir_if_full(local, self.followers()) {
-                self.hand_over(local, Some(heir), TransferReason::LogFull);
-            } else if let Some(heir) = hand_over::heir_if_short_of_disk(local, self.followers()) {
-                self.hand_over(local, Some(heir), TransferReason::DiskShort);
+    pub fn run(&mut self, raft: &mut RaftCore) -> Moment {
+        if raft.now >= self.heartbeat_at {
+            self.heartbeat_at = raft.now + raft.config.timing.heartbeat;
+            self.replication.send_heartbeats(raft);
+            if let Some(transferee) = transfer::transferee_if_stalled(raft, self.followers()) {
+                self.transfer_leadership(raft, Some(transferee), TransferReason::DiskStalled);
+            } else if let Some(transferee) = transfer::transferee_if_full(raft, self.followers()) {
+                self.transfer_leadership(raft, Some(transferee), TransferReason::LogFull);
+            } else if let Some(transferee) =
+                transfer::transferee_if_short_of_disk(raft, self.followers())
+            {
+                self.transfer_leadership(raft, Some(transferee), TransferReason::DiskShort);
             }
         }
-        self.step_toward_wanted(local);
-        self.replication.replicate(local);
-        local.apply_committed();
-        self.run_confirmation(local);
-        if self.replication.is_settled(local) {
-            self.petitions.rule(local);
+        self.step_toward_wanted(raft);
+        self.replication.replicate(raft);
+        raft.apply_committed();
+        self.run_read_index(raft);
+        if self.replication.is_settled(raft) {
+            self.membership_queries.answer(raft);
         }
         let followers = self.replication.followers();
-        if let Some(failed) = self.hand_over.take_if(|hand_over| !hand_over.run(local, followers)) {
-            local.tell(RaftEvent::TransferFailed { to: failed.heir });
+        if let Some(failed) = self.transfer.take_if(|transfer| !transfer.run(raft, followers)) {
+            raft.tell(RaftEvent::TransferFailed { to: failed.transferee });
         }
-        self.heartbeat_at.min(self.tell_commit(local))
+        self.heartbeat_at.min(self.tell_commit(raft))
     }
 
-    fn step_toward_wanted(&mut self, local: &mut Local) {
-        match membership::next_step(local, &self.replication) {
-            Some(Step::HandOver) => {
-                self.hand_over(local, None, TransferReason::Removed);
+    fn step_toward_wanted(&mut self, raft: &mut RaftCore) {
+        match membership::next_step(raft, &self.replication) {
+            Some(MembershipStep::TransferLeadership) => {
+                self.transfer_leadership(raft, None, TransferReason::Removed);
             }
-            Some(Step::Propose { next, promoted }) if self.takes_proposals(local) => {
-                assert_is_safe_change(local, &next);
+            Some(MembershipStep::Propose { next, promoted }) if self.takes_proposals(raft) => {
+                assert_is_safe_change(raft, &next);
                 if let Some((promoted, disk)) = promoted {
-                    let known = local.disks.registration(promoted);
+                    let known = raft.disks.registration(promoted);
                     // Whoever is sent the entry is thereby told which disk it means.
-                    if (known.term, known.disk) != (local.term(), disk) {
-                        local.register(promoted, known.next_in(local.term(), disk));
+                    if (known.term, known.disk) != (raft.term(), disk) {
+                        raft.register(promoted, known.next_in(raft.term(), disk));
                     }
                     // The library would commit at once whatever it shares with the new voter.
-                    self.replication.start_over_with(local, promoted);
+                    self.replication.start_over_with(raft, promoted);
                 }
                 // If this is refused, a later poll tries again.
-                let _ = self.propose(local, EntryKind::Membership, format::encode(&next));
+                let _ = self.propose(raft, EntryKind::Membership, format::encode(&next));
             }
             _ => {}
         }
     }
 
-    fn run_confirmation(&mut self, local: &mut Local) {
-        let applied = local.applied();
-        local.confirmation.end_entry_rounds(applied);
-        self.end_heartbeat_round(local);
-        if local.confirmation.start_heartbeat_round(applied) {
-            let voters: Vec<_> = self.followers().voters(local).map(|(voter, _)| voter).collect();
+    fn run_read_index(&mut self, raft: &mut RaftCore) {
+        let applied = raft.applied();
+        raft.read_index.end_entry_rounds(applied);
+        self.end_heartbeat_round(raft);
+        if raft.read_index.start_heartbeat_round(applied) {
+            let voters: Vec<_> = self.followers().voters(raft).map(|(voter, _)| voter).collect();
             for voter in voters {
-                self.replication.send_heartbeat(local, voter);
+                self.replication.send_heartbeat(raft, voter);
             }
             // A sole voter waits for nobody.
-            self.end_heartbeat_round(local);
+            self.end_heartbeat_round(raft);
         }
     }
 
-    fn end_heartbeat_round(&self, local: &mut Local) {
-        if let Some(round) = local.confirmation.heartbeat_round() {
-            let has_quorum = self.followers().have_answered(local, round);
-            local.confirmation.end_heartbeat_round(has_quorum);
+    fn end_heartbeat_round(&self, raft: &mut RaftCore) {
+        if let Some(round) = raft.read_index.heartbeat_round() {
+            let has_quorum = self.followers().have_answered(raft, round);
+            raft.read_index.end_heartbeat_round(has_quorum);
         }
     }
 
     /// Returns when to look again.
-    fn tell_commit(&mut self, local: &mut Local) -> Moment {
-        let (last, lull) = (local.store().last.index, local.config.timing.round_trip());
-        let due = self.commit_notice.due(local.now, last, lull);
-        if local.now < due {
+    fn tell_commit(&mut self, raft: &mut RaftCore) -> Moment {
+        let (last, lull) = (raft.store().last.index, raft.config.timing.round_trip());
+        let due = self.commit_notice.due(raft.now, last, lull);
+        if raft.now < due {
             return due;
         }
-        self.replication.tell_commit(local);
+        self.replication.tell_commit(raft);
         Moment::NEVER
     }
 
@@ -216,45 +220,45 @@ impl Leader {
         self.replication.followers()
     }
 
-    pub fn in_sync(&self, local: &Local, now: Moment) -> Vec<BrokerId> {
-        self.followers().in_sync(local, now)
+    pub fn in_sync(&self, raft: &RaftCore, now: Moment) -> Vec<BrokerId> {
+        self.followers().in_sync(raft, now)
     }
 
-    pub fn is_fit_to_lead(&self, local: &Local, voter: BrokerId, now: Moment) -> bool {
-        hand_over::is_fit(local, self.followers(), voter, now)
+    pub fn is_fit_to_lead(&self, raft: &RaftCore, voter: BrokerId, now: Moment) -> bool {
+        transfer::is_fit(raft, self.followers(), voter, now)
     }
 
-    pub fn has_a_shorter_disk(&self, local: &Local, voter: BrokerId) -> bool {
-        hand_over::has_a_shorter_disk(local, self.followers(), voter)
+    pub fn has_a_shorter_disk(&self, raft: &RaftCore, voter: BrokerId) -> bool {
+        transfer::has_a_shorter_disk(raft, self.followers(), voter)
     }
 
-    pub fn quota_for_the_log(&self, local: &Local) -> u64 {
-        quota::for_the_log(local, self.followers())
+    pub fn quota_for_the_log(&self, raft: &RaftCore) -> u64 {
+        quota::for_the_log(raft, self.followers())
     }
 
-    pub fn quota_for_ranges(&self, local: &Local) -> u64 {
-        quota::for_ranges(local, self.followers())
+    pub fn quota_for_ranges(&self, raft: &RaftCore) -> u64 {
+        quota::for_ranges(raft, self.followers())
     }
 
     /// Among the voters, and the learners that are to vote.
-    pub fn smallest_configured_quota(&self, local: &Local) -> u64 {
-        let members = local.store().voters().iter().chain(&local.orders.wanted.voters);
-        quota::smallest_configured(local, self.followers(), members)
+    pub fn smallest_configured_quota(&self, raft: &RaftCore) -> u64 {
+        let members = raft.store().voters().iter().chain(&raft.orders.wanted.voters);
+        quota::smallest_configured(raft, self.followers(), members)
     }
 
-    pub fn replicated_everywhere(&self, local: &Local) -> Option<LogIndex> {
-        self.followers().replicated_everywhere(local)
+    pub fn replicated_everywhere(&self, raft: &RaftCore) -> Option<LogIndex> {
+        self.followers().replicated_everywhere(raft)
     }
 }
 
 /// Any majority of the old voters must overlap any of the new (thesis §4.1). A leader that has not
 /// committed in its own term may not know of a rival's change, so it must make none.
-fn assert_is_safe_change(local: &Local, next: &Membership) {
-    let store = local.store();
+fn assert_is_safe_change(raft: &RaftCore, next: &Membership) {
+    let store = raft.store();
     let changed = store.voters().symmetric_difference(&next.voters).count();
     assert!(changed <= 1, "voters change one at a time");
     assert!(store.pending_membership().is_none(), "the last change is committed before the next");
-    assert_eq!(store.committed().term, local.term(), "a leader commits before it changes members");
+    assert_eq!(store.committed().term, raft.term(), "a leader commits before it changes members");
 }
 
 /// When followers are told of a commit. On a busy log the next append does it at no cost, so it is

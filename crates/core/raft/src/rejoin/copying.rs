@@ -7,8 +7,8 @@ use weir_types::{BrokerId, LogIndex, Moment, Position};
 use weir_wal::Checkpoint;
 
 use crate::config::FOLLOWER_BACKLOG_BYTES;
-use crate::local::{Fit, Local};
-use crate::message::{Body, NextPiece, Nonce, Piece};
+use crate::message::{CopyRequest, Nonce, Piece, Rpc};
+use crate::raft_core::{Fit, RaftCore};
 use crate::{RaftEvent, Trouble};
 
 pub(super) struct Copying {
@@ -21,19 +21,19 @@ pub(super) struct Copying {
 }
 
 impl Copying {
-    pub fn new(local: &Local, source: BrokerId, target: Position) -> Self {
-        let (reached, now) = (local.store().committed(), local.now);
+    pub fn new(raft: &RaftCore, source: BrokerId, target: Position) -> Self {
+        let (reached, now) = (raft.store().committed(), raft.now);
         Self { source, target, reached, ask_at: now, heard_at: now }
     }
 
     /// The log is as good as the target.
-    pub fn is_done(&self, local: &Local) -> bool {
-        let store = local.store();
+    pub fn is_done(&self, raft: &RaftCore) -> bool {
+        let store = raft.store();
         store.exists() && (store.last >= self.target || store.base() >= self.target.index)
     }
 
-    pub fn is_source_lost(&self, local: &Local) -> bool {
-        local.now - self.heard_at > local.config.timing.election_max * 4
+    pub fn is_source_lost(&self, raft: &RaftCore) -> bool {
+        raft.now - self.heard_at > raft.config.timing.election_max * 4
     }
 
     pub fn heard_from(&mut self, peer: BrokerId, now: Moment) {
@@ -42,42 +42,42 @@ impl Copying {
         }
     }
 
-    pub fn ask_if_due(&mut self, local: &mut Local, nonce: Nonce) {
-        if local.now < self.ask_at || local.writes.backlog() >= FOLLOWER_BACKLOG_BYTES {
+    pub fn ask_if_due(&mut self, raft: &mut RaftCore, nonce: Nonce) {
+        if raft.now < self.ask_at || raft.writes.backlog() >= FOLLOWER_BACKLOG_BYTES {
             return;
         }
-        self.ask_at = local.now + local.config.timing.election_min;
-        let store = local.store();
+        self.ask_at = raft.now + raft.config.timing.election_min;
+        let store = raft.store();
         if self.reached.index < store.commit {
             self.reached = store.committed();
         }
         let base = store.exists().then(|| store.base());
-        let asked = NextPiece { nonce, target: self.target, base, after: self.reached };
-        local.send(self.source, Body::NextPiece(asked));
+        let asked = CopyRequest { nonce, target: self.target, base, after: self.reached };
+        raft.send(self.source, Rpc::CopyRequest(asked));
     }
 
-    pub fn on_checkpoint(&mut self, local: &mut Local, checkpoint: Checkpoint) {
-        if local.store().is_advanced_by(&checkpoint) && local.has_room_for(&checkpoint) {
-            self.reach(checkpoint.position, local.now);
+    pub fn on_checkpoint(&mut self, raft: &mut RaftCore, checkpoint: Checkpoint) {
+        if raft.store().is_advanced_by(&checkpoint) && raft.has_room_for(&checkpoint) {
+            self.reach(checkpoint.position, raft.now);
             let through = checkpoint.position.index;
-            local.tell(RaftEvent::InstalledSnapshot { from: self.source, through });
-            local.take_checkpoint(checkpoint);
+            raft.tell(RaftEvent::InstalledSnapshot { from: self.source, through });
+            raft.take_checkpoint(checkpoint);
         }
     }
 
-    pub fn on_entries(&mut self, local: &mut Local, commit: LogIndex, mut piece: Piece) {
-        let store = local.store();
+    pub fn on_entries(&mut self, raft: &mut RaftCore, commit: LogIndex, mut piece: Piece) {
+        let store = raft.store();
         let follows_on = store.exists() && store.holds(piece.after);
         if piece.after != self.reached || !follows_on || piece.after.index < store.commit {
             return;
         }
-        let Fit { held, fitting } = local.fit(&piece.entries, store.space.reserve() / 2);
+        let Fit { held, fitting } = raft.fit(&piece.entries, store.space.reserve() / 2);
         piece.entries.truncate(fitting);
         let last = piece.last();
         if fitting > 0 {
-            self.reach(last, local.now);
+            self.reach(last, raft.now);
         }
-        local.append_copied(piece.entries.split_off(held), commit.min(last.index));
+        raft.append_copied(piece.entries.split_off(held), commit.min(last.index));
     }
 
     pub fn trouble(&self) -> Trouble {

@@ -6,33 +6,33 @@
 //! it copies the best log. A leader's ruling that it is no voter takes the place of the answers.
 //!
 //! A voter also registers a new id for its disk before the last round. Each voter stores that before
-//! it answers, which shuts out every other disk that this broker has had (`local/disks.rs`).
+//! it answers, which shuts out every other disk that this broker has had (`raft_core/disks.rs`).
 //!
 //! Invariant: it neither votes nor acknowledges until its disk holds the highest term as one that
 //! it has voted in, and a log as good as the best.
 
-mod census;
 mod copiers;
 mod copying;
+mod responses;
 
 use std::collections::BTreeSet;
 
 use weir_types::{BrokerId, LogIndex, Moment, Term};
 use weir_wal::{DiskId, Standing, Vote};
 
-pub(crate) use self::census::{Electorate, Testimony};
 pub(crate) use self::copiers::Copiers;
+pub(crate) use self::responses::{RecoveryResponse, VoterSet};
 
-use self::census::Census;
 use self::copying::Copying;
+use self::responses::RecoveryResponses;
 use crate::Trouble;
-use crate::local::Local;
-use crate::message::{Body, Nonce, Ruling};
+use crate::message::{Nonce, NotAVoter, Rpc};
+use crate::raft_core::RaftCore;
 
 #[derive(Default)]
 pub(crate) struct Rejoin {
     nonce: Nonce,
-    census: Census,
+    responses: RecoveryResponses,
     /// Who had answered this life before the present round began.
     fenced: BTreeSet<BrokerId>,
     /// Who has sent this replica Raft messages, and so probably leads.
@@ -63,9 +63,9 @@ struct Conditions {
 pub(crate) struct Probation(pub LogIndex);
 
 impl Rejoin {
-    pub fn new(local: &Local) -> Self {
-        let mut rejoin = Self { waiting_since: local.now, ..Self::default() };
-        rejoin.begin_round(local);
+    pub fn new(raft: &RaftCore) -> Self {
+        let mut rejoin = Self { waiting_since: raft.now, ..Self::default() };
+        rejoin.begin_round(raft);
         rejoin
     }
 
@@ -74,51 +74,51 @@ impl Rejoin {
     }
 
     /// Only answers from voters that have stored the whole registry count, so it asks again.
-    pub fn on_registry_changed(&mut self, local: &Local) {
+    pub fn on_registry_changed(&mut self, raft: &RaftCore) {
         if self.is_asking() {
-            self.waiting_since = local.now;
-            self.begin_round(local);
+            self.waiting_since = raft.now;
+            self.begin_round(raft);
         }
     }
 
-    pub fn on_superseded(&mut self, local: &Local) {
-        (self.registered, self.is_superseded) = (None, local.store().exists());
-        self.waiting_since = local.now;
-        self.begin_round(local);
+    pub fn on_superseded(&mut self, raft: &RaftCore) {
+        (self.registered, self.is_superseded) = (None, raft.store().exists());
+        self.waiting_since = raft.now;
+        self.begin_round(raft);
     }
 
-    pub fn begin_round(&mut self, local: &Local) {
+    pub fn begin_round(&mut self, raft: &RaftCore) {
         self.nonce.0 += 1;
         self.conditions = None;
-        self.ask_at = local.now;
-        self.fenced.extend(self.census.next_round());
-        self.census.record(local.config.me, testimony(local));
+        self.ask_at = raft.now;
+        self.fenced.extend(self.responses.next_round());
+        self.responses.record(raft.config.me, recovery_response(raft));
     }
 
     /// Returns its probation once the replica has rejoined.
-    pub fn run(&mut self, local: &mut Local) -> Option<Probation> {
+    pub fn run(&mut self, raft: &mut RaftCore) -> Option<Probation> {
         if self.is_asking() {
-            self.weigh_answers(local);
+            self.weigh_answers(raft);
         }
         if let Some(Conditions { copying, term, probation }) = &mut self.conditions {
-            if copying.is_done(local) {
+            if copying.is_done(raft) {
                 // An earlier life may have voted in this term. A vote for itself rules out any
                 // other.
-                let term = testimony(local).term.max(*term);
-                local.resume_in(Vote { term, voted_for: Some(local.config.me) });
+                let term = recovery_response(raft).term.max(*term);
+                raft.resume_in(Vote { term, voted_for: Some(raft.config.me) });
                 return Some(*probation);
-            } else if copying.is_source_lost(local) {
-                self.begin_round(local);
+            } else if copying.is_source_lost(raft) {
+                self.begin_round(raft);
             } else {
-                copying.ask_if_due(local, self.nonce);
+                copying.ask_if_due(raft, self.nonce);
             }
         }
-        if local.now >= self.next_wake() {
-            self.ask_at = local.now + local.config.timing.heartbeat;
+        if raft.now >= self.next_wake() {
+            self.ask_at = raft.now + raft.config.timing.heartbeat;
             // Those who have answered are asked again: one may have become a leader that can give
             // a ruling, or have learned that a silent voter was removed.
-            for peer in self.whom_to_ask(local) {
-                local.send(peer, Body::Ask(self.nonce));
+            for peer in self.whom_to_ask(raft) {
+                raft.send(peer, Rpc::RecoveryRequest(self.nonce));
             }
         }
         None
@@ -132,113 +132,113 @@ impl Rejoin {
         self.conditions.is_none()
     }
 
-    fn whom_to_ask(&self, local: &Local) -> BTreeSet<BrokerId> {
-        let mut peers = self.census.voters();
-        peers.extend(local.orders.contacts.iter().chain(&self.overheard));
-        if local.store().voters().len() == 1 {
-            peers.extend(&local.store().membership().learners);
+    fn whom_to_ask(&self, raft: &RaftCore) -> BTreeSet<BrokerId> {
+        let mut peers = self.responses.voters();
+        peers.extend(raft.orders.contacts.iter().chain(&self.overheard));
+        if raft.store().voters().len() == 1 {
+            peers.extend(&raft.store().membership().learners);
         }
-        peers.remove(&local.config.me);
+        peers.remove(&raft.config.me);
         peers
     }
 
     /// Ends the asking if the answers allow it, or begins the next round.
-    fn weigh_answers(&mut self, local: &mut Local) {
-        if self.may_wrongly_seem_alone(local) || !self.has_all_answers(local) {
+    fn weigh_answers(&mut self, raft: &mut RaftCore) {
+        if self.may_wrongly_seem_alone(raft) || !self.has_all_answers(raft) {
             return;
         }
-        let (census, me) = (&self.census, local.config.me);
-        let Some((best, source)) = census.best_log() else { return };
+        let (responses, me) = (&self.responses, raft.config.me);
+        let Some((best, source)) = responses.best_log() else { return };
 
         // A voter's first answer only shows that it is fenced. It takes another round to count.
         let is_first_answer = |voter: &BrokerId| {
-            *voter != me && census.has_answered(*voter) && !self.fenced.contains(voter)
+            *voter != me && responses.has_answered(*voter) && !self.fenced.contains(voter)
         };
-        let has_first_answers = census.voters().iter().any(is_first_answer);
-        let has_every_commit = census.lost_majority().is_none() && !census.is_outdated(best);
+        let has_first_answers = responses.voters().iter().any(is_first_answer);
+        let has_every_commit = responses.lost_majority().is_none() && !responses.is_outdated(best);
         // A copy would bring a learner the promotion that a leader withholds. And not even the
         // operator's word lets the log end before what has been applied from it.
-        let may_finish = (self.is_vouched || (has_every_commit && !census.is_promoting(me)))
-            && best.index >= local.applied();
-        let is_voter = census.voters().contains(&me);
+        let may_finish = (self.is_vouched || (has_every_commit && !responses.is_promoting(me)))
+            && best.index >= raft.applied();
+        let is_voter = responses.voters().contains(&me);
         // Not sooner: a broker that was started on the wrong disk, and cannot rejoin with it, must
         // not supersede the right one.
         let must_register = may_finish && is_voter && self.registered.is_none();
-        let may_yet_claim = local.clean_stop.is_some() && local.now < local.orders.claim_due;
-        if must_register && may_yet_claim && census.voters().len() > 1 {
+        let may_yet_claim = raft.clean_stop.is_some() && raft.now < raft.orders.claim_due;
+        if must_register && may_yet_claim && responses.voters().len() > 1 {
             return;
         }
         if must_register {
-            self.registered = Some(local.register_new_disk());
+            self.registered = Some(raft.register_new_disk());
         }
         if must_register || has_first_answers {
-            self.waiting_since = local.now;
-            self.begin_round(local);
+            self.waiting_since = raft.now;
+            self.begin_round(raft);
         } else if may_finish {
-            let (copying, term) = (Copying::new(local, source, best), census.highest_term());
+            let (copying, term) = (Copying::new(raft, source, best), responses.highest_term());
             if !is_voter {
-                self.start_as_learner(local);
+                self.start_as_learner(raft);
             }
             self.conditions = Some(Conditions { copying, term, probation: Probation::default() });
         }
     }
 
     /// No voter need have stored what it registered, so it must not get a voice under that id.
-    fn start_as_learner(&mut self, local: &mut Local) {
+    fn start_as_learner(&mut self, raft: &mut RaftCore) {
         self.registered = None;
-        local.take_unregistered_disk();
+        raft.take_unregistered_disk();
     }
 
     /// A sole voter's disk may be a copy from before the log grew, which only others can tell.
-    fn may_wrongly_seem_alone(&self, local: &Local) -> bool {
-        let voters = self.census.voters();
-        if voters.len() != 1 || !voters.contains(&local.config.me) {
+    fn may_wrongly_seem_alone(&self, raft: &RaftCore) -> bool {
+        let voters = self.responses.voters();
+        if voters.len() != 1 || !voters.contains(&raft.config.me) {
             return false;
         }
-        let has_waited = local.now - self.waiting_since >= local.config.timing.election_min;
-        let may_yet_hear = !has_waited && self.silent_peers(local).next().is_some();
-        may_yet_hear || (self.lacks_peers(local) && !self.is_vouched)
+        let has_waited = raft.now - self.waiting_since >= raft.config.timing.election_min;
+        let may_yet_hear = !has_waited && self.silent_peers(raft).next().is_some();
+        may_yet_hear || (self.lacks_peers(raft) && !self.is_vouched)
     }
 
     /// Only the operator's word excuses a voter: after one timeout if it has never answered, and
     /// after two if it has.
-    fn has_all_answers(&self, local: &Local) -> bool {
-        let timeout = local.config.timing.election_min;
+    fn has_all_answers(&self, raft: &RaftCore) -> bool {
+        let timeout = raft.config.timing.election_min;
         let is_excused = |voter: &BrokerId| {
             let patience = if self.fenced.contains(voter) { timeout * 2 } else { timeout };
-            self.is_vouched && local.now - self.waiting_since >= patience
+            self.is_vouched && raft.now - self.waiting_since >= patience
         };
-        self.census.missing().iter().all(is_excused)
+        self.responses.missing().iter().all(is_excused)
     }
 
-    fn lacks_peers(&self, local: &Local) -> bool {
-        self.census.answers() <= local.orders.expected_peers
+    fn lacks_peers(&self, raft: &RaftCore) -> bool {
+        self.responses.answers() <= raft.orders.expected_peers
     }
 
-    fn silent_peers(&self, local: &Local) -> impl Iterator<Item = BrokerId> {
-        self.whom_to_ask(local).into_iter().filter(|&peer| !self.census.has_answered(peer))
+    fn silent_peers(&self, raft: &RaftCore) -> impl Iterator<Item = BrokerId> {
+        self.whom_to_ask(raft).into_iter().filter(|&peer| !self.responses.has_answered(peer))
     }
 
     /// All that a mute replica heeds, but for a ruling and what others want of it.
-    pub fn hear(&mut self, local: &mut Local, from: BrokerId, body: Body) {
+    pub fn hear(&mut self, raft: &mut RaftCore, from: BrokerId, body: Rpc) {
         match body {
-            Body::Answer(nonce, answer) => self.on_answer(local, from, nonce, answer),
-            Body::CopiedCheckpoint(nonce, parcel) => {
+            Rpc::RecoveryResponse(nonce, answer) => self.on_answer(raft, from, nonce, answer),
+            Rpc::CopiedCheckpoint(nonce, snapshot) => {
                 if let Some(copying) = self.copying(nonce) {
-                    copying.on_checkpoint(local, parcel.into());
+                    copying.on_checkpoint(raft, snapshot.into());
                 }
             }
-            Body::CopiedEntries { nonce, commit, piece } => {
+            Rpc::CopiedEntries { nonce, commit, piece } => {
                 if let Some(copying) = self.copying(nonce) {
-                    copying.on_entries(local, commit, piece);
+                    copying.on_entries(raft, commit, piece);
                 }
             }
-            Body::CopyGone(nonce) => {
+            Rpc::CopyGone(nonce) => {
                 if nonce == self.nonce {
-                    self.begin_round(local);
+                    self.begin_round(raft);
                 }
             }
-            _ => self.overhear(local, from),
+            _ => self.overhear(raft, from),
         }
     }
 
@@ -249,26 +249,31 @@ impl Rejoin {
         }
     }
 
-    fn on_answer(&mut self, local: &Local, from: BrokerId, nonce: Nonce, answer: Testimony) {
+    fn on_answer(
+        &mut self,
+        raft: &RaftCore,
+        from: BrokerId,
+        nonce: Nonce,
+        answer: RecoveryResponse,
+    ) {
         if nonce == self.nonce {
-            let known = self.census.voters();
-            self.census.record(from, answer);
-            if !self.census.voters().is_subset(&known) {
-                self.ask_at = local.now;
+            let known = self.responses.voters();
+            self.responses.record(from, answer);
+            if !self.responses.voters().is_subset(&known) {
+                self.ask_at = raft.now;
             }
         }
     }
 
     /// No leader promotes a life before it says that it may vote, so a ruling never goes stale.
-    pub fn on_ruling(&mut self, local: &mut Local, from: BrokerId, ruling: Ruling) {
+    pub fn on_not_a_voter(&mut self, raft: &mut RaftCore, from: BrokerId, answer: NotAVoter) {
         if self.is_asking() {
             // Raft will bring the entries. It only needs some log to add them to.
-            let store = local.store();
-            let target = if store.exists() { store.last } else { ruling.checkpoint };
-            let (copying, probation) =
-                (Copying::new(local, from, target), Probation(ruling.commit));
-            self.start_as_learner(local);
-            self.conditions = Some(Conditions { copying, term: ruling.term, probation });
+            let store = raft.store();
+            let target = if store.exists() { store.last } else { answer.checkpoint };
+            let (copying, probation) = (Copying::new(raft, from, target), Probation(answer.commit));
+            self.start_as_learner(raft);
+            self.conditions = Some(Conditions { copying, term: answer.term, probation });
         }
     }
 
@@ -279,68 +284,68 @@ impl Rejoin {
     }
 
     /// The peer has said something that only a replica with a voice may heed.
-    fn overhear(&mut self, local: &mut Local, peer: BrokerId) {
+    fn overhear(&mut self, raft: &mut RaftCore, peer: BrokerId) {
         if self.overheard.insert(peer) {
-            self.ask(local, peer);
+            self.ask(raft, peer);
         }
     }
 
     /// Asks one peer out of turn.
-    pub fn ask(&self, local: &mut Local, peer: BrokerId) {
+    pub fn ask(&self, raft: &mut RaftCore, peer: BrokerId) {
         if self.is_asking() {
-            local.send(peer, Body::Ask(self.nonce));
+            raft.send(peer, Rpc::RecoveryRequest(self.nonce));
         }
     }
 
     /// Who votes, as far as it has heard. Its own log may be out of date.
     pub fn voters(&self) -> BTreeSet<BrokerId> {
-        self.census.voters()
+        self.responses.voters()
     }
 
     /// The voters without whose answers it cannot go on.
     pub fn awaited(&self) -> Vec<BrokerId> {
-        if self.is_asking() { self.census.missing() } else { Vec::new() }
+        if self.is_asking() { self.responses.missing() } else { Vec::new() }
     }
 
-    pub fn trouble(&self, local: &Local) -> Trouble {
-        let (voters, missing) = (self.census.voters(), self.census.missing());
+    pub fn trouble(&self, raft: &RaftCore) -> Trouble {
+        let (voters, missing) = (self.responses.voters(), self.responses.missing());
         if let Some(conditions) = &self.conditions {
             conditions.copying.trouble()
-        } else if let Some(lost) = self.census.lost_majority() {
+        } else if let Some(lost) = self.responses.lost_majority() {
             Trouble::MajorityLost(lost)
         } else if voters.is_empty() {
             Trouble::NoLog
         } else if self.is_superseded && !missing.is_empty() {
             Trouble::Superseded(missing)
-        } else if !missing.is_empty() && local.standing == Standing::Incomplete {
+        } else if !missing.is_empty() && raft.standing == Standing::Incomplete {
             Trouble::Incomplete(missing)
         } else if !missing.is_empty() {
             Trouble::WaitingFor(missing)
-        } else if voters.len() == 1 && self.lacks_peers(local) {
+        } else if voters.len() == 1 && self.lacks_peers(raft) {
             Trouble::Alone
         } else {
-            Trouble::WaitingFor(self.silent_peers(local).collect())
+            Trouble::WaitingFor(self.silent_peers(raft).collect())
         }
     }
 }
 
 /// Mute replicas answer too, so that a cluster that lost power starts by itself.
-pub(crate) fn answer(local: &mut Local, to: BrokerId, nonce: Nonce) {
-    local.send(to, Body::Answer(nonce, testimony(local)));
+pub(crate) fn answer(raft: &mut RaftCore, to: BrokerId, nonce: Nonce) {
+    raft.send(to, Rpc::RecoveryResponse(nonce, recovery_response(raft)));
 }
 
 /// For a replica that is not mute, but may have been removed. It wants a ruling and not the
 /// answers.
-pub(crate) fn petition(local: &mut Local) {
-    for peer in &local.orders.contacts | local.store().voters() {
-        if peer != local.config.me {
-            local.send(peer, Body::Ask(Nonce::default()));
+pub(crate) fn query_membership(raft: &mut RaftCore) {
+    for peer in &raft.orders.contacts | raft.store().voters() {
+        if peer != raft.config.me {
+            raft.send(peer, Rpc::RecoveryRequest(Nonce::default()));
         }
     }
 }
 
-fn testimony(local: &Local) -> Testimony {
+fn recovery_response(raft: &RaftCore) -> RecoveryResponse {
     // Whatever its broker acknowledged as a voter is on the registered disk.
-    let is_complete = local.standing != Standing::Incomplete && local.disks.is_registered();
-    Testimony::of(local.store(), local.term(), is_complete, local.dismissed_at)
+    let is_complete = raft.standing != Standing::Incomplete && raft.disks.is_registered();
+    RecoveryResponse::of(raft.store(), raft.term(), is_complete, raft.dismissed_at)
 }

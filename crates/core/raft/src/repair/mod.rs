@@ -18,17 +18,17 @@ use weir_wal::{Checkpoint, Entry};
 
 pub(crate) use self::donor::Donor;
 
-use self::search::Search;
-use crate::local::{Input, Local, Store};
-use crate::message::{Body, NoCopy, Wanted};
+use self::search::RepairSearch;
+use crate::message::{NoCopy, Rpc, WantedCopy};
+use crate::raft_core::{LogStore, RaftCore, RaftInput};
 use crate::raft_event::StepDownReason;
 use crate::{RaftEvent, Trouble};
 
 #[derive(Default)]
-pub(crate) struct Repair {
-    search: Option<Search>,
+pub(crate) struct Repairer {
+    search: Option<RepairSearch>,
     /// The last search for the first of the damage, if it found nothing, and since when none has.
-    failed: Option<(Search, Moment)>,
+    failed: Option<(RepairSearch, Moment)>,
     /// The next search is for damage from here on. So one part that has no good copy within reach
     /// does not keep the rest from being repaired.
     cursor: LogIndex,
@@ -37,142 +37,141 @@ pub(crate) struct Repair {
     last_donor: Option<BrokerId>,
 }
 
-impl Repair {
+impl Repairer {
     /// Asks whomever is due, the members and `others`. Returns when to look again.
-    pub fn run(&mut self, local: &mut Local, others: &BTreeSet<BrokerId>) -> Moment {
-        let store = local.store();
+    pub fn run(&mut self, raft: &mut RaftCore, others: &BTreeSet<BrokerId>) -> Moment {
+        let store = raft.store();
         if store.damage.is_empty() {
             *self = Self::default();
             return Moment::NEVER;
         }
         self.search.take_if(|search| !is_damaged(store, search.wanted));
         self.failed.take_if(|(search, _)| !is_damaged(store, search.wanted));
-        if let Some(over) = self.search.take_if(|search| search.is_over(local.now)) {
-            self.give_up_for_now(local, over);
+        if let Some(over) = self.search.take_if(|search| search.is_over(raft.now)) {
+            self.give_up_for_now(raft, over);
         }
         // One piece at a time, so that repairs cannot swamp the disk.
-        if self.search.is_none() && local.now >= self.search_at && !local.is_repairing() {
+        if self.search.is_none() && raft.now >= self.search_at && !raft.is_repairing() {
             let wanted = wanted_from(store, self.cursor).or(wanted_from(store, LogIndex(0)));
-            self.search = wanted.map(|it| Search::new(local, it, self.last_donor, others));
+            self.search = wanted.map(|it| RepairSearch::new(raft, it, self.last_donor, others));
         }
         match &mut self.search {
-            Some(search) => search.ask_if_due(local),
-            None if local.now < self.search_at => self.search_at,
+            Some(search) => search.ask_if_due(raft),
+            None if raft.now < self.search_at => self.search_at,
             None => Moment::NEVER,
         }
     }
 
-    fn give_up_for_now(&mut self, local: &Local, over: Search) {
+    fn give_up_for_now(&mut self, raft: &RaftCore, over: RepairSearch) {
         self.cursor = match over.wanted {
-            Wanted::Checkpoint(_) => local.store().base().next(),
-            Wanted::Entries { last, .. } => last.next(),
+            WantedCopy::Checkpoint(_) => raft.store().base().next(),
+            WantedCopy::Entries { last, .. } => last.next(),
         };
-        if wanted_from(local.store(), self.cursor).is_none() {
+        if wanted_from(raft.store(), self.cursor).is_none() {
             self.cursor = LogIndex(0);
-            self.search_at = local.now + local.config.timing.heartbeat * 2;
+            self.search_at = raft.now + raft.config.timing.heartbeat * 2;
         }
-        if wanted_from(local.store(), LogIndex(0))
+        if wanted_from(raft.store(), LogIndex(0))
             .is_some_and(|it| it.start() == over.wanted.start())
         {
             let before =
                 self.failed.take().filter(|(it, _)| it.wanted.start() == over.wanted.start());
-            self.failed = Some((over, before.map_or(local.now, |(_, since)| since)));
+            self.failed = Some((over, before.map_or(raft.now, |(_, since)| since)));
         }
     }
 
     /// A copy is as good if it comes late, or from a peer that was not asked.
-    pub fn on_entries(&mut self, local: &mut Local, from: BrokerId, mut entries: Vec<Entry>) {
-        let store = local.store();
+    pub fn on_entries(&mut self, raft: &mut RaftCore, from: BrokerId, mut entries: Vec<Entry>) {
+        let store = raft.store();
         let is_wanted = |entry: &Entry| {
             store.holds(entry.position) && store.damage.run_at(entry.position.index).is_some()
         };
         entries.truncate(entries.iter().take_while(|entry| is_wanted(entry)).count());
         if !entries.is_empty() {
             self.last_donor = Some(from);
-            local.repair(entries);
+            raft.repair(entries);
         }
     }
 
     /// It takes the place of a damaged one, or of damaged entries that the peer has dropped.
-    pub fn on_checkpoint(&mut self, local: &mut Local, from: BrokerId, checkpoint: Checkpoint) {
-        let (store, position) = (local.store(), checkpoint.position);
-        let first = wanted_from(store, LogIndex(0)).map(Wanted::start);
+    pub fn on_checkpoint(&mut self, raft: &mut RaftCore, from: BrokerId, checkpoint: Checkpoint) {
+        let (store, position) = (raft.store(), checkpoint.position);
+        let first = wanted_from(store, LogIndex(0)).map(WantedCopy::start);
         if first.is_none_or(|first| first.index > position.index)
             || !store.is_advanced_by(&checkpoint)
-            || !local.has_room_for(&checkpoint)
+            || !raft.has_room_for(&checkpoint)
         {
             return;
         }
         // A leader's state machine must not be replaced under it.
-        if position.index > local.applied() && local.library.is_leader() {
-            local.tell(RaftEvent::SteppedDown(StepDownReason::Damage));
-            local.library.step_down();
+        if position.index > raft.applied() && raft.raft_rs.is_leader() {
+            raft.tell(RaftEvent::SteppedDown(StepDownReason::Damage));
+            raft.raft_rs.step_down();
         }
         // No log may hold a term that its replica has not reached.
-        if position.term > local.term() {
-            local.step(from, position.term, Input::Alive);
+        if position.term > raft.term() {
+            raft.step(from, position.term, RaftInput::HeartbeatResponse);
         }
         self.last_donor = Some(from);
-        local.tell(RaftEvent::InstalledSnapshot { from, through: position.index });
-        local.take_checkpoint(checkpoint);
+        raft.tell(RaftEvent::InstalledSnapshot { from, through: position.index });
+        raft.take_checkpoint(checkpoint);
     }
 
-    pub fn on_no_copy(&mut self, from: BrokerId, wanted: Wanted, why: NoCopy) {
+    pub fn on_repair_refused(&mut self, from: BrokerId, wanted: WantedCopy, why: NoCopy) {
         if let Some(search) = self.search.as_mut().filter(|search| search.wanted == wanted) {
-            search.on_no_copy(from, why);
+            search.on_repair_refused(from, why);
         }
     }
 
     /// A request to a stranger was not sent, and one to an earlier life was lost.
-    pub fn on_new_life(&self, local: &mut Local, peer: BrokerId) {
+    pub fn on_new_boot(&self, raft: &mut RaftCore, peer: BrokerId) {
         if let Some(search) = self.search.as_ref().filter(|search| search.awaits(peer)) {
-            local.send(peer, Body::WantCopy(search.wanted));
+            raft.send(peer, Rpc::RepairRequest(search.wanted));
         }
     }
 
     /// The first damaged entry, if no good copy of it has been found for a while.
-    pub fn stuck_at(&self, local: &Local) -> Option<LogIndex> {
+    pub fn stuck_at(&self, raft: &RaftCore) -> Option<LogIndex> {
         let (search, since) = self.failed.as_ref()?;
-        let Wanted::Entries { first, .. } = search.wanted else { return None };
-        (has_waited(local, *since) && is_damaged(local.store(), search.wanted))
-            .then_some(first.index)
+        let WantedCopy::Entries { first, .. } = search.wanted else { return None };
+        (has_waited(raft, *since) && is_damaged(raft.store(), search.wanted)).then_some(first.index)
     }
 
     /// Whether the entry that it is stuck at was never committed, as far as the voters know.
-    pub fn is_uncommitted(&self, local: &Local) -> bool {
-        self.failed.as_ref().is_some_and(|(search, _)| search.shows_it_uncommitted(local))
+    pub fn is_uncommitted(&self, raft: &RaftCore) -> bool {
+        self.failed.as_ref().is_some_and(|(search, _)| search.shows_it_uncommitted(raft))
     }
 
-    pub fn trouble(&self, local: &Local) -> Option<Trouble> {
-        let store = local.store();
+    pub fn trouble(&self, raft: &RaftCore) -> Option<Trouble> {
+        let store = raft.store();
         let first = wanted_from(store, LogIndex(0))?;
         let failed = self.failed.as_ref().filter(|(it, _)| is_damaged(store, it.wanted));
         Some(match failed {
-            Some((search, since)) => search.trouble(local, has_waited(local, *since)),
+            Some((search, since)) => search.trouble(raft, has_waited(raft, *since)),
             None => Trouble::Damaged { part: first.into(), silent: Vec::new() },
         })
     }
 }
 
 /// Long enough for the others to elect a leader, or to repair themselves.
-fn has_waited(local: &Local, since: Moment) -> bool {
-    local.now - since >= local.config.timing.election_max * 2
+fn has_waited(raft: &RaftCore, since: Moment) -> bool {
+    raft.now - since >= raft.config.timing.election_max * 2
 }
 
 /// The first damage at or after this index. The checkpoint comes before every entry.
-fn wanted_from(store: &Store, from: LogIndex) -> Option<Wanted> {
+fn wanted_from(store: &LogStore, from: LogIndex) -> Option<WantedCopy> {
     if store.damage.checkpoint && from == LogIndex(0) {
-        return Some(Wanted::Checkpoint(store.checkpoint.position));
+        return Some(WantedCopy::Checkpoint(store.checkpoint.position));
     }
     let run = store.damage.entries.iter().find(|run| *run.start() >= from)?;
     let first = store.position_at(*run.start()).expect("damage lies within the log");
-    Some(Wanted::Entries { first, last: *run.end() })
+    Some(WantedCopy::Entries { first, last: *run.end() })
 }
 
-fn is_damaged(store: &Store, wanted: Wanted) -> bool {
+fn is_damaged(store: &LogStore, wanted: WantedCopy) -> bool {
     match wanted {
-        Wanted::Checkpoint(_) => store.damage.checkpoint,
-        Wanted::Entries { first, .. } => {
+        WantedCopy::Checkpoint(_) => store.damage.checkpoint,
+        WantedCopy::Entries { first, .. } => {
             store.holds(first) && store.damage.run_at(first.index).is_some()
         }
     }

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use weir_types::{BrokerId, Moment};
 
-use crate::local::Local;
-use crate::message::{Body, NoCopy, Wanted};
+use crate::message::{NoCopy, Rpc, WantedCopy};
+use crate::raft_core::RaftCore;
 use crate::{DamagedPart, Trouble};
 
-pub(super) struct Search {
-    pub wanted: Wanted,
+pub(super) struct RepairSearch {
+    pub wanted: WantedCopy,
     to_ask: VecDeque<BrokerId>,
     /// Who was asked last, and until when its answer is waited for.
     awaited: Option<(BrokerId, Moment)>,
@@ -21,17 +21,17 @@ pub(super) struct Search {
     answers: BTreeMap<BrokerId, Option<NoCopy>>,
 }
 
-impl Search {
+impl RepairSearch {
     pub fn new(
-        local: &Local,
-        wanted: Wanted,
+        raft: &RaftCore,
+        wanted: WantedCopy,
         likely: Option<BrokerId>,
         others: &BTreeSet<BrokerId>,
     ) -> Self {
-        let members = local.store().membership();
-        let first = [Some(local.config.me), likely, local.library.leader()].into_iter().flatten();
+        let members = raft.store().membership();
+        let first = [Some(raft.config.me), likely, raft.raft_rs.leader()].into_iter().flatten();
         // One that has been removed since may have the only good copy.
-        let voters_then = &local.store().membership_at(wanted.start().index).voters;
+        let voters_then = &raft.store().membership_at(wanted.start().index).voters;
         let voters = members.voters.iter().chain(voters_then).chain(others);
         let rest = voters.chain(&members.learners).copied();
         let mut seen = BTreeSet::new();
@@ -40,18 +40,18 @@ impl Search {
     }
 
     /// Returns when to look again.
-    pub fn ask_if_due(&mut self, local: &mut Local) -> Moment {
-        if !self.is_waiting(local.now)
+    pub fn ask_if_due(&mut self, raft: &mut RaftCore) -> Moment {
+        if !self.is_waiting(raft.now)
             && let Some(next) = self.to_ask.pop_front()
         {
-            self.awaited = Some((next, local.now + local.config.timing.election_min));
+            self.awaited = Some((next, raft.now + raft.config.timing.election_min));
             self.answers.insert(next, None);
-            local.send_or_keep(next, Body::WantCopy(self.wanted));
+            raft.send_or_keep(next, Rpc::RepairRequest(self.wanted));
         }
-        self.awaited.map_or(local.now, |(_, until)| until)
+        self.awaited.map_or(raft.now, |(_, until)| until)
     }
 
-    pub fn on_no_copy(&mut self, from: BrokerId, why: NoCopy) {
+    pub fn on_repair_refused(&mut self, from: BrokerId, why: NoCopy) {
         self.answers.entry(from).and_modify(|answer| *answer = Some(why));
         self.awaited.take_if(|(awaited, _)| *awaited == from);
     }
@@ -72,29 +72,29 @@ impl Search {
     ///
     /// Half of them are not enough. The other half may have committed it as a majority of the next
     /// membership, which only the leader need have known of.
-    pub fn shows_it_uncommitted(&self, local: &Local) -> bool {
-        let Wanted::Entries { first, .. } = self.wanted else { return false };
-        let store = local.store();
+    pub fn shows_it_uncommitted(&self, raft: &RaftCore) -> bool {
+        let WantedCopy::Entries { first, .. } = self.wanted else { return false };
+        let store = raft.store();
         let voters = &store.membership_at(first.index).voters;
         let lacks_it = |voter: &&_| self.answers.get(voter) == Some(&Some(NoCopy::NotInLog));
         let lacking = voters.iter().filter(lacks_it).count();
         // Of two, that leader would have been this replica.
         let is_other_of_two = (voters.len(), lacking) == (2, 1)
-            && voters.contains(&local.config.me)
+            && voters.contains(&raft.config.me)
             && store.pending_membership().is_none_or(|at| at <= first.index);
         first.index > store.settled_through() && (lacking > voters.len() / 2 || is_other_of_two)
     }
 
     /// Unless it `has_waited`, a peer that is damaged too may be about to be repaired.
-    pub fn trouble(&self, local: &Local, has_waited: bool) -> Trouble {
-        let store = local.store();
+    pub fn trouble(&self, raft: &RaftCore, has_waited: bool) -> Trouble {
+        let store = raft.store();
         let silent = self.answers.iter().filter(|(_, answer)| answer.is_none());
         // A voter that was removed may never answer, and has most likely dropped its log.
         let (then, now) = (store.membership_at(self.wanted.start().index), store.membership());
         let is_removed = |broker| then.voters.contains(&broker) && !now.includes(broker);
         let silent = Vec::from_iter(silent.map(|(&it, _)| it).filter(|&it| !is_removed(it)));
         let mut part = DamagedPart::from(self.wanted);
-        if !silent.is_empty() || !has_waited || self.shows_it_uncommitted(local) {
+        if !silent.is_empty() || !has_waited || self.shows_it_uncommitted(raft) {
             return Trouble::Damaged { part, silent };
         }
         let mut end = store.base();

@@ -36,22 +36,22 @@ impl Replica {
     /// A read of the disk has found this. The replica will repair it.
     pub fn report_damage(&mut self, now: Moment, damage: Damage) {
         self.stir(now);
-        self.damage_count.found += self.local.note_damage(damage);
+        self.damage_count.found += self.raft.note_damage(damage);
     }
 
     /// What is known to be damaged, and has not been repaired.
     pub fn damage(&self) -> &Damage {
-        &self.local.store().damage
+        &self.raft.store().damage
     }
 
     /// Its log is known to lack something, so nobody can vouch for it.
     pub fn is_damaged(&self) -> bool {
-        !self.damage().is_empty() || self.local.standing == Standing::Incomplete
+        !self.damage().is_empty() || self.raft.standing == Standing::Incomplete
     }
 
     /// The last entry before any damage. `None` without a log, or if its checkpoint is damaged.
     pub fn intact_through(&self) -> Option<Position> {
-        let store = self.local.store();
+        let store = self.raft.store();
         let before = store.damage.first_entry().map(|first| LogIndex(first.0 - 1));
         let through = store.position_at(before.unwrap_or(store.last.index));
         through.filter(|_| store.exists() && !store.damage.checkpoint)
@@ -60,7 +60,7 @@ impl Replica {
     /// Whether a state that has been found elsewhere, as of this committed entry, would take the
     /// place of something damaged: its checkpoint, or an entry up to there.
     pub fn may_replace_checkpoint(&self, position: Position) -> bool {
-        let store = self.local.store();
+        let store = self.raft.store();
         let covers_an_entry = store.damage.first_entry().is_some_and(|it| it <= position.index);
         // A leader's state machine must not be replaced under it.
         let is_free = self.as_leader().is_none() || position.index <= self.applied();
@@ -70,8 +70,8 @@ impl Replica {
     /// Nothing happens if a peer was quicker.
     pub fn replace_checkpoint(&mut self, position: Position, state: Bytes) {
         if self.may_replace_checkpoint(position) {
-            let membership = self.local.store().membership_at(position.index).clone();
-            self.local.take_checkpoint(Checkpoint { position, membership, state });
+            let membership = self.raft.store().membership_at(position.index).clone();
+            self.raft.take_checkpoint(Checkpoint { position, membership, state });
             self.is_stirred = true;
         }
     }
@@ -79,14 +79,14 @@ impl Replica {
     /// A peer has lost its checkpoint at this entry, which has been applied here. It can be repaired
     /// once this log is truncated there, or further on.
     pub fn take_checkpoint_wanted(&mut self) -> Option<LogIndex> {
-        let (base, applied) = (self.local.store().base(), self.applied());
+        let (base, applied) = (self.raft.store().base(), self.applied());
         self.donor.checkpoint_wanted.take_if(|it| *it <= applied).filter(|&it| it > base)
     }
 
     /// A damaged entry of which no good copy is found, but which was applied in time. So the state
     /// machine still has what it held, and a checkpoint beyond it would end the damage.
     pub fn damage_to_outlive(&self) -> Option<LogIndex> {
-        self.repair.stuck_at(&self.local).filter(|&index| index <= self.applied())
+        self.repair.stuck_at(&self.raft).filter(|&index| index <= self.applied())
     }
 
     /// What has happened since the last call, if anything.
@@ -95,8 +95,7 @@ impl Replica {
         if told.repaired == *found {
             return None;
         }
-        let all =
-            DamageNews { found: *found, repaired: *found - self.local.store().damage.parts() };
+        let all = DamageNews { found: *found, repaired: *found - self.raft.store().damage.parts() };
         let told = std::mem::replace(told, all);
         (told != all).then(|| DamageNews {
             found: all.found - told.found,
@@ -106,7 +105,7 @@ impl Replica {
 
     /// Returns when to look again.
     pub(super) fn run_repair(&mut self) -> Moment {
-        if let Some(index) = self.repair.stuck_at(&self.local) {
+        if let Some(index) = self.repair.stuck_at(&self.raft) {
             self.get_out_of_the_way(index);
         }
         loop {
@@ -114,9 +113,9 @@ impl Replica {
                 Role::Mute(rejoin) if !self.damage().is_empty() => rejoin.voters(),
                 _ => BTreeSet::new(),
             };
-            let wake = self.repair.run(&mut self.local, &others);
-            let Some(body) = self.local.take_kept() else { return wake };
-            self.on_body(self.local.config.me, body);
+            let wake = self.repair.run(&mut self.raft, &others);
+            let Some(body) = self.raft.take_kept() else { return wake };
+            self.on_body(self.raft.config.me, body);
         }
     }
 
@@ -129,14 +128,14 @@ impl Replica {
         if self.as_leader().is_some() && index > self.applied() {
             self.step_down(StepDownReason::Damage);
             self.repair = Default::default();
-        } else if self.leader().is_none() && self.repair.is_uncommitted(&self.local) {
+        } else if self.leader().is_none() && self.repair.is_uncommitted(&self.raft) {
             self.step_down(StepDownReason::Damage);
-            self.local.tell(RaftEvent::Mute(MuteReason::GaveUpEntries(index)));
-            self.local.begin_new_life();
-            self.local.give_up_from(index);
+            self.raft.tell(RaftEvent::Mute(MuteReason::GaveUpEntries(index)));
+            self.raft.begin_new_boot();
+            self.raft.give_up_from(index);
             self.copiers = Copiers::default();
             self.goal = None;
-            self.role = Role::Mute(Rejoin::new(&self.local));
+            self.role = Role::Mute(Rejoin::new(&self.raft));
         }
     }
 }

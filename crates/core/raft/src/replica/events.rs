@@ -5,146 +5,152 @@ use weir_types::{BrokerId, Moment, Position};
 use weir_wal::{Damage, Entry, ReadError};
 
 use super::{Replica, Role};
-use crate::local::{Heard, Input, Reader};
-use crate::message::{Alive, Body, Message, Mismatch, Part, Ruling};
+use crate::message::{AppendRejected, HeartbeatResponse, Message, NotAVoter, Rpc, SnapshotPart};
+use crate::raft_core::{Heard, RaftInput, ReadFor};
 use crate::{ReadId, WriteId, following, rejoin};
 
 impl Replica {
     pub fn receive(&mut self, now: Moment, from: BrokerId, message: Message) {
         self.stir(now);
-        if from == self.local.config.me {
+        if from == self.raft.config.me {
             return;
         }
-        let news = self.local.learn_disks(from, &message);
+        let news = self.raft.learn_disks(from, &message);
         if !news.is_empty() {
             self.on_new_disks(&news);
         }
-        match self.local.admit(from, message) {
+        match self.raft.admit(from, message) {
             Some(Heard::Said(body)) => self.on_body(from, body),
-            Some(Heard::SignOfLife) => self.election.timer.on_sign_of_life(self.local.now, from),
-            Some(Heard::NewLife { is_first }) => self.on_new_life(from, is_first),
+            Some(Heard::SignOfLife) => self.election.timer.on_sign_of_life(self.raft.now, from),
+            Some(Heard::NewBoot { is_first }) => self.on_new_boot(from, is_first),
             None => {}
         }
-        self.follow_library();
+        self.follow_raft_rs();
     }
 
-    pub(super) fn on_body(&mut self, from: BrokerId, body: Body) {
+    pub(super) fn on_body(&mut self, from: BrokerId, body: Rpc) {
         let is_mute = self.is_mute();
-        let Some(body) = self.snapshots.unless_offered(&mut self.local, from, body, is_mute) else {
+        let Some(body) = self.snapshots.unless_offered(&mut self.raft, from, body, is_mute) else {
             return;
         };
-        let Self { local, role, election, copiers, repair, donor, .. } = self;
+        let Self { raft, role, election, copiers, repair, donor, .. } = self;
         if let Role::Leader(leader) = role
-            && matches!(body, Body::Ask(_) | Body::Canvass(_))
+            && matches!(body, Rpc::RecoveryRequest(_) | Rpc::VoteRequest(_))
         {
-            leader.on_petition(local, from);
+            leader.on_membership_query(raft, from);
         }
         match (body, role) {
             // In every role, it helps others to rejoin.
-            (Body::Ask(nonce), _) => rejoin::answer(local, from, nonce),
-            (Body::NextPiece(asked), _) => copiers.on_next_piece(local, from, asked),
-            (Body::Ruling(ruling), _) => self.on_ruling(from, ruling),
+            (Rpc::RecoveryRequest(nonce), _) => rejoin::answer(raft, from, nonce),
+            (Rpc::CopyRequest(asked), _) => copiers.on_copy_request(raft, from, asked),
+            (Rpc::NotAVoter(answer), _) => self.on_not_a_voter(from, answer),
 
             // And damage is repaired in every role.
-            (Body::WantCopy(wanted), _) => donor.on_want_copy(local, from, wanted),
-            (Body::GoodEntries(piece), _) => repair.on_entries(local, from, piece.entries),
-            (Body::GoodCheckpoint(parcel), _) => repair.on_checkpoint(local, from, parcel.into()),
-            (Body::NoCopy(wanted, why), _) => repair.on_no_copy(from, wanted, why),
+            (Rpc::RepairRequest(wanted), _) => donor.on_repair_request(raft, from, wanted),
+            (Rpc::RepairEntries(piece), _) => repair.on_entries(raft, from, piece.entries),
+            (Rpc::RepairSnapshot(snapshot), _) => repair.on_checkpoint(raft, from, snapshot.into()),
+            (Rpc::RepairRefused(wanted, why), _) => repair.on_repair_refused(from, wanted, why),
 
-            (Body::WantPart(wanted), _) => local.send_part(from, wanted),
-            (Body::Part(part), _) => self.on_part(from, part),
+            (Rpc::PartRequest(wanted), _) => raft.send_part(from, wanted),
+            (Rpc::PartResponse(part), _) => self.on_part(from, part),
 
-            (body, Role::Mute(rejoin)) => rejoin.hear(local, from, body),
+            (body, Role::Mute(rejoin)) => rejoin.hear(raft, from, body),
 
-            (Body::Canvass(canvass), _) => election.on_canvass(local, from, canvass),
-            (Body::Vote(choice), _) => election.on_vote(local, from, choice),
-            (Body::Stand { term }, _) => election.on_stand(local, from, term),
+            (Rpc::VoteRequest(request), _) => election.on_vote_request(raft, from, request),
+            (Rpc::VoteResponse(response), _) => election.on_vote_response(raft, from, response),
+            (Rpc::TimeoutNow { term }, _) => election.on_timeout_now(raft, from, term),
 
-            (Body::Heartbeat(heartbeat), _) => {
-                if following::on_heartbeat(local, from, heartbeat) {
+            (Rpc::HeartbeatRequest(heartbeat), _) => {
+                if following::on_heartbeat(raft, from, heartbeat) {
                     self.heard_from_leader(from);
                     self.goal = self.goal.or(heartbeat.goal);
-                    self.is_ruled_out = false;
+                    self.is_non_member = false;
                 }
             }
-            (Body::Append(append), _) => {
-                if following::on_append(local, from, append) {
+            (Rpc::AppendRequest(append), _) => {
+                if following::on_append(raft, from, append) {
                     self.heard_from_leader(from);
                 }
             }
-            (Body::Install { term, checkpoint }, _) => {
-                if following::on_install(local, from, term, checkpoint.into()) {
+            (Rpc::InstallSnapshot { term, checkpoint }, _) => {
+                if following::on_install_snapshot(raft, from, term, checkpoint.into()) {
                     self.heard_from_leader(from);
                 }
             }
 
-            (Body::Alive(alive), Role::Leader(leader)) if alive.term == local.term() => {
-                leader.replication.on_alive(local, from, alive);
+            (Rpc::HeartbeatResponse(response), Role::Leader(leader))
+                if response.term == raft.term() =>
+            {
+                leader.replication.on_heartbeat_response(raft, from, response);
             }
-            (Body::Appended { term, through }, Role::Leader(leader)) if term == local.term() => {
-                leader.replication.on_appended(local, from, through);
+            (Rpc::AppendAccepted { term, through }, Role::Leader(leader))
+                if term == raft.term() =>
+            {
+                leader.replication.on_append_accepted(raft, from, through);
             }
-            (Body::Mismatch(mismatch), Role::Leader(leader)) if mismatch.term == local.term() => {
-                leader.replication.on_mismatch(local, from, mismatch);
+            (Rpc::AppendRejected(rejected), Role::Leader(leader))
+                if rejected.term == raft.term() =>
+            {
+                leader.replication.on_append_rejected(raft, from, rejected);
             }
             // An answer to a leader that it is not. Only the term may be news.
             (
-                Body::Alive(Alive { term, .. })
-                | Body::Appended { term, .. }
-                | Body::Mismatch(Mismatch { term, .. }),
+                Rpc::HeartbeatResponse(HeartbeatResponse { term, .. })
+                | Rpc::AppendAccepted { term, .. }
+                | Rpc::AppendRejected(AppendRejected { term, .. }),
                 _,
-            ) => local.step(from, term, Input::Alive),
+            ) => raft.step(from, term, RaftInput::HeartbeatResponse),
 
             // These end at the fence, or were for a rejoin that is over.
-            (Body::Challenge(_) | Body::Proof(_) | Body::Answer(..), _) => {}
-            (Body::CopiedCheckpoint(..) | Body::CopiedEntries { .. } | Body::CopyGone(_), _) => {}
+            (Rpc::Challenge(_) | Rpc::ChallengeResponse(_) | Rpc::RecoveryResponse(..), _) => {}
+            (Rpc::CopiedCheckpoint(..) | Rpc::CopiedEntries { .. } | Rpc::CopyGone(_), _) => {}
         }
     }
 
-    fn on_part(&mut self, from: BrokerId, part: Part) {
+    fn on_part(&mut self, from: BrokerId, part: SnapshotPart) {
         if let Role::Mute(rejoin) = &mut self.role
             && self.snapshots.is_downloading_from(from)
         {
-            rejoin.on_sign_of_progress(self.local.now, from);
+            rejoin.on_sign_of_progress(self.raft.now, from);
         }
-        if let Some(whole) = self.snapshots.on_part(&mut self.local, from, part) {
+        if let Some(whole) = self.snapshots.on_part(&mut self.raft, from, part) {
             self.on_body(from, whole);
         }
     }
 
     fn heard_from_leader(&mut self, leader: BrokerId) {
-        self.election.timer.heard_from_leader(self.local.now, leader);
+        self.election.timer.heard_from_leader(self.raft.now, leader);
     }
 
-    fn on_ruling(&mut self, from: BrokerId, ruling: Ruling) {
-        let local = &mut self.local;
+    fn on_not_a_voter(&mut self, from: BrokerId, answer: NotAVoter) {
+        let raft = &mut self.raft;
         // One that stood for election as it was removed has a higher term than the leader for good.
         // That it has not been taken back since shows in its log.
-        let committed = Position { term: ruling.term, index: ruling.commit };
-        if ruling.term >= local.term() || (!ruling.is_learner && local.store().last <= committed) {
-            self.is_ruled_out = !ruling.is_learner;
+        let committed = Position { term: answer.term, index: answer.commit };
+        if answer.term >= raft.term() || (!answer.is_learner && raft.store().last <= committed) {
+            self.is_non_member = !answer.is_learner;
         }
-        if !ruling.is_learner {
+        if !answer.is_learner {
             // A leader rules on nobody before it has committed an entry of its own term.
-            local.dismissed_at = local.dismissed_at.max(committed);
+            raft.dismissed_at = raft.dismissed_at.max(committed);
         }
         if let Role::Mute(rejoin) = &mut self.role {
-            rejoin.on_ruling(local, from, ruling);
+            rejoin.on_not_a_voter(raft, from, answer);
         }
     }
 
-    fn on_new_life(&mut self, peer: BrokerId, is_first: bool) {
-        let local = &mut self.local;
+    fn on_new_boot(&mut self, peer: BrokerId, is_first: bool) {
+        let raft = &mut self.raft;
         if !is_first {
-            self.election.on_restart_of(local, peer);
+            self.election.on_restart_of(raft, peer);
         }
-        self.repair.on_new_life(local, peer);
-        self.snapshots.on_new_life(peer);
+        self.repair.on_new_boot(raft, peer);
+        self.snapshots.on_new_boot(peer);
         match &mut self.role {
-            Role::Mute(rejoin) => rejoin.ask(local, peer),
+            Role::Mute(rejoin) => rejoin.ask(raft, peer),
             Role::OnProbation(_) => {}
-            Role::Follower => self.election.canvass_again(local),
-            Role::Leader(leader) => leader.on_new_life(local, peer),
+            Role::Follower => self.election.request_votes_again(raft),
+            Role::Leader(leader) => leader.on_new_boot(raft, peer),
         }
     }
 
@@ -152,45 +158,45 @@ impl Replica {
     pub fn peer_closed(&mut self, now: Moment, peer: BrokerId) {
         self.stir(now);
         match &mut self.role {
-            Role::Leader(leader) => leader.replication.resend(&mut self.local, peer),
-            _ => self.election.suspect(&mut self.local, peer),
+            Role::Leader(leader) => leader.replication.resend(&mut self.raft, peer),
+            _ => self.election.suspect(&mut self.raft, peer),
         }
     }
 
     /// Every write up to and including `through` is durable.
     pub fn written(&mut self, now: Moment, through: WriteId) {
         self.stir(now);
-        if let Some(vote_took) = self.local.written(now, through) {
+        if let Some(vote_took) = self.raft.written(now, through) {
             self.election.timer.allow_for_slow_disks(now, vote_took);
         }
-        self.follow_library();
+        self.follow_raft_rs();
     }
 
     pub fn read_done(&mut self, now: Moment, id: ReadId, result: Result<Vec<Entry>, ReadError>) {
         self.stir(now);
-        let local = &mut self.local;
-        let Some(reader) = local.finish_read(id) else { return };
+        let raft = &mut self.raft;
+        let Some(reader) = raft.finish_read(id) else { return };
         let mut entries = match result {
             Ok(entries) => entries,
             Err(ReadError::Damaged { first, last }) => {
-                if let Reader::Repair(peer) = reader {
-                    self.donor.on_damage(local, peer, first, last);
+                if let ReadFor::Repair(peer) = reader {
+                    self.donor.on_damage(raft, peer, first, last);
                 }
                 return self.report_damage(now, Damage::of_entries(first, last));
             }
-            Err(ReadError::Gone) => return local.pause_reads(now),
+            Err(ReadError::Gone) => return raft.pause_reads(now),
         };
         // The log may have been cut or truncated while the read was under way.
-        let held = entries.iter().take_while(|entry| local.store().holds(entry.position)).count();
+        let held = entries.iter().take_while(|entry| raft.store().holds(entry.position)).count();
         entries.truncate(held);
         match (reader, &mut self.role) {
-            (Reader::StateMachine, _) => entries.into_iter().for_each(|it| local.apply_if_next(it)),
-            (Reader::Copier(peer), _) => self.copiers.on_read(local, peer, entries),
-            (Reader::Repair(peer), _) => self.donor.on_read(local, peer, entries),
-            (Reader::Follower(peer), Role::Leader(leader)) => {
-                leader.replication.on_read(local, peer, entries);
+            (ReadFor::StateMachine, _) => entries.into_iter().for_each(|it| raft.apply_if_next(it)),
+            (ReadFor::Copier(peer), _) => self.copiers.on_read(raft, peer, entries),
+            (ReadFor::Repair(peer), _) => self.donor.on_read(raft, peer, entries),
+            (ReadFor::Follower(peer), Role::Leader(leader)) => {
+                leader.replication.on_read(raft, peer, entries);
             }
-            (Reader::Follower(_), _) => {}
+            (ReadFor::Follower(_), _) => {}
         }
     }
 }

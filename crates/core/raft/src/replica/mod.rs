@@ -19,28 +19,28 @@ pub use self::remains::Remains;
 
 use self::damage::DamageCount;
 use crate::election::Election;
-use crate::leader::Leader;
-use crate::local::{Local, Store};
+use crate::leader::LeaderState;
+use crate::raft_core::{LogStore, RaftCore};
 use crate::raft_event::{MuteReason, StepDownReason};
 use crate::rejoin::{self, Copiers, Probation, Rejoin};
-use crate::repair::{Donor, Repair};
+use crate::repair::{Donor, Repairer};
 use crate::snapshot::Snapshots;
 use crate::{Effect, RaftEvent, ReplicaConfig};
 
 /// One member of one Raft log. Call `poll` after every batch of other calls, and at `next_wake`.
 pub struct Replica {
-    local: Local,
+    raft: RaftCore,
     role: Role,
     election: Election,
     copiers: Copiers,
-    repair: Repair,
+    repair: Repairer,
     donor: Donor,
     snapshots: Snapshots,
     damage_count: DamageCount,
     /// How far it must apply to have caught up (P9), once that is known.
     goal: Option<LogIndex>,
     /// The last word from a leader was that it is no member.
-    is_ruled_out: bool,
+    is_non_member: bool,
     postponed_truncation: Option<(Position, Bytes)>,
     /// It has heard that it was superseded, and the node has yet to ask.
     was_superseded: bool,
@@ -56,30 +56,31 @@ enum Role {
     OnProbation(Probation),
     /// Or a candidate, which only the library tells apart.
     Follower,
-    Leader(Leader),
+    Leader(LeaderState),
 }
 
 impl Replica {
     /// Starts from what the disk holds, or from an empty disk. Mute unless the disk is current.
     pub fn open(config: ReplicaConfig, recovered: Option<Recovered>, now: Moment) -> Self {
         let Some(recovered) = recovered else {
-            let mut local = Local::new(config, Store::empty(config.quota), Vote::default(), now);
-            local.standing = Standing::Incomplete;
-            return Self::new(local);
+            let mut raft =
+                RaftCore::new(config, LogStore::empty(config.quota), Vote::default(), now);
+            raft.standing = Standing::Incomplete;
+            return Self::new(raft);
         };
         let Recovered { standing, vote, dismissed_at, own_disk, clean_stop, .. } = recovered;
         let registry = recovered.registry.clone();
-        let mut local = Local::new(config, Store::recover(config.quota, recovered), vote, now);
-        local.standing = standing;
-        local.dismissed_at = dismissed_at;
-        local.clean_stop = clean_stop;
-        local.recover_disks(own_disk, registry);
-        if !local.store().damage.checkpoint {
-            local.restore();
+        let mut raft = RaftCore::new(config, LogStore::recover(config.quota, recovered), vote, now);
+        raft.standing = standing;
+        raft.dismissed_at = dismissed_at;
+        raft.clean_stop = clean_stop;
+        raft.recover_disks(own_disk, registry);
+        if !raft.store().damage.checkpoint {
+            raft.restore();
         }
-        let mut replica = Self::new(local);
-        if replica.local.disks.is_superseded() {
-            replica.stand_down();
+        let mut replica = Self::new(raft);
+        if replica.raft.disks.is_superseded() {
+            replica.go_mute();
         }
         replica
     }
@@ -87,9 +88,9 @@ impl Replica {
     /// Starts without a log, on a broker that dropped its log when it was dismissed.
     pub fn after_dismissal(config: ReplicaConfig, dismissed_at: Position, now: Moment) -> Self {
         let mut replica = Self::open(config, None, now);
-        replica.local.dismissed_at = dismissed_at;
+        replica.raft.dismissed_at = dismissed_at;
         if let Role::Mute(rejoin) = &mut replica.role {
-            rejoin.begin_round(&replica.local);
+            rejoin.begin_round(&replica.raft);
         }
         replica
     }
@@ -97,37 +98,37 @@ impl Replica {
     /// Starts a brand-new log. The caller guarantees that this replica has never existed.
     pub fn seed(config: ReplicaConfig, checkpoint: Checkpoint, now: Moment) -> Self {
         let vote = Vote { term: checkpoint.position.term.max(Term(1)), voted_for: None };
-        let mut local = Local::new(config, Store::empty(config.quota), vote, now);
-        local.take_checkpoint(checkpoint);
-        local.resume_in(vote);
-        local.prove();
-        Self::new(local)
+        let mut raft = RaftCore::new(config, LogStore::empty(config.quota), vote, now);
+        raft.take_checkpoint(checkpoint);
+        raft.resume_in(vote);
+        raft.prove();
+        Self::new(raft)
     }
 
-    fn new(mut local: Local) -> Self {
-        match local.standing {
+    fn new(mut raft: RaftCore) -> Self {
+        match raft.standing {
             Standing::Current => {}
-            _ if !local.store().exists() => local.tell(RaftEvent::Mute(MuteReason::NoLog)),
-            Standing::Unproven => local.tell(RaftEvent::Mute(MuteReason::Unproven)),
-            Standing::Incomplete => local.tell(RaftEvent::Mute(MuteReason::Incomplete)),
+            _ if !raft.store().exists() => raft.tell(RaftEvent::Mute(MuteReason::NoLog)),
+            Standing::Unproven => raft.tell(RaftEvent::Mute(MuteReason::Unproven)),
+            Standing::Incomplete => raft.tell(RaftEvent::Mute(MuteReason::Incomplete)),
         }
-        let is_current = local.standing == Standing::Current;
+        let is_current = raft.standing == Standing::Current;
         Self {
-            role: if is_current { Role::Follower } else { Role::Mute(Rejoin::new(&local)) },
-            election: Election::new(&local.config, local.now),
+            role: if is_current { Role::Follower } else { Role::Mute(Rejoin::new(&raft)) },
+            election: Election::new(&raft.config, raft.now),
             copiers: Copiers::default(),
-            repair: Repair::default(),
+            repair: Repairer::default(),
             donor: Donor::default(),
             snapshots: Snapshots::default(),
-            damage_count: DamageCount::of(&local.store().damage),
-            goal: is_current.then_some(local.store().commit),
-            is_ruled_out: false,
+            damage_count: DamageCount::of(&raft.store().damage),
+            goal: is_current.then_some(raft.store().commit),
+            is_non_member: false,
             postponed_truncation: None,
             was_superseded: false,
             is_stirred: true,
-            wake: local.now,
+            wake: raft.now,
             overslept: false,
-            local,
+            raft,
         }
     }
 
@@ -138,35 +139,35 @@ impl Replica {
         }
         self.stir(now);
         self.excuse_oversleeping();
-        self.snapshots.run(&mut self.local);
-        self.local.close_idle_offers();
+        self.snapshots.run(&mut self.raft);
+        self.raft.close_idle_offers();
         // Each role may end in the next, which then runs in the same poll.
         let mut wake = self.run_repair().min(self.run_rejoin());
         self.end_probation();
-        self.stand_down_if_another_was_promoted();
+        self.go_mute_if_another_was_promoted();
         wake = wake.min(self.run_election());
-        self.local.apply_committed();
-        wake = wake.min(self.run_leader()).min(self.local.hint_if_idle());
-        let replicated = self.as_leader().and_then(|it| it.replicated_everywhere(&self.local));
-        self.local.shrink_cache(replicated.unwrap_or(self.local.store().last.index));
-        self.wake = wake.min(self.local.now + self.local.config.timing.heartbeat);
+        self.raft.apply_committed();
+        wake = wake.min(self.run_leader()).min(self.raft.hint_if_idle());
+        let replicated = self.as_leader().and_then(|it| it.replicated_everywhere(&self.raft));
+        self.raft.shrink_cache(replicated.unwrap_or(self.raft.store().last.index));
+        self.wake = wake.min(self.raft.now + self.raft.config.timing.heartbeat);
         self.is_stirred = false;
-        self.local.take_effects(out);
+        self.raft.take_effects(out);
     }
 
     pub fn next_wake(&self) -> Moment {
-        if self.is_stirred { self.local.now } else { self.wake }
+        if self.is_stirred { self.raft.now } else { self.wake }
     }
 
     fn stir(&mut self, now: Moment) {
-        self.local.now = self.local.now.max(now);
+        self.raft.now = self.raft.now.max(now);
         self.is_stirred = true;
     }
 
     /// After a pause, what the peers said meanwhile is still in the sockets, so their silence
     /// proves nothing. Not twice running, or a loop that is always late would never time out.
     fn excuse_oversleeping(&mut self) {
-        let (now, heartbeat) = (self.local.now, self.local.config.timing.heartbeat);
+        let (now, heartbeat) = (self.raft.now, self.raft.config.timing.heartbeat);
         self.overslept = !self.overslept && now - self.wake > heartbeat;
         if self.overslept {
             self.election.timer.be_patient_until(now + heartbeat);
@@ -176,19 +177,19 @@ impl Replica {
     /// Like the other `run`s, it returns when to look again.
     fn run_rejoin(&mut self) -> Moment {
         let Role::Mute(rejoin) = &mut self.role else { return Moment::NEVER };
-        let Some(probation) = rejoin.run(&mut self.local) else { return rejoin.next_wake() };
+        let Some(probation) = rejoin.run(&mut self.raft) else { return rejoin.next_wake() };
         self.role = Role::OnProbation(probation);
-        self.election.timer.wait(self.local.now);
+        self.election.timer.wait(self.raft.now);
         Moment::NEVER
     }
 
     fn end_probation(&mut self) {
         if let Role::OnProbation(Probation(until)) = self.role
-            && until <= self.local.store().commit
+            && until <= self.raft.store().commit
         {
             self.role = Role::Follower;
-            self.local.prove();
-            self.local.tell(RaftEvent::Rejoined { last: self.local.store().last.index });
+            self.raft.prove();
+            self.raft.tell(RaftEvent::Rejoined { last: self.raft.store().last.index });
         }
     }
 
@@ -196,15 +197,15 @@ impl Replica {
         if matches!(self.role, Role::Mute(_) | Role::Leader(_)) {
             return Moment::NEVER;
         }
-        self.election.greet_voters(&mut self.local);
-        if self.election.is_due(&self.local) {
-            let has_stood = self.election.time_out(&mut self.local);
-            self.follow_library();
+        self.election.greet_voters(&mut self.raft);
+        if self.election.is_due(&self.raft) {
+            let has_campaigned = self.election.time_out(&mut self.raft);
+            self.follow_raft_rs();
             // If it was removed, the leader may be none of the voters that it remembers.
-            let wanted = &self.local.orders.wanted.voters;
-            let is_unwanted = !wanted.is_empty() && !wanted.contains(&self.local.config.me);
-            if !has_stood || is_unwanted {
-                rejoin::petition(&mut self.local);
+            let wanted = &self.raft.orders.wanted.voters;
+            let is_unwanted = !wanted.is_empty() && !wanted.contains(&self.raft.config.me);
+            if !has_campaigned || is_unwanted {
+                rejoin::query_membership(&mut self.raft);
             }
         }
         self.election.timer.due()
@@ -212,39 +213,39 @@ impl Replica {
 
     fn run_leader(&mut self) -> Moment {
         let Role::Leader(leader) = &mut self.role else { return Moment::NEVER };
-        if leader.has_lost_quorum(&self.local, self.election.timer.patient_until()) {
-            let silent = leader.silent_voters(&self.local);
+        if leader.has_lost_quorum(&self.raft, self.election.timer.patient_until()) {
+            let silent = leader.silent_voters(&self.raft);
             self.step_down(StepDownReason::LostQuorum { silent });
-            return self.local.now;
+            return self.raft.now;
         }
-        if leader.is_stalled(&self.local) {
+        if leader.is_stalled(&self.raft) {
             self.step_down(StepDownReason::CommitStalled);
-            return self.local.now;
+            return self.raft.now;
         }
-        leader.run(&mut self.local)
+        leader.run(&mut self.raft)
     }
 
     fn step_down(&mut self, why: StepDownReason) {
-        if self.local.library.is_leader() {
-            self.local.tell(RaftEvent::SteppedDown(why));
+        if self.raft.raft_rs.is_leader() {
+            self.raft.tell(RaftEvent::SteppedDown(why));
         }
-        self.local.library.step_down();
-        self.follow_library();
+        self.raft.raft_rs.step_down();
+        self.follow_raft_rs();
     }
 
     /// After anything that the library may have heard of: it may have won or lost the lead, and as
     /// leader it may have something to ship.
-    fn follow_library(&mut self) {
-        let local = &mut self.local;
-        match (&self.role, local.library.is_leader()) {
+    fn follow_raft_rs(&mut self) {
+        let raft = &mut self.raft;
+        match (&self.role, raft.raft_rs.is_leader()) {
             (Role::Follower, true) => {
-                self.role = Role::Leader(Leader::new(local));
-                self.goal.get_or_insert(local.store().last.index);
-                self.is_ruled_out = false;
+                self.role = Role::Leader(LeaderState::new(raft));
+                self.goal.get_or_insert(raft.store().last.index);
+                self.is_non_member = false;
             }
             (Role::Leader(_), false) => {
                 self.role = Role::Follower;
-                self.election.timer.heard_from_leader(local.now, local.config.me);
+                self.election.timer.heard_from_leader(raft.now, raft.config.me);
             }
             (Role::Mute(_) | Role::OnProbation(_), true) => {
                 unreachable!("a replica that has not rejoined never campaigns (I12)")
@@ -252,11 +253,11 @@ impl Replica {
             (Role::Leader(_), true) | (_, false) => {}
         }
         if let Role::Leader(leader) = &mut self.role {
-            leader.replication.ship(local);
+            leader.replication.ship(raft);
         }
     }
 
-    fn as_leader(&self) -> Option<&Leader> {
+    fn as_leader(&self) -> Option<&LeaderState> {
         match &self.role {
             Role::Leader(leader) => Some(leader),
             _ => None,

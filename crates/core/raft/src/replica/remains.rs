@@ -33,12 +33,12 @@ impl Remains {
 
 impl Replica {
     pub fn remains(&self) -> Remains {
-        let store = self.local.store();
+        let store = self.raft.store();
         let last = self.intact_through().or(store.exists().then_some(store.checkpoint.position));
         let is_lost = |it| matches!(it, Trouble::MajorityLost(_) | Trouble::NoGoodCopy { .. });
         Remains {
             voters: store.voters().clone(),
-            standing: if self.is_damaged() { Standing::Incomplete } else { self.local.standing },
+            standing: if self.is_damaged() { Standing::Incomplete } else { self.raft.standing },
             committed: store.committed().min(last.unwrap_or_default()),
             last,
             cut_off: last.map_or(0, |last| store.last.index.0 - last.index.0),
@@ -48,12 +48,12 @@ impl Replica {
 
     /// What its entries follow on from, if it has a log and that is not damaged.
     pub fn checkpoint(&self) -> Option<&Checkpoint> {
-        let store = self.local.store();
+        let store = self.raft.store();
         (store.exists() && !store.damage.checkpoint).then_some(&store.checkpoint)
     }
 
     /// Whether its log has this very entry, and so all that came before it.
     pub fn holds(&self, position: Position) -> bool {
-        self.local.store().holds(position)
+        self.raft.store().holds(position)
     }
 }

@@ -7,7 +7,7 @@ use weir_types::{BrokerId, Moment, Position};
 use weir_wal::{Checkpoint, CleanStop, EntryKind, Membership, Standing};
 
 use super::{Replica, Role};
-use crate::{NotLeader, Quota, RaftEvent, Round, TransferReason};
+use crate::{NotLeader, Quota, RaftEvent, ReadRound, TransferReason};
 
 impl Replica {
     /// Adds one entry. Its fate is known from the position that is later applied at its index.
@@ -15,31 +15,31 @@ impl Replica {
     /// Also refused during a hand-over, and rather than exceed the quota or swamp the disk.
     pub fn propose(&mut self, data: Bytes) -> Result<Position, NotLeader> {
         let Role::Leader(leader) = &mut self.role else { return Err(NotLeader) };
-        let position = leader.propose(&mut self.local, EntryKind::Command, data)?;
+        let position = leader.propose(&mut self.raft, EntryKind::Command, data)?;
         self.is_stirred = true;
         Ok(position)
     }
 
     /// Once `confirmed()` reaches the round returned, a quorum has confirmed this leader after this
     /// call, and every entry that it held at the call has been applied, one of its own term too.
-    pub fn confirm(&mut self) -> Round {
+    pub fn request_read_index(&mut self) -> ReadRound {
         self.is_stirred = true;
-        self.local.confirm()
+        self.raft.request_read_index()
     }
 
     /// Replaces the log up to `through`, which has been applied, with the state as of then.
     /// If the disk has no room for that, it happens as soon as there is.
     pub fn truncate(&mut self, through: Position, state: Bytes) {
-        let store = self.local.store();
+        let store = self.raft.store();
         if through.index > store.base() && through.index <= store.commit && store.holds(through) {
             let membership = store.membership_at(through.index).clone();
             let checkpoint = Checkpoint { position: through, membership, state };
-            if !self.local.has_room_to_truncate(&checkpoint) {
+            if !self.raft.has_room_to_truncate(&checkpoint) {
                 self.postponed_truncation = Some((through, checkpoint.state));
                 return;
             }
             self.postponed_truncation = None;
-            self.local.take_checkpoint(checkpoint);
+            self.raft.take_checkpoint(checkpoint);
             self.is_stirred = true;
         }
     }
@@ -47,7 +47,7 @@ impl Replica {
     /// Stands at once and keeps trying for a while: for the preferred leader of a new log.
     pub fn campaign(&mut self) {
         if self.leader().is_none() {
-            self.election.timer.hasten(self.local.now);
+            self.election.timer.hasten(self.raft.now);
             self.is_stirred = true;
         }
     }
@@ -55,20 +55,20 @@ impl Replica {
     /// Takes no more proposals, and has the voter stand as soon as it holds every entry. `None`
     /// picks the best one. Nothing happens if the voter is not live or is leaving, nor during
     /// another hand-over.
-    pub fn hand_over(&mut self, to: Option<BrokerId>, why: TransferReason) {
+    pub fn transfer_leadership(&mut self, to: Option<BrokerId>, why: TransferReason) {
         if let Role::Leader(leader) = &mut self.role {
-            self.is_stirred |= leader.hand_over(&mut self.local, to, why);
+            self.is_stirred |= leader.transfer_leadership(&mut self.raft, to, why);
         }
     }
 
     /// Its broker is shutting down: it goes on voting, but no longer stands.
     pub fn leave(&mut self) {
-        self.local.orders.is_leaving = true;
+        self.raft.orders.is_leaving = true;
     }
 
     /// While this is set it stands only once the others have failed to, and is handed no lead.
     pub fn avoid_leading(&mut self, avoids: bool) {
-        self.local.orders.avoids_leading = avoids;
+        self.raft.orders.avoids_leading = avoids;
     }
 
     /// The operator says that this mute replica's disk is current. It starts without the answers
@@ -86,13 +86,13 @@ impl Replica {
 
     /// Whether claiming this proof would give it its voice back.
     pub fn awaits_claim_of(&self, stop: CleanStop) -> bool {
-        self.local.standing == Standing::Unproven && self.local.clean_stop == Some(stop)
+        self.raft.standing == Standing::Unproven && self.raft.clean_stop == Some(stop)
     }
 
     /// The node is about to claim the proof. Once the rejoin has registered a new id for the disk
     /// that is of no use, and a voter that failed just then would leave the replica mute.
     pub fn expect_claim_until(&mut self, due: Moment) {
-        self.local.orders.claim_due = due;
+        self.raft.orders.claim_due = due;
         self.is_stirred = true;
     }
 
@@ -102,10 +102,10 @@ impl Replica {
         if self.awaits_claim_of(stop) {
             assert!(self.is_mute(), "a rejoin gives the disk a new id before it gives it a voice");
             self.role = Role::Follower;
-            self.local.prove();
-            self.local.tell(RaftEvent::ClaimedCleanStop);
-            self.goal = Some(self.local.store().commit);
-            self.election.timer.wait(self.local.now);
+            self.raft.prove();
+            self.raft.tell(RaftEvent::ClaimedCleanStop);
+            self.goal = Some(self.raft.store().commit);
+            self.election.timer.wait(self.raft.now);
             self.is_stirred = true;
         }
     }
@@ -113,26 +113,26 @@ impl Replica {
     /// Whenever this replica leads, it steps toward `wanted`: it adds learners, promotes them as
     /// they catch up, and only then removes voters. If it is to go itself, it hands over.
     pub fn set_wanted(&mut self, wanted: Membership) {
-        self.is_stirred |= wanted != self.local.orders.wanted;
-        self.local.orders.wanted = wanted;
+        self.is_stirred |= wanted != self.raft.orders.wanted;
+        self.raft.orders.wanted = wanted;
     }
 
     /// Whom to ask besides the voters in its own log, which may be missing or out of date.
     pub fn set_contacts(&mut self, contacts: BTreeSet<BrokerId>) {
-        self.is_stirred |= contacts != self.local.orders.contacts;
-        self.local.orders.contacts = contacts;
+        self.is_stirred |= contacts != self.raft.orders.contacts;
+        self.raft.orders.contacts = contacts;
     }
 
     /// The log is meant to grow to this many more brokers. So a disk that says that this replica
     /// is the only voter is not believed until as many have been asked, and know no better.
     pub fn expect_peers(&mut self, peers: usize) {
-        self.local.orders.expected_peers = peers;
+        self.raft.orders.expected_peers = peers;
         self.is_stirred = true;
     }
 
     /// It takes hold at once, whatever the log holds.
     pub fn set_quota(&mut self, quota: Quota) {
-        self.local.set_quota(quota);
+        self.raft.set_quota(quota);
         if let Some((through, state)) = self.postponed_truncation.take() {
             self.truncate(through, state);
         }
@@ -140,17 +140,17 @@ impl Replica {
 
     /// The other members' shares of `log.capacity`, for as long as they have not said themselves.
     pub fn set_configured_quotas(&mut self, quotas: BTreeMap<BrokerId, u64>) {
-        self.local.orders.configured_quotas = quotas;
+        self.raft.orders.configured_quotas = quotas;
     }
 
     /// The largest footprint that `propose` would take now, if that is `at_least` this much.
     pub fn room_to_propose(&mut self, at_least: u64) -> Option<u64> {
-        let room = self.local.store().space.room_for_proposals();
-        self.local.has_room_to_propose(at_least).then_some(room)
+        let room = self.raft.store().space.room_for_proposals();
+        self.raft.has_room_to_propose(at_least).then_some(room)
     }
 
     /// The node has asked the log for the room that `usage` said it lacks.
     pub fn forget_lack(&mut self) {
-        self.local.lacks = 0;
+        self.raft.lacks = 0;
     }
 }

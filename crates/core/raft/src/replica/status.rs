@@ -4,15 +4,15 @@ use weir_types::{BrokerId, LogIndex, Moment, Position, Term};
 use weir_wal::Membership;
 
 use super::{Replica, Role};
-use crate::{Round, Trouble, Usage};
+use crate::{ReadRound, Trouble, Usage};
 
 impl Replica {
     pub fn term(&self) -> Term {
-        self.local.term()
+        self.raft.term()
     }
 
     pub fn leader(&self) -> Option<BrokerId> {
-        self.local.library.leader()
+        self.raft.raft_rs.leader()
     }
 
     pub fn leading(&self) -> Option<Term> {
@@ -21,35 +21,35 @@ impl Replica {
 
     /// It leads, is not handing over, and its disk is not swamped.
     pub fn takes_proposals(&self) -> bool {
-        self.as_leader().is_some_and(|leader| leader.takes_proposals(&self.local))
+        self.as_leader().is_some_and(|leader| leader.takes_proposals(&self.raft))
     }
 
-    pub fn confirmed(&self) -> Round {
-        self.local.confirmation.confirmed()
+    pub fn confirmed(&self) -> ReadRound {
+        self.raft.read_index.confirmed()
     }
 
     /// On a leader, the voters that are keeping up and not shutting down, and itself.
     pub fn in_sync(&self, now: Moment) -> Vec<BrokerId> {
-        self.as_leader().map_or(Vec::new(), |leader| leader.in_sync(&self.local, now))
+        self.as_leader().map_or(Vec::new(), |leader| leader.in_sync(&self.raft, now))
     }
 
     /// On a leader, whether a hand-over to this voter would be brief, and last.
     pub fn is_fit_to_lead(&self, voter: BrokerId, now: Moment) -> bool {
-        self.as_leader().is_some_and(|leader| leader.is_fit_to_lead(&self.local, voter, now))
+        self.as_leader().is_some_and(|leader| leader.is_fit_to_lead(&self.raft, voter, now))
     }
 
     /// On a leader, whether this voter has so much less disk that it should lead only if it must.
     pub fn has_a_shorter_disk(&self, voter: BrokerId) -> bool {
-        self.as_leader().is_some_and(|leader| leader.has_a_shorter_disk(&self.local, voter))
+        self.as_leader().is_some_and(|leader| leader.has_a_shorter_disk(&self.raft, voter))
     }
 
     pub fn applied(&self) -> LogIndex {
-        self.local.applied()
+        self.raft.applied()
     }
 
     /// The membership as of the last entry applied.
     pub fn membership(&self) -> &Membership {
-        self.local.applied_membership()
+        self.raft.applied_membership()
     }
 
     /// In this life it has applied all that some leader had committed (P9), or its disk was
@@ -60,8 +60,8 @@ impl Replica {
 
     /// Whether a voter has had the chance to tell it that it is superseded, or there is no other.
     pub fn has_met_a_voter(&self) -> bool {
-        let is_alone = self.local.is_voter() && self.local.store().voters().len() == 1;
-        self.local.has_met_a_voter || is_alone
+        let is_alone = self.raft.is_voter() && self.raft.store().voters().len() == 1;
+        self.raft.has_met_a_voter || is_alone
     }
 
     pub fn is_mute(&self) -> bool {
@@ -83,64 +83,64 @@ impl Replica {
     /// If the log has grown beyond what that leader had committed, the word is old: the replica may
     /// have been taken back since, and a tombstone would not cover what it holds.
     pub fn is_dismissed(&self) -> bool {
-        self.is_ruled_out && self.local.store().last <= self.dismissed_at()
+        self.is_non_member && self.raft.store().last <= self.dismissed_at()
     }
 
     /// How far the log was committed at its last dismissal. Whoever drops the log must keep this.
     pub fn dismissed_at(&self) -> Position {
-        self.local.dismissed_at
+        self.raft.dismissed_at
     }
 
     /// What the log may grow to: its own available quota, or on a leader what its voters allow.
     pub fn smallest_quota(&self) -> u64 {
-        let own = self.local.store().space.quota.available;
-        self.as_leader().map_or(own, |leader| leader.quota_for_the_log(&self.local))
+        let own = self.raft.store().space.quota.available;
+        self.as_leader().map_or(own, |leader| leader.quota_for_the_log(&self.raft))
     }
 
     /// The smallest share of `log.capacity` among the voters, and the learners that are to vote.
     /// A full disk does not change it, so it is what to bound a state machine by.
     pub fn smallest_wanted_quota(&self) -> u64 {
-        let own = self.local.config.quota;
-        self.as_leader().map_or(own, |leader| leader.smallest_configured_quota(&self.local))
+        let own = self.raft.config.quota;
+        self.as_leader().map_or(own, |leader| leader.smallest_configured_quota(&self.raft))
     }
 
     /// The size to keep the log well under, so that every replica that is to vote can hold it.
     pub fn quota_for_ranges(&self) -> u64 {
-        let own = self.local.store().space.quota.available;
-        self.as_leader().map_or(own, |leader| leader.quota_for_ranges(&self.local))
+        let own = self.raft.store().space.quota.available;
+        self.as_leader().map_or(own, |leader| leader.quota_for_ranges(&self.raft))
     }
 
     /// The share of `smallest_quota` that is in use.
     pub fn fullness(&self) -> f64 {
-        self.local.store().space.used() as f64 / self.smallest_quota().max(1) as f64
+        self.raft.store().space.used() as f64 / self.smallest_quota().max(1) as f64
     }
 
     pub fn usage(&self) -> Usage {
-        let local = &self.local;
+        let raft = &self.raft;
         Usage {
-            used: local.store().space.used(),
-            unwritten: local.writes.backlog(),
-            lacks: local.lacks,
+            used: raft.store().space.used(),
+            unwritten: raft.writes.backlog(),
+            lacks: raft.lacks,
         }
     }
 
     /// It had no room for the last entries that it was sent.
     pub fn is_full(&self) -> bool {
-        self.local.is_full
+        self.raft.is_full
     }
 
     pub fn trouble(&self) -> Option<Trouble> {
-        let local = &self.local;
-        let delay = local.writes.delay(local.now);
-        if delay >= local.config.timing.stall {
+        let raft = &self.raft;
+        let delay = raft.writes.delay(raft.now);
+        if delay >= raft.config.timing.stall {
             Some(Trouble::DiskStalled { millis: delay.as_millis() as u64 })
-        } else if let Some(damaged) = self.repair.trouble(local) {
+        } else if let Some(damaged) = self.repair.trouble(raft) {
             Some(damaged)
-        } else if local.is_full {
+        } else if raft.is_full {
             Some(Trouble::Full)
         } else if let Role::Mute(rejoin) = &self.role {
-            Some(rejoin.trouble(local))
-        } else if self.is_leaderless() && !self.is_ruled_out {
+            Some(rejoin.trouble(raft))
+        } else if self.is_leaderless() && !self.is_non_member {
             Some(Trouble::NoLeader(self.voters()))
         } else {
             None
@@ -148,10 +148,10 @@ impl Replica {
     }
 
     fn is_leaderless(&self) -> bool {
-        self.leader().is_none() && self.election.timer.has_long_heard_no_leader(self.local.now)
+        self.leader().is_none() && self.election.timer.has_long_heard_no_leader(self.raft.now)
     }
 
     fn voters(&self) -> Vec<BrokerId> {
-        self.local.store().voters().iter().copied().collect()
+        self.raft.store().voters().iter().copied().collect()
     }
 }

@@ -18,47 +18,47 @@ impl Replica {
 
     /// It has not caught up again until a leader has said how far the log is committed.
     pub fn catch_up_again(&mut self) {
-        self.goal = self.as_leader().map(|_| self.local.store().last.index);
+        self.goal = self.as_leader().map(|_| self.raft.store().last.index);
     }
 
     pub(super) fn on_new_disks(&mut self, brokers: &[BrokerId]) {
-        let local = &mut self.local;
-        if brokers.contains(&local.config.me) && local.disks.is_superseded() {
-            return self.stand_down();
+        let raft = &mut self.raft;
+        if brokers.contains(&raft.config.me) && raft.disks.is_superseded() {
+            return self.go_mute();
         }
         match &mut self.role {
-            Role::Mute(rejoin) => rejoin.on_registry_changed(local),
-            Role::Leader(leader) => brokers.iter().for_each(|&it| leader.on_new_life(local, it)),
+            Role::Mute(rejoin) => rejoin.on_registry_changed(raft),
+            Role::Leader(leader) => brokers.iter().for_each(|&it| leader.on_new_boot(raft, it)),
             // It may have counted the vote of an old disk.
-            _ if local.library.is_candidate() => local.library.step_down(),
+            _ if raft.raft_rs.is_candidate() => raft.raft_rs.step_down(),
             _ => {}
         }
     }
 
     /// Two learners can have had one id. Nobody would ever heed the one that was not promoted.
-    pub(super) fn stand_down_if_another_was_promoted(&mut self) {
-        let local = &self.local;
-        if local.standing == Standing::Current && !local.disks.is_registered() && local.is_voter() {
-            self.stand_down();
+    pub(super) fn go_mute_if_another_was_promoted(&mut self) {
+        let raft = &self.raft;
+        if raft.standing == Standing::Current && !raft.disks.is_registered() && raft.is_voter() {
+            self.go_mute();
         }
     }
 
     /// Its broker may have acknowledged entries with the other disk, so this one is a lost disk.
-    pub(super) fn stand_down(&mut self) {
-        if self.local.store().exists() {
-            self.local.tell(RaftEvent::Mute(MuteReason::Superseded));
+    pub(super) fn go_mute(&mut self) {
+        if self.raft.store().exists() {
+            self.raft.tell(RaftEvent::Mute(MuteReason::Superseded));
             self.was_superseded = true;
         }
         if !self.is_mute() {
             self.step_down(StepDownReason::Superseded);
-            self.local.begin_new_life();
+            self.raft.begin_new_boot();
             self.copiers = Copiers::default();
             self.goal = None;
-            self.role = Role::Mute(Rejoin::new(&self.local));
+            self.role = Role::Mute(Rejoin::new(&self.raft));
         }
-        self.local.doubt();
+        self.raft.doubt();
         if let Role::Mute(rejoin) = &mut self.role {
-            rejoin.on_superseded(&self.local);
+            rejoin.on_superseded(&self.raft);
         }
     }
 }

@@ -57,7 +57,7 @@ impl Chaos {
                 cluster.propose(leader, bytes);
             }
             if cluster.rng.random_ratio(1, 10) {
-                cluster.confirm(leader);
+                cluster.request_read_index(leader);
             }
         }
         let broker = cluster.rng.random_range(0..BROKERS);
@@ -86,7 +86,9 @@ impl Chaos {
                 let mut chance = || cluster.rng.random_range(-0.15..0.2_f64).max(0.0);
                 cluster.weather = Weather { drop: chance(), duplicate: chance(), delay: chance() };
             }
-            21 if cluster.is_up(victim) => cluster.replica(victim).hand_over(None, Preferred),
+            21 if cluster.is_up(victim) => {
+                cluster.replica(victim).transfer_leadership(None, Preferred)
+            }
             22 if cluster.is_up(other) => cluster.replica(other).peer_closed(now, id(victim)),
             23 | 24 => self.want_others(),
             25 if !self.images.is_empty() => {
@@ -156,20 +158,20 @@ impl Chaos {
 }
 
 #[test]
-fn no_committed_entry_is_lost_no_confirmation_is_stale_and_calm_brings_progress() {
+fn no_committed_entry_is_lost_no_read_index_is_stale_and_calm_brings_progress() {
     let seeds = std::env::var("WEIR_SEEDS").unwrap_or_else(|_| "0..200".into());
     let (from, to) = seeds.split_once("..").expect("WEIR_SEEDS looks like 0..1000");
-    let (mut failed, mut reads, mut confirmations) = (Vec::new(), 0, 0);
+    let (mut failed, mut reads, mut read_rounds) = (Vec::new(), 0, 0);
     for seed in from.parse().unwrap()..to.parse().unwrap() {
         match catch_unwind(|| Chaos::run(seed)) {
             Ok(tally) => {
-                (reads, confirmations) = (reads + tally.reads, confirmations + tally.confirmations)
+                (reads, read_rounds) = (reads + tally.reads, read_rounds + tally.read_rounds)
             }
             Err(_) => failed.push(seed),
         }
     }
     assert!(failed.is_empty(), "seeds {failed:?} failed");
-    assert!(reads > 0 && confirmations > 0, "the load exercised nothing");
+    assert!(reads > 0 && read_rounds > 0, "the load exercised nothing");
 }
 
 /// In each of these, followers once filled up and the log stopped for good.

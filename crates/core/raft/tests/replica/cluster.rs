@@ -8,8 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_raft::{Effect, Lane, Message, ReadId, Replica, ReplicaConfig, Round, Timing, WriteId};
-use weir_types::{BrokerId, Life, LogIndex, Moment, Position, Term, crc32c};
+use weir_raft::{
+    Effect, Lane, Message, ReadId, ReadRound, Replica, ReplicaConfig, Timing, WriteId,
+};
+use weir_types::{BootId, BrokerId, LogIndex, Moment, Position, Term, crc32c};
 use weir_wal::{Change, Checkpoint, Membership};
 
 use crate::disk::Disk;
@@ -48,7 +50,7 @@ pub struct Broker {
     reads: VecDeque<(ReadId, LogIndex, LogIndex, usize)>,
     inbox: VecDeque<(usize, Bytes)>,
     /// Each with how far anyone had applied when it was asked for.
-    rounds: VecDeque<(Round, LogIndex)>,
+    rounds: VecDeque<(ReadRound, LogIndex)>,
 }
 
 /// Chances for each message.
@@ -64,7 +66,7 @@ pub struct Tally {
     pub messages: u64,
     pub writes: u64,
     pub reads: u64,
-    pub confirmations: u64,
+    pub read_rounds: u64,
     /// A checksum of every frame in the order sent.
     pub trace: u32,
 }
@@ -171,8 +173,8 @@ impl Cluster {
         position
     }
 
-    pub fn confirm(&mut self, broker: usize) -> Round {
-        let (round, end) = (self.replica(broker).confirm(), self.ledger.end());
+    pub fn request_read_index(&mut self, broker: usize) -> ReadRound {
+        let (round, end) = (self.replica(broker).request_read_index(), self.ledger.end());
         self.brokers[broker].rounds.push_back((round, end));
         round
     }
@@ -311,7 +313,7 @@ impl Cluster {
         let broker = &mut self.brokers[at];
         while let Some((_, end)) = broker.rounds.pop_front_if(|(round, _)| *round <= confirmed) {
             assert!(broker.machine.position.index >= end, "broker {at} was confirmed while stale");
-            self.tally.confirmations += 1;
+            self.tally.read_rounds += 1;
         }
     }
 
@@ -361,8 +363,8 @@ impl Cluster {
     }
 
     fn config(&mut self, broker: usize) -> ReplicaConfig {
-        let (life, quota) = (Life(self.rng.random()), self.brokers[broker].quota);
-        ReplicaConfig { me: id(broker), life, timing: Timing::default(), quota }
+        let (boot_id, quota) = (BootId(self.rng.random()), self.brokers[broker].quota);
+        ReplicaConfig { me: id(broker), boot_id, timing: Timing::default(), quota }
     }
 
     fn install(&mut self, broker: usize, mut replica: Replica) {

@@ -141,7 +141,7 @@ fn a_founder_that_expects_peers_does_not_lead_before_it_has_heard_them() {
 }
 
 #[test]
-fn an_acknowledgement_from_an_earlier_life_commits_nothing() {
+fn an_acknowledgement_from_an_earlier_boot_commits_nothing() {
     let mut cluster = Cluster::of_three();
     cluster.tapped = Some(Vec::new());
     // So that what is delayed includes this life's answer to a challenge.
@@ -213,7 +213,7 @@ fn a_rejoined_replica_counts_as_having_voted_in_the_highest_term() {
     let mut cluster = Cluster::of_three();
     // C stands in a term that no log shows. For all B knows, it has voted in it.
     cluster.cuts.extend([(C, A), (C, B)]);
-    cluster.replica(A).hand_over(Some(id(C)), Preferred);
+    cluster.replica(A).transfer_leadership(Some(id(C)), Preferred);
     cluster.run(20);
     let term = cluster.replica(C).term();
     assert!(term > cluster.replica(A).term());

@@ -26,7 +26,7 @@ fn talkative(seed: u64, padding: u32) -> (Cluster, Vec<(usize, usize, Bytes)>) {
     }
     cluster.cuts.clear();
     cluster.run(100);
-    cluster.replica(A).hand_over(None, Preferred);
+    cluster.replica(A).transfer_leadership(None, Preferred);
     cluster.run(30);
     cluster.commit(5);
     cluster.restart_with(A, Disk::default());

@@ -29,7 +29,7 @@ fn deliver(cluster: &mut Cluster, frames: Frames) {
 fn a_late_transfer_of_leadership_does_not_elect_a_log_that_has_fallen_behind() {
     let mut cluster = Cluster::of_three();
     let timeout_now = intercept(&mut cluster, (A, C), |cluster| {
-        cluster.replica(A).hand_over(Some(id(C)), Preferred);
+        cluster.replica(A).transfer_leadership(Some(id(C)), Preferred);
         cluster.run(5);
     });
     cluster.run_until(1000, |cluster| cluster.replica(A).takes_proposals());
@@ -68,7 +68,7 @@ fn a_refused_pre_vote_raises_no_term() {
 fn a_rejoined_replica_goes_on_in_the_term_that_it_stored() {
     let mut cluster = Cluster::of_three();
     cluster.cuts.extend([(C, A), (C, B)]);
-    cluster.replica(A).hand_over(Some(id(C)), Preferred);
+    cluster.replica(A).transfer_leadership(Some(id(C)), Preferred);
     cluster.run(20);
     let term = cluster.replica(C).term();
 

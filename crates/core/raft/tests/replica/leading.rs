@@ -30,7 +30,7 @@ fn a_paused_leader_is_replaced_within_half_a_second_and_is_never_confirmed_again
         cluster.run_until(500, has_new_leader);
         cluster.commit(10);
         cluster.brokers[A].paused_until = 0;
-        let round = cluster.confirm(A);
+        let round = cluster.request_read_index(A);
         cluster.run(500);
         assert!(cluster.replica(A).confirmed() < round);
     }
@@ -58,10 +58,10 @@ fn closed_sockets_and_paused_followers_do_not_depose_a_healthy_leader() {
 }
 
 #[test]
-fn a_hand_over_is_quick_and_keeps_every_accepted_proposal() {
+fn a_leadership_transfer_is_quick_and_keeps_every_accepted_proposal() {
     let mut cluster = Cluster::of_three();
     let accepted: Vec<_> = (0..20).map(|_| cluster.propose(A, 100).unwrap()).collect();
-    cluster.replica(A).hand_over(Some(id(C)), Preferred);
+    cluster.replica(A).transfer_leadership(Some(id(C)), Preferred);
     assert_eq!(cluster.propose(A, 1), None);
     cluster.run_until(20, |cluster| cluster.leader() == Some(C));
     cluster.run_until(20, |cluster| accepted.iter().all(|&x| cluster.has_applied(A, x)));
@@ -73,7 +73,9 @@ fn replicas_that_all_leave_do_not_pass_the_lead_around() {
     let before = cluster.leaders();
     [A, B, C].into_iter().for_each(|broker| cluster.replica(broker).leave());
     for _ in 0..20 {
-        [A, B, C].into_iter().for_each(|broker| cluster.replica(broker).hand_over(None, Preferred));
+        [A, B, C]
+            .into_iter()
+            .for_each(|broker| cluster.replica(broker).transfer_leadership(None, Preferred));
         cluster.run(50);
     }
     assert_eq!(cluster.leaders(), before);
@@ -86,9 +88,9 @@ fn the_lead_goes_to_the_voter_that_stays() {
         let mut cluster = Cluster::of_three();
         let term = cluster.leaders()[0].0;
         [A, leaves].into_iter().for_each(|broker| cluster.replica(broker).leave());
-        cluster.replica(A).hand_over(Some(id(leaves)), Preferred);
+        cluster.replica(A).transfer_leadership(Some(id(leaves)), Preferred);
         cluster.run_until(200, |cluster| {
-            cluster.replica(A).hand_over(None, Preferred);
+            cluster.replica(A).transfer_leadership(None, Preferred);
             cluster.leader() == Some(stays)
         });
         assert_eq!(cluster.leaders()[0].0.0, term.0 + 1);
@@ -173,15 +175,15 @@ fn a_lost_append_is_sent_again_within_a_heartbeat() {
 }
 
 #[test]
-fn under_load_confirmation_and_commit_cost_no_messages_and_almost_no_writes() {
+fn under_load_read_index_and_commit_cost_no_messages_and_almost_no_writes() {
     let mut cluster = Cluster::of_three();
     let before = cluster.tally.clone();
     for _ in 0..500 {
-        cluster.confirm(A);
+        cluster.request_read_index(A);
         cluster.propose(A, 1).unwrap();
         cluster.run(1);
     }
-    assert!(cluster.tally.confirmations > 490);
+    assert!(cluster.tally.read_rounds > 490);
     let (appends_and_answers, beats) = (500 * 2 * 2, 10 * 2 * 4);
     assert!(cluster.tally.messages - before.messages <= appends_and_answers + beats);
     assert!(cluster.tally.writes - before.writes <= 3 * (500 + 11));
@@ -213,7 +215,7 @@ fn a_restarted_replica_is_not_given_the_lead_until_it_has_applied_its_log() {
         let now = cluster.now();
         assert!(!cluster.replica(A).is_fit_to_lead(id(restarted), now));
         assert_eq!(cluster.replica(A).in_sync(now), [A, other].map(id));
-        cluster.replica(A).hand_over(None, Preferred);
+        cluster.replica(A).transfer_leadership(None, Preferred);
         cluster.run_until(20, |cluster| cluster.leader() == Some(other));
 
         cluster.brokers[restarted].reads_stalled_until = 0;

@@ -204,12 +204,12 @@ fn a_new_leader_changes_no_members_before_it_has_committed_in_its_own_term() {
 }
 
 #[test]
-fn a_voter_that_was_removed_while_it_stood_in_a_higher_term_learns_that_it_is_dismissed() {
+fn a_voter_that_was_removed_while_it_campaigned_in_a_higher_term_learns_that_it_is_dismissed() {
     let mut cluster = Cluster::new(1, 4, &[A, B, C]);
     cluster.commit(10);
     cluster.run(100);
     cluster.cuts.extend([(C, A), (C, B), (C, D)]);
-    cluster.replica(A).hand_over(Some(id(C)), TransferReason::Unfit);
+    cluster.replica(A).transfer_leadership(Some(id(C)), TransferReason::Unfit);
     let wanted = membership(&[A, B, D], &[]);
     cluster.want(wanted.clone());
     cluster.run_until(5000, |cluster| *cluster.replica(D).membership() == wanted);

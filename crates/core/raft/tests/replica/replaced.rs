@@ -1,7 +1,7 @@
 //! I12 and P9: a disk that was replaced comes back, with its mark.
 
 use weir_raft::Trouble;
-use weir_types::Life;
+use weir_types::BootId;
 use weir_wal::{CleanStop, Standing};
 
 use crate::cluster::{A, B, C, Cluster, D, id, membership};
@@ -120,7 +120,7 @@ fn two_of_five_disks_are_replaced_at_once() {
     cluster.run_until(2000, |cluster| [A, E].iter().all(|&b| cluster.has_applied(b, x)));
 }
 
-const STOP: CleanStop = CleanStop { number: 1, life: Life(1) };
+const STOP: CleanStop = CleanStop { number: 1, boot_id: BootId(1) };
 
 fn stop_cleanly(cluster: &mut Cluster, broker: usize) -> Disk {
     cluster.cut_power(broker);

@@ -118,7 +118,7 @@ fn a_laggard_is_served_from_the_disk_or_with_the_checkpoint() {
 }
 
 #[test]
-fn a_voter_that_would_hand_back_for_its_short_disk_is_unfit_though_the_third_is_out_of_reach() {
+fn a_voter_that_would_transfer_back_for_its_short_disk_is_unfit_though_the_third_is_out_of_reach() {
     let mut cluster = Cluster::of_three();
     cluster.cuts.extend([(A, C), (C, A)]);
     cluster.replica(B).set_quota(Quota { available: QUOTA / 4, ..Quota::of(QUOTA) });

@@ -11,7 +11,7 @@ use weir_types::varint::{put, put_signed, take, take_signed};
 use weir_types::{Offset, ProducerId};
 
 use super::require;
-use crate::ledger::producers::earlier::{Change, EarlierLeaders};
+use crate::ledger::producers::earlier::{EarlierLeaders, ProducerChange};
 use crate::ledger::producers::gaps::{Gap, Gaps};
 use crate::ledger::producers::producer::{Producer, REMEMBERED, Table};
 use crate::ledger::producers::{Producers, Uptime};
@@ -43,7 +43,7 @@ impl Format for Producers {
     }
 }
 
-impl Format for Change {
+impl Format for ProducerChange {
     type Proto = proto::LeaderChange;
 
     fn to_proto(&self) -> Self::Proto {

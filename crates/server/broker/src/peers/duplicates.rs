@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_node::Event;
-use weir_types::{BrokerId, Life};
+use weir_types::{BootId, BrokerId};
 
 use super::greeting::Greeting;
 use super::{ALARM_LASTS, Peer, Peers};
@@ -36,7 +36,7 @@ enum Whose {
 /// One process that runs under a broker's id.
 #[derive(Clone, Debug)]
 pub(super) struct Process {
-    pub life: Life,
+    pub boot_id: BootId,
     pub address: String,
     pub is_ready: bool,
 }
@@ -44,8 +44,8 @@ pub(super) struct Process {
 impl Process {
     /// Whether a broker that hears `incumbent` under this process's id turns this one away.
     fn yields_to(&self, incumbent: &Self) -> bool {
-        let rank = |process: &Self| (process.is_ready, process.life.0);
-        self.life != incumbent.life && (incumbent.is_ready || rank(self) < rank(incumbent))
+        let rank = |process: &Self| (process.is_ready, process.boot_id.0);
+        self.boot_id != incumbent.boot_id && (incumbent.is_ready || rank(self) < rank(incumbent))
     }
 }
 
@@ -109,7 +109,7 @@ impl Peers {
 
     pub(super) fn make_incumbent(&self, broker: BrokerId, process: Process) {
         self.shared.known.borrow()[&broker].process.send_if_modified(|known| {
-            let is_new = known.as_ref().is_none_or(|(known, _)| known.life != process.life);
+            let is_new = known.as_ref().is_none_or(|(known, _)| known.boot_id != process.boot_id);
             if is_new {
                 *known = Some((process, Instant::now()));
             }
@@ -136,7 +136,8 @@ mod tests {
 
     #[test]
     fn one_of_two_processes_always_yields_and_never_a_ready_one_to_one_that_is_not() {
-        let process = |life, is_ready| Process { life: Life(life), address: "".into(), is_ready };
+        let process =
+            |boot_id, is_ready| Process { boot_id: BootId(boot_id), address: "".into(), is_ready };
         for (ours, theirs) in [(1, 2), (2, 1)] {
             assert!(process(ours, true).yields_to(&process(theirs, true)));
             assert!(process(ours, false).yields_to(&process(theirs, true)));

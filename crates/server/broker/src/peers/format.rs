@@ -64,27 +64,31 @@ impl Format for Process {
     type Proto = proto::Process;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { life, address, is_ready } = self.clone();
-        proto::Process { boot_id: life.to_proto(), peer_address: address, is_ready }
+        let Self { boot_id, address, is_ready } = self.clone();
+        proto::Process { boot_id: boot_id.to_proto(), peer_address: address, is_ready }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let proto::Process { boot_id, peer_address: address, is_ready } = proto;
-        Ok(Self { life: live(boot_id)?, address, is_ready })
+        Ok(Self { boot_id: live(boot_id)?, address, is_ready })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use weir_types::sample::check_sample_bytes;
-    use weir_types::{BrokerId, ClusterId, Generation, Life};
+    use weir_types::{BootId, BrokerId, ClusterId, Generation};
 
     use super::*;
     use crate::peers::frame;
 
     #[test]
     fn a_greeting_keeps_its_encoding_and_a_later_builds_is_read_too() {
-        let process = |life| Process { life: Life(life), address: "b:9093".into(), is_ready: true };
+        let process = |boot_id| Process {
+            boot_id: BootId(boot_id),
+            address: "b:9093".into(),
+            is_ready: true,
+        };
         let greeting = Greeting {
             lineage: Some(Lineage { cluster: ClusterId(1 << 60), generation: Generation(2) }),
             broker: BrokerId(3),

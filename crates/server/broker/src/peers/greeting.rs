@@ -123,7 +123,11 @@ mod tests {
         let of = |id| Greeting {
             lineage: None,
             broker: BrokerId(id),
-            process: Process { life: Default::default(), address: String::new(), is_ready: true },
+            process: Process {
+                boot_id: Default::default(),
+                address: String::new(),
+                is_ready: true,
+            },
             others: BTreeMap::new(),
             incumbents: BTreeMap::new(),
         };

@@ -29,7 +29,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_catalog::Catalog;
 use weir_node::{Event, Lane, PeerMessage};
-use weir_types::{BrokerId, CatalogVersion, Life};
+use weir_types::{BootId, BrokerId, CatalogVersion};
 
 pub(crate) use self::trust::Trust;
 
@@ -54,7 +54,7 @@ pub(crate) struct Peers {
 
 struct Shared {
     address: String,
-    life: Life,
+    boot_id: BootId,
     /// A broker with an empty disk takes that of the first peer that has one, and keeps to it.
     lineage: Cell<Option<Lineage>>,
     /// When a peer was last turned away, for as long as the alarm about it stands.
@@ -83,7 +83,7 @@ impl Peers {
     /// `join` holds addresses at which to ask for the other brokers.
     pub fn start(
         address: String,
-        life: Life,
+        boot_id: BootId,
         listener: TcpListener,
         join: Vec<String>,
         trust: Trust,
@@ -91,7 +91,7 @@ impl Peers {
     ) -> Self {
         let shared = Shared {
             address,
-            life,
+            boot_id,
             lineage: Cell::new(Lineage::of(&node.view().catalog)),
             refused_at: Cell::default(),
             duplicate_seen_at: Default::default(),
@@ -164,18 +164,18 @@ impl Peers {
     }
 
     async fn greet(&self, stream: &mut Socket, side: Side) -> io::Result<BrokerId> {
-        let Shared { address, life, lineage, known, node, .. } = &*self.shared;
+        let Shared { address, boot_id, lineage, known, node, .. } = &*self.shared;
         let others = known.borrow().iter().map(|(&id, peer)| (id, peer.address.clone())).collect();
         let is_ready = node.view().brokers.get(&node.me).is_some_and(|report| report.ready);
         let ours = Greeting {
             lineage: lineage.get(),
             broker: node.me,
-            process: Process { life: *life, address: address.clone(), is_ready },
+            process: Process { boot_id: *boot_id, address: address.clone(), is_ready },
             others,
             incumbents: self.incumbents(),
         };
         let theirs = greeting::exchange(stream, side, &ours).await?;
-        if ours.process.life == theirs.process.life {
+        if ours.process.boot_id == theirs.process.boot_id {
             // That is no twin, and no cause for alarm: every broker may be given the same `join`.
             return Err(io::Error::other("this broker has dialled itself, by another name"));
         }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::{Address, BrokerInfo};
 use weir_index::BucketConfig;
 use weir_node::{ExpiryRules, NodeConfig, PlanRules, SealRules, Timing};
-use weir_types::{BrokerId, ClusterVersion, Life};
+use weir_types::{BootId, BrokerId, ClusterVersion};
 
 pub use overrides::Overrides;
 pub use reference::settings_reference;
@@ -46,10 +46,10 @@ pub struct Settings {
     pub auth: Auth,
     pub tls: Tls,
     pub bucket: BucketConfig,
-    pub log: Log,
+    pub log: LogSettings,
     pub seal: Seal,
     pub cold: Cold,
-    pub repair: Repair,
+    pub repair: RepairSettings,
     pub balance: Balance,
     pub topics: Topics,
     pub groups: Groups,
@@ -68,7 +68,7 @@ pub struct Listener {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Log {
+pub struct LogSettings {
     /// The most that the log may take on disk.
     pub capacity: ByteSize,
     /// A folder in memory that outlives the process but not the machine. By default `/dev/shm`.
@@ -98,7 +98,7 @@ pub struct Cold {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Repair {
+pub struct RepairSettings {
     /// How long a broker is gone before its replicas are rebuilt elsewhere.
     #[serde(with = "humantime_serde")]
     pub after: Duration,
@@ -167,7 +167,7 @@ pub struct Tuning {
     pub newest_version: Option<u32>,
 }
 
-impl Default for Log {
+impl Default for LogSettings {
     fn default() -> Self {
         Self { capacity: ByteSize::gb(64), mark_dir: None, scrub_rate: ByteSize::mib(1) }
     }
@@ -185,7 +185,7 @@ impl Default for Cold {
     }
 }
 
-impl Default for Repair {
+impl Default for RepairSettings {
     fn default() -> Self {
         Self { after: PlanRules::default().repair_after }
     }
@@ -263,11 +263,11 @@ impl Settings {
         self.tuning.newest_version.map_or(newest, |most| newest.min(ClusterVersion(most)))
     }
 
-    pub(crate) fn node(&self, life: Life) -> Result<NodeConfig> {
+    pub(crate) fn node(&self, boot_id: BootId) -> Result<NodeConfig> {
         Ok(NodeConfig {
             me: BrokerId(self.id),
             info: self.info()?,
-            life,
+            boot_id,
             log_capacity: self.log.capacity.0,
             scrub_rate: self.log.scrub_rate.0,
             seal: SealRules { size: self.seal.size.0, interval: self.seal.interval },

@@ -22,7 +22,7 @@ const BLOCK: usize = 4096;
 const LARGEST_MARK: u64 = 1 << 20;
 
 pub struct FileDisk {
-    folder: Folder,
+    folder: DataDir,
     location: String,
     foreseen: Mutex<Option<Foreseen>>,
     mark_dir: PathBuf,
@@ -32,7 +32,7 @@ pub struct FileDisk {
 }
 
 #[derive(Clone)]
-struct Folder {
+struct DataDir {
     path: PathBuf,
     /// Holds the lock. It is on the directory itself, which has no lock file to delete by mistake.
     directory: Arc<File>,
@@ -66,7 +66,7 @@ impl FileDisk {
             let _ = parent.sync_all();
         }
         let mark_dir = mark_dir.unwrap_or(Path::new("/dev/shm")).to_owned();
-        let folder = Folder { path, directory: directory.into() };
+        let folder = DataDir { path, directory: directory.into() };
         let (foreseen, cluster, mark) = Default::default();
         Ok(Self { folder, location, foreseen, mark_dir, cluster, mark })
     }
@@ -113,7 +113,7 @@ impl Drop for FileDisk {
     }
 }
 
-impl Folder {
+impl DataDir {
     fn allocate(&self, name: &str, size: u64) -> io::Result<File> {
         let file = self.open_file(name, true)?;
         reserve(&file, size)?;

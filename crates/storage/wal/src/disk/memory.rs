@@ -15,14 +15,14 @@ const SECTOR: usize = 512;
 /// A handle: its clones are the same disk. Drop the [`Log`](crate::Log) before a fault that stands
 /// for the end of its process.
 #[derive(Clone)]
-pub struct MemoryDisk(Arc<Mutex<State>>);
+pub struct MemoryDisk(Arc<Mutex<MemoryDiskState>>);
 
 /// The files at one moment, as a backup would hold them: without the mark.
 #[derive(Clone, Default)]
-pub struct DiskImage(BTreeMap<String, Contents>);
+pub struct DiskImage(BTreeMap<String, FileContents>);
 
 #[derive(Clone, Default)]
-struct Contents {
+struct FileContents {
     bytes: Vec<u8>,
     /// What each sector held before a write that was never synced.
     unsynced: BTreeMap<usize, Vec<u8>>,
@@ -30,8 +30,8 @@ struct Contents {
     unreadable: BTreeSet<usize>,
 }
 
-struct State {
-    files: BTreeMap<String, Contents>,
+struct MemoryDiskState {
+    files: BTreeMap<String, FileContents>,
     marks: BTreeMap<BrokerId, Vec<u8>>,
     rng: StdRng,
     changes_until_crash: Option<u64>,
@@ -46,7 +46,7 @@ struct State {
 
 impl MemoryDisk {
     pub fn new(seed: u64) -> Self {
-        Self(Arc::new(Mutex::new(State {
+        Self(Arc::new(Mutex::new(MemoryDiskState {
             files: BTreeMap::new(),
             marks: BTreeMap::new(),
             rng: StdRng::seed_from_u64(seed),
@@ -82,7 +82,7 @@ impl MemoryDisk {
     /// Each unsynced sector is kept, lost or garbled, and the mark is gone.
     pub fn power_loss(&self) {
         self.restart();
-        let State { files, marks, rng, .. } = &mut *self.state();
+        let MemoryDiskState { files, marks, rng, .. } = &mut *self.state();
         marks.clear();
         files.values_mut().for_each(|file| file.tear(rng));
     }
@@ -134,7 +134,7 @@ impl MemoryDisk {
 
     /// Flips one bit of the byte at `at`, if there is one.
     pub fn flip_bit(&self, name: &str, at: u64) {
-        let State { files, rng, .. } = &mut *self.state();
+        let MemoryDiskState { files, rng, .. } = &mut *self.state();
         if let Some(byte) = files.get_mut(name).and_then(|file| file.bytes.get_mut(at as usize)) {
             *byte ^= 1 << rng.random_range(0..8);
         }
@@ -195,17 +195,20 @@ impl MemoryDisk {
         self.state().bytes_written
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
+    fn state(&self) -> MutexGuard<'_, MemoryDiskState> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn alive(&self) -> io::Result<MutexGuard<'_, State>> {
+    fn alive(&self) -> io::Result<MutexGuard<'_, MemoryDiskState>> {
         let state = self.state();
         if state.crashed { Err(crash()) } else { Ok(state) }
     }
 
     /// Makes a change, which is told whether the process dies before it is complete.
-    fn change(&self, make: impl FnOnce(&mut State, bool) -> io::Result<()>) -> io::Result<()> {
+    fn change(
+        &self,
+        make: impl FnOnce(&mut MemoryDiskState, bool) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut state = self.alive()?;
         let dies = state.changes_until_crash == Some(0);
         state.changes_until_crash = state.changes_until_crash.and_then(|left| left.checked_sub(1));
@@ -219,7 +222,7 @@ impl MemoryDisk {
     }
 }
 
-impl State {
+impl MemoryDiskState {
     fn used_bytes(&self) -> u64 {
         self.files.values().map(|file| file.bytes.len() as u64).sum()
     }
@@ -233,7 +236,7 @@ fn crash() -> io::Error {
     io::Error::new(io::ErrorKind::Interrupted, "the process has crashed")
 }
 
-impl Contents {
+impl FileContents {
     fn tear(&mut self, rng: &mut StdRng) {
         let kept = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];
         for (at, old) in std::mem::take(&mut self.unsynced) {

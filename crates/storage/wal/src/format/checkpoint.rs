@@ -11,20 +11,20 @@ use weir_types::{LogId, Position};
 
 use crate::Checkpoint;
 use crate::format::entry;
-use crate::format::frame::StrandId;
-use crate::format::manifest::Stretch;
+use crate::format::frame::StreamId;
+use crate::format::manifest::LiveRange;
 
 /// The start of a checkpoint's state, as far as it has been written.
 pub struct PartialState {
     pub position: Position,
-    pub strand: StrandId,
+    pub stream: StreamId,
     pub len: u64,
     checksum: Digest,
 }
 
 impl PartialState {
-    pub fn new(position: Position, strand: StrandId) -> Self {
-        Self { position, strand, len: 0, checksum: Digest::new(CrcAlgorithm::Crc32Iscsi) }
+    pub fn new(position: Position, stream: StreamId) -> Self {
+        Self { position, stream, len: 0, checksum: Digest::new(CrcAlgorithm::Crc32Iscsi) }
     }
 
     /// Returns the offset in the strand at which these bytes belong.
@@ -42,7 +42,7 @@ pub struct PendingCheckpoint {
     pub position: Position,
     /// Encoded, for the head.
     pub membership: Bytes,
-    pub stretch: Stretch,
+    pub live_range: LiveRange,
     written: PartialState,
     rest: Bytes,
     /// For the header, until that has been taken.
@@ -52,11 +52,11 @@ pub struct PendingCheckpoint {
 impl PendingCheckpoint {
     pub fn new(log: LogId, secret: u64, written: PartialState, checkpoint: &Checkpoint) -> Self {
         let (position, membership) = (checkpoint.position, encode(&checkpoint.membership));
-        let (strand, offsets) =
-            (written.strand, 0..(entry::HEADER + checkpoint.state.len()) as u64);
-        let stretch = Stretch { strand, offsets, first: position.index, last: position.index };
+        let (stream, offsets) =
+            (written.stream, 0..(entry::HEADER + checkpoint.state.len()) as u64);
+        let live_range = LiveRange { stream, offsets, first: position.index, last: position.index };
         let rest = checkpoint.state.slice(written.len as usize..);
-        Self { log, position, membership, stretch, written, rest, secret: Some(secret) }
+        Self { log, position, membership, live_range, written, rest, secret: Some(secret) }
     }
 
     pub fn bytes_left(&self) -> usize {
@@ -70,9 +70,9 @@ impl PendingCheckpoint {
             return (self.written.extend(&part), part);
         }
         let secret = self.secret.take().expect("nothing is taken after the header");
-        let PartialState { position, strand, len, checksum } = self.written;
+        let PartialState { position, stream, len, checksum } = self.written;
         let header =
-            entry::header_of_state(secret, strand, position, len, checksum.finalize() as u32);
+            entry::header_of_state(secret, stream, position, len, checksum.finalize() as u32);
         (0, Bytes::copy_from_slice(&header))
     }
 }

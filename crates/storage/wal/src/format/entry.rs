@@ -12,8 +12,8 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use weir_types::{LogIndex, Position, Term, crc32c};
 
 use crate::format::envelope;
-use crate::format::frame::StrandId;
-use crate::format::manifest::Stretch;
+use crate::format::frame::StreamId;
+use crate::format::manifest::LiveRange;
 use crate::{Entry, EntryKind};
 
 pub const HEADER: usize = 23;
@@ -21,34 +21,39 @@ pub const HEADER: usize = 23;
 const INDEX_BYTES: usize = 3;
 
 #[derive(Clone, Copy)]
-struct Header {
+struct EntryHeader {
     position: Position,
     kind: EntryKind,
     len: u32,
     data_checksum: u32,
 }
 
-pub fn header(secret: u64, strand: StrandId, entry: &Entry) -> [u8; HEADER] {
+pub fn header(secret: u64, stream: StreamId, entry: &Entry) -> [u8; HEADER] {
     let len = u32::try_from(entry.data.len()).expect("no entry comes near 4 GiB");
-    Header { position: entry.position, kind: entry.kind, len, data_checksum: crc32c(&entry.data) }
-        .encode(secret, strand)
+    EntryHeader {
+        position: entry.position,
+        kind: entry.kind,
+        len,
+        data_checksum: crc32c(&entry.data),
+    }
+    .encode(secret, stream)
 }
 
 /// For a checkpoint, whose checksum is worked out as it is written.
 pub fn header_of_state(
     secret: u64,
-    strand: StrandId,
+    stream: StreamId,
     position: Position,
     len: u64,
     data_checksum: u32,
 ) -> [u8; HEADER] {
     let len = u32::try_from(len).expect("the largest catalog is half of 4 GiB");
-    Header { position, kind: EntryKind::Command, len, data_checksum }.encode(secret, strand)
+    EntryHeader { position, kind: EntryKind::Command, len, data_checksum }.encode(secret, stream)
 }
 
-impl Header {
+impl EntryHeader {
     /// The secret, the strand and the whole index are not stored, but the checksum covers them.
-    fn encode(self, secret: u64, strand: StrandId) -> [u8; HEADER] {
+    fn encode(self, secret: u64, stream: StreamId) -> [u8; HEADER] {
         let Position { term, index } = self.position;
         let mut covered = [0; HEADER - 4 + 24];
         let mut out = &mut covered[..];
@@ -58,7 +63,7 @@ impl Header {
         out.put_u32_le(self.data_checksum);
         out.put_u64_le(index.0);
         out.put_u64_le(secret);
-        out.put_u64_le(strand.bits());
+        out.put_u64_le(stream.bits());
         envelope::checked_header(&covered)
     }
 
@@ -78,13 +83,13 @@ impl Header {
 
 /// Where an entry begins in its strand. After a repair, some unused bytes may come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Landmark {
+pub struct SparseIndexEntry {
     pub index: LogIndex,
     pub offset: u64,
 }
 
 /// What comes next in a strand.
-pub enum Input {
+pub enum ParserInput {
     Bytes(Bytes),
     /// So many bytes are on no segment.
     Missing(u64),
@@ -106,21 +111,26 @@ pub struct DamagedRun {
 /// that it has been given.
 pub struct Parser {
     secret: u64,
-    stretch: Stretch,
+    live_range: LiveRange,
     /// Entries before this one are stepped over, and their data is not checked.
     wanted: LogIndex,
-    next: Landmark,
-    header: Option<Header>,
+    next: SparseIndexEntry,
+    header: Option<EntryHeader>,
     chunks: VecDeque<Bytes>,
     buffered: usize,
     fed: u64,
 }
 
 impl Parser {
-    pub fn new(secret: u64, stretch: &Stretch, start: Landmark, wanted: LogIndex) -> Self {
+    pub fn new(
+        secret: u64,
+        live_range: &LiveRange,
+        start: SparseIndexEntry,
+        wanted: LogIndex,
+    ) -> Self {
         Self {
             secret,
-            stretch: stretch.clone(),
+            live_range: live_range.clone(),
             wanted,
             next: start,
             header: None,
@@ -131,7 +141,7 @@ impl Parser {
     }
 
     /// The first entry that has not been parsed.
-    pub fn next(&self) -> Landmark {
+    pub fn next(&self) -> SparseIndexEntry {
         self.next
     }
 
@@ -145,15 +155,15 @@ impl Parser {
         self.header.map_or(HEADER, |header| header.len as usize).saturating_sub(self.buffered)
     }
 
-    pub fn feed(&mut self, input: Input) {
-        let left = self.stretch.offsets.end.saturating_sub(self.fed);
+    pub fn feed(&mut self, input: ParserInput) {
+        let left = self.live_range.offsets.end.saturating_sub(self.fed);
         let mut bytes = match input {
-            Input::Bytes(bytes) => bytes,
+            ParserInput::Bytes(bytes) => bytes,
             // They are an entry's data, which will fail its checksum.
-            Input::Missing(len) if self.header.is_some() => {
+            ParserInput::Missing(len) if self.header.is_some() => {
                 vec![0; len.min(self.lacks() as u64) as usize].into()
             }
-            Input::Missing(len) => {
+            ParserInput::Missing(len) => {
                 (self.chunks, self.buffered) = (VecDeque::new(), 0);
                 self.fed += len.min(left);
                 return;
@@ -167,7 +177,7 @@ impl Parser {
 
     /// What comes next of the wanted entries. `None` until more is fed, and after the last.
     pub fn pop(&mut self) -> Option<Parsed> {
-        while self.next.index <= self.stretch.last {
+        while self.next.index <= self.live_range.last {
             let parsed = match self.header {
                 Some(_) if self.lacks() > 0 => return None,
                 Some(header) => self.take_data(header),
@@ -180,8 +190,8 @@ impl Parser {
         None
     }
 
-    fn take_data(&mut self, header: Header) -> Option<Parsed> {
-        let Header { position, kind, len, data_checksum } = header;
+    fn take_data(&mut self, header: EntryHeader) -> Option<Parsed> {
+        let EntryHeader { position, kind, len, data_checksum } = header;
         let (index, data) = (position.index, self.take(len as usize));
         self.header = None;
         let run = self.advance_to(index.next(), self.parsed());
@@ -215,21 +225,22 @@ impl Parser {
                 return Some((index > self.next.index).then(|| self.advance_to(index, at)));
             }
         }
-        let (beyond, end) = (self.stretch.last.next(), self.stretch.offsets.end);
+        let (beyond, end) = (self.live_range.last.next(), self.live_range.offsets.end);
         (self.fed >= end).then(|| Some(self.advance_to(beyond, end)))
     }
 
     /// The header at this offset, if it is that of the next entry or a later one.
-    fn decode(&self, bytes: &[u8], at: u64) -> Option<Header> {
-        let header = Header::unchecked(bytes, self.next.index);
-        let is_plausible = header.position.index <= self.stretch.last
-            && HEADER as u64 + u64::from(header.len) <= self.stretch.offsets.end - at;
-        (is_plausible && header.encode(self.secret, self.stretch.strand) == bytes).then_some(header)
+    fn decode(&self, bytes: &[u8], at: u64) -> Option<EntryHeader> {
+        let header = EntryHeader::unchecked(bytes, self.next.index);
+        let is_plausible = header.position.index <= self.live_range.last
+            && HEADER as u64 + u64::from(header.len) <= self.live_range.offsets.end - at;
+        (is_plausible && header.encode(self.secret, self.live_range.stream) == bytes)
+            .then_some(header)
     }
 
     /// Returns all that lies on the way.
     fn advance_to(&mut self, index: LogIndex, offset: u64) -> DamagedRun {
-        let from = std::mem::replace(&mut self.next, Landmark { index, offset });
+        let from = std::mem::replace(&mut self.next, SparseIndexEntry { index, offset });
         DamagedRun { first: from.index, last: LogIndex(index.0 - 1), offsets: from.offset..offset }
     }
 

@@ -37,12 +37,12 @@ impl SegmentId {
 /// Which start of the log made the strand, and how many that start had made by then. So it is never
 /// used twice on one disk. Zero stands for the manifest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct StrandId {
+pub struct StreamId {
     pub start: u32,
     pub count: u32,
 }
 
-impl StrandId {
+impl StreamId {
     pub const MANIFEST: Self = Self { start: 0, count: 0 };
 
     pub fn bits(self) -> u64 {
@@ -70,7 +70,7 @@ pub struct Frame {
     /// Where its header is in the segment.
     pub at: usize,
     pub write: WriteNumber,
-    pub strand: StrandId,
+    pub stream: StreamId,
     /// Where its bytes belong in the strand. For a manifest: where in the segment its write began.
     pub offset: u64,
     pub len: u32,
@@ -101,8 +101,8 @@ impl Framing {
         out.put_slice(&MAGIC);
         out.put_u32_le(frame.write.start);
         out.put_u64_le(frame.write.count);
-        out.put_u32_le(frame.strand.start);
-        out.put_u32_le(frame.strand.count);
+        out.put_u32_le(frame.stream.start);
+        out.put_u32_le(frame.stream.count);
         out.put_u64_le(frame.offset);
         out.put_u32_le(frame.len);
         out.put_u64_le(self.secret);
@@ -118,7 +118,7 @@ impl Framing {
         let frame = Frame {
             at,
             write: WriteNumber { start: fields.get_u32_le(), count: fields.get_u64_le() },
-            strand: StrandId { start: fields.get_u32_le(), count: fields.get_u32_le() },
+            stream: StreamId { start: fields.get_u32_le(), count: fields.get_u32_le() },
             offset: fields.get_u64_le(),
             len: fields.get_u32_le(),
         };
@@ -135,7 +135,7 @@ impl Framing {
                     Some(frame)
                         if frame.write >= newest && frame.payload().end <= base + bytes.len() =>
                     {
-                        let ends_write = frame.strand == StrandId::MANIFEST;
+                        let ends_write = frame.stream == StreamId::MANIFEST;
                         let alignment = if ends_write { self.block } else { ALIGNMENT };
                         at = frame.payload().end.next_multiple_of(alignment);
                         newest = frame.write;

@@ -15,7 +15,7 @@ const FILES: [&str; 2] = ["identity", "identity-copy"];
 const SPACING: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Identity {
+pub struct DiskIdentity {
     pub broker: BrokerId,
     pub segment_size: u32,
     /// Goes into the checksum of every frame's header.
@@ -24,13 +24,13 @@ pub struct Identity {
 
 /// What one file holds.
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Found {
-    identity: Identity,
+struct FoundIdentity {
+    identity: DiskIdentity,
     /// Every repetition of it is intact.
     is_whole: bool,
 }
 
-impl Identity {
+impl DiskIdentity {
     /// Reads the identity, mends a lost copy, or starts a new log where there is none.
     pub fn establish(disk: &dyn Disk, config: &LogConfig) -> Result<Self, LogError> {
         let failed = |source| LogError::io("read the log's identity", disk.location(), source);
@@ -65,18 +65,22 @@ impl Identity {
                     tracing::warn!(name, "removing a segment that is unreadable with no identity");
                     disk.remove(name).map_err(failed)?;
                 }
-                Self { broker: config.broker, segment_size, secret: config.life.0 }
+                Self { broker: config.broker, segment_size, secret: config.boot_id.0 }
             }
         };
         for (name, copy) in FILES.into_iter().zip(copies) {
-            if copy != Some(Found { identity, is_whole: true }) {
+            if copy != Some(FoundIdentity { identity, is_whole: true }) {
                 identity.write(disk, name)?;
             }
         }
         Ok(identity)
     }
 
-    fn read(disk: &dyn Disk, broker: BrokerId, name: &str) -> Result<Option<Found>, LogError> {
+    fn read(
+        disk: &dyn Disk,
+        broker: BrokerId,
+        name: &str,
+    ) -> Result<Option<FoundIdentity>, LogError> {
         let failed = |source| LogError::io("read the log's identity", disk.location(), source);
         let (file, block) = (disk.open(name).map_err(failed)?, disk.block_size());
         file.sync().map_err(|source| mark::sync_failed(disk, broker, source))?;
@@ -90,7 +94,7 @@ impl Identity {
             let size = u64::from(identity.segment_size);
             (1..=space::LARGEST_SEGMENT).contains(&size) && size % block as u64 == 0
         };
-        Ok(identity.filter(is_sane).map(|identity| Found { identity, is_whole }))
+        Ok(identity.filter(is_sane).map(|identity| FoundIdentity { identity, is_whole }))
     }
 
     fn write(&self, disk: &dyn Disk, name: &str) -> Result<(), LogError> {

@@ -9,10 +9,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use weir_types::format::{Decoded, decode_versioned, encode_versioned};
-use weir_types::{ClusterVersion, Life, LogId, LogIndex, Medium, Position};
+use weir_types::{BootId, ClusterVersion, LogId, LogIndex, Medium, Position};
 
-use crate::format::entry::Landmark;
-use crate::format::frame::{SegmentId, StrandId, WriteNumber};
+use crate::format::entry::SparseIndexEntry;
+use crate::format::frame::{SegmentId, StreamId, WriteNumber};
 use crate::format::outline::Outline;
 use crate::{CleanStop, OwnDisk, Registry, Standing, Vote};
 
@@ -20,13 +20,13 @@ use crate::{CleanStop, OwnDisk, Registry, Standing, Vote};
 pub struct Manifest {
     /// Nothing on the disk is of a later one.
     pub cluster_version: ClusterVersion,
-    pub life: Life,
+    pub boot_id: BootId,
     pub previous: WriteName,
     /// A bit for each segment that may hold something live. Recovery reads no other.
     pub in_use: Bytes,
     /// Where writing goes on when this segment is full. If that file is lost, so may be writes.
     pub spare: Option<SegmentId>,
-    pub heads: BTreeMap<LogId, Head>,
+    pub replicas: BTreeMap<LogId, ReplicaMetadata>,
 }
 
 impl Manifest {
@@ -46,14 +46,14 @@ impl Manifest {
 /// Tells a write from every other, also from one with the same number on a copy of the disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WriteName {
-    pub life: Life,
+    pub boot_id: BootId,
     pub number: WriteNumber,
     pub checksum: u32,
 }
 
 /// What the manifest says of one replica.
 #[derive(Clone, Debug, Default)]
-pub struct Head {
+pub struct ReplicaMetadata {
     pub vote: Vote,
     pub commit: LogIndex,
     /// It has had a `Prove`, and since then neither a `Doubt` nor a loss of whole writes.
@@ -63,9 +63,9 @@ pub struct Head {
     /// The position of the checkpoint.
     pub base: Position,
     /// A replica may vote before it has a log. It is then not recovered.
-    pub checkpoint: Option<Stretch>,
+    pub checkpoint: Option<LiveRange>,
     /// The entries, in order and with no gap. Each start and each overwrite begins a new stretch.
-    pub stretches: Vec<Stretch>,
+    pub live_ranges: Vec<LiveRange>,
     pub outline: Outline,
     /// It outlasts a `Reset`, since the log that is copied next may begin before it.
     pub dismissed_at: Position,
@@ -75,9 +75,9 @@ pub struct Head {
     pub registry: Registry,
 }
 
-impl Head {
+impl ReplicaMetadata {
     pub fn last_index(&self) -> LogIndex {
-        self.stretches.last().map_or(self.base.index, |stretch| stretch.last)
+        self.live_ranges.last().map_or(self.base.index, |live_range| live_range.last)
     }
 
     pub fn last(&self) -> Position {
@@ -91,8 +91,10 @@ impl Head {
     }
 
     /// The stretch that has this entry, if it comes after the checkpoint.
-    pub fn stretch_of(&self, index: LogIndex) -> Option<&Stretch> {
-        self.stretches.iter().find(|stretch| stretch.last >= index && index > self.base.index)
+    pub fn live_range_of(&self, index: LogIndex) -> Option<&LiveRange> {
+        self.live_ranges
+            .iter()
+            .find(|live_range| live_range.last >= index && index > self.base.index)
     }
 
     pub fn standing(&self) -> Standing {
@@ -104,26 +106,26 @@ impl Head {
     }
 
     /// The checkpoint's stretch, and then the entries'.
-    pub fn all_stretches(&self) -> impl Iterator<Item = &Stretch> {
-        self.checkpoint.iter().chain(&self.stretches)
+    pub fn all_live_ranges(&self) -> impl Iterator<Item = &LiveRange> {
+        self.checkpoint.iter().chain(&self.live_ranges)
     }
 }
 
 /// The live part of a strand. It may begin with a few entries that the checkpoint covers.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Stretch {
-    pub strand: StrandId,
+pub struct LiveRange {
+    pub stream: StreamId,
     pub offsets: Range<u64>,
     pub first: LogIndex,
     pub last: LogIndex,
 }
 
-impl Stretch {
+impl LiveRange {
     pub fn bytes(&self) -> u64 {
         self.offsets.end - self.offsets.start
     }
 
-    pub fn start(&self) -> Landmark {
-        Landmark { index: self.first, offset: self.offsets.start }
+    pub fn start(&self) -> SparseIndexEntry {
+        SparseIndexEntry { index: self.first, offset: self.offsets.start }
     }
 }

@@ -10,9 +10,9 @@ use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{LogId, LogIndex, Position, Term, format_as_enum};
 
 use crate::format::entry;
-use crate::format::frame::{SegmentId, StrandId, WriteNumber};
-use crate::format::identity::Identity;
-use crate::format::manifest::{Head, Manifest, Stretch, WriteName};
+use crate::format::frame::{SegmentId, StreamId, WriteNumber};
+use crate::format::identity::DiskIdentity;
+use crate::format::manifest::{LiveRange, Manifest, ReplicaMetadata, WriteName};
 use crate::format::outline::Outline;
 use crate::mark::{Mark, Marked};
 use crate::*;
@@ -106,16 +106,16 @@ impl Format for CleanStop {
     type Proto = proto::CleanStop;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { number, life } = *self;
-        proto::CleanStop { number, boot_id: life.to_proto() }
+        let Self { number, boot_id } = *self;
+        proto::CleanStop { number, boot_id: boot_id.to_proto() }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        Ok(Self { number: proto.number, life: live(proto.boot_id)? })
+        Ok(Self { number: proto.number, boot_id: live(proto.boot_id)? })
     }
 }
 
-impl Format for Identity {
+impl Format for DiskIdentity {
     type Proto = proto::Identity;
 
     fn to_proto(&self) -> Self::Proto {
@@ -133,13 +133,13 @@ impl Format for WriteName {
     type Proto = proto::WriteName;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { life, number: WriteNumber { start, count }, checksum } = *self;
-        proto::WriteName { boot_id: life.to_proto(), start, count, checksum }
+        let Self { boot_id, number: WriteNumber { start, count }, checksum } = *self;
+        proto::WriteName { boot_id: boot_id.to_proto(), start, count, checksum }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let proto::WriteName { boot_id, start, count, checksum } = proto;
-        Ok(Self { life: live(boot_id)?, number: WriteNumber { start, count }, checksum })
+        Ok(Self { boot_id: live(boot_id)?, number: WriteNumber { start, count }, checksum })
     }
 }
 
@@ -147,31 +147,38 @@ impl Format for Manifest {
     type Proto = proto::Manifest;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { cluster_version, life, previous, in_use, spare, heads } = self;
+        let Self { cluster_version, boot_id, previous, in_use, spare, replicas } = self;
         proto::Manifest {
             cluster_version: cluster_version.to_proto(),
-            boot_id: life.to_proto(),
+            boot_id: boot_id.to_proto(),
             previous: Some(previous.to_proto()),
             segments_in_use: in_use.clone(),
             next_segment: spare.map(|spare| spare.0.to_proto()),
-            replicas: heads.iter().map(|(log, head)| head_to_proto(log, head)).collect(),
+            replicas: replicas
+                .iter()
+                .map(|(log, metadata)| metadata_to_proto(log, metadata))
+                .collect(),
         }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         Ok(Self {
             cluster_version: live(proto.cluster_version)?,
-            life: live(proto.boot_id)?,
+            boot_id: live(proto.boot_id)?,
             previous: required(proto.previous)?,
             in_use: proto.segments_in_use,
             spare: live::<Option<u16>>(proto.next_segment)?.map(SegmentId),
-            heads: proto.replicas.into_iter().map(head_from_proto).collect::<Decoded<_>>()?,
+            replicas: proto
+                .replicas
+                .into_iter()
+                .map(metadata_from_proto)
+                .collect::<Decoded<_>>()?,
         })
     }
 }
 
-fn head_to_proto(log: &LogId, head: &Head) -> proto::ReplicaMetadata {
-    let Head {
+fn metadata_to_proto(log: &LogId, metadata: &ReplicaMetadata) -> proto::ReplicaMetadata {
+    let ReplicaMetadata {
         vote,
         commit,
         complete,
@@ -179,23 +186,23 @@ fn head_to_proto(log: &LogId, head: &Head) -> proto::ReplicaMetadata {
         proven: _,
         base,
         checkpoint,
-        stretches,
+        live_ranges,
         outline: Outline { first_membership, term_starts, memberships },
         dismissed_at,
         clean_stop,
         own_disk: OwnDisk { id, since },
         registry,
-    } = head;
+    } = metadata;
     let deltas = |of: fn(&Position) -> u64| {
         let before = std::iter::once(base).chain(term_starts);
         term_starts.iter().zip(before).map(|(it, before)| of(it).wrapping_sub(of(before))).collect()
     };
-    let checkpoint = checkpoint.as_ref().map(|stretch| proto::StoredCheckpoint {
+    let checkpoint = checkpoint.as_ref().map(|live_range| proto::StoredCheckpoint {
         position: Some(base.to_proto()),
         membership: first_membership.clone(),
-        stream_start: stretch.strand.start,
-        stream_count: stretch.strand.count,
-        length: stretch.offsets.end,
+        stream_start: live_range.stream.start,
+        stream_count: live_range.stream.count,
+        length: live_range.offsets.end,
     });
     let membership = |(index, data): &(LogIndex, Bytes)| proto::MembershipEntry {
         index: index.to_proto(),
@@ -207,7 +214,7 @@ fn head_to_proto(log: &LogId, head: &Head) -> proto::ReplicaMetadata {
         commit_index: commit.to_proto(),
         is_complete: *complete,
         checkpoint,
-        entries: stretches.to_proto(),
+        entries: live_ranges.to_proto(),
         term_start_term_delta: deltas(|start| start.term.0),
         term_start_index_delta: deltas(|start| start.index.0),
         memberships: memberships.iter().map(membership).collect(),
@@ -219,7 +226,7 @@ fn head_to_proto(log: &LogId, head: &Head) -> proto::ReplicaMetadata {
     }
 }
 
-fn head_from_proto(proto: proto::ReplicaMetadata) -> Decoded<(LogId, Head)> {
+fn metadata_from_proto(proto: proto::ReplicaMetadata) -> Decoded<(LogId, ReplicaMetadata)> {
     let (mut base, mut first_membership, mut checkpoint) = Default::default();
     if let Some(stored) = proto.checkpoint {
         (base, first_membership) = (required::<Position>(stored.position)?, stored.membership);
@@ -242,14 +249,14 @@ fn head_from_proto(proto: proto::ReplicaMetadata) -> Decoded<(LogId, Head)> {
         Some(*at)
     });
     let memberships = proto.memberships.into_iter().map(|it| (LogIndex(it.index), it.membership));
-    let head = Head {
+    let metadata = ReplicaMetadata {
         vote: required(proto.vote)?,
         commit: live(proto.commit_index)?,
         complete: proto.is_complete,
         proven: false,
         base,
         checkpoint,
-        stretches: live(proto.entries)?,
+        live_ranges: live(proto.entries)?,
         outline: Outline {
             first_membership,
             term_starts: term_starts.collect(),
@@ -263,17 +270,17 @@ fn head_from_proto(proto: proto::ReplicaMetadata) -> Decoded<(LogId, Head)> {
         },
         registry: live(proto.registry.unwrap_or_default())?,
     };
-    Ok((required(proto.log)?, head))
+    Ok((required(proto.log)?, metadata))
 }
 
-impl Format for Stretch {
+impl Format for LiveRange {
     type Proto = proto::LiveRange;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { strand, offsets, first, last } = self;
+        let Self { stream, offsets, first, last } = self;
         proto::LiveRange {
-            stream_start: strand.start,
-            stream_count: strand.count,
+            stream_start: stream.start,
+            stream_count: stream.count,
             offset: offsets.start,
             length: offsets.end - offsets.start,
             first_index: first.to_proto(),
@@ -290,7 +297,7 @@ impl Format for Stretch {
             return Err(Malformed);
         }
         Ok(Self {
-            strand: StrandId { start: proto.stream_start, count: proto.stream_count },
+            stream: StreamId { start: proto.stream_start, count: proto.stream_count },
             offsets: offset..offset + length,
             first: LogIndex(first_index),
             last: LogIndex(first_index + entry_count - 1),

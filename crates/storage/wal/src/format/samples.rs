@@ -7,19 +7,20 @@ use weir_types::format::encode;
 use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::*;
 
-use super::frame::{Frame, Framing, SegmentId, StrandId, WriteNumber};
-use super::identity::Identity;
-use super::manifest::{Head, Manifest, Stretch, WriteName};
+use super::frame::{Frame, Framing, SegmentId, StreamId, WriteNumber};
+use super::identity::DiskIdentity;
+use super::manifest::{LiveRange, Manifest, ReplicaMetadata, WriteName};
 use super::outline::Outline;
 use super::{entry, envelope};
 use crate::mark::{self, Mark};
 use crate::writer::{MANIFEST_GROWTH, WRITE_GROWTH};
 use crate::*;
 
-const IDENTITY: Identity = Identity { broker: BrokerId(1), segment_size: 1 << 20, secret: 0xfeed };
-const STRAND: StrandId = StrandId { start: 2, count: 3 };
+const IDENTITY: DiskIdentity =
+    DiskIdentity { broker: BrokerId(1), segment_size: 1 << 20, secret: 0xfeed };
+const STREAM: StreamId = StreamId { start: 2, count: 3 };
 const WRITE: WriteName =
-    WriteName { life: Life(4), number: WriteNumber { start: 2, count: 5 }, checksum: 6 };
+    WriteName { boot_id: BootId(4), number: WriteNumber { start: 2, count: 5 }, checksum: 6 };
 
 fn at(term: u64, index: u64) -> Position {
     Position { term: Term(term), index: LogIndex(index) }
@@ -29,8 +30,8 @@ fn membership() -> Membership {
     Membership { voters: [1, 2, 3].map(BrokerId).into(), learners: [BrokerId(4)].into() }
 }
 
-fn stretch(offsets: std::ops::Range<u64>, first: u64, last: u64) -> Stretch {
-    Stretch { strand: STRAND, offsets, first: LogIndex(first), last: LogIndex(last) }
+fn live_range(offsets: std::ops::Range<u64>, first: u64, last: u64) -> LiveRange {
+    LiveRange { stream: STREAM, offsets, first: LogIndex(first), last: LogIndex(last) }
 }
 
 fn manifest() -> Manifest {
@@ -41,29 +42,29 @@ fn manifest() -> Manifest {
     let since = Registration { term: Term(3), count: 2, disk: DiskId(77) };
     let mut registry = Registry::default();
     registry.raise(BrokerId(1), since);
-    let head = Head {
+    let metadata = ReplicaMetadata {
         vote: Vote { term: Term(8), voted_for: Some(BrokerId(0)) },
         commit: LogIndex(12),
         complete: true,
         proven: true,
         base: at(4, 10),
-        checkpoint: Some(stretch(0..100, 10, 10)),
-        stretches: vec![stretch(200..900, 9, 14), stretch(0..300, 15, 16)],
+        checkpoint: Some(live_range(0..100, 10, 10)),
+        live_ranges: vec![live_range(200..900, 9, 14), live_range(0..300, 15, 16)],
         outline,
         dismissed_at: at(2, 6),
-        clean_stop: Some(CleanStop { number: 3, life: Life(9) }),
+        clean_stop: Some(CleanStop { number: 3, boot_id: BootId(9) }),
         own_disk: OwnDisk { id: since.disk, since },
         registry,
     };
     Manifest {
         cluster_version: ClusterVersion::NEWEST,
-        life: Life(4),
+        boot_id: BootId(4),
         previous: WRITE,
         in_use: Bytes::from_static(&[0b101]),
         spare: Some(SegmentId(0)),
-        heads: [
-            (LogId::Catalog, Head::default()),
-            (LogId::Shard(ShardId(1), Incarnation(2)), head),
+        replicas: [
+            (LogId::Catalog, ReplicaMetadata::default()),
+            (LogId::Shard(ShardId(1), Incarnation(2)), metadata),
         ]
         .into(),
     }
@@ -88,19 +89,19 @@ fn what_has_tagged_fields_encodes_as_it_did() {
     }
 
     let read = Manifest::decode(&manifest.encode()).unwrap();
-    manifest.heads.values_mut().for_each(|head| head.proven = false);
+    manifest.replicas.values_mut().for_each(|metadata| metadata.proven = false);
     assert_eq!(format!("{read:?}"), format!("{manifest:?}"));
 }
 
 #[test]
 fn what_is_packed_by_hand_encodes_as_it_did() {
     let framing = Framing { secret: IDENTITY.secret, block: 512, segment: SegmentId(7) };
-    let frame = Frame { at: 64, write: WRITE.number, strand: STRAND, offset: 8, len: 9 };
+    let frame = Frame { at: 64, write: WRITE.number, stream: STREAM, offset: 8, len: 9 };
     for stored in check_sample_bytes("log/frame-header", &framing.header(&frame)) {
         assert_eq!(framing.parse(&stored, frame.at), Some(frame));
     }
     let entry = Entry { position: at(5, 1 << 30), kind: EntryKind::Membership, data: "a".into() };
-    check_sample_bytes("log/entry-header", &entry::header(IDENTITY.secret, STRAND, &entry));
+    check_sample_bytes("log/entry-header", &entry::header(IDENTITY.secret, STREAM, &entry));
 }
 
 /// The largest that a write can do, and the largest changes: a `Reset` that makes a head, and an
@@ -108,9 +109,9 @@ fn what_is_packed_by_hand_encodes_as_it_did() {
 #[test]
 fn no_change_adds_more_to_the_manifest_than_the_writer_allows_for() {
     let far = 1 << 61;
-    let strand = StrandId { start: u32::MAX, count: u32::MAX };
-    let stretch = Stretch { strand, ..stretch(far..2 * far - 1, far, far + far / 32) };
-    let mut manifest = Manifest { heads: BTreeMap::new(), ..Manifest::default() };
+    let stream = StreamId { start: u32::MAX, count: u32::MAX };
+    let live_range = LiveRange { stream, ..live_range(far..2 * far - 1, far, far + far / 32) };
+    let mut manifest = Manifest { replicas: BTreeMap::new(), ..Manifest::default() };
     let mut len = manifest.encode().len();
     let mut growth = |manifest: &Manifest| {
         let before = std::mem::replace(&mut len, manifest.encode().len());
@@ -118,24 +119,28 @@ fn no_change_adds_more_to_the_manifest_than_the_writer_allows_for() {
     };
 
     let number = WriteNumber { start: u32::MAX, count: u64::MAX };
-    manifest.previous = WriteName { life: Life(u64::MAX), number, checksum: u32::MAX };
+    manifest.previous = WriteName { boot_id: BootId(u64::MAX), number, checksum: u32::MAX };
     (manifest.spare, manifest.in_use) = (Some(SegmentId(u16::MAX)), vec![1; 1 << 13].into());
     assert!(growth(&manifest) <= WRITE_GROWTH + manifest.in_use.len());
 
     let log = LogId::Shard(ShardId(u16::MAX), Incarnation(u32::MAX));
-    let head = Head {
+    let metadata = ReplicaMetadata {
         commit: LogIndex(far),
         base: at(far, far),
-        checkpoint: Some(stretch.clone()),
+        checkpoint: Some(live_range.clone()),
         outline: Outline::at_checkpoint(vec![0; 1 << 16].into()),
-        ..Head::default()
+        ..ReplicaMetadata::default()
     };
-    manifest.heads.insert(log, head);
+    manifest.replicas.insert(log, metadata);
     assert!(growth(&manifest) <= MANIFEST_GROWTH + (1 << 16));
 
-    let head = manifest.heads.get_mut(&log).unwrap();
+    let metadata = manifest.replicas.get_mut(&log).unwrap();
     let data = vec![0; 1 << 16].into();
-    head.outline.push(&Entry { position: at(far - 1, far - 1), kind: EntryKind::Membership, data });
-    head.stretches.push(stretch);
+    metadata.outline.push(&Entry {
+        position: at(far - 1, far - 1),
+        kind: EntryKind::Membership,
+        data,
+    });
+    metadata.live_ranges.push(live_range);
     assert!(growth(&manifest) <= MANIFEST_GROWTH + (1 << 16));
 }

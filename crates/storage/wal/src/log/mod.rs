@@ -13,15 +13,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{BrokerId, ClusterVersion, Life, LogId, LogIndex};
+use weir_types::{BootId, BrokerId, ClusterVersion, LogId, LogIndex};
 
 use self::relocation::Relocation;
 use crate::format::checkpoint::{PartialState, PendingCheckpoint};
-use crate::format::entry::{self, Landmark};
-use crate::format::frame::StrandId;
-use crate::format::manifest::{Head, Stretch};
+use crate::format::entry::{self, SparseIndexEntry};
+use crate::format::frame::StreamId;
+use crate::format::manifest::{LiveRange, ReplicaMetadata};
 use crate::recovery::{self, Recovery};
-use crate::writer::Writer;
+use crate::writer::SegmentWriter;
 use crate::{Change, CleanStop, Disk, Entry, EntryKind, LogError, LogReader, Recovered, space};
 
 /// How much of the waiting checkpoints rides along with a write, and how much a step of `tidy`
@@ -34,14 +34,14 @@ pub struct LogConfig {
     pub broker: BrokerId,
     /// The most that the log may take on disk.
     pub capacity: u64,
-    pub life: Life,
+    pub boot_id: BootId,
     /// The newest cluster version whose disks this build can read.
     pub knows: ClusterVersion,
 }
 
 /// Its methods block, so a broker gives it a thread.
 pub struct Log {
-    writer: Writer,
+    writer: SegmentWriter,
     relocation: Relocation,
     /// Those of the `Truncate`s that have yet to take effect: at most one for each replica.
     checkpoints: Vec<PendingCheckpoint>,
@@ -49,9 +49,9 @@ pub struct Log {
     parts: BTreeMap<LogId, PartialState>,
     /// The strands that may be appended to. One from an earlier start may not: a torn write can
     /// have left other bytes under its next offsets.
-    growing: BTreeMap<LogId, GrowingStrand>,
+    growing: BTreeMap<LogId, GrowingStream>,
     /// The strands that a merge could not read, since the last `Repair`.
-    damaged: BTreeSet<StrandId>,
+    damaged: BTreeSet<StreamId>,
     /// The room that a `Reserve` has asked for.
     asked: u64,
     /// As the last `KeepRoom` said.
@@ -60,15 +60,15 @@ pub struct Log {
 }
 
 #[derive(Clone, Copy)]
-struct GrowingStrand {
-    strand: StrandId,
+struct GrowingStream {
+    stream: StreamId,
     end: u64,
-    last_landmark: u64,
+    last_indexed: u64,
 }
 
-impl GrowingStrand {
-    fn new(strand: StrandId) -> Self {
-        Self { strand, end: 0, last_landmark: 0 }
+impl GrowingStream {
+    fn new(stream: StreamId) -> Self {
+        Self { stream, end: 0, last_indexed: 0 }
     }
 }
 
@@ -80,7 +80,7 @@ impl Log {
         let Recovery { volume, resume, replicas } = recovery::recover(&*disk, &config)?;
         let segment_limit = space::segment_limit(config.capacity, volume.identity.segment_size)?;
         let mut log = Self {
-            writer: Writer::new(disk, volume, segment_limit, resume)?,
+            writer: SegmentWriter::new(disk, volume, segment_limit, resume)?,
             relocation: Relocation::default(),
             checkpoints: Vec::new(),
             parts: BTreeMap::new(),
@@ -92,7 +92,7 @@ impl Log {
         };
         log.claim_first_segments()?;
         log.relocation.make_room(&mut log.writer)?;
-        while log.merge_stretches()? {}
+        while log.merge_live_ranges()? {}
         Ok((log, replicas))
     }
 
@@ -118,7 +118,7 @@ impl Log {
                 return Ok(true);
             }
             if log.checkpoints.is_empty() {
-                return Ok(log.merge_stretches()? || log.relocation.step(&mut log.writer)?);
+                return Ok(log.merge_live_ranges()? || log.relocation.step(&mut log.writer)?);
             }
             log.write_checkpoints(CHECKPOINT_PER_STEP)?;
             log.writer.flush().map(|()| true)
@@ -132,7 +132,7 @@ impl Log {
             for id in log.writer.give_up_mark()? {
                 log.relocation.make_room(&mut log.writer)?;
                 log.writer.prepare()?;
-                log.writer.head(id).clean_stop = Some(stop);
+                log.writer.metadata(id).clean_stop = Some(stop);
             }
             log.writer.flush()
         })
@@ -172,11 +172,14 @@ impl Log {
             Change::Append(entries) => self.append(log, entries)?,
             Change::Repair(entries) => self.repair(log, entries)?,
             Change::Discard(from) => self.discard(log, *from)?,
-            Change::Vote(vote) => self.writer.head(log).vote = *vote,
+            Change::Vote(vote) => self.writer.metadata(log).vote = *vote,
             Change::Commit(index) => {
-                let head = self.writer.head_for_hint(log).expect("only a log has commits");
-                assert!(*index <= head.last_index(), "commit {index} is beyond the log of {log}");
-                head.commit = head.commit.max(*index);
+                let metadata = self.writer.metadata_for_hint(log).expect("only a log has commits");
+                assert!(
+                    *index <= metadata.last_index(),
+                    "commit {index} is beyond the log of {log}"
+                );
+                metadata.commit = metadata.commit.max(*index);
             }
             Change::Truncate(checkpoint) => self.truncate(log, checkpoint),
             Change::CheckpointPart { position, offset, bytes } => {
@@ -186,27 +189,27 @@ impl Log {
             Change::Prove => {
                 // The replica may count as complete only because of the checkpoint that it copied.
                 self.finish_checkpoint(log)?;
-                let head = self.writer.head(log);
-                head.complete = true;
-                head.proven = true;
-                head.clean_stop = None;
+                let metadata = self.writer.metadata(log);
+                metadata.complete = true;
+                metadata.proven = true;
+                metadata.clean_stop = None;
             }
             Change::Doubt => {
-                let head = self.writer.head(log);
-                head.complete = false;
-                head.proven = false;
-                head.clean_stop = None;
+                let metadata = self.writer.metadata(log);
+                metadata.complete = false;
+                metadata.proven = false;
+                metadata.clean_stop = None;
             }
             Change::Dismiss(position) => {
-                let head = self.writer.head(log);
-                head.dismissed_at = head.dismissed_at.max(*position);
+                let metadata = self.writer.metadata(log);
+                metadata.dismissed_at = metadata.dismissed_at.max(*position);
             }
             Change::Register(broker, registration) => {
-                self.writer.head(log).registry.raise(*broker, *registration);
+                self.writer.metadata(log).registry.raise(*broker, *registration);
             }
             Change::Identify(own) => {
-                let head = self.writer.head(log);
-                (head.own_disk, head.clean_stop) = (*own, None);
+                let metadata = self.writer.metadata(log);
+                (metadata.own_disk, metadata.clean_stop) = (*own, None);
             }
             Change::Reserve(bytes) => self.asked = self.asked.max(*bytes),
             Change::KeepRoom(bytes) => self.kept_room = *bytes,
@@ -215,7 +218,7 @@ impl Log {
                 self.drop_parts(log);
                 self.abandon_checkpoint(log);
                 self.growing.remove(&log);
-                self.writer.remove_head(log);
+                self.writer.remove_metadata(log);
             }
         }
         Ok(())
@@ -229,51 +232,59 @@ impl Log {
 
     /// Drops whatever entries there are from `from` on.
     fn discard(&mut self, log: LogId, from: LogIndex) -> Result<(), LogError> {
-        let Some(head) = self.started_head(log).filter(|head| from <= head.last_index()) else {
+        let Some(metadata) =
+            self.started_metadata(log).filter(|metadata| from <= metadata.last_index())
+        else {
             return Ok(());
         };
-        assert!(from > head.commit, "entry {from} of {log} is committed, and is never dropped");
+        assert!(from > metadata.commit, "entry {from} of {log} is committed, and is never dropped");
         self.drop_from(log, from)
     }
 
     fn append_entry(&mut self, log: LogId, entry: &Entry) -> Result<(), LogError> {
         let index = entry.position.index;
-        if self.started_head(log).is_none_or(|head| head.last_index().next() != index) {
+        if self.started_metadata(log).is_none_or(|metadata| metadata.last_index().next() != index) {
             return Err(LogError::Gap { log, index });
         }
         self.leave_room_for_checkpoints(entry.data.len())?;
 
         let growing = self.growing.get(&log).copied();
-        let mut growing = growing.unwrap_or_else(|| GrowingStrand::new(self.writer.new_strand()));
+        let mut growing = growing.unwrap_or_else(|| GrowingStream::new(self.writer.new_stream()));
         self.put_entry(&mut growing, entry)?;
         self.growing.insert(log, growing);
-        let GrowingStrand { strand, end, .. } = growing;
-        if self.writer.head(log).outline.grows_with(entry) {
+        let GrowingStream { stream, end, .. } = growing;
+        if self.writer.metadata(log).outline.grows_with(entry) {
             let is_kept_whole = entry.kind == EntryKind::Membership;
             self.writer.prepare_for(if is_kept_whole { entry.data.len() } else { 0 })?;
-            self.writer.head(log).outline.push(entry);
+            self.writer.metadata(log).outline.push(entry);
         }
-        let head = self.writer.head(log);
-        match head.stretches.last_mut() {
-            Some(stretch) if stretch.strand == strand => {
-                stretch.offsets.end = end;
-                stretch.last = index;
+        let metadata = self.writer.metadata(log);
+        match metadata.live_ranges.last_mut() {
+            Some(live_range) if live_range.stream == stream => {
+                live_range.offsets.end = end;
+                live_range.last = index;
             }
-            _ => {
-                head.stretches.push(Stretch { strand, offsets: 0..end, first: index, last: index })
-            }
+            _ => metadata.live_ranges.push(LiveRange {
+                stream,
+                offsets: 0..end,
+                first: index,
+                last: index,
+            }),
         }
         Ok(())
     }
 
-    fn put_entry(&mut self, to: &mut GrowingStrand, entry: &Entry) -> Result<(), LogError> {
-        let (strand, index, offset) = (to.strand, entry.position.index, to.end);
-        let header = entry::header(self.writer.volume.secret(), strand, entry);
-        self.writer.put(strand, offset, &header)?;
-        to.end = self.put_data(strand, offset + entry::HEADER as u64, &entry.data)?;
-        if offset - to.last_landmark >= self.writer.volume.landmark_spacing() {
-            self.writer.volume.atlas().add_landmark(strand, Landmark { index, offset });
-            to.last_landmark = offset;
+    fn put_entry(&mut self, to: &mut GrowingStream, entry: &Entry) -> Result<(), LogError> {
+        let (stream, index, offset) = (to.stream, entry.position.index, to.end);
+        let header = entry::header(self.writer.volume.secret(), stream, entry);
+        self.writer.put(stream, offset, &header)?;
+        to.end = self.put_data(stream, offset + entry::HEADER as u64, &entry.data)?;
+        if offset - to.last_indexed >= self.writer.volume.index_interval() {
+            self.writer
+                .volume
+                .segment_map()
+                .add_index_entry(stream, SparseIndexEntry { index, offset });
+            to.last_indexed = offset;
         }
         Ok(())
     }
@@ -282,13 +293,13 @@ impl Log {
     /// Returns the offset at which it ends.
     fn put_data(
         &mut self,
-        strand: StrandId,
+        stream: StreamId,
         mut offset: u64,
         data: &[u8],
     ) -> Result<u64, LogError> {
         self.require_reserve()?;
         for slice in data.chunks(self.slice_bytes()) {
-            self.writer.put(strand, offset, slice)?;
+            self.writer.put(stream, offset, slice)?;
             offset += slice.len() as u64;
             self.require_reserve()?;
         }
@@ -310,32 +321,32 @@ impl Log {
         self.writer.flush()?;
         self.growing.remove(&log);
         let last_kept = LogIndex(from.0 - 1);
-        let head = self.writer.head(log);
-        head.outline.drop_from(from);
-        let base = head.base.index;
-        let stretches = std::mem::take(&mut head.stretches);
-        for mut stretch in stretches {
-            if stretch.first >= from || last_kept == base {
-                self.writer.discard(&stretch);
+        let metadata = self.writer.metadata(log);
+        metadata.outline.drop_from(from);
+        let base = metadata.base.index;
+        let live_ranges = std::mem::take(&mut metadata.live_ranges);
+        for mut live_range in live_ranges {
+            if live_range.first >= from || last_kept == base {
+                self.writer.discard(&live_range);
                 continue;
             }
-            if stretch.last >= from {
+            if live_range.last >= from {
                 // If damage hides the place, some bytes of dropped entries stay. They do no harm.
-                stretch.offsets.end = match self.reader().locate(&stretch, from) {
+                live_range.offsets.end = match self.reader().locate(&live_range, from) {
                     Ok(offset) => offset,
-                    Err(hidden) => hidden.unwrap_or(stretch.offsets.clone()).end,
+                    Err(hidden) => hidden.unwrap_or(live_range.offsets.clone()).end,
                 };
-                stretch.last = last_kept;
-                self.writer.keep_only(stretch.strand, stretch.offsets.clone());
+                live_range.last = last_kept;
+                self.writer.keep_only(live_range.stream, live_range.offsets.clone());
             }
-            self.writer.head(log).stretches.push(stretch);
+            self.writer.metadata(log).live_ranges.push(live_range);
         }
         Ok(())
     }
 
     /// The head of a replica that has a log, and not just a vote.
-    fn started_head(&self, log: LogId) -> Option<&Head> {
-        self.writer.heads().get(&log).filter(|head| head.checkpoint.is_some())
+    fn started_metadata(&self, log: LogId) -> Option<&ReplicaMetadata> {
+        self.writer.replicas().get(&log).filter(|metadata| metadata.checkpoint.is_some())
     }
 
     /// The most to put before looking at the reserve again.

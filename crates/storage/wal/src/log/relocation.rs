@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::LogError;
-use crate::atlas::Segment;
-use crate::format::frame::{SegmentId, StrandId};
-use crate::writer::Writer;
+use crate::format::frame::{SegmentId, StreamId};
+use crate::segment_map::Segment;
+use crate::writer::SegmentWriter;
 
 /// In segments. With less than this free, an append waits while room is made.
 const RESERVE: usize = 2;
@@ -37,12 +37,12 @@ struct Evacuation {
     /// If this changes, the segment emptied by itself and has been written again.
     reuses: u64,
     /// What has yet to be looked at of each strand.
-    left: BTreeMap<StrandId, Range<u64>>,
+    left: BTreeMap<StreamId, Range<u64>>,
 }
 
 impl Relocation {
     /// Restores the reserve. False if the log is too full for that.
-    pub fn make_room(&mut self, writer: &mut Writer) -> Result<bool, LogError> {
+    pub fn make_room(&mut self, writer: &mut SegmentWriter) -> Result<bool, LogError> {
         let size = writer.volume.segment_size();
         while writer.free_bytes() < RESERVE * size {
             if writer.grow()? {
@@ -67,7 +67,7 @@ impl Relocation {
     }
 
     /// A little of what keeps `make_room` from having work. False if there was nothing to do.
-    pub fn step(&mut self, writer: &mut Writer) -> Result<bool, LogError> {
+    pub fn step(&mut self, writer: &mut SegmentWriter) -> Result<bool, LogError> {
         let (size, free) = (writer.volume.segment_size(), writer.free_bytes());
         if self.under_way.is_none() {
             let excess = writer.excess_segment().filter(|_| free >= CLEAR_BELOW * size);
@@ -96,7 +96,7 @@ impl Relocation {
 }
 
 /// Makes segments until `bytes` can be written without clearing one. False if it cannot.
-pub fn grow_to_spare(writer: &mut Writer, bytes: usize) -> Result<bool, LogError> {
+pub fn grow_to_spare(writer: &mut SegmentWriter, bytes: usize) -> Result<bool, LogError> {
     while writer.free_bytes() < RESERVE * writer.volume.segment_size() + bytes {
         if !writer.grow()? {
             return Ok(false);
@@ -107,7 +107,7 @@ pub fn grow_to_spare(writer: &mut Writer, bytes: usize) -> Result<bool, LogError
 
 impl Evacuation {
     /// The shorter room is, the more it is worth copying to gain a segment.
-    fn worthwhile(writer: &Writer) -> Option<Self> {
+    fn worthwhile(writer: &SegmentWriter) -> Option<Self> {
         let (size, free) = (writer.volume.segment_size(), writer.free_bytes());
         if free + writer.unmade_bytes() < SHORT_BELOW * size {
             Self::sparsest(writer, size / 4 * 3)
@@ -118,22 +118,22 @@ impl Evacuation {
         }
     }
 
-    fn sparsest(writer: &Writer, most_live: usize) -> Option<Self> {
-        let (live, id) = (writer.volume.atlas().segments())
+    fn sparsest(writer: &SegmentWriter, most_live: usize) -> Option<Self> {
+        let (live, id) = (writer.volume.segment_map().segments())
             .filter(|(id, segment)| segment.live > 0 && Some(*id) != writer.active())
             .map(|(id, segment)| (segment.live, id))
             .min()?;
         if live <= most_live as u64 { Self::of(writer, id) } else { None }
     }
 
-    fn of(writer: &Writer, id: SegmentId) -> Option<Self> {
-        let atlas = writer.volume.atlas();
-        let Segment { reuses, contents, .. } = atlas.segment(id)?;
+    fn of(writer: &SegmentWriter, id: SegmentId) -> Option<Self> {
+        let segment_map = writer.volume.segment_map();
+        let Segment { reuses, contents, .. } = segment_map.segment(id)?;
         Some(Self { segment: id, reuses: *reuses, left: contents.clone() })
     }
 
     /// Copies one step's worth. True if it found that nothing is left.
-    fn copy_a_little(&mut self, writer: &mut Writer) -> Result<bool, LogError> {
+    fn copy_a_little(&mut self, writer: &mut SegmentWriter) -> Result<bool, LogError> {
         let mut read = 0;
         for _ in 0..STEP_READS {
             let Some(bytes) = self.copy_fragment(writer)? else { return Ok(true) };
@@ -146,25 +146,26 @@ impl Evacuation {
     }
 
     /// Copies the next fragment as it is, damage and all. Says how much it read; `None` at the end.
-    fn copy_fragment(&mut self, writer: &mut Writer) -> Result<Option<usize>, LogError> {
+    fn copy_fragment(&mut self, writer: &mut SegmentWriter) -> Result<Option<usize>, LogError> {
         while let Some(mut left) = self.left.first_entry() {
-            let (strand, atlas) = (*left.key(), writer.volume.atlas());
-            if atlas.segment(self.segment).is_none_or(|segment| segment.reuses != self.reuses) {
+            let (stream, segment_map) = (*left.key(), writer.volume.segment_map());
+            if segment_map.segment(self.segment).is_none_or(|segment| segment.reuses != self.reuses)
+            {
                 break;
             }
-            let here = atlas
-                .fragments(strand, left.get().clone())
+            let here = segment_map
+                .fragments(stream, left.get().clone())
                 .find(|(_, it)| it.segment == self.segment);
-            drop(atlas);
+            drop(segment_map);
             let Some((offset, fragment)) = here else {
                 left.remove();
                 continue;
             };
-            let read = writer.volume.read(strand, offset, STEP_BYTES);
+            let read = writer.volume.read(stream, offset, STEP_BYTES);
             let bytes = read.map_err(|source| writer.io_error("read a segment", source))?;
             let bytes = bytes.expect("only this thread changes the atlas");
             left.get_mut().start = offset + bytes.len() as u64;
-            writer.put(strand, offset, &bytes)?;
+            writer.put(stream, offset, &bytes)?;
             return Ok(Some(if fragment.several_frames {
                 fragment.span as usize
             } else {

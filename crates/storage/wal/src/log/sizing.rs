@@ -2,8 +2,8 @@
 
 use super::Log;
 use crate::LogError;
-use crate::format::manifest::Stretch;
-use crate::space::{Live, Space, WORKING_SEGMENTS};
+use crate::format::manifest::LiveRange;
+use crate::space::{LiveBytes, Space, WORKING_SEGMENTS};
 
 impl Log {
     /// Whoever writes must keep within this. It changes with every `write` and `tidy`.
@@ -38,14 +38,18 @@ impl Log {
         Ok(())
     }
 
-    fn live(&self) -> Live {
-        let heads = self.writer.heads().values();
-        let written = heads.clone().filter_map(|head| head.checkpoint.as_ref());
-        let checkpoints =
-            written.chain(self.checkpoints.iter().map(|next| &next.stretch)).map(Stretch::bytes);
+    fn live(&self) -> LiveBytes {
+        let replicas = self.writer.replicas().values();
+        let written = replicas.clone().filter_map(|metadata| metadata.checkpoint.as_ref());
+        let checkpoints = written
+            .chain(self.checkpoints.iter().map(|next| &next.live_range))
+            .map(LiveRange::bytes);
         let checkpoints = checkpoints.chain(self.parts.values().map(|parts| parts.len));
-        Live {
-            entries: heads.flat_map(|head| &head.stretches).map(Stretch::bytes).sum(),
+        LiveBytes {
+            entries: replicas
+                .flat_map(|metadata| &metadata.live_ranges)
+                .map(LiveRange::bytes)
+                .sum(),
             checkpoints: checkpoints.clone().sum(),
             largest_checkpoint: checkpoints.max().unwrap_or(0),
         }

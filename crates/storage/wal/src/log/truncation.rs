@@ -10,8 +10,8 @@ use weir_types::{LogId, Position};
 
 use super::{Log, relocation};
 use crate::format::checkpoint::{PartialState, PendingCheckpoint};
-use crate::format::entry::Landmark;
-use crate::format::manifest::Head;
+use crate::format::entry::SparseIndexEntry;
+use crate::format::manifest::ReplicaMetadata;
 use crate::format::outline::Outline;
 use crate::{Checkpoint, LogError};
 
@@ -19,13 +19,13 @@ impl Log {
     pub(super) fn truncate(&mut self, log: LogId, checkpoint: &Checkpoint) {
         let index = checkpoint.position.index;
         let waiting = self.checkpoints.iter().find(|next| next.log == log);
-        let head = self.writer.head_for_hint(log).expect("only a log can be truncated");
-        let base = waiting.map_or(head.base, |next| next.position).index;
+        let metadata = self.writer.metadata_for_hint(log).expect("only a log can be truncated");
+        let base = waiting.map_or(metadata.base, |next| next.position).index;
         assert!(
-            head.checkpoint.is_some() && (base..=head.last_index()).contains(&index),
+            metadata.checkpoint.is_some() && (base..=metadata.last_index()).contains(&index),
             "checkpoint {index} lies outside the log of {log}"
         );
-        head.commit = head.commit.max(index);
+        metadata.commit = metadata.commit.max(index);
         self.abandon_checkpoint(log);
         let next = self.begin_checkpoint(log, checkpoint);
         self.checkpoints.push(next);
@@ -38,17 +38,17 @@ impl Log {
         self.put_checkpoint(&mut unwritten, usize::MAX)?;
         self.writer.prepare_for(unwritten.membership.len())?;
         self.growing.remove(&log);
-        let head = self.writer.head(log);
-        let old = head.clone();
-        *head = Head {
+        let metadata = self.writer.metadata(log);
+        let old = metadata.clone();
+        *metadata = ReplicaMetadata {
             commit: checkpoint.position.index,
             base: checkpoint.position,
-            checkpoint: Some(unwritten.stretch),
-            stretches: Vec::new(),
+            checkpoint: Some(unwritten.live_range),
+            live_ranges: Vec::new(),
             outline: Outline::at_checkpoint(unwritten.membership),
             ..old.clone()
         };
-        old.all_stretches().for_each(|stretch| self.writer.discard(stretch));
+        old.all_live_ranges().for_each(|live_range| self.writer.discard(live_range));
         Ok(())
     }
 
@@ -61,14 +61,14 @@ impl Log {
     ) -> Result<(), LogError> {
         if offset == 0 {
             self.drop_parts(log);
-            self.parts.insert(log, PartialState::new(position, self.writer.new_strand()));
+            self.parts.insert(log, PartialState::new(position, self.writer.new_stream()));
         }
         let parts = self.parts.get_mut(&log).expect("a checkpoint's first part comes first");
         assert_eq!((parts.position, parts.len), (position, offset), "its parts come in order");
-        let (strand, mut at) = (parts.strand, parts.extend(bytes));
+        let (stream, mut at) = (parts.stream, parts.extend(bytes));
         for slice in bytes.chunks(self.slice_bytes()) {
             self.relocation.make_room(&mut self.writer)?;
-            self.writer.put(strand, at, slice)?;
+            self.writer.put(stream, at, slice)?;
             at += slice.len() as u64;
         }
         Ok(())
@@ -76,7 +76,7 @@ impl Log {
 
     pub(super) fn drop_parts(&mut self, log: LogId) {
         if let Some(parts) = self.parts.remove(&log) {
-            self.writer.keep_only(parts.strand, 0..0);
+            self.writer.keep_only(parts.stream, 0..0);
         }
     }
 
@@ -112,7 +112,7 @@ impl Log {
 
     pub(super) fn abandon_checkpoint(&mut self, log: LogId) {
         if let Some(abandoned) = self.remove_pending(log) {
-            self.writer.discard(&abandoned.stretch);
+            self.writer.discard(&abandoned.live_range);
         }
     }
 
@@ -122,7 +122,7 @@ impl Log {
         };
         let parts = self.parts.get(&log).is_some_and(is_of_it).then(|| self.parts.remove(&log));
         let written = (parts.flatten())
-            .unwrap_or_else(|| PartialState::new(checkpoint.position, self.writer.new_strand()));
+            .unwrap_or_else(|| PartialState::new(checkpoint.position, self.writer.new_stream()));
         PendingCheckpoint::new(log, self.writer.volume.secret(), written, checkpoint)
     }
 
@@ -140,7 +140,7 @@ impl Log {
         while next.bytes_left() > 0 && budget > 0 {
             self.relocation.make_room(&mut self.writer)?;
             let (offset, bytes) = next.take(budget.min(self.slice_bytes()));
-            self.writer.put(next.stretch.strand, offset, &bytes)?;
+            self.writer.put(next.live_range.stream, offset, &bytes)?;
             budget = budget.saturating_sub(bytes.len());
         }
         Ok(budget)
@@ -148,28 +148,29 @@ impl Log {
 
     /// Makes a `Truncate` take effect, now that its checkpoint has been put.
     fn adopt(&mut self, checkpoint: PendingCheckpoint) -> Result<(), LogError> {
-        let PendingCheckpoint { log, position, membership, stretch, .. } = checkpoint;
+        let PendingCheckpoint { log, position, membership, live_range, .. } = checkpoint;
         self.writer.prepare_for(membership.len())?;
-        let head = self.writer.head(log);
-        head.outline.drop_through(position.index, head.last_index(), membership);
-        head.base = position;
-        let covered = head.stretches.partition_point(|stretch| stretch.last <= position.index);
-        let old = head.checkpoint.replace(stretch);
-        let dropped: Vec<_> = head.stretches.drain(..covered).chain(old).collect();
-        if let Some(strand) = head.stretches.first().map(|first| first.strand) {
+        let metadata = self.writer.metadata(log);
+        metadata.outline.drop_through(position.index, metadata.last_index(), membership);
+        metadata.base = position;
+        let covered =
+            metadata.live_ranges.partition_point(|live_range| live_range.last <= position.index);
+        let old = metadata.checkpoint.replace(live_range);
+        let dropped: Vec<_> = metadata.live_ranges.drain(..covered).chain(old).collect();
+        if let Some(stream) = metadata.live_ranges.first().map(|first| first.stream) {
             // Only at a landmark is it known, without a read, where an entry begins.
-            let landmark =
-                self.writer.volume.atlas().landmark_before(strand, position.index.next());
-            if let Some(Landmark { index, offset }) = landmark {
-                let first = &mut self.writer.head(log).stretches[0];
+            let index_entry =
+                self.writer.volume.segment_map().index_entry_before(stream, position.index.next());
+            if let Some(SparseIndexEntry { index, offset }) = index_entry {
+                let first = &mut self.writer.metadata(log).live_ranges[0];
                 first.first = index;
                 first.offsets.start = offset;
-                self.writer.keep_only(strand, offset..u64::MAX);
+                self.writer.keep_only(stream, offset..u64::MAX);
             }
         } else {
             self.growing.remove(&log);
         }
-        dropped.iter().for_each(|stretch| self.writer.discard(stretch));
+        dropped.iter().for_each(|live_range| self.writer.discard(live_range));
         Ok(())
     }
 }

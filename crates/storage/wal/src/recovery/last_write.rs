@@ -26,7 +26,7 @@ pub fn damaged(
         return Ok(None);
     };
     let is_next = manifest.previous == whole.name;
-    if !is_next && name.life != whole.name.life {
+    if !is_next && name.boot_id != whole.name.boot_id {
         return Ok(None);
     }
     let mut place = None;
@@ -43,6 +43,6 @@ pub fn damaged(
 
 /// Whether the block at this place is a bad sector.
 pub fn is_unreadable(volume: &Volume, segment: SegmentId, at: usize) -> bool {
-    let file = volume.atlas().segment(segment).and_then(|segment| segment.file.clone());
+    let file = volume.segment_map().segment(segment).and_then(|segment| segment.file.clone());
     file.is_some_and(|file| disk::is_unreadable(&*file, volume.block, at))
 }

@@ -17,15 +17,15 @@ use weir_types::{BrokerId, ClusterVersion, LogId};
 use self::scan::{NewestWrite, WrittenSegment};
 use self::survey::Survey;
 use crate::format::entry;
-use crate::format::frame::{SegmentId, StrandId, WriteNumber};
-use crate::format::identity::Identity;
-use crate::format::manifest::{Head, Manifest};
+use crate::format::frame::{SegmentId, StreamId, WriteNumber};
+use crate::format::identity::DiskIdentity;
+use crate::format::manifest::{Manifest, ReplicaMetadata};
 use crate::mark::{self, Mark};
 use crate::volume::Volume;
 use crate::writer::Resume;
 use crate::{Checkpoint, Damage, Disk, LogConfig, LogError, Recovered};
 
-type Surveys = BTreeMap<StrandId, Survey>;
+type Surveys = BTreeMap<StreamId, Survey>;
 
 pub struct Recovery {
     pub volume: Volume,
@@ -35,7 +35,7 @@ pub struct Recovery {
 
 pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError> {
     let unreadable = |source| LogError::io("read the log", disk.location(), source);
-    let volume = Volume::new(Identity::establish(disk, config)?, disk.block_size());
+    let volume = Volume::new(DiskIdentity::establish(disk, config)?, disk.block_size());
     let full_size = open_segments(disk, config.broker, &volume)?;
     let written = WrittenSegment::all(&volume).map_err(unreadable)?;
     let (newest, broken) = scan::newest(disk, &volume, &written)?;
@@ -45,7 +45,7 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     let number = WriteNumber { start, count: 0 };
     let mut replicas = BTreeMap::new();
     let Some(mut newest) = newest else {
-        let manifest = Manifest { life: config.life, ..Manifest::default() };
+        let manifest = Manifest { boot_id: config.boot_id, ..Manifest::default() };
         return Ok(Recovery { volume, resume: Resume { manifest, number, end: None }, replicas });
     };
 
@@ -67,19 +67,19 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
         hold_against(&mark, &mut newest, disk, &volume.identity)?;
     } else if may_have_lost_writes(&volume, &newest, &broken, &full_size) {
         tracing::warn!(dir = disk.location(), "the end of the log is damaged");
-        newest.manifest.heads.values_mut().for_each(|head| head.complete = false);
+        newest.manifest.replicas.values_mut().for_each(|metadata| metadata.complete = false);
     }
 
     let mut surveys = survey(&volume, &written, &newest).map_err(unreadable)?;
     let version = newest.manifest.cluster_version;
-    newest.manifest.heads.retain(|&log, head| {
-        let Some(found) = describe(log, head, version, &mut surveys) else {
+    newest.manifest.replicas.retain(|&log, metadata| {
+        let Some(found) = describe(log, metadata, version, &mut surveys) else {
             return false;
         };
         replicas.insert(log, found);
         true
     });
-    let manifest = Manifest { life: config.life, previous: newest.name, ..newest.manifest };
+    let manifest = Manifest { boot_id: config.boot_id, previous: newest.name, ..newest.manifest };
     let resume = Resume { manifest, number, end: Some((newest.segment, newest.end)) };
     Ok(Recovery { volume, resume, replicas })
 }
@@ -89,20 +89,20 @@ fn hold_against(
     mark: &Mark,
     newest: &mut NewestWrite,
     disk: &dyn Disk,
-    identity: &Identity,
+    identity: &DiskIdentity,
 ) -> Result<(), LogError> {
     // The disk is level with the mark, or one write ahead of it: the process merely ended.
     let is_current = [newest.name, newest.manifest.previous].contains(&mark.write);
     if is_current {
-        for (&log, head) in &mut newest.manifest.heads {
-            head.proven = mark.proves(log);
+        for (&log, metadata) in &mut newest.manifest.replicas {
+            metadata.proven = mark.proves(log);
         }
         // Or one more crash could leave the disk two writes ahead of the mark.
         mark::advance(disk, identity, newest.name, &newest.manifest, newest.manifest.encode())
     } else {
         tracing::warn!(dir = disk.location(), "the log is not as this machine last left it");
-        for (&log, head) in &mut newest.manifest.heads {
-            head.complete &= mark.agrees_with(log, head);
+        for (&log, metadata) in &mut newest.manifest.replicas {
+            metadata.complete &= mark.agrees_with(log, metadata);
         }
         Ok(())
     }
@@ -135,7 +135,7 @@ fn open_segments(
                 full_size.insert(id);
             }
         }
-        volume.atlas().add_segment(file);
+        volume.segment_map().add_segment(file);
     }
     Ok(full_size)
 }
@@ -168,13 +168,16 @@ fn survey(
     newest: &NewestWrite,
 ) -> io::Result<Surveys> {
     let mut surveys = Surveys::new();
-    for head in newest.manifest.heads.values() {
-        let first = head.base.index.next();
-        let log = head.stretches.iter().map(|stretch| Survey::of_entries(volume, stretch, first));
-        let all = head.checkpoint.iter().map(|it| Survey::of_checkpoint(volume, it)).chain(log);
-        for (stretch, survey) in head.all_stretches().zip(all) {
-            volume.atlas().add_strand(stretch.strand, stretch.offsets.clone());
-            surveys.insert(stretch.strand, survey);
+    for metadata in newest.manifest.replicas.values() {
+        let first = metadata.base.index.next();
+        let log = metadata
+            .live_ranges
+            .iter()
+            .map(|live_range| Survey::of_entries(volume, live_range, first));
+        let all = metadata.checkpoint.iter().map(|it| Survey::of_checkpoint(volume, it)).chain(log);
+        for (live_range, survey) in metadata.all_live_ranges().zip(all) {
+            volume.segment_map().add_stream(live_range.stream, live_range.offsets.clone());
+            surveys.insert(live_range.stream, survey);
         }
     }
     let mut doubtful = Vec::new();
@@ -182,10 +185,10 @@ fn survey(
         let (bytes, writes) = segment.read(volume)?;
         for write in writes.iter().filter(|write| write.number <= newest.name.number) {
             for frame in &write.frames {
-                let Some(survey) = surveys.get_mut(&frame.strand) else { continue };
+                let Some(survey) = surveys.get_mut(&frame.stream) else { continue };
                 if write.whole.is_some() {
                     survey.offer(volume, frame, &bytes[frame.payload()]);
-                    volume.atlas().place(segment.id, frame);
+                    volume.segment_map().place(segment.id, frame);
                 } else {
                     doubtful.push((write.has_manifest, segment.id, *frame));
                 }
@@ -196,7 +199,7 @@ fn survey(
     // frames, the later may be the repair of the earlier.
     doubtful.sort_by_key(|&(has_manifest, ..)| has_manifest);
     for (_, segment, frame) in doubtful.iter().rev() {
-        volume.atlas().place_where_missing(*segment, frame);
+        volume.segment_map().place_where_missing(*segment, frame);
     }
     surveys.values_mut().try_for_each(|survey| survey.finish(volume))?;
     Ok(surveys)
@@ -205,21 +208,23 @@ fn survey(
 /// `None` if the replica has only a vote, and no log.
 fn describe(
     log: LogId,
-    head: &mut Head,
+    metadata: &mut ReplicaMetadata,
     cluster_version: ClusterVersion,
     surveys: &mut Surveys,
 ) -> Option<Recovered> {
-    let stretch = head.checkpoint.as_ref()?;
+    let live_range = metadata.checkpoint.as_ref()?;
     // An empty state, such as a tombstone's, cannot be lost.
-    let empty = (stretch.offsets.end == entry::HEADER as u64).then(Bytes::new);
-    let state = surveys.remove(&stretch.strand)?.data.or(empty);
+    let empty = (live_range.offsets.end == entry::HEADER as u64).then(Bytes::new);
+    let state = surveys.remove(&live_range.stream)?.data.or(empty);
     let mut damage = Damage { checkpoint: state.is_none(), entries: Vec::new() };
-    let membership = decode(&head.outline.first_membership).ok()?;
+    let membership = decode(&metadata.outline.first_membership).ok()?;
     let checkpoint =
-        Checkpoint { position: head.base, membership, state: state.unwrap_or_default() };
+        Checkpoint { position: metadata.base, membership, state: state.unwrap_or_default() };
 
     let mut footprints = Vec::new();
-    for survey in head.stretches.iter().filter_map(|stretch| surveys.remove(&stretch.strand)) {
+    for survey in
+        metadata.live_ranges.iter().filter_map(|live_range| surveys.remove(&live_range.stream))
+    {
         survey.damage.entries.iter().for_each(|run| damage.add(*run.start(), *run.end()));
         footprints.extend(survey.footprints);
     }
@@ -228,24 +233,24 @@ fn describe(
         tracing::warn!(%log, checkpoint = damage.checkpoint, entries, first, "the log is damaged");
     }
 
-    let last = head.last();
-    head.proven &= head.complete;
-    head.commit = head.commit.min(last.index).max(head.base.index);
-    let Head { vote, commit, dismissed_at, .. } = *head;
+    let last = metadata.last();
+    metadata.proven &= metadata.complete;
+    metadata.commit = metadata.commit.min(last.index).max(metadata.base.index);
+    let ReplicaMetadata { vote, commit, dismissed_at, .. } = *metadata;
     Some(Recovered {
         cluster_version,
-        standing: head.standing(),
+        standing: metadata.standing(),
         vote,
         commit,
         checkpoint,
-        term_starts: head.outline.term_starts.clone(),
-        membership_entries: head.outline.membership_entries(),
+        term_starts: metadata.outline.term_starts.clone(),
+        membership_entries: metadata.outline.membership_entries(),
         last,
         damage,
         footprints,
         dismissed_at,
-        clean_stop: head.clean_stop,
-        own_disk: head.own_disk,
-        registry: head.registry.clone(),
+        clean_stop: metadata.clean_stop,
+        own_disk: metadata.own_disk,
+        registry: metadata.registry.clone(),
     })
 }

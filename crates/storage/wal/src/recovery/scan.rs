@@ -7,7 +7,7 @@ use bytes::Bytes;
 use weir_types::crc32c;
 
 use crate::format::envelope;
-use crate::format::frame::{CHECKSUM, Frame, SegmentId, StrandId, WriteNumber};
+use crate::format::frame::{CHECKSUM, Frame, SegmentId, StreamId, WriteNumber};
 use crate::format::manifest::{Manifest, WriteName};
 use crate::volume::Volume;
 use crate::{Disk, DiskFile, LogError, disk};
@@ -44,7 +44,7 @@ pub struct NewestWrite {
 impl WrittenSegment {
     /// Oldest first.
     pub fn all(volume: &Volume) -> io::Result<Vec<Self>> {
-        let files: Vec<_> = (volume.atlas().segments())
+        let files: Vec<_> = (volume.segment_map().segments())
             .filter_map(|(id, segment)| Some((id, segment.file.clone()?)))
             .collect();
         let mut written = Vec::new();
@@ -75,7 +75,7 @@ impl WrittenSegment {
                 has_manifest: false,
                 whole: None,
             });
-            if frame.strand == StrandId::MANIFEST {
+            if frame.stream == StreamId::MANIFEST {
                 write.has_manifest = true;
                 write.whole = checked(&bytes, &frame).map(|checksum| (frame, checksum));
             } else {
@@ -111,7 +111,7 @@ pub fn newest(
                 && let Some((encoded, _)) = bytes[frame.payload()].split_last_chunk::<CHECKSUM>()
                 && let Some(manifest) = envelope::intact(disk, Manifest::decode(encoded))?
             {
-                let name = WriteName { life: manifest.life, number, checksum };
+                let name = WriteName { boot_id: manifest.boot_id, number, checksum };
                 let end = frame.payload().end.next_multiple_of(volume.block);
                 broken.retain(|later| *later > number);
                 return Ok((

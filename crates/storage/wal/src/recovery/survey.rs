@@ -6,20 +6,20 @@ use bytes::Bytes;
 use weir_types::LogIndex;
 
 use crate::disk::LARGEST_READ;
-use crate::format::entry::{self, Input, Landmark, Parsed, Parser};
+use crate::format::entry::{self, Parsed, Parser, ParserInput, SparseIndexEntry};
 use crate::format::frame::Frame;
-use crate::format::manifest::Stretch;
+use crate::format::manifest::LiveRange;
 use crate::volume::Volume;
 use crate::{Damage, Entry, footprint};
 
 pub struct Survey {
-    stretch: Stretch,
+    live_range: LiveRange,
     /// The first entry that matters.
     from: LogIndex,
     parser: Parser,
     takes_offers: bool,
     /// The offset of the last landmark.
-    last_landmark: u64,
+    last_indexed: u64,
     pub damage: Damage,
     pub footprints: Vec<(LogIndex, u64)>,
     /// Only a checkpoint's entry is kept.
@@ -28,13 +28,13 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn of_entries(volume: &Volume, stretch: &Stretch, from: LogIndex) -> Self {
+    pub fn of_entries(volume: &Volume, live_range: &LiveRange, from: LogIndex) -> Self {
         Self {
-            stretch: stretch.clone(),
+            live_range: live_range.clone(),
             from,
-            parser: Parser::new(volume.secret(), stretch, stretch.start(), from),
+            parser: Parser::new(volume.secret(), live_range, live_range.start(), from),
             takes_offers: true,
-            last_landmark: stretch.offsets.start,
+            last_indexed: live_range.offsets.start,
             damage: Damage::default(),
             footprints: Vec::new(),
             keeps_data: false,
@@ -42,8 +42,8 @@ impl Survey {
         }
     }
 
-    pub fn of_checkpoint(volume: &Volume, stretch: &Stretch) -> Self {
-        Self { keeps_data: true, ..Self::of_entries(volume, stretch, stretch.first) }
+    pub fn of_checkpoint(volume: &Volume, live_range: &LiveRange) -> Self {
+        Self { keeps_data: true, ..Self::of_entries(volume, live_range, live_range.first) }
     }
 
     /// Frames mostly come in the order of their strand, and then nothing has to be read twice.
@@ -52,7 +52,7 @@ impl Survey {
             return;
         }
         let unseen = &payload[(self.parser.fed() - frame.offset) as usize..];
-        self.parser.feed(Input::Bytes(Bytes::copy_from_slice(unseen)));
+        self.parser.feed(ParserInput::Bytes(Bytes::copy_from_slice(unseen)));
         while self.takes_offers
             && let Some(parsed) = self.parser.pop()
         {
@@ -60,8 +60,8 @@ impl Survey {
                 Parsed::Intact(entry) => self.note(volume, entry),
                 // A later write may have repaired it.
                 Parsed::Damaged(run) => {
-                    let start = Landmark { index: run.first, offset: run.offsets.start };
-                    self.parser = Parser::new(volume.secret(), &self.stretch, start, self.from);
+                    let start = SparseIndexEntry { index: run.first, offset: run.offsets.start };
+                    self.parser = Parser::new(volume.secret(), &self.live_range, start, self.from);
                     self.takes_offers = false;
                 }
             }
@@ -71,8 +71,8 @@ impl Survey {
     /// Reads what was not offered. The atlas must be complete.
     pub fn finish(&mut self, volume: &Volume) -> io::Result<()> {
         // The part of an entry that was offered may have been repaired since.
-        self.parser = Parser::new(volume.secret(), &self.stretch, self.parser.next(), self.from);
-        while self.parser.next().index <= self.stretch.last {
+        self.parser = Parser::new(volume.secret(), &self.live_range, self.parser.next(), self.from);
+        while self.parser.next().index <= self.live_range.last {
             match self.parser.pop() {
                 Some(Parsed::Intact(entry)) => self.note(volume, entry),
                 Some(Parsed::Damaged(run)) => {
@@ -86,7 +86,7 @@ impl Survey {
                 None => {
                     let from = self.parser.fed();
                     self.parser.feed(volume.read_input(
-                        self.stretch.strand,
+                        self.live_range.stream,
                         from,
                         LARGEST_READ,
                         0,
@@ -100,14 +100,16 @@ impl Survey {
     fn note(&mut self, volume: &Volume, entry: Entry) {
         let index = entry.position.index;
         let offset = self.parser.next().offset - (entry::HEADER + entry.data.len()) as u64;
-        let is_landmark = offset - self.last_landmark >= volume.landmark_spacing();
-        if is_landmark {
-            volume.atlas().add_landmark(self.stretch.strand, Landmark { index, offset });
-            self.last_landmark = offset;
+        let is_indexed = offset - self.last_indexed >= volume.index_interval();
+        if is_indexed {
+            volume
+                .segment_map()
+                .add_index_entry(self.live_range.stream, SparseIndexEntry { index, offset });
+            self.last_indexed = offset;
         }
         let bytes = entry.footprint();
         match self.footprints.last_mut() {
-            Some((last, sum)) if !is_landmark => {
+            Some((last, sum)) if !is_indexed => {
                 *last = index;
                 *sum += bytes;
             }

@@ -5,19 +5,19 @@ use std::io;
 use memmap2::MmapMut;
 use weir_types::crc32c;
 
-use crate::format::frame::{ALIGNMENT, CHECKSUM, Frame, Framing, HEADER, StrandId, WriteNumber};
+use crate::format::frame::{ALIGNMENT, CHECKSUM, Frame, Framing, HEADER, StreamId, WriteNumber};
 
 /// What a frame can cost beyond its bytes.
 pub const FRAME_OVERHEAD: usize = HEADER + ALIGNMENT;
 
-pub struct Draft {
+pub struct WriteDraft {
     memory: MmapMut,
     len: usize,
     /// Until the draft is closed, their places count from its own start.
     frames: Vec<Frame>,
 }
 
-impl Draft {
+impl WriteDraft {
     pub fn new(capacity: usize) -> io::Result<Self> {
         let memory = MmapMut::map_anon(capacity)?;
         // A disk takes only so many separate pages in one request. This is a hint, and may fail.
@@ -39,9 +39,9 @@ impl Draft {
     }
 
     /// There must be room for the bytes and [`FRAME_OVERHEAD`].
-    pub fn push(&mut self, strand: StrandId, offset: u64, bytes: &[u8]) {
+    pub fn push(&mut self, stream: StreamId, offset: u64, bytes: &[u8]) {
         match self.frames.last_mut() {
-            Some(last) if last.strand == strand && last.offsets().end == offset => {
+            Some(last) if last.stream == stream && last.offsets().end == offset => {
                 last.len += bytes.len() as u32;
             }
             _ => {
@@ -51,7 +51,7 @@ impl Draft {
                 self.frames.push(Frame {
                     at: self.len,
                     write,
-                    strand,
+                    stream,
                     offset,
                     len: bytes.len() as u32,
                 });
@@ -71,8 +71,8 @@ impl Draft {
         write: WriteNumber,
         manifest: &[u8],
     ) -> (&[u8], u32) {
-        self.push(StrandId::MANIFEST, at as u64, manifest);
-        self.push(StrandId::MANIFEST, (at + manifest.len()) as u64, &[0; CHECKSUM]);
+        self.push(StreamId::MANIFEST, at as u64, manifest);
+        self.push(StreamId::MANIFEST, (at + manifest.len()) as u64, &[0; CHECKSUM]);
         for frame in &mut self.frames {
             let place = frame.at..frame.at + HEADER;
             frame.at += at;
@@ -89,7 +89,7 @@ impl Draft {
     /// Empties a closed draft, and tells where its frames went.
     pub fn drain(&mut self) -> impl Iterator<Item = Frame> {
         self.len = 0;
-        self.frames.drain(..).filter(|frame| frame.strand != StrandId::MANIFEST)
+        self.frames.drain(..).filter(|frame| frame.stream != StreamId::MANIFEST)
     }
 
     fn pad_to(&mut self, alignment: usize) {

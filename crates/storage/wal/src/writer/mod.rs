@@ -13,10 +13,10 @@ use std::sync::Arc;
 
 use weir_types::{ClusterVersion, LogId};
 
-use self::draft::{Draft, FRAME_OVERHEAD};
+use self::draft::{FRAME_OVERHEAD, WriteDraft};
 use crate::error::is_out_of_space;
-use crate::format::frame::{CHECKSUM, SegmentId, StrandId, WriteNumber};
-use crate::format::manifest::{Head, Manifest, Stretch, WriteName};
+use crate::format::frame::{CHECKSUM, SegmentId, StreamId, WriteNumber};
+use crate::format::manifest::{LiveRange, Manifest, ReplicaMetadata, WriteName};
 use crate::mark;
 use crate::volume::Volume;
 use crate::{Disk, LogError};
@@ -37,7 +37,7 @@ pub struct Resume {
     pub end: Option<(SegmentId, usize)>,
 }
 
-pub struct Writer {
+pub struct SegmentWriter {
     disk: Arc<dyn Disk>,
     pub volume: Volume,
     manifest: Manifest,
@@ -52,11 +52,11 @@ pub struct Writer {
     changed: bool,
     /// The last write only repeated the manifest before it.
     pub has_repeated: bool,
-    draft: Draft,
+    draft: WriteDraft,
     /// The part of each strand to keep, once the draft is durable.
-    trims: Vec<(StrandId, Range<u64>)>,
+    trims: Vec<(StreamId, Range<u64>)>,
     number: WriteNumber,
-    strands_made: u32,
+    streams_made: u32,
     active: Option<SegmentId>,
     /// Where in the active segment the draft will go.
     at: usize,
@@ -73,14 +73,14 @@ pub struct Writer {
     pub waits_for_space: bool,
 }
 
-impl Writer {
+impl SegmentWriter {
     pub fn new(
         disk: Arc<dyn Disk>,
         volume: Volume,
         segment_limit: usize,
         Resume { manifest, number, end }: Resume,
     ) -> Result<Self, LogError> {
-        let draft = Draft::new(volume.segment_size().min(LARGEST_WRITE))
+        let draft = WriteDraft::new(volume.segment_size().min(LARGEST_WRITE))
             .map_err(|source| LogError::io("map memory for the log", disk.location(), source))?;
         let mut writer = Self {
             active: end.map(|(segment, _)| segment),
@@ -97,7 +97,7 @@ impl Writer {
             draft,
             trims: Vec::new(),
             number,
-            strands_made: 0,
+            streams_made: 0,
             segment_limit,
             segments_kept: usize::MAX,
             has_spread: false,
@@ -117,8 +117,8 @@ impl Writer {
         Ok(writer)
     }
 
-    pub fn heads(&self) -> &BTreeMap<LogId, Head> {
-        &self.manifest.heads
+    pub fn replicas(&self) -> &BTreeMap<LogId, ReplicaMetadata> {
+        &self.manifest.replicas
     }
 
     /// Comes before each change to a head: keeps room for the manifest as the change will leave it.
@@ -139,23 +139,23 @@ impl Writer {
     }
 
     /// For a change, which `prepare` must come before. Makes the head if there is none.
-    pub fn head(&mut self, log: LogId) -> &mut Head {
+    pub fn metadata(&mut self, log: LogId) -> &mut ReplicaMetadata {
         self.changed = true;
-        self.manifest.heads.entry(log).or_default()
+        self.manifest.replicas.entry(log).or_default()
     }
 
     /// A change through this goes to disk with the next write, but does not cause one.
-    pub fn head_for_hint(&mut self, log: LogId) -> Option<&mut Head> {
-        self.manifest.heads.get_mut(&log)
+    pub fn metadata_for_hint(&mut self, log: LogId) -> Option<&mut ReplicaMetadata> {
+        self.manifest.replicas.get_mut(&log)
     }
 
     /// Returns the logs that it proved. No later mark proves them either.
     pub fn give_up_mark(&mut self) -> Result<Vec<LogId>, LogError> {
         mark::erase(&*self.disk, self.volume.identity.broker)
             .map_err(|source| self.io_error("erase the mark of the log", source))?;
-        let heads = self.manifest.heads.iter_mut();
-        Ok(heads
-            .filter_map(|(&log, head)| std::mem::take(&mut head.proven).then_some(log))
+        let replicas = self.manifest.replicas.iter_mut();
+        Ok(replicas
+            .filter_map(|(&log, metadata)| std::mem::take(&mut metadata.proven).then_some(log))
             .collect())
     }
 
@@ -164,31 +164,31 @@ impl Writer {
         self.manifest.cluster_version = self.manifest.cluster_version.max(version);
     }
 
-    pub fn remove_head(&mut self, log: LogId) {
+    pub fn remove_metadata(&mut self, log: LogId) {
         self.changed = true;
-        let head = self.manifest.heads.remove(&log).unwrap_or_default();
-        head.all_stretches().for_each(|stretch| self.discard(stretch));
+        let metadata = self.manifest.replicas.remove(&log).unwrap_or_default();
+        metadata.all_live_ranges().for_each(|live_range| self.discard(live_range));
     }
 
-    pub fn new_strand(&mut self) -> StrandId {
-        self.strands_made += 1;
-        let strand = StrandId { start: self.number.start, count: self.strands_made };
-        self.volume.atlas().add_strand(strand, 0..u64::MAX);
-        strand
+    pub fn new_stream(&mut self) -> StreamId {
+        self.streams_made += 1;
+        let stream = StreamId { start: self.number.start, count: self.streams_made };
+        self.volume.segment_map().add_stream(stream, 0..u64::MAX);
+        stream
     }
 
     /// The rest of the strand is let go of once the next write is durable.
-    pub fn keep_only(&mut self, strand: StrandId, kept: Range<u64>) {
+    pub fn keep_only(&mut self, stream: StreamId, kept: Range<u64>) {
         self.changed = true;
-        self.trims.push((strand, kept));
+        self.trims.push((stream, kept));
     }
 
-    pub fn discard(&mut self, stretch: &Stretch) {
-        self.keep_only(stretch.strand, 0..0);
+    pub fn discard(&mut self, live_range: &LiveRange) {
+        self.keep_only(live_range.stream, 0..0);
     }
 
     /// Adds bytes to the draft, and writes it whenever it is full.
-    pub fn put(&mut self, id: StrandId, mut offset: u64, mut bytes: &[u8]) -> Result<(), LogError> {
+    pub fn put(&mut self, id: StreamId, mut offset: u64, mut bytes: &[u8]) -> Result<(), LogError> {
         while !bytes.is_empty() {
             self.measure_if_short_of(bytes.len().max(SMALLEST_FRAME));
             if self.room() < SMALLEST_FRAME {
@@ -245,7 +245,7 @@ impl Writer {
         }
         self.at += blocks.len();
 
-        let name = WriteName { life: self.manifest.life, number: self.number, checksum };
+        let name = WriteName { boot_id: self.manifest.boot_id, number: self.number, checksum };
         self.measure(manifest.len());
         mark::advance(&*self.disk, &self.volume.identity, name, &self.manifest, manifest)?;
         self.manifest.previous = name;
@@ -253,10 +253,10 @@ impl Writer {
         self.changed = false;
         self.has_repeated = false;
 
-        let mut atlas = self.volume.atlas();
-        self.draft.drain().for_each(|frame| atlas.place(active, &frame));
-        self.trims.drain(..).for_each(|(strand, kept)| atlas.keep_only(strand, kept));
-        atlas.heads.clone_from(&self.manifest.heads);
+        let mut segment_map = self.volume.segment_map();
+        self.draft.drain().for_each(|frame| segment_map.place(active, &frame));
+        self.trims.drain(..).for_each(|(stream, kept)| segment_map.keep_only(stream, kept));
+        segment_map.replicas.clone_from(&self.manifest.replicas);
         Ok(())
     }
 

@@ -4,26 +4,27 @@
 
 use std::sync::Arc;
 
-use super::Writer;
+use super::SegmentWriter;
 use crate::error::is_out_of_space;
 use crate::format::frame::SegmentId;
 use crate::space::Segments;
 use crate::{DiskFile, LogError};
 
-impl Writer {
+impl SegmentWriter {
     pub fn active(&self) -> Option<SegmentId> {
         self.active
     }
 
     pub(super) fn segment_count(&self) -> usize {
-        self.volume.atlas().segment_count()
+        self.volume.segment_map().segment_count()
     }
 
     /// What can be written before another segment is made or emptied.
     pub fn free_bytes(&self) -> usize {
-        let (atlas, size) = (self.volume.atlas(), self.volume.segment_size());
-        let active_is_empty = self.active.is_some_and(|active| atlas.empty().contains(&active));
-        let free_segments = atlas.empty().len() - usize::from(active_is_empty);
+        let (segment_map, size) = (self.volume.segment_map(), self.volume.segment_size());
+        let active_is_empty =
+            self.active.is_some_and(|active| segment_map.empty().contains(&active));
+        let free_segments = segment_map.empty().len() - usize::from(active_is_empty);
         (free_segments + 1) * size - self.at - self.draft.len()
     }
 
@@ -72,7 +73,7 @@ impl Writer {
             self.choose_spare();
         }
         let next = self.manifest.spare.take().ok_or_else(|| self.out_of_space())?;
-        self.volume.atlas().reuse(next);
+        self.volume.segment_map().reuse(next);
         self.active = Some(next);
         self.at = 0;
         Ok(())
@@ -82,9 +83,11 @@ impl Writer {
     pub(super) fn describe_segments(&mut self, active: SegmentId) {
         self.manifest.spare.take_if(|spare| spare.place() >= self.segments_kept);
         self.choose_spare();
-        let atlas = self.volume.atlas();
-        let mut in_use = vec![0; atlas.segment_count().div_ceil(8)];
-        for (id, _) in atlas.segments().filter(|(id, segment)| segment.live > 0 || *id == active) {
+        let segment_map = self.volume.segment_map();
+        let mut in_use = vec![0; segment_map.segment_count().div_ceil(8)];
+        for (id, _) in
+            segment_map.segments().filter(|(id, segment)| segment.live > 0 || *id == active)
+        {
             in_use[id.place() / 8] |= 1 << (id.0 % 8);
         }
         self.manifest.in_use = in_use.into();
@@ -92,27 +95,30 @@ impl Writer {
 
     /// The lowest, so that the same few segments go round, and the highest can be given up.
     fn choose_spare(&mut self) {
-        let atlas = self.volume.atlas();
-        let free = |id: &SegmentId| Some(*id) != self.active && atlas.empty().contains(id);
-        self.manifest.spare =
-            self.manifest.spare.filter(free).or_else(|| atlas.empty().iter().copied().find(free));
+        let segment_map = self.volume.segment_map();
+        let free = |id: &SegmentId| Some(*id) != self.active && segment_map.empty().contains(id);
+        self.manifest.spare = self
+            .manifest
+            .spare
+            .filter(free)
+            .or_else(|| segment_map.empty().iter().copied().find(free));
     }
 
     pub(super) fn file(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>, LogError> {
-        let file = self.volume.atlas().segment(id).and_then(|segment| segment.file.clone());
+        let file = self.volume.segment_map().segment(id).and_then(|segment| segment.file.clone());
         file.map_or_else(|| self.mend(id), Ok)
     }
 
     /// Gives a segment that is missing or short its size back.
     pub(super) fn mend(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>, LogError> {
         let size = self.volume.segment_size() as u64;
-        let file = self.volume.atlas().segment(id).and_then(|segment| segment.file.clone());
+        let file = self.volume.segment_map().segment(id).and_then(|segment| segment.file.clone());
         if let Some(file) = file.filter(|file| file.size().is_ok_and(|found| found >= size)) {
             return Ok(file);
         }
         let file = self.disk.allocate(&id.file_name(), size);
         let file = file.map_err(|source| self.io_error("allocate a segment", source))?;
-        self.volume.atlas().set_file(id, file.clone());
+        self.volume.segment_map().set_file(id, file.clone());
         Ok(file)
     }
 
@@ -124,7 +130,7 @@ impl Writer {
         let name = SegmentId(self.segment_count() as u16).file_name();
         match self.disk.allocate(&name, self.volume.segment_size() as u64) {
             Ok(file) => {
-                self.volume.atlas().add_segment(Some(file));
+                self.volume.segment_map().add_segment(Some(file));
                 self.disk_free = self.disk.free_bytes();
                 self.foresee_growth();
             }
@@ -161,7 +167,7 @@ impl Writer {
     /// recovery takes a segment that is half empty as proof that no later one has been lost.
     pub fn write_filler(&mut self, bytes: usize) -> Result<(), LogError> {
         self.prepare()?;
-        let filler = self.new_strand();
+        let filler = self.new_stream();
         self.put(filler, 0, &vec![0; bytes])?;
         self.keep_only(filler, 0..0);
         self.flush()
@@ -173,11 +179,11 @@ impl Writer {
     }
 
     pub(super) fn give_up_if_last_and_free(&mut self, last: SegmentId) -> Result<bool, LogError> {
-        let is_free = !self.is_in_line(last) && self.volume.atlas().empty().contains(&last);
+        let is_free = !self.is_in_line(last) && self.volume.segment_map().empty().contains(&last);
         if !is_free || last.place() + 1 != self.segment_count() {
             return Ok(false);
         }
-        self.volume.atlas().drop_last_segment();
+        self.volume.segment_map().drop_last_segment();
         match self.disk.remove(&last.file_name()) {
             Err(source) if source.kind() != std::io::ErrorKind::NotFound => {
                 return Err(self.io_error("remove a segment", source));

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use weir_types::{
-    BrokerId, ClusterVersion, Incarnation, Life, LogId, LogIndex, Position, ShardId, Term,
+    BootId, BrokerId, ClusterVersion, Incarnation, LogId, LogIndex, Position, ShardId, Term,
 };
 use weir_wal::{
     Change, Checkpoint, Entry, EntryKind, Log, LogConfig, Membership, MemoryDisk, Recovered, Vote,
@@ -28,11 +28,11 @@ const B: LogId = LogId::Shard(ShardId(1), Incarnation(0));
 const CAPACITY: u64 = 1 << 20;
 
 fn config(capacity: u64) -> LogConfig {
-    static LIVES: AtomicU64 = AtomicU64::new(1);
+    static BOOTS: AtomicU64 = AtomicU64::new(1);
     LogConfig {
         broker: BrokerId(1),
         capacity,
-        life: Life(LIVES.fetch_add(1, Ordering::Relaxed)),
+        boot_id: BootId(BOOTS.fetch_add(1, Ordering::Relaxed)),
         knows: ClusterVersion::NEWEST,
     }
 }

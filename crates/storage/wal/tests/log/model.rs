@@ -383,7 +383,7 @@ impl Run {
             if !spoiled && self.rng.random_bool(0.3) {
                 self.disk.crash_after(self.rng.random_range(0..5));
             }
-            let config = LogConfig { life: Life(self.rng.random()), ..config(CAPACITY) };
+            let config = LogConfig { boot_id: BootId(self.rng.random()), ..config(CAPACITY) };
             let opened =
                 Log::open(Arc::new(self.disk.clone()), config).and_then(|(mut log, mut found)| {
                     assert!(

@@ -155,7 +155,7 @@ fn another_disks_mark_says_nothing_though_it_is_further_on() {
 
 #[test]
 fn a_clean_stop_gives_up_the_mark_wherever_it_is_cut_short() {
-    let stop = CleanStop { number: 1, life: weir_types::Life(7) };
+    let stop = CleanStop { number: 1, boot_id: weir_types::BootId(7) };
     for changes in 0..5 {
         let (disk, mut log) = seeded();
         log.write(&[(B, Change::Doubt)]).unwrap();
@@ -202,7 +202,7 @@ fn what_a_restart_found_in_the_page_cache_survives_a_power_loss() {
 #[test]
 fn a_doubted_replica_has_no_clean_stop_to_claim() {
     let (disk, log) = seeded();
-    log.close(CleanStop { number: 1, life: weir_types::Life(7) }).unwrap();
+    log.close(CleanStop { number: 1, boot_id: weir_types::BootId(7) }).unwrap();
     open(&disk).0.write(&[(B, Change::Doubt)]).unwrap();
     let found = open(&disk).1;
     assert_eq!([A, B].map(|log| found[&log].clean_stop.is_some()), [true, false]);

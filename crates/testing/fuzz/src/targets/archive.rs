@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tokio::runtime::Runtime;
 use weir_catalog::{Command, restore};
 use weir_index::MemoryBucket;
-use weir_types::{Life, crc32c};
+use weir_types::{BootId, crc32c};
 
 use crate::Target;
 use crate::sealed::Sealed;
@@ -55,7 +55,7 @@ impl Target for Archive {
         stage.iter().for_each(|(key, bytes)| bucket.replace(key, Some(bytes.clone())));
         input.extend(crc32c(&input).to_be_bytes());
         bucket.replace(&stage[changed].0, Some(input.into()));
-        let restored = self.runtime.block_on(restore(&bucket, 1, Life(1)));
+        let restored = self.runtime.block_on(restore(&bucket, 1, BootId(1)));
         restored.map(|mut catalog| catalog.apply(Command::Resume)).is_ok()
     }
 }

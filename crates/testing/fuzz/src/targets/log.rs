@@ -11,7 +11,7 @@ use crate::Target;
 const CONFIG: LogConfig = LogConfig {
     broker: BrokerId(0),
     capacity: 512 << 10,
-    life: Life(9),
+    boot_id: BootId(9),
     knows: ClusterVersion::NEWEST,
 };
 const SEGMENT: &str = "segment-00000";
@@ -102,7 +102,7 @@ impl Target for Logs {
         }
         let mut write = 0;
         for (at, is_manifest) in frames {
-            let secret = [&CONFIG.life.0.to_le_bytes()[..], &[0; 2], &(at as u64).to_le_bytes()];
+            let secret = [&CONFIG.boot_id.0.to_le_bytes()[..], &[0; 2], &(at as u64).to_le_bytes()];
             let checksum = crc32c(&[&segment[at..at + HEADER - 4], &secret.concat()].concat());
             segment[at + HEADER - 4..][..4].copy_from_slice(&checksum.to_le_bytes());
             let end = at + HEADER + length(&segment, at);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use weir_catalog::Command;
 use weir_node::{Event, PeerMessage, Request};
-use weir_types::{BrokerId, Compression, Life};
+use weir_types::{BootId, BrokerId, Compression};
 
 use crate::Target;
 use crate::brokers::{Brokers, SCANS};
@@ -18,7 +18,7 @@ pub fn start(round: u64) -> Box<dyn Target> {
     let produce = |first| Request::Produce(vec![(SCANS, batch(Compression::None, first))]);
     brokers.ask(produce(0));
     if round % 4 < 3 {
-        brokers.wipe(round as usize % 4, Life(!round));
+        brokers.wipe(round as usize % 4, BootId(!round));
     }
     brokers.run(round % 71);
     // These never arrive, so their receivers have not seen them when the changed ones do.

@@ -45,7 +45,7 @@ impl Cluster {
 
     pub(super) fn take(&mut self, model: &Identity, step: Step) -> Option<()> {
         match step {
-            Step::Stand(at) => {
+            Step::Campaign(at) => {
                 let process = &mut self.processes[at];
                 require(process.term < model.terms && process.log.voters().has(id_at(at)))?;
                 process.hear_of(process.term + 1);
@@ -57,7 +57,9 @@ impl Cluster {
             Step::Replicate { leader, to } => self.replicate(model, leader, to),
             Step::Answer { by, to } => self.answer(model, by, to),
             Step::Weigh(at) => self.weigh(model, at)?,
-            Step::Ruling { leader, learner } => self.rule(model, leader, learner)?,
+            Step::NotAVoter { leader, learner } => {
+                self.answer_not_a_voter(model, leader, learner)?
+            }
             Step::Crash(at) => {
                 self.crashes += 1;
                 let process = &mut self.processes[at];
@@ -129,7 +131,7 @@ impl Cluster {
             if is_told && sender.registry[broker] > receiver.registry[broker] {
                 receiver.registry[broker] = sender.registry[broker];
                 receiver.forget();
-                let may_heed = receiver.is_mute() || model.keeps(Rule::StandDown);
+                let may_heed = receiver.is_mute() || model.keeps(Rule::GoMute);
                 if broker == me && receiver.is_superseded(me) && may_heed {
                     receiver.go_mute();
                     receiver.is_lost |= model.keeps(Rule::AnswerAsLost);
@@ -270,7 +272,7 @@ impl Cluster {
             && self.committed.last().term == leader.term
     }
 
-    fn rule(&mut self, model: &Identity, at: usize, learner: usize) -> Option<()> {
+    fn answer_not_a_voter(&mut self, model: &Identity, at: usize, learner: usize) -> Option<()> {
         require(id_at(at) != FIRST && id_at(learner) == FIRST && self.may_rule(at))?;
         require(self.processes[learner].is_mute())?;
         let (disk, Process { term, log, .. }) = (self.draw_id(model)?, self.processes[at]);

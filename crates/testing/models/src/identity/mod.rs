@@ -31,7 +31,7 @@ pub enum Rule {
     /// A voter is heard only from its registered disk.
     IgnoreOthers,
     /// A replica that hears that it is superseded goes mute.
-    StandDown,
+    GoMute,
     /// A superseded disk answers as a lost one.
     AnswerAsLost,
     /// A learner takes a new id whenever it is let in, and its promotion registers that.
@@ -51,7 +51,7 @@ impl Rule {
         Self::Durable,
         Self::Spread,
         Self::IgnoreOthers,
-        Self::StandDown,
+        Self::GoMute,
         Self::AnswerAsLost,
         Self::RegisterLearner,
         Self::ClaimOnce,
@@ -79,7 +79,7 @@ pub struct Identity {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
-    Stand(usize),
+    Campaign(usize),
     Vote {
         by: usize,
         candidate: usize,
@@ -96,7 +96,7 @@ pub enum Step {
     },
     /// Ends a round of asking: it registers, or takes the best log and its voice.
     Weigh(usize),
-    Ruling {
+    NotAVoter {
         leader: usize,
         learner: usize,
     },
@@ -145,14 +145,14 @@ impl Model for Identity {
                     steps.extend([Step::Propose(at), Step::Promote(at)]);
                     for other in others {
                         steps.push(Step::Replicate { leader: at, to: other });
-                        steps.push(Step::Ruling { leader: at, learner: other });
+                        steps.push(Step::NotAVoter { leader: at, learner: other });
                     }
                 }
                 Role::Candidate => {
-                    steps.push(Step::Stand(at));
+                    steps.push(Step::Campaign(at));
                     steps.extend(others.map(|by| Step::Vote { by, candidate: at }));
                 }
-                Role::Follower => steps.push(Step::Stand(at)),
+                Role::Follower => steps.push(Step::Campaign(at)),
             }
             steps.extend((cluster.crashes < self.crashes).then_some(Step::Crash(at)));
             let may_stop = id_at(at) == FIRST && cluster.clean_stops < self.clean_stops;

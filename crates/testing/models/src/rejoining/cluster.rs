@@ -1,8 +1,8 @@
 //! The replicas, and what each step does to them. A step that cannot be taken gives `None`.
 
-use super::census::{Census, Testimony};
 use super::log::{Entry, Log, MOST_REPLICAS, Position, Set};
 use super::replica::{Leadership, Replica, Role, Voice};
+use super::responses::{RecoveryResponse, RecoveryResponses};
 use super::{Rejoining, Rule, Step};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -17,7 +17,7 @@ pub struct Cluster {
     led_terms: u8,
     pub(super) had_two_leaders: bool,
     /// Each replica's first answer, still on its way. Only kept where it could be taken.
-    old_answers: [Option<Testimony>; MOST_REPLICAS],
+    old_answers: [Option<RecoveryResponse>; MOST_REPLICAS],
 }
 
 impl Cluster {
@@ -59,7 +59,7 @@ impl Cluster {
 
     pub(super) fn take(&mut self, model: &Rejoining, step: Step) -> Option<()> {
         match step {
-            Step::Stand(at) => {
+            Step::Campaign(at) => {
                 let replica = &mut self.replicas[at];
                 require(replica.log.voters().has(at))?;
                 replica.hear_of(replica.term + 1);
@@ -94,14 +94,16 @@ impl Cluster {
                 }
                 let mut on_disk = self.replicas[by];
                 on_disk.drop_unsynced(by);
-                let testimony = on_disk.testimony();
+                let response = on_disk.recovery_response();
                 if !model.keeps(Rule::Nonce) {
-                    self.old_answers[by].get_or_insert(testimony);
+                    self.old_answers[by].get_or_insert(response);
                 }
-                self.weigh(model, to, by, testimony)?;
+                self.weigh(model, to, by, response)?;
             }
             Step::AnswerOfOld { by, to } => self.weigh(model, to, by, self.old_answers[by]?)?,
-            Step::Ruling { leader, learner } => self.rule(model, leader, learner)?,
+            Step::NotAVoter { leader, learner } => {
+                self.answer_not_a_voter(model, leader, learner)?
+            }
             Step::Dismiss { leader, peer } => self.dismiss(model, leader, peer)?,
             Step::DropLog(at) => self.drop_log(model, at)?,
             Step::Copy(at) => {
@@ -111,7 +113,7 @@ impl Cluster {
                 let source = self.replicas[source];
                 match source.has_log && source.log.holds(target) {
                     true => self.replicas[at].log.take_next(&source.log),
-                    false => self.replicas[at].ask(at, Census::default()),
+                    false => self.replicas[at].ask(at, RecoveryResponses::default()),
                 }
             }
             Step::Crash(at) | Step::CutPower(at) => {
@@ -119,7 +121,7 @@ impl Cluster {
                 let replica = &mut self.replicas[at];
                 replica.restart(at);
                 if step == Step::CutPower(at) || replica.voice != Voice::Full {
-                    replica.ask(at, Census::default());
+                    replica.ask(at, RecoveryResponses::default());
                 }
             }
             Step::Wipe(at) => self.lose(model, at, None),
@@ -231,22 +233,28 @@ impl Cluster {
         }
     }
 
-    fn weigh(&mut self, model: &Rejoining, at: usize, by: usize, said: Testimony) -> Option<()> {
+    fn weigh(
+        &mut self,
+        model: &Rejoining,
+        at: usize,
+        by: usize,
+        said: RecoveryResponse,
+    ) -> Option<()> {
         let replica = &mut self.replicas[at];
-        let Voice::Asking(census) = &mut replica.voice else { return None };
+        let Voice::Asking(responses) = &mut replica.voice else { return None };
         let pending = said.pending.filter(|_| model.keeps(Rule::AskPendingVoters));
         // A first answer will be asked for again, so its details would only multiply the states.
-        let is_first = model.keeps(Rule::SecondRound) && !census.fenced.has(by);
+        let is_first = model.keeps(Rule::SecondRound) && !responses.fenced.has(by);
         let (term, last) =
             if is_first { (0, Some(Position::default())) } else { (said.term, said.last) };
-        census.record(by, Testimony { term, last, pending, ..said });
-        let (census, voters) = (*census, census.voters());
-        let Some((term, target, source)) = census.verdict() else { return Some(()) };
-        let is_fenced = voters.without(at).iter().all(|voter| census.fenced.has(voter));
-        let is_being_promoted = voters.has(at) && !census.settled.voters.has(at);
+        responses.record(by, RecoveryResponse { term, last, pending, ..said });
+        let (responses, voters) = (*responses, responses.voters());
+        let Some((term, target, source)) = responses.verdict() else { return Some(()) };
+        let is_fenced = voters.without(at).iter().all(|voter| responses.fenced.has(voter));
+        let is_being_promoted = voters.has(at) && !responses.settled.voters.has(at);
         if !is_fenced && model.keeps(Rule::SecondRound) {
-            replica.ask(at, census);
-        } else if census.has_every_commit(target)
+            replica.ask(at, responses);
+        } else if responses.has_every_commit(target)
             && !(is_being_promoted && model.keeps(Rule::AwaitOwnPromotion))
         {
             replica.voice = Voice::Copying { term, target, source };
@@ -263,7 +271,7 @@ impl Cluster {
             && voters.mostly(|voter| confirms(&self.replicas[voter]))
     }
 
-    fn rule(&mut self, model: &Rejoining, from: usize, learner: usize) -> Option<()> {
+    fn answer_not_a_voter(&mut self, model: &Rejoining, from: usize, learner: usize) -> Option<()> {
         let leader = self.replicas[from];
         require(matches!(self.replicas[learner].voice, Voice::Asking(_)))?;
         require(self.may_rule(from, learner))?;
@@ -293,7 +301,7 @@ impl Cluster {
         let replica = &mut self.replicas[at];
         require(replica.log.last() <= replica.dismissed_at || !model.keeps(Rule::Tombstone))?;
         replica.forget(at, None);
-        replica.ask(at, Census::default());
+        replica.ask(at, RecoveryResponses::default());
         Some(())
     }
 
@@ -303,7 +311,7 @@ impl Cluster {
         replica.forget(at, kept);
         (replica.is_lost, replica.dismissed_at) = (true, Position::default());
         if model.keeps(Rule::Mute) {
-            replica.ask(at, Census::default());
+            replica.ask(at, RecoveryResponses::default());
         }
     }
 }

@@ -7,10 +7,10 @@
 //!
 //! One disk is lost at a time: the next may go as soon as the last has its voice back.
 
-mod census;
 mod cluster;
 pub(crate) mod log;
 mod replica;
+mod responses;
 
 use stateright::{Model, Property};
 
@@ -89,7 +89,7 @@ pub struct Rejoining {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
-    Stand(usize),
+    Campaign(usize),
     Vote { by: usize, candidate: usize },
     Win(usize),
     Propose(usize),
@@ -99,7 +99,7 @@ pub enum Step {
     Replicate { leader: usize, to: usize },
     Answer { by: usize, to: usize },
     AnswerOfOld { by: usize, to: usize },
-    Ruling { leader: usize, learner: usize },
+    NotAVoter { leader: usize, learner: usize },
     Dismiss { leader: usize, peer: usize },
     DropLog(usize),
     Copy(usize),
@@ -146,7 +146,7 @@ impl Model for Rejoining {
                     steps.extend(has_room.then_some(Step::Propose(at)));
                     for other in others {
                         steps.push(Step::Replicate { leader: at, to: other });
-                        steps.push(Step::Ruling { leader: at, learner: other });
+                        steps.push(Step::NotAVoter { leader: at, learner: other });
                         if cluster.dismissals < self.dismissals {
                             steps.push(Step::Dismiss { leader: at, peer: other });
                         }
@@ -157,7 +157,7 @@ impl Model for Rejoining {
                     }
                 }
                 (role, Voice::Full) => {
-                    steps.extend((replica.term < self.terms).then_some(Step::Stand(at)));
+                    steps.extend((replica.term < self.terms).then_some(Step::Campaign(at)));
                     if let Role::Candidate(_) = role {
                         steps.extend(others.map(|by| Step::Vote { by, candidate: at }));
                         steps.extend(has_room.then_some(Step::Win(at)));

@@ -1,7 +1,7 @@
 //! One replica, and what it does without hearing from another.
 
-use super::census::{Census, Electorate, Testimony};
 use super::log::{Log, MOST_REPLICAS, Position, Set};
+use super::responses::{RecoveryResponse, RecoveryResponses, VoterSet};
 use super::{Rejoining, Rule};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -39,7 +39,7 @@ pub(super) struct Leadership {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Voice {
-    Asking(Census),
+    Asking(RecoveryResponses),
     Copying {
         term: u8,
         target: Position,
@@ -73,15 +73,15 @@ impl Replica {
         self.pending().is_none() && matches!(self.role, Role::Leader(l) if l.first <= self.commit)
     }
 
-    pub fn testimony(&self) -> Testimony {
-        let at = |as_of| Electorate { as_of, voters: self.log.at(as_of).voters };
+    pub fn recovery_response(&self) -> RecoveryResponse {
+        let at = |as_of| VoterSet { as_of, voters: self.log.at(as_of).voters };
         let settled = at(self.commit.max(self.log.changes().nth(1).unwrap_or(0)));
-        Testimony {
+        RecoveryResponse {
             term: self.term.max(self.log.last().term),
             last: self.has_log.then(|| self.log.last()),
             is_whole: self.is_whole,
             dismissed_at: self.dismissed_at,
-            settled: if self.has_log { settled } else { Electorate::default() },
+            settled: if self.has_log { settled } else { VoterSet::default() },
             pending: self.pending().map(at),
         }
     }
@@ -92,10 +92,10 @@ impl Replica {
         }
     }
 
-    pub fn ask(&mut self, me: usize, mut census: Census) {
-        census.next_round();
-        census.record(me, self.testimony());
-        self.voice = Voice::Asking(census);
+    pub fn ask(&mut self, me: usize, mut responses: RecoveryResponses) {
+        responses.next_round();
+        responses.record(me, self.recovery_response());
+        self.voice = Voice::Asking(responses);
     }
 
     pub fn admit(&mut self, model: &Rejoining, term: u8, voice: Voice) {

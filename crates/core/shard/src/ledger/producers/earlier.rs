@@ -18,10 +18,10 @@ const MOST_LEADERS: usize = 32;
 
 /// One for each recent change of leader, oldest first.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct EarlierLeaders(pub Vec<Change>);
+pub(crate) struct EarlierLeaders(pub Vec<ProducerChange>);
 
 #[derive(Clone, Debug)]
-pub(crate) struct Change {
+pub(crate) struct ProducerChange {
     /// The uptime at the first cut after it. An earlier one could be a whole range too early.
     pub at: Option<Uptime>,
     /// The producers that have written since, as they were then.
@@ -30,7 +30,7 @@ pub(crate) struct Change {
     pub moved_from: Vec<Offset>,
 }
 
-impl Change {
+impl ProducerChange {
     fn find(&self, batch: Sequence, count: u32) -> Option<Offset> {
         let base = self.before.get(&batch.producer)?.find(batch, count)?;
         let moved =
@@ -43,7 +43,7 @@ impl EarlierLeaders {
     /// `before` has the rows that are to be kept whether or not their producers write again.
     pub fn leader_changed(&mut self, before: Table<Producer>) {
         self.0.retain(|change| !change.before.is_empty());
-        self.0.push(Change { at: None, before, moved_from: Vec::new() });
+        self.0.push(ProducerChange { at: None, before, moved_from: Vec::new() });
         self.0.drain(..self.0.len().saturating_sub(MOST_LEADERS));
     }
 

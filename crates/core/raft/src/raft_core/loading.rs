@@ -7,14 +7,14 @@ use std::ops::RangeInclusive;
 use weir_types::{LogIndex, Moment};
 use weir_wal::{Entry, Membership};
 
-use super::{Local, Reader, store};
+use super::{RaftCore, ReadFor, store};
 use crate::{Effect, RaftEvent, ReadId};
 
-impl Local {
+impl RaftCore {
     /// The next piece of the log if it is in memory. Otherwise `Replica::read_done` will bring it.
     pub fn load(
         &mut self,
-        reader: Reader,
+        reader: ReadFor,
         wanted: RangeInclusive<LogIndex>,
         max_bytes: u64,
     ) -> Option<Vec<Entry>> {
@@ -26,7 +26,7 @@ impl Local {
         let through = through.min(self.writes.persisted());
         let is_damaged = self.store().damage.run_at(from).is_some() || self.is_repairing();
         if from <= through
-            && (!is_damaged || matches!(reader, Reader::Repair(_)))
+            && (!is_damaged || matches!(reader, ReadFor::Repair(_)))
             && let Some(id) = self.reads.start(self.now, reader)
         {
             self.effects.push(Effect::Read { id, from, through, max_bytes: max_bytes as usize });
@@ -35,7 +35,7 @@ impl Local {
     }
 
     /// Whom the read was for, unless it was abandoned.
-    pub fn finish_read(&mut self, id: ReadId) -> Option<Reader> {
+    pub fn finish_read(&mut self, id: ReadId) -> Option<ReadFor> {
         self.reads.finish(id)
     }
 
@@ -47,7 +47,7 @@ impl Local {
     /// Forgets entries that the disk holds, first those that nobody is waiting for.
     pub fn shrink_cache(&mut self, replicated: LogIndex) {
         let persisted = self.writes.persisted();
-        let cache = &mut self.library.store_mut().cache;
+        let cache = &mut self.raft_rs.store_mut().cache;
         cache.shrink(self.config.idle_cache_bytes(), replicated.min(self.applied).min(persisted));
         cache.shrink(self.config.cache_bytes(), persisted);
     }
@@ -78,7 +78,7 @@ impl Local {
         while self.applied < self.store().commit && !self.store().damage.checkpoint {
             let next = self.applied.next();
             let Some(entry) = self.store().cache.get(next).cloned() else {
-                self.load(Reader::StateMachine, next..=self.store().commit, u64::MAX);
+                self.load(ReadFor::StateMachine, next..=self.store().commit, u64::MAX);
                 return;
             };
             self.apply_if_next(entry);

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use crate::ReplicaConfig;
 
-pub(crate) struct Dice(u64);
+pub(crate) struct Jitter(u64);
 
-impl Dice {
+impl Jitter {
     pub fn new(config: &ReplicaConfig) -> Self {
-        Self(config.life.0 ^ (u64::from(config.me.0) << 48))
+        Self(config.boot_id.0 ^ (u64::from(config.me.0) << 48))
     }
 
     pub fn between(&mut self, least: Duration, most: Duration) -> Duration {

@@ -2,18 +2,18 @@
 //! It knows nothing of roles, and every effect is made here.
 //!
 //! Invariant: the store, the library and the writes that were asked for tell of the same log. A
-//! role can look at each, but changes them only through `Local`, which changes all three.
+//! role can look at each, but changes them only through `RaftCore`, which changes all three.
 
+mod boots;
 mod cache;
-mod confirmation;
 mod damage;
 mod disks;
 mod hint;
-mod library;
-mod lives;
 mod loading;
 mod offers;
 mod peers;
+mod raft_rs;
+mod read_index;
 mod reads;
 mod room;
 mod space;
@@ -32,33 +32,33 @@ use weir_wal::{
     Change, Checkpoint, CleanStop, Entry, EntryKind, Membership, OwnDisk, Registry, Standing, Vote,
 };
 
-pub use self::confirmation::Round;
-pub(crate) use self::lives::Heard;
-pub(crate) use self::reads::Reader;
-pub(crate) use self::store::{Fit, Promotion, Store};
-pub(crate) use self::translation::{Input, Shipment};
+pub(crate) use self::boots::Heard;
+pub use self::read_index::ReadRound;
+pub(crate) use self::reads::ReadFor;
+pub(crate) use self::store::{Fit, LogStore, Promotion};
+pub(crate) use self::translation::{RaftInput, Shipment};
 
-use self::confirmation::Confirmation;
+use self::boots::Boots;
 use self::disks::Disks;
-use self::hint::Hint;
-use self::library::Library;
-use self::lives::Lives;
+use self::hint::CommitHint;
 use self::offers::Offers;
-use self::reads::Reads;
-use self::translation::Output;
-use self::writes::Writes;
-use crate::config::Orders;
-use crate::message::Body;
+use self::raft_rs::RaftRs;
+use self::read_index::ReadIndex;
+use self::reads::DiskReads;
+use self::translation::RaftOutput;
+use self::writes::DiskWrites;
+use crate::config::NodeOrders;
+use crate::message::Rpc;
 use crate::raft_event::{StepDownReason, Told};
 use crate::{Effect, RaftEvent, ReplicaConfig, WriteId};
 
-pub(crate) struct Local {
+pub(crate) struct RaftCore {
     pub config: ReplicaConfig,
-    pub orders: Orders,
+    pub orders: NodeOrders,
     pub now: Moment,
-    pub library: Library,
-    pub writes: Writes,
-    pub confirmation: Confirmation,
+    pub raft_rs: RaftRs,
+    pub writes: DiskWrites,
+    pub read_index: ReadIndex,
     pub standing: Standing,
     /// How far the log was committed when this replica was last dismissed from it.
     pub dismissed_at: Position,
@@ -72,33 +72,33 @@ pub(crate) struct Local {
     /// A voter has spoken to this life, and so has told it if its disk is superseded.
     pub has_met_a_voter: bool,
 
-    lives: Lives,
+    boots: Boots,
     offers: Offers,
     /// The checkpoint of which the disk has been given parts, and how many bytes.
     parts: Option<(Position, u64)>,
-    reads: Reads,
-    hint: Hint,
+    reads: DiskReads,
+    hint: CommitHint,
     applied: LogIndex,
     applied_membership: Membership,
     shipments: VecDeque<(BrokerId, Shipment)>,
     told: Told,
     /// What it has said to itself.
-    kept: VecDeque<Body>,
+    kept: VecDeque<Rpc>,
     effects: Vec<Effect>,
 }
 
-impl Local {
-    pub fn new(config: ReplicaConfig, store: Store, vote: Vote, now: Moment) -> Self {
+impl RaftCore {
+    pub fn new(config: ReplicaConfig, store: LogStore, vote: Vote, now: Moment) -> Self {
         let (last, commit) = (store.last.index, store.commit);
-        let mut library = Library::new(config.me, store, vote);
-        library.realign(last);
+        let mut raft_rs = RaftRs::new(config.me, store, vote);
+        raft_rs.realign(last);
         Self {
             config,
-            orders: Orders::default(),
+            orders: NodeOrders::default(),
             now,
-            library,
-            writes: Writes::new(last),
-            confirmation: Confirmation::default(),
+            raft_rs,
+            writes: DiskWrites::new(last),
+            read_index: ReadIndex::default(),
             standing: Standing::Current,
             dismissed_at: Position::default(),
             is_full: false,
@@ -106,11 +106,11 @@ impl Local {
             disks: Disks::new(config.me, OwnDisk::default(), Registry::default()),
             clean_stop: None,
             has_met_a_voter: false,
-            lives: Lives::new(config.life, config.timing.round_trip()),
+            boots: Boots::new(config.boot_id, config.timing.round_trip()),
             offers: Offers::default(),
             parts: None,
-            reads: Reads::default(),
-            hint: Hint::new(commit),
+            reads: DiskReads::default(),
+            hint: CommitHint::new(commit),
             applied: LogIndex(0),
             applied_membership: Membership::default(),
             shipments: VecDeque::new(),
@@ -125,20 +125,20 @@ impl Local {
         self.disks = Disks::new(self.config.me, own, registry);
     }
 
-    pub fn store(&self) -> &Store {
-        self.library.store()
+    pub fn store(&self) -> &LogStore {
+        self.raft_rs.store()
     }
 
     pub fn term(&self) -> Term {
-        self.library.vote().term
+        self.raft_rs.vote().term
     }
 
     pub fn is_voter(&self) -> bool {
         self.store().voters().contains(&self.config.me)
     }
 
-    pub fn confirm(&mut self) -> Round {
-        self.confirmation.ask(self.store().last.index)
+    pub fn request_read_index(&mut self) -> ReadRound {
+        self.read_index.ask(self.store().last.index)
     }
 
     pub fn tell(&mut self, event: RaftEvent) {
@@ -153,12 +153,12 @@ impl Local {
 }
 
 /// The library's decisions.
-impl Local {
+impl RaftCore {
     /// Tells the library, and does what it decides: first the vote, then entries, then messages.
-    pub fn step(&mut self, from: BrokerId, term: Term, input: Input) {
-        let (vote_before, leader_before) = (self.library.vote(), self.library.leader());
-        let entries = self.library.step(from, term, input);
-        let vote = self.library.vote();
+    pub fn step(&mut self, from: BrokerId, term: Term, input: RaftInput) {
+        let (vote_before, leader_before) = (self.raft_rs.vote(), self.raft_rs.leader());
+        let entries = self.raft_rs.step(from, term, input);
+        let vote = self.raft_rs.vote();
         if vote != vote_before {
             assert!(
                 vote.term > vote_before.term
@@ -167,11 +167,11 @@ impl Local {
             );
             self.write(Change::Vote(vote));
         }
-        if (self.library.leader(), vote.term) != (leader_before, vote_before.term) {
+        if (self.raft_rs.leader(), vote.term) != (leader_before, vote_before.term) {
             self.tell_of_new_leader(leader_before, from);
         }
         self.append(entries);
-        self.obey_library(Vec::new());
+        self.obey_raft_rs(Vec::new());
     }
 
     fn tell_of_new_leader(&mut self, leader_before: Option<BrokerId>, heard_from: BrokerId) {
@@ -179,7 +179,7 @@ impl Local {
         if leader_before == Some(me) {
             self.tell(RaftEvent::SteppedDown(StepDownReason::HigherTerm(heard_from)));
         }
-        match self.library.leader() {
+        match self.raft_rs.leader() {
             Some(leader) if leader != me => self.tell(RaftEvent::Following { leader }),
             Some(_) => self.tell(RaftEvent::Elected { last: self.store().last.index }),
             None => {}
@@ -188,17 +188,17 @@ impl Local {
 
     /// Has the leader add one entry to its log.
     pub fn originate(&mut self, kind: EntryKind, data: Bytes) -> Position {
-        assert!(self.library.is_leader(), "only a leader makes entries");
-        let position = self.library.originate();
+        assert!(self.raft_rs.is_leader(), "only a leader makes entries");
+        let position = self.raft_rs.originate();
         self.append(vec![Entry { position, kind, data }]);
-        self.obey_library(Vec::new());
+        self.obey_raft_rs(Vec::new());
         position
     }
 
     /// Has the leader ship the peer what comes next: `entries`, its checkpoint, or a bare probe.
     pub fn offer(&mut self, peer: BrokerId, entries: Vec<Entry>) {
-        self.library.offer(peer, entries.last().map(|entry| entry.position.index));
-        self.obey_library(entries);
+        self.raft_rs.offer(peer, entries.last().map(|entry| entry.position.index));
+        self.obey_raft_rs(entries);
     }
 
     /// On a leader, each of the above and `written` may leave some of these for it to send.
@@ -206,8 +206,8 @@ impl Local {
         self.shipments.pop_front()
     }
 
-    fn obey_library(&mut self, mut offered: Vec<Entry>) {
-        let (commit, store) = (self.library.committed(), self.library.store_mut());
+    fn obey_raft_rs(&mut self, mut offered: Vec<Entry>) {
+        let (commit, store) = (self.raft_rs.committed(), self.raft_rs.store_mut());
         assert!(
             (store.commit..=store.last.index).contains(&commit),
             "the commit index only rises, within the log: {} to {commit}, of {}",
@@ -215,11 +215,11 @@ impl Local {
             store.last.index
         );
         store.commit = commit;
-        for message in self.library.take_messages() {
+        for message in self.raft_rs.take_messages() {
             let Some(to) = translation::broker_of(message.to) else { continue };
-            match Output::of(&message, self.store(), &mut offered) {
-                Some(Output::Message(body)) => self.send(to, body),
-                Some(Output::Shipment(shipment)) => self.shipments.push_back((to, shipment)),
+            match RaftOutput::of(&message, self.store(), &mut offered) {
+                Some(RaftOutput::Message(body)) => self.send(to, body),
+                Some(RaftOutput::Shipment(shipment)) => self.shipments.push_back((to, shipment)),
                 None => {}
             }
         }
@@ -227,10 +227,10 @@ impl Local {
 }
 
 /// Changes to the log.
-impl Local {
+impl RaftCore {
     /// Goes on from this vote, as a follower of nobody.
     pub fn resume_in(&mut self, vote: Vote) {
-        self.library.resume_in(vote);
+        self.raft_rs.resume_in(vote);
         self.write(Change::Vote(vote));
     }
 
@@ -253,16 +253,16 @@ impl Local {
         let (position, is_first) = (checkpoint.position, !self.store().exists());
         let had_no_state = is_first || self.store().damage.checkpoint;
         if !is_first && self.store().holds(position) {
-            self.library.store_mut().truncate(checkpoint.clone());
+            self.raft_rs.store_mut().truncate(checkpoint.clone());
             self.write(Change::Truncate(checkpoint));
         } else {
-            self.library.store_mut().reset(checkpoint.clone());
+            self.raft_rs.store_mut().reset(checkpoint.clone());
             self.disown_after(LogIndex(0));
             self.write(Change::Reset(checkpoint));
         }
         self.hint.cover(position.index);
         self.is_full = false;
-        self.library.realign(self.writes.persisted());
+        self.raft_rs.realign(self.writes.persisted());
         if had_no_state || self.applied < position.index {
             self.restore();
         }
@@ -271,9 +271,9 @@ impl Local {
     /// Appends entries of which the library knows nothing. They are committed as far as `commit`.
     pub fn append_copied(&mut self, entries: Vec<Entry>, commit: LogIndex) {
         self.append(entries);
-        let store = self.library.store_mut();
+        let store = self.raft_rs.store_mut();
         store.commit = store.commit.max(commit);
-        self.library.realign(self.writes.persisted());
+        self.raft_rs.realign(self.writes.persisted());
     }
 
     /// Writes the commit hint of a log that has gone quiet. Returns when to look again.
@@ -292,8 +292,8 @@ impl Local {
         self.writes.send_held(&mut self.effects);
         let index = self.writes.persisted();
         if let Some(term) = self.store().term_at(index) {
-            self.library.note_persisted(Position { term, index });
-            self.obey_library(Vec::new());
+            self.raft_rs.note_persisted(Position { term, index });
+            self.obey_raft_rs(Vec::new());
         }
         vote_took
     }
@@ -307,11 +307,11 @@ impl Local {
             assert!(kept >= self.store().commit, "a committed entry is never replaced");
             self.cut_after(kept);
         }
-        entries.iter().for_each(|entry| self.library.store_mut().push(entry.clone()));
+        entries.iter().for_each(|entry| self.raft_rs.store_mut().push(entry.clone()));
         let changes_members = entries.iter().any(|entry| entry.kind == EntryKind::Membership);
         self.write(Change::Append(entries));
         if replaces || changes_members {
-            self.library.enforce_membership();
+            self.raft_rs.enforce_membership();
         }
         if self.now >= self.hint.due_with_append(&self.config.timing) {
             self.write_hint();
@@ -319,7 +319,7 @@ impl Local {
     }
 
     fn cut_after(&mut self, index: LogIndex) {
-        self.library.store_mut().cut_after(index);
+        self.raft_rs.store_mut().cut_after(index);
         self.disown_after(index);
     }
 

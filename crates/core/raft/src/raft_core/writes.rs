@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_types::{BrokerId, LogIndex, Moment};
 use weir_wal::{Change, Entry};
 
-use crate::message::{Body, Message};
+use crate::message::{Message, Rpc};
 use crate::{Effect, WriteId};
 
 /// Behind a stalled disk, further messages are dropped. Peers ask again.
@@ -18,7 +18,7 @@ const MAX_HELD: usize = 8192;
 const LAG_IS_REMEMBERED_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(crate) struct Writes {
+pub(crate) struct DiskWrites {
     latest: WriteId,
     durable: WriteId,
     /// The latest write of its vote, its standing or its registry. Until that is durable, it may say
@@ -28,15 +28,15 @@ pub(crate) struct Writes {
     identified: WriteId,
     /// The latest write of a repair.
     repair: WriteId,
-    pending: VecDeque<Pending>,
+    pending: VecDeque<PendingWrite>,
     backlog: u64,
     persisted: LogIndex,
     last_took: Duration,
     last_ended: Moment,
-    held: Vec<Held>,
+    held: Vec<HeldMessage>,
 }
 
-struct Pending {
+struct PendingWrite {
     id: WriteId,
     since: Moment,
     bytes: u64,
@@ -45,13 +45,13 @@ struct Pending {
 }
 
 /// A message that waits for a write to be durable.
-struct Held {
+struct HeldMessage {
     awaited: WriteId,
     to: BrokerId,
     message: Message,
 }
 
-impl Writes {
+impl DiskWrites {
     pub(super) fn new(persisted: LogIndex) -> Self {
         Self { persisted, ..Self::default() }
     }
@@ -100,7 +100,7 @@ impl Writes {
             _ => {}
         }
         self.backlog += bytes;
-        self.pending.push_back(Pending { id: self.latest, since: now, bytes, reaches: last });
+        self.pending.push_back(PendingWrite { id: self.latest, since: now, bytes, reaches: last });
         self.latest
     }
 
@@ -130,8 +130,8 @@ impl Writes {
     /// Sends the message now, or holds it until the writes that it speaks for are durable.
     pub(super) fn send_or_hold(&mut self, to: BrokerId, message: Message, out: &mut Vec<Effect>) {
         let awaited = match message.body {
-            Body::Appended { through, .. } if through > self.persisted => self.latest,
-            Body::Answer(..) => self.latest,
+            Rpc::AppendAccepted { through, .. } if through > self.persisted => self.latest,
+            Rpc::RecoveryResponse(..) => self.latest,
             _ => self.gate,
         };
         self.send_after(awaited, to, message, out);
@@ -156,14 +156,16 @@ impl Writes {
         if awaited <= self.durable {
             out.push(Effect::Send(to, message));
         } else if self.held.len() < MAX_HELD {
-            self.held.push(Held { awaited, to, message });
+            self.held.push(HeldMessage { awaited, to, message });
         }
     }
 
     /// Sends the messages that need wait no longer.
     pub(super) fn send_held(&mut self, out: &mut Vec<Effect>) {
         let durable = self.durable;
-        for Held { to, message, .. } in self.held.extract_if(.., |held| held.awaited <= durable) {
+        for HeldMessage { to, message, .. } in
+            self.held.extract_if(.., |held| held.awaited <= durable)
+        {
             // One write often covers several appends, and the last acknowledgement says it all.
             if let Some(Effect::Send(earlier_to, earlier)) = out.last()
                 && *earlier_to == to
@@ -180,10 +182,10 @@ impl Writes {
     }
 }
 
-fn supersedes(later: &Body, earlier: &Body) -> bool {
+fn supersedes(later: &Rpc, earlier: &Rpc) -> bool {
     matches!(
         (later, earlier),
-        (Body::Appended { term, through }, Body::Appended { term: same, through: before })
+        (Rpc::AppendAccepted { term, through }, Rpc::AppendAccepted { term: same, through: before })
             if term == same && through >= before
     )
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use weir_group::GroupRequest;
-use weir_raft::{Replica, Round};
+use weir_raft::{ReadRound, Replica};
 use weir_types::{BrokerId, Moment, Ticket};
 
 use crate::commits::EndsRequest;
@@ -23,14 +23,14 @@ pub(crate) enum Reader {
     Ends(BrokerId, Box<EndsRequest>),
 }
 
-pub(crate) struct Confirmations {
+pub(crate) struct ReadIndexQueue {
     /// Those for whom no round has been started, and when one must be.
     unasked: Vec<Reader>,
     ask_at: Moment,
-    asked: VecDeque<(Round, Vec<Reader>)>,
+    asked: VecDeque<(ReadRound, Vec<Reader>)>,
 }
 
-impl Confirmations {
+impl ReadIndexQueue {
     pub fn new() -> Self {
         Self { unasked: Vec::new(), ask_at: Moment::NEVER, asked: VecDeque::new() }
     }
@@ -50,7 +50,7 @@ impl Confirmations {
     /// Starts a round for all who have arrived.
     pub fn ask(&mut self, replica: &mut Replica) {
         if !self.unasked.is_empty() {
-            self.asked.push_back((replica.confirm(), std::mem::take(&mut self.unasked)));
+            self.asked.push_back((replica.request_read_index(), std::mem::take(&mut self.unasked)));
             self.ask_at = Moment::NEVER;
         }
     }

@@ -6,12 +6,12 @@ use weir_types::LogIndex;
 use weir_wal::Entry;
 
 #[derive(Default)]
-pub(crate) struct Cache {
+pub(crate) struct EntryCache {
     entries: VecDeque<Entry>,
     bytes: u64,
 }
 
-impl Cache {
+impl EntryCache {
     pub fn get(&self, index: LogIndex) -> Option<&Entry> {
         self.entries.get(self.place_of(index)?)
     }

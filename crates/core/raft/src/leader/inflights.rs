@@ -16,13 +16,13 @@ use weir_types::{LogIndex, Moment};
 use crate::Lane;
 
 /// Rides out a slow write at the follower.
-const WINDOW_BYTES: u64 = 16 << 20;
+const MAX_INFLIGHT_BYTES: u64 = 16 << 20;
 /// Little enough for a switch's queue to hold beside the live traffic.
 const SMALL_PIECE_BYTES: u64 = 256 << 10;
 /// A laggard may be sent entries this many times as fast as the log grows, so it always gains.
 const CATCH_UP_FACTOR: u64 = 2;
 
-pub(crate) struct Window {
+pub(crate) struct Inflights {
     /// The last index and the size of each unacknowledged append.
     appends: VecDeque<(LogIndex, u64)>,
     bytes: u64,
@@ -35,7 +35,7 @@ pub(crate) struct Window {
     is_queried: bool,
 }
 
-impl Window {
+impl Inflights {
     pub fn new(now: Moment) -> Self {
         Self {
             appends: VecDeque::new(),
@@ -57,12 +57,12 @@ impl Window {
 
     pub fn has_room_on(&self, lane: Lane) -> bool {
         let is_allowed = lane == Lane::Data || self.allowance >= SMALL_PIECE_BYTES;
-        self.is_empty() || (lane == self.lane && self.bytes < WINDOW_BYTES && is_allowed)
+        self.is_empty() || (lane == self.lane && self.bytes < MAX_INFLIGHT_BYTES && is_allowed)
     }
 
     /// The most that the next append may hold.
     pub fn piece_bytes_on(&self, lane: Lane) -> u64 {
-        if lane == Lane::Data { WINDOW_BYTES } else { self.allowance.max(SMALL_PIECE_BYTES) }
+        if lane == Lane::Data { MAX_INFLIGHT_BYTES } else { self.allowance.max(SMALL_PIECE_BYTES) }
     }
 
     /// Earns a laggard more than the log has grown by.
@@ -72,11 +72,11 @@ impl Window {
 
     /// Lifts a laggard's pace for as much as the window holds.
     pub fn hurry(&mut self) {
-        self.allow(WINDOW_BYTES);
+        self.allow(MAX_INFLIGHT_BYTES);
     }
 
     fn allow(&mut self, bytes: u64) {
-        let most = if self.lane == Lane::Bulk { WINDOW_BYTES / 2 } else { 0 };
+        let most = if self.lane == Lane::Bulk { MAX_INFLIGHT_BYTES / 2 } else { 0 };
         self.allowance = most.min(self.allowance + bytes);
     }
 
@@ -134,12 +134,12 @@ mod tests {
     /// A follower took only the start of a long append, and was then sent a shorter one.
     #[test]
     fn an_append_that_reaches_beyond_a_later_one_is_still_found_to_be_lost() {
-        let (now, mut window) = (Moment::START, Window::new(Moment::START));
-        window.book(now, Lane::Bulk, LogIndex(110), 2 << 20);
-        window.book(now, Lane::Bulk, LogIndex(63), SMALL_PIECE_BYTES);
-        window.land(now, LogIndex(63));
-        assert!(!window.has_room_on(Lane::Bulk));
-        assert_eq!(window.query(now, Duration::ZERO), Some(LogIndex(110)));
-        assert!(window.is_lost_without(LogIndex(110)));
+        let (now, mut inflights) = (Moment::START, Inflights::new(Moment::START));
+        inflights.book(now, Lane::Bulk, LogIndex(110), 2 << 20);
+        inflights.book(now, Lane::Bulk, LogIndex(63), SMALL_PIECE_BYTES);
+        inflights.land(now, LogIndex(63));
+        assert!(!inflights.has_room_on(Lane::Bulk));
+        assert_eq!(inflights.query(now, Duration::ZERO), Some(LogIndex(110)));
+        assert!(inflights.is_lost_without(LogIndex(110)));
     }
 }

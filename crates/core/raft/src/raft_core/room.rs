@@ -5,13 +5,13 @@ use bytes::Bytes;
 use weir_types::Position;
 use weir_wal::{Change, Checkpoint, Entry};
 
-use super::{Fit, Local, Store};
+use super::{Fit, LogStore, RaftCore};
 use crate::Quota;
 
-impl Local {
+impl RaftCore {
     pub fn set_quota(&mut self, quota: Quota) {
         self.config.quota = quota.configured;
-        self.library.store_mut().space.quota = quota;
+        self.raft_rs.store_mut().space.quota = quota;
     }
 
     pub fn has_room_to_propose(&mut self, footprint: u64) -> bool {
@@ -28,7 +28,7 @@ impl Local {
     /// the log, and for the catalog to record the seals on the way there. Otherwise it waits for a
     /// truncation that frees more.
     pub fn has_room_to_truncate(&mut self, checkpoint: &Checkpoint) -> bool {
-        let Store { checkpoint: last, space, .. } = self.store();
+        let LogStore { checkpoint: last, space, .. } = self.store();
         let (size, last_size) = (checkpoint.state.len() as u64, last.state.len() as u64);
         let freed = last_size + space.through(checkpoint.position.index);
         let needed_after = if size > last_size { size + space.quota.left_to_others } else { 0 };
@@ -51,7 +51,7 @@ impl Local {
         }
     }
 
-    /// See [`Store::fit`].
+    /// See [`LogStore::fit`].
     pub fn fit(&mut self, entries: &[Entry], spare: u64) -> Fit {
         let fit = self.store().fit(entries, spare);
         self.is_full = fit.fitting < entries.len();

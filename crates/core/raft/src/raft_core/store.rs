@@ -7,10 +7,10 @@ use bytes::Bytes;
 use weir_types::{BrokerId, LogIndex, Position, Term, format};
 use weir_wal::{Checkpoint, Damage, Entry, EntryKind, Membership, Recovered};
 
-use super::cache::Cache;
-use super::space::Space;
+use super::cache::EntryCache;
+use super::space::QuotaUse;
 
-pub(crate) struct Store {
+pub(crate) struct LogStore {
     pub checkpoint: Checkpoint,
     pub last: Position,
     /// Between the checkpoint and `last`.
@@ -21,8 +21,8 @@ pub(crate) struct Store {
     term_starts: Vec<Position>,
     /// The membership entries after the checkpoint.
     memberships: Vec<(LogIndex, Membership)>,
-    pub(super) cache: Cache,
-    pub space: Space,
+    pub(super) cache: EntryCache,
+    pub space: QuotaUse,
     /// The last entry that the library may put in an append right now, if any.
     pub(super) on_offer: Option<LogIndex>,
 }
@@ -41,7 +41,7 @@ pub(crate) struct Fit {
     pub fitting: usize,
 }
 
-impl Store {
+impl LogStore {
     pub fn empty(quota: u64) -> Self {
         let position = Position::default();
         Self {
@@ -55,8 +55,8 @@ impl Store {
             damage: Damage::default(),
             term_starts: Vec::new(),
             memberships: Vec::new(),
-            cache: Cache::default(),
-            space: Space::new(quota, Vec::new()),
+            cache: EntryCache::default(),
+            space: QuotaUse::new(quota, Vec::new()),
             on_offer: None,
         }
     }
@@ -75,8 +75,8 @@ impl Store {
             memberships: memberships
                 .filter_map(|entry| Some((entry.position.index, membership_in(entry)?)))
                 .collect(),
-            cache: Cache::default(),
-            space: Space::new(quota, recovered.footprints),
+            cache: EntryCache::default(),
+            space: QuotaUse::new(quota, recovered.footprints),
             on_offer: None,
         }
     }

@@ -11,9 +11,9 @@ use weir_types::{LogId, LogIndex};
 
 use crate::DiskFile;
 use crate::disk::LARGEST_READ;
-use crate::format::entry::Landmark;
-use crate::format::frame::{Frame, HEADER, SegmentId, StrandId};
-use crate::format::manifest::Head;
+use crate::format::entry::SparseIndexEntry;
+use crate::format::frame::{Frame, HEADER, SegmentId, StreamId};
+use crate::format::manifest::ReplicaMetadata;
 
 /// A fragment takes about 55 bytes. Beyond this many, a strand gets about one for each MiB of the
 /// log.
@@ -26,13 +26,13 @@ const SMALL_SPAN: u32 = 256 << 10;
 const MOST_READ_PER_BYTE: usize = 4;
 
 #[derive(Default)]
-pub struct Atlas {
+pub struct SegmentMap {
     /// As of the last durable write.
-    pub heads: BTreeMap<LogId, Head>,
+    pub replicas: BTreeMap<LogId, ReplicaMetadata>,
     segments: Vec<Segment>,
     /// The segments with nothing live. The one being written may be among them.
     empty: BTreeSet<SegmentId>,
-    strands: BTreeMap<StrandId, Strand>,
+    streams: BTreeMap<StreamId, Stream>,
     fragment_count: usize,
 }
 
@@ -45,14 +45,14 @@ pub struct Segment {
     /// How many of its bytes are live.
     pub live: u64,
     /// For each strand, a range that covers all that was written here.
-    pub contents: BTreeMap<StrandId, Range<u64>>,
+    pub contents: BTreeMap<StreamId, Range<u64>>,
 }
 
-struct Strand {
+struct Stream {
     live: Range<u64>,
     /// By offset. They do not overlap.
     fragments: BTreeMap<u64, Fragment>,
-    landmarks: VecDeque<Landmark>,
+    sparse_index: VecDeque<SparseIndexEntry>,
 }
 
 /// Consecutive bytes of a strand: those of one frame, or of several that lie close together.
@@ -107,7 +107,7 @@ impl Fragment {
     }
 }
 
-impl Atlas {
+impl SegmentMap {
     pub fn segment_count(&self) -> usize {
         self.segments.len()
     }
@@ -145,9 +145,9 @@ impl Atlas {
         segment.contents.clear();
     }
 
-    pub fn add_strand(&mut self, id: StrandId, live: Range<u64>) {
-        let strand = Strand { live, fragments: BTreeMap::new(), landmarks: VecDeque::new() };
-        self.strands.insert(id, strand);
+    pub fn add_stream(&mut self, id: StreamId, live: Range<u64>) {
+        let stream = Stream { live, fragments: BTreeMap::new(), sparse_index: VecDeque::new() };
+        self.streams.insert(id, stream);
     }
 
     /// Notes a frame, in place of any older copy of its bytes.
@@ -158,7 +158,7 @@ impl Atlas {
     /// Notes those of a frame's bytes that have no other copy.
     pub fn place_where_missing(&mut self, segment: SegmentId, frame: &Frame) {
         let Range { start: mut from, end } = frame.offsets();
-        let held: Vec<_> = self.fragments(frame.strand, from..end).collect();
+        let held: Vec<_> = self.fragments(frame.stream, from..end).collect();
         for (offset, fragment) in held {
             self.place_part(segment, frame, from..offset);
             from = offset + u64::from(fragment.len);
@@ -170,13 +170,13 @@ impl Atlas {
         let (at, span) = (frame.at as u32, (frame.payload().end - frame.at) as u32);
         let whole =
             Fragment { segment, several_frames: false, at, span, skipped: 0, len: frame.len };
-        let Some(Strand { live, .. }) = self.strands.get(&frame.strand) else { return };
+        let Some(Stream { live, .. }) = self.streams.get(&frame.stream) else { return };
         let kept = live.start.max(part.start)..live.end.min(part.end);
         let Some((start, fragment)) = whole.clip(frame.offset, &kept) else { return };
         let end = start + u64::from(fragment.len);
-        self.forget(frame.strand, start..end);
+        self.forget(frame.stream, start..end);
 
-        let fragments = &mut self.strands.get_mut(&frame.strand).expect("it is live").fragments;
+        let fragments = &mut self.streams.get_mut(&frame.stream).expect("it is live").fragments;
         let crowded = self.fragment_count >= MANY_FRAGMENTS;
         let absorbed = fragments.range_mut(..start).next_back().is_some_and(|(offset, before)| {
             offset + u64::from(before.len) == start && before.absorb(fragment, crowded)
@@ -188,26 +188,28 @@ impl Atlas {
         self.empty.remove(&segment);
         let segment = &mut self.segments[segment.place()];
         segment.live += u64::from(fragment.len);
-        let cover = segment.contents.entry(frame.strand).or_insert(start..end);
+        let cover = segment.contents.entry(frame.stream).or_insert(start..end);
         *cover = cover.start.min(start)..cover.end.max(end);
     }
 
     /// Lets go of all of a strand that lies outside `kept`.
-    pub fn keep_only(&mut self, id: StrandId, kept: Range<u64>) {
+    pub fn keep_only(&mut self, id: StreamId, kept: Range<u64>) {
         self.forget(id, 0..kept.start);
         self.forget(id, kept.end..u64::MAX);
-        let Some(Strand { live, landmarks, .. }) = self.strands.get_mut(&id) else { return };
+        let Some(Stream { live, sparse_index, .. }) = self.streams.get_mut(&id) else { return };
         *live = live.start.max(kept.start)..live.end.min(kept.end);
-        landmarks.truncate(landmarks.partition_point(|landmark| landmark.offset < live.end));
-        landmarks.drain(..landmarks.partition_point(|landmark| landmark.offset < live.start));
+        sparse_index
+            .truncate(sparse_index.partition_point(|index_entry| index_entry.offset < live.end));
+        sparse_index
+            .drain(..sparse_index.partition_point(|index_entry| index_entry.offset < live.start));
         if live.is_empty() {
-            self.strands.remove(&id);
+            self.streams.remove(&id);
         }
     }
 
     /// Cuts the range out of the strand's fragments.
-    fn forget(&mut self, id: StrandId, range: Range<u64>) {
-        let Some(Strand { fragments, .. }) = self.strands.get_mut(&id) else { return };
+    fn forget(&mut self, id: StreamId, range: Range<u64>) {
+        let Some(Stream { fragments, .. }) = self.streams.get_mut(&id) else { return };
         while let Some((&offset, &fragment)) = fragments.range(..range.end).next_back()
             && let Some((_, lost)) = fragment.clip(offset, &range)
         {
@@ -230,10 +232,10 @@ impl Atlas {
     /// The fragments of a strand in order, cut to `range`.
     pub fn fragments(
         &self,
-        id: StrandId,
+        id: StreamId,
         range: Range<u64>,
     ) -> impl Iterator<Item = (u64, Fragment)> {
-        self.strands.get(&id).into_iter().flat_map(move |Strand { fragments, .. }| {
+        self.streams.get(&id).into_iter().flat_map(move |Stream { fragments, .. }| {
             let first =
                 fragments.range(..=range.start).next_back().map_or(0, |(&offset, _)| offset);
             let range = range.clone();
@@ -245,7 +247,7 @@ impl Atlas {
 
     /// The fragment at `from`, and those that continue it less than `gap` further on in its
     /// segment, until they hold `wanted` bytes or fill one read.
-    pub fn neighbours(&self, id: StrandId, from: u64, wanted: usize, gap: u32) -> Vec<Fragment> {
+    pub fn neighbours(&self, id: StreamId, from: u64, wanted: usize, gap: u32) -> Vec<Fragment> {
         let mut found: Vec<Fragment> = Vec::new();
         let mut next = from;
         for (offset, fragment) in self.fragments(id, from..u64::MAX) {
@@ -269,23 +271,28 @@ impl Atlas {
         found
     }
 
-    pub fn add_landmark(&mut self, id: StrandId, landmark: Landmark) {
-        if let Some(Strand { landmarks, .. }) = self.strands.get_mut(&id) {
-            landmarks.insert(landmarks.partition_point(|it| it.index < landmark.index), landmark);
+    pub fn add_index_entry(&mut self, id: StreamId, index_entry: SparseIndexEntry) {
+        if let Some(Stream { sparse_index, .. }) = self.streams.get_mut(&id) {
+            sparse_index.insert(
+                sparse_index.partition_point(|it| it.index < index_entry.index),
+                index_entry,
+            );
         }
     }
 
     /// The last landmark at or before an entry.
-    pub fn landmark_before(&self, id: StrandId, index: LogIndex) -> Option<Landmark> {
-        let landmarks = &self.strands.get(&id)?.landmarks;
-        let after = landmarks.partition_point(|landmark| landmark.index <= index);
-        landmarks.get(after.checked_sub(1)?).copied()
+    pub fn index_entry_before(&self, id: StreamId, index: LogIndex) -> Option<SparseIndexEntry> {
+        let sparse_index = &self.streams.get(&id)?.sparse_index;
+        let after = sparse_index.partition_point(|index_entry| index_entry.index <= index);
+        sparse_index.get(after.checked_sub(1)?).copied()
     }
 
     /// The first landmark after an entry.
-    pub fn landmark_after(&self, id: StrandId, index: LogIndex) -> Option<Landmark> {
-        let landmarks = &self.strands.get(&id)?.landmarks;
-        landmarks.get(landmarks.partition_point(|landmark| landmark.index <= index)).copied()
+    pub fn index_entry_after(&self, id: StreamId, index: LogIndex) -> Option<SparseIndexEntry> {
+        let sparse_index = &self.streams.get(&id)?.sparse_index;
+        sparse_index
+            .get(sparse_index.partition_point(|index_entry| index_entry.index <= index))
+            .copied()
     }
 }
 
@@ -296,36 +303,37 @@ mod tests {
 
     #[test]
     fn a_frame_of_a_damaged_write_is_read_only_where_there_is_no_other_copy() {
-        let (mut atlas, strand) = (Atlas::default(), StrandId { start: 1, count: 1 });
-        atlas.add_strand(strand, 0..u64::MAX);
-        atlas.add_segment(None);
-        let frame = |at, len| Frame { at, write: WriteNumber::default(), strand, offset: 0, len };
-        atlas.place(SegmentId(0), &frame(0, 100));
-        atlas.place_where_missing(SegmentId(0), &frame(512, 300));
-        let places: Vec<_> = atlas.fragments(strand, 0..300).map(|(_, it)| it.payload()).collect();
+        let (mut segment_map, stream) = (SegmentMap::default(), StreamId { start: 1, count: 1 });
+        segment_map.add_stream(stream, 0..u64::MAX);
+        segment_map.add_segment(None);
+        let frame = |at, len| Frame { at, write: WriteNumber::default(), stream, offset: 0, len };
+        segment_map.place(SegmentId(0), &frame(0, 100));
+        segment_map.place_where_missing(SegmentId(0), &frame(512, 300));
+        let places: Vec<_> =
+            segment_map.fragments(stream, 0..300).map(|(_, it)| it.payload()).collect();
         assert_eq!(places, [HEADER..HEADER + 100, 512 + HEADER + 100..512 + HEADER + 300]);
     }
 
     #[test]
     fn a_full_log_of_small_frames_far_apart_needs_few_rows() {
-        const STRANDS: u32 = 6;
+        const STREAMS: u32 = 6;
         const WRITE: usize = 16 << 10;
-        let mut atlas = Atlas::default();
-        let strands = (1..=STRANDS).map(|count| StrandId { start: 1, count });
-        strands.clone().for_each(|strand| atlas.add_strand(strand, 0..u64::MAX));
+        let mut segment_map = SegmentMap::default();
+        let streams = (1..=STREAMS).map(|count| StreamId { start: 1, count });
+        streams.clone().for_each(|stream| segment_map.add_stream(stream, 0..u64::MAX));
         let mut offset = 0;
         // 4 GiB here. By then the atlas is crowded, and the rest of 64 GiB is in proportion.
         let mut counts = Vec::new();
         for segment in (0..64).map(SegmentId) {
-            atlas.add_segment(None);
+            segment_map.add_segment(None);
             for at in (0..64 << 20).step_by(WRITE) {
-                for strand in strands.clone() {
-                    let (at, write) = (at + 200 * strand.count as usize, WriteNumber::default());
-                    atlas.place(segment, &Frame { at, write, strand, offset, len: 100 });
+                for stream in streams.clone() {
+                    let (at, write) = (at + 200 * stream.count as usize, WriteNumber::default());
+                    segment_map.place(segment, &Frame { at, write, stream, offset, len: 100 });
                 }
                 offset += 100;
             }
-            counts.push(atlas.fragment_count);
+            counts.push(segment_map.fragment_count);
         }
         let at_64_gib = counts[63] + (counts[63] - counts[62]) * (1024 - 64);
         assert!(at_64_gib < 1_200_000, "{at_64_gib} fragments");

@@ -4,44 +4,44 @@ use raft::eraftpb::{self as pb, MessageType};
 use weir_types::{BrokerId, LogIndex, Position, Term};
 use weir_wal::Entry;
 
-use super::Store;
-use crate::message::{Ballot, Body, Canvass, Choice, Mismatch, Piece};
+use super::LogStore;
+use crate::message::{AppendRejected, Campaign, Piece, Rpc, VoteRequest, VoteResponse};
 
 /// What the library is told.
-pub(crate) enum Input {
+pub(crate) enum RaftInput {
     /// From the replica itself: stand for election.
     TimedOut,
     /// From its leader, who hands over.
-    Stand,
-    Canvass {
-        ballot: Ballot,
+    TimeoutNow,
+    VoteRequest {
+        campaign: Campaign,
         last: Position,
-        is_loyal: bool,
+        has_live_leader: bool,
     },
-    Vote {
-        ballot: Ballot,
+    VoteResponse {
+        campaign: Campaign,
         granted: bool,
     },
-    Heartbeat {
+    HeartbeatRequest {
         commit: LogIndex,
     },
-    Append {
+    AppendRequest {
         commit: LogIndex,
         piece: Piece,
     },
-    Alive,
-    Appended {
+    HeartbeatResponse,
+    AppendAccepted {
         through: LogIndex,
     },
-    Mismatch {
+    AppendRejected {
         after: LogIndex,
-        guess: Position,
+        hint: Position,
     },
 }
 
 /// What the library wants sent.
-pub(super) enum Output {
-    Message(Body),
+pub(super) enum RaftOutput {
+    Message(Rpc),
     Shipment(Shipment),
 }
 
@@ -51,7 +51,7 @@ pub(crate) enum Shipment {
     Checkpoint,
 }
 
-impl Input {
+impl RaftInput {
     pub(super) fn to_message(&self, from: BrokerId, term: Term) -> pb::Message {
         let bare = |msg_type| pb::Message {
             msg_type,
@@ -66,65 +66,73 @@ impl Input {
         };
         match *self {
             Self::TimedOut => bare(MessageType::MsgHup),
-            Self::Stand => bare(MessageType::MsgTimeoutNow),
-            Self::Canvass { ballot, last, .. } => match ballot {
-                Ballot::Trial => about(MessageType::MsgRequestPreVote, last),
-                Ballot::Real => about(MessageType::MsgRequestVote, last),
-                Ballot::HandOver => pb::Message {
+            Self::TimeoutNow => bare(MessageType::MsgTimeoutNow),
+            Self::VoteRequest { campaign, last, .. } => match campaign {
+                Campaign::PreVote => about(MessageType::MsgRequestPreVote, last),
+                Campaign::Election => about(MessageType::MsgRequestVote, last),
+                Campaign::Transfer => pb::Message {
                     context: raft::CAMPAIGN_TRANSFER.into(),
                     ..about(MessageType::MsgRequestVote, last)
                 },
             },
-            Self::Vote { ballot: Ballot::Trial, granted } => {
+            Self::VoteResponse { campaign: Campaign::PreVote, granted } => {
                 pb::Message { reject: !granted, ..bare(MessageType::MsgRequestPreVoteResponse) }
             }
-            Self::Vote { granted, .. } => {
+            Self::VoteResponse { granted, .. } => {
                 pb::Message { reject: !granted, ..bare(MessageType::MsgRequestVoteResponse) }
             }
-            Self::Heartbeat { commit } => {
+            Self::HeartbeatRequest { commit } => {
                 pb::Message { commit: commit.0, ..bare(MessageType::MsgHeartbeat) }
             }
-            Self::Append { commit, ref piece } => pb::Message {
+            Self::AppendRequest { commit, ref piece } => pb::Message {
                 commit: commit.0,
                 entries: piece.entries.iter().map(|entry| stub(entry.position)).collect(),
                 ..about(MessageType::MsgAppend, piece.after)
             },
-            Self::Alive => bare(MessageType::MsgHeartbeatResponse),
-            Self::Appended { through } => {
+            Self::HeartbeatResponse => bare(MessageType::MsgHeartbeatResponse),
+            Self::AppendAccepted { through } => {
                 pb::Message { index: through.0, ..bare(MessageType::MsgAppendResponse) }
             }
-            Self::Mismatch { after, guess } => pb::Message {
+            Self::AppendRejected { after, hint } => pb::Message {
                 reject: true,
                 index: after.0,
-                log_term: guess.term.0,
-                reject_hint: guess.index.0,
+                log_term: hint.term.0,
+                reject_hint: hint.index.0,
                 ..bare(MessageType::MsgAppendResponse)
             },
         }
     }
 }
 
-impl Output {
+impl RaftOutput {
     /// An append takes the `offered` entries in place of its stubs.
-    pub fn of(message: &pb::Message, store: &Store, offered: &mut Vec<Entry>) -> Option<Self> {
+    pub fn of(message: &pb::Message, store: &LogStore, offered: &mut Vec<Entry>) -> Option<Self> {
         let (term, index) = (Term(message.term), LogIndex(message.index));
         let position = Position { term: Term(message.log_term), index };
-        let canvass =
-            |ballot| Self::Message(Body::Canvass(Canvass { term, ballot, last: position }));
-        let vote =
-            |ballot| Self::Message(Body::Vote(Choice { term, ballot, granted: !message.reject }));
+        let request = |campaign| {
+            Self::Message(Rpc::VoteRequest(VoteRequest { term, campaign, last: position }))
+        };
+        let vote = |campaign| {
+            Self::Message(Rpc::VoteResponse(VoteResponse {
+                term,
+                campaign,
+                granted: !message.reject,
+            }))
+        };
         Some(match message.msg_type {
-            MessageType::MsgRequestPreVote => canvass(Ballot::Trial),
-            MessageType::MsgRequestVote if message.context.is_empty() => canvass(Ballot::Real),
-            MessageType::MsgRequestVote => canvass(Ballot::HandOver),
-            MessageType::MsgRequestPreVoteResponse => vote(Ballot::Trial),
-            MessageType::MsgRequestVoteResponse => vote(Ballot::Real),
+            MessageType::MsgRequestPreVote => request(Campaign::PreVote),
+            MessageType::MsgRequestVote if message.context.is_empty() => {
+                request(Campaign::Election)
+            }
+            MessageType::MsgRequestVote => request(Campaign::Transfer),
+            MessageType::MsgRequestPreVoteResponse => vote(Campaign::PreVote),
+            MessageType::MsgRequestVoteResponse => vote(Campaign::Election),
             MessageType::MsgAppendResponse if message.reject => {
-                let guess = Position { index: LogIndex(message.reject_hint), ..position };
-                Self::Message(Body::Mismatch(Mismatch { term, after: index, guess }))
+                let hint = Position { index: LogIndex(message.reject_hint), ..position };
+                Self::Message(Rpc::AppendRejected(AppendRejected { term, after: index, hint }))
             }
             MessageType::MsgAppendResponse => {
-                Self::Message(Body::Appended { term, through: index })
+                Self::Message(Rpc::AppendAccepted { term, through: index })
             }
             MessageType::MsgAppend => {
                 let entries = match message.entries.last() {

@@ -1,6 +1,6 @@
 //! The second fence of I12: a voter is heard only from the disk that is registered for it.
 //!
-//! `lives` shuts out what a dead process said. This shuts out a disk that was replaced and is still,
+//! `boots` shuts out what a dead process said. This shuts out a disk that was replaced and is still,
 //! or again, running. The registry spreads as a crash vector does (Michael et al., DISC 2017): it
 //! rides on every message to a peer that has not shown that it has the same.
 //!
@@ -9,11 +9,11 @@
 
 use std::collections::BTreeMap;
 
-use weir_types::{BrokerId, Life};
+use weir_types::{BootId, BrokerId};
 use weir_wal::{DiskId, OwnDisk, Registration, Registry};
 
-use crate::dice::scramble;
 use crate::message::Credentials;
+use crate::random::scramble;
 
 pub(crate) struct Disks {
     me: BrokerId,
@@ -21,7 +21,7 @@ pub(crate) struct Disks {
     registry: Registry,
     digest: u64,
     /// The digest of the registry that each peer last showed, and in which life.
-    shown: BTreeMap<BrokerId, (Life, u64)>,
+    shown: BTreeMap<BrokerId, (BootId, u64)>,
 }
 
 impl Disks {
@@ -51,14 +51,15 @@ impl Disks {
     }
 
     /// What a message to this life of the peer must carry.
-    pub(super) fn credentials(&self, to: BrokerId, life: Option<Life>) -> Credentials {
-        let has_it = life.is_some_and(|life| self.shown.get(&to) == Some(&(life, self.digest)));
+    pub(super) fn credentials(&self, to: BrokerId, boot_id: Option<BootId>) -> Credentials {
+        let has_it =
+            boot_id.is_some_and(|boot_id| self.shown.get(&to) == Some(&(boot_id, self.digest)));
         let registry = (!has_it).then(|| self.registry.clone());
         Credentials { disk: self.own.id, digest: self.digest, registry }
     }
 
-    pub(super) fn note_shown(&mut self, peer: BrokerId, life: Life, digest: u64) {
-        self.shown.insert(peer, (life, digest));
+    pub(super) fn note_shown(&mut self, peer: BrokerId, boot_id: BootId, digest: u64) {
+        self.shown.insert(peer, (boot_id, digest));
     }
 
     /// Returns whether it was news.

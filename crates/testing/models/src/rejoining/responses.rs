@@ -1,40 +1,40 @@
-//! What a mute replica has heard. It follows `census.rs` of the replica.
+//! What a mute replica has heard. It follows `responses.rs` of the replica.
 
 use super::log::{MOST_REPLICAS, Position, Set};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Electorate {
+pub struct VoterSet {
     pub as_of: u8,
     pub voters: Set,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Testimony {
+pub struct RecoveryResponse {
     pub term: u8,
     pub last: Option<Position>,
     /// It knows of nothing that it has lost.
     pub is_whole: bool,
-    pub settled: Electorate,
-    pub pending: Option<Electorate>,
+    pub settled: VoterSet,
+    pub pending: Option<VoterSet>,
     pub dismissed_at: Position,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Census {
-    pub answers: [Option<Testimony>; MOST_REPLICAS],
-    pub settled: Electorate,
+pub struct RecoveryResponses {
+    pub answers: [Option<RecoveryResponse>; MOST_REPLICAS],
+    pub settled: VoterSet,
     /// Who had answered before this round began.
     pub fenced: Set,
 }
 
-impl Census {
-    pub fn record(&mut self, from: usize, testimony: Testimony) {
-        let rank = |electorate: Electorate| (electorate.voters.count() > 0, electorate.as_of);
-        if rank(testimony.settled) > rank(self.settled) {
-            self.settled = testimony.settled;
+impl RecoveryResponses {
+    pub fn record(&mut self, from: usize, response: RecoveryResponse) {
+        let rank = |voter_set: VoterSet| (voter_set.voters.count() > 0, voter_set.as_of);
+        if rank(response.settled) > rank(self.settled) {
+            self.settled = response.settled;
         }
         // What it says is settled has been taken in, and would only tell equal states apart.
-        self.answers[from] = Some(Testimony { settled: Electorate::default(), ..testimony });
+        self.answers[from] = Some(RecoveryResponse { settled: VoterSet::default(), ..response });
     }
 
     pub fn next_round(&mut self) {
@@ -46,7 +46,7 @@ impl Census {
     }
 
     pub fn voters(&self) -> Set {
-        self.electorates().fold(Set(0), |all, voters| Set(all.0 | voters.0))
+        self.voter_sets().fold(Set(0), |all, voters| Set(all.0 | voters.0))
     }
 
     /// The highest term, the best log and who has it. `None` until every voter has answered.
@@ -62,16 +62,16 @@ impl Census {
 
     pub fn has_every_commit(&self, best: Position) -> bool {
         let is_lost = |voter: usize| self.answers[voter].is_some_and(|answer| !answer.is_whole);
-        self.last_dismissal() <= best && !self.electorates().any(|voters| voters.mostly(is_lost))
+        self.last_dismissal() <= best && !self.voter_sets().any(|voters| voters.mostly(is_lost))
     }
 
     fn last_dismissal(&self) -> Position {
         self.answers.iter().flatten().map(|answer| answer.dismissed_at).max().unwrap_or_default()
     }
 
-    fn electorates(&self) -> impl Iterator<Item = Set> {
+    fn voter_sets(&self) -> impl Iterator<Item = Set> {
         let pending = self.answers.iter().flatten().filter_map(|answer| answer.pending);
         let undecided = pending.filter(|pending| pending.as_of > self.settled.as_of);
-        undecided.chain([self.settled]).map(|electorate| electorate.voters)
+        undecided.chain([self.settled]).map(|voter_set| voter_set.voters)
     }
 }

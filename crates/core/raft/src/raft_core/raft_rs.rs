@@ -4,8 +4,8 @@
 //! random draw decides nothing. We drive `Raft` without `RawNode`, whose `Ready` would hold both
 //! heartbeat answers and committed entries back for the local disk.
 //!
-//! Invariant: between two calls of `Local`, the library's log is exactly the `Store`, with nothing
-//! unstable. So whatever could change it is for `Local` alone to call.
+//! Invariant: between two calls of `RaftCore`, the library's log is exactly the `LogStore`, with nothing
+//! unstable. So whatever could change it is for `RaftCore` alone to call.
 
 use bytes::Bytes;
 use raft::eraftpb::{self as pb, ConfChangeType};
@@ -13,16 +13,16 @@ use raft::{GetEntriesContext, Progress, ProgressState, Raft, StateRole, Storage,
 use weir_types::{BrokerId, LogIndex, Position, Term};
 use weir_wal::{Entry, EntryKind, Vote};
 
-use super::Store;
-use super::translation::{Input, broker_of, id_of, stub};
+use super::LogStore;
+use super::translation::{RaftInput, broker_of, id_of, stub};
 
-/// The window that matters is in bytes, and is kept in `leader/window`.
+/// The window that matters is in bytes, and is kept in `leader/inflights`.
 const MAX_APPENDS_IN_FLIGHT: usize = 1024;
 
-pub(crate) struct Library(Raft<Store>);
+pub(crate) struct RaftRs(Raft<LogStore>);
 
-impl Library {
-    pub(super) fn new(me: BrokerId, store: Store, vote: Vote) -> Self {
+impl RaftRs {
+    pub(super) fn new(me: BrokerId, store: LogStore, vote: Vote) -> Self {
         let config = raft::Config {
             id: id_of(me),
             pre_vote: true,
@@ -52,7 +52,7 @@ impl Library {
     }
 
     /// It stands in a trial ballot.
-    pub fn is_on_trial(&self) -> bool {
+    pub fn is_pre_candidate(&self) -> bool {
         self.0.state == StateRole::PreCandidate
     }
 
@@ -112,21 +112,21 @@ impl Library {
         self.0.mut_prs().get_mut(id_of(peer))
     }
 
-    pub(super) fn store(&self) -> &Store {
+    pub(super) fn store(&self) -> &LogStore {
         self.0.store()
     }
 
-    pub(super) fn store_mut(&mut self) -> &mut Store {
+    pub(super) fn store_mut(&mut self) -> &mut LogStore {
         self.0.mut_store()
     }
 
     /// Returns the entries that it has added to the log.
-    pub(super) fn step(&mut self, from: BrokerId, term: Term, input: Input) -> Vec<Entry> {
+    pub(super) fn step(&mut self, from: BrokerId, term: Term, input: RaftInput) -> Vec<Entry> {
         let raft = &mut self.0;
-        if let Input::Canvass { is_loyal, .. } = input {
+        if let RaftInput::VoteRequest { has_live_leader, .. } = input {
             // The library has no clock. It ignores a candidate if it is told that no time has
             // passed.
-            raft.election_elapsed = if is_loyal { 0 } else { raft.election_timeout() };
+            raft.election_elapsed = if has_live_leader { 0 } else { raft.election_timeout() };
         }
         // It looks for unapplied membership entries before it stands. It has none.
         raft.raft_log.applied = raft.raft_log.committed;
@@ -138,7 +138,7 @@ impl Library {
         let first = LogIndex(first.index);
         let last = Position { term: Term(last.term), index: LogIndex(last.index) };
         raft.raft_log.stable_entries(last.index.0, last.term.0);
-        if let Input::Append { mut piece, .. } = input {
+        if let RaftInput::AppendRequest { mut piece, .. } = input {
             piece.entries.retain(|entry| entry.position.index >= first);
             return piece.entries;
         }
@@ -223,7 +223,7 @@ impl Library {
     }
 }
 
-impl Storage for Store {
+impl Storage for LogStore {
     fn initial_state(&self) -> raft::Result<raft::RaftState> {
         Ok(raft::RaftState::default())
     }

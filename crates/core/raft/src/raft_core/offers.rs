@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use weir_types::{BrokerId, Moment};
 use weir_wal::Checkpoint;
 
-use super::Local;
-use crate::message::{Body, Offer, Parcel, Part};
+use super::RaftCore;
+use crate::message::{Offer, Rpc, Snapshot, SnapshotPart};
 
 #[derive(Default)]
 pub(super) struct Offers {
@@ -23,9 +23,9 @@ struct Open {
     until: Moment,
 }
 
-impl Local {
+impl RaftCore {
     /// The log's checkpoint, or an offer of it. It may be the one that the peer is downloading.
-    pub fn checkpoint_for(&mut self, peer: BrokerId) -> Parcel {
+    pub fn checkpoint_for(&mut self, peer: BrokerId) -> Snapshot {
         let checkpoint = self.store().checkpoint.clone();
         if checkpoint.state.len() <= self.config.part_bytes() || peer == self.config.me {
             return checkpoint.into();
@@ -37,17 +37,17 @@ impl Local {
             Open { offer: Offer { number: offers.made, size }, checkpoint, until }
         });
         let (position, membership) = (open.checkpoint.position, open.checkpoint.membership.clone());
-        Parcel { position, membership, offer: Some(open.offer), state: Default::default() }
+        Snapshot { position, membership, offer: Some(open.offer), state: Default::default() }
     }
 
-    pub fn send_part(&mut self, peer: BrokerId, Part { offer, offset, .. }: Part) {
+    pub fn send_part(&mut self, peer: BrokerId, SnapshotPart { offer, offset, .. }: SnapshotPart) {
         let Some(open) = self.offers.open.get_mut(&peer).filter(|it| it.offer == offer) else {
             return;
         };
         open.until = self.now + self.config.timing.part_patience();
         let rest = open.checkpoint.state.slice(offset.min(offer.size) as usize..);
         let bytes = rest.slice(..rest.len().min(self.config.part_bytes()));
-        self.send(peer, Body::Part(Part { offer, offset, bytes }));
+        self.send(peer, Rpc::PartResponse(SnapshotPart { offer, offset, bytes }));
     }
 
     pub fn close_idle_offers(&mut self) {

@@ -6,16 +6,16 @@
 use weir_types::{BrokerId, LogIndex};
 use weir_wal::{Change, Damage, Entry};
 
-use super::Local;
-use crate::message::Body;
+use super::RaftCore;
+use crate::message::Rpc;
 
-impl Local {
+impl RaftCore {
     /// Takes note of what a read has found, which may be old news. Returns how many parts are new.
     pub fn note_damage(&mut self, found: Damage) -> u64 {
         if !self.store().exists() || self.is_repairing() {
             return 0;
         }
-        let store = self.library.store_mut();
+        let store = self.raft_rs.store_mut();
         let before = store.damage.entry_count();
         for run in found.entries {
             let (first, last) = run.into_inner();
@@ -35,7 +35,7 @@ impl Local {
     pub fn repair(&mut self, entries: Vec<Entry>) {
         let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return };
         assert!(self.store().holds(last.position), "a repair puts back only what the log holds");
-        self.library.store_mut().damage.remove(first.position.index, last.position.index);
+        self.raft_rs.store_mut().damage.remove(first.position.index, last.position.index);
         self.write(Change::Repair(entries));
     }
 
@@ -50,16 +50,16 @@ impl Local {
         assert!(index > self.store().commit, "entry {index} is committed");
         self.doubt();
         self.cut_after(LogIndex(index.0 - 1));
-        self.library.realign(self.writes.persisted());
+        self.raft_rs.realign(self.writes.persisted());
         self.write(Change::Discard(index));
     }
 
     /// Like `send`, but what is for this replica itself waits in `take_kept`.
-    pub fn send_or_keep(&mut self, to: BrokerId, body: Body) {
+    pub fn send_or_keep(&mut self, to: BrokerId, body: Rpc) {
         if to == self.config.me { self.kept.push_back(body) } else { self.send(to, body) }
     }
 
-    pub fn take_kept(&mut self) -> Option<Body> {
+    pub fn take_kept(&mut self) -> Option<Rpc> {
         self.kept.pop_front()
     }
 }

@@ -5,14 +5,14 @@ use weir_types::{LogIndex, Moment};
 
 use crate::Timing;
 
-pub(super) struct Hint {
+pub(super) struct CommitHint {
     /// The disk has been told that this much is committed.
     written: LogIndex,
     /// When a hint was last due, whether or not there was anything new to write.
     due_last: Moment,
 }
 
-impl Hint {
+impl CommitHint {
     pub fn new(written: LogIndex) -> Self {
         Self { written, due_last: Moment::default() }
     }

@@ -8,32 +8,32 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_types::{BrokerId, LogIndex, Position, Term};
 
-use crate::local::Store;
+use crate::raft_core::LogStore;
 
 /// One replica's account of its disk.
 #[derive(Clone, Debug)]
-pub(crate) struct Testimony {
+pub(crate) struct RecoveryResponse {
     pub term: Term,
     /// `None` if it has no log.
     pub last: Option<Position>,
     /// It knows of nothing that it has lost.
     pub is_complete: bool,
     /// The voters of its newest membership that is certainly committed, and of any later one.
-    pub settled: Electorate,
-    pub pending: Option<Electorate>,
+    pub settled: VoterSet,
+    pub pending: Option<VoterSet>,
     /// A committed entry, which this replica was told of when it was dismissed.
     pub dismissed_at: Position,
 }
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Electorate {
+pub(crate) struct VoterSet {
     pub as_of: LogIndex,
     pub voters: BTreeSet<BrokerId>,
 }
 
-impl Testimony {
-    pub fn of(store: &Store, term: Term, is_complete: bool, dismissed_at: Position) -> Self {
-        let at = |as_of| Electorate { as_of, voters: store.membership_at(as_of).voters.clone() };
+impl RecoveryResponse {
+    pub fn of(store: &LogStore, term: Term, is_complete: bool, dismissed_at: Position) -> Self {
+        let at = |as_of| VoterSet { as_of, voters: store.membership_at(as_of).voters.clone() };
         Self {
             term: term.max(store.last.term),
             last: store.exists().then_some(store.last),
@@ -47,19 +47,19 @@ impl Testimony {
 
 /// The answers to one round of asking, and the asker's own.
 #[derive(Default)]
-pub(crate) struct Census {
-    answers: BTreeMap<BrokerId, Testimony>,
+pub(crate) struct RecoveryResponses {
+    answers: BTreeMap<BrokerId, RecoveryResponse>,
     /// Kept from round to round, since what was committed stays so.
-    settled: Electorate,
+    settled: VoterSet,
 }
 
-impl Census {
-    pub fn record(&mut self, from: BrokerId, testimony: Testimony) {
-        let rank = |electorate: &Electorate| (!electorate.voters.is_empty(), electorate.as_of);
-        if rank(&testimony.settled) > rank(&self.settled) {
-            self.settled = testimony.settled.clone();
+impl RecoveryResponses {
+    pub fn record(&mut self, from: BrokerId, response: RecoveryResponse) {
+        let rank = |voter_set: &VoterSet| (!voter_set.voters.is_empty(), voter_set.as_of);
+        if rank(&response.settled) > rank(&self.settled) {
+            self.settled = response.settled.clone();
         }
-        self.answers.insert(from, testimony);
+        self.answers.insert(from, response);
     }
 
     /// Forgets the answers, and returns who gave them.
@@ -78,7 +78,7 @@ impl Census {
 
     /// Empty until someone with a log has answered.
     pub fn voters(&self) -> BTreeSet<BrokerId> {
-        self.electorates().flatten().copied().collect()
+        self.voter_sets().flatten().copied().collect()
     }
 
     pub fn missing(&self) -> Vec<BrokerId> {
@@ -90,7 +90,7 @@ impl Census {
     /// Two of four are. They are a majority of the three that remain once another is removed, and
     /// nobody else need have heard of that.
     pub fn lost_majority(&self) -> Option<Vec<BrokerId>> {
-        self.electorates().find_map(|voters| {
+        self.voter_sets().find_map(|voters| {
             let is_lost =
                 |voter: &_| self.answers.get(voter).is_some_and(|answer| !answer.is_complete);
             let lost: Vec<_> = voters.iter().copied().filter(is_lost).collect();
@@ -123,15 +123,15 @@ impl Census {
     }
 
     /// Removed members never count.
-    fn counted(&self) -> impl Iterator<Item = (&BrokerId, &Testimony)> {
+    fn counted(&self) -> impl Iterator<Item = (&BrokerId, &RecoveryResponse)> {
         let voters = self.voters();
         self.answers.iter().filter(move |(broker, _)| voters.contains(broker))
     }
 
-    fn electorates(&self) -> impl Iterator<Item = &BTreeSet<BrokerId>> {
+    fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<BrokerId>> {
         let pending = self.answers.values().filter_map(|answer| answer.pending.as_ref());
         let undecided = pending.filter(|pending| pending.as_of > self.settled.as_of);
-        undecided.chain([&self.settled]).map(|electorate| &electorate.voters)
+        undecided.chain([&self.settled]).map(|voter_set| &voter_set.voters)
     }
 }
 
@@ -142,11 +142,11 @@ mod tests {
     #[test]
     fn the_first_entry_after_a_vouch_is_not_outdated() {
         let dismissed_at = Position { term: Term(9), index: LogIndex(50) };
-        let tombstone = Testimony::of(&Store::empty(1), Term(0), false, dismissed_at);
-        let mut census = Census::default();
-        census.record(BrokerId(1), tombstone);
+        let tombstone = RecoveryResponse::of(&LogStore::empty(1), Term(0), false, dismissed_at);
+        let mut responses = RecoveryResponses::default();
+        responses.record(BrokerId(1), tombstone);
         let first_of = |term| Position { term, index: LogIndex(1) };
-        assert!(census.is_outdated(first_of(Term(9))));
-        assert!(!census.is_outdated(first_of(Term(census.highest_term().0 + 1))));
+        assert!(responses.is_outdated(first_of(Term(9))));
+        assert!(!responses.is_outdated(first_of(Term(responses.highest_term().0 + 1))));
     }
 }

@@ -11,33 +11,33 @@ use weir_types::LogIndex;
 
 /// Rounds only grow, and a confirmed round vouches for all before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Round(pub u64);
+pub struct ReadRound(pub u64);
 
 #[derive(Default)]
-pub(crate) struct Confirmation {
-    started: Round,
-    confirmed: Round,
+pub(crate) struct ReadIndex {
+    started: ReadRound,
+    confirmed: ReadRound,
     /// Someone waits for the round that has not started yet, and for this much to be applied.
     wanted: Option<LogIndex>,
     /// Rounds that end when the entry at that index is applied.
-    by_entry: VecDeque<(LogIndex, Round)>,
+    by_entry: VecDeque<(LogIndex, ReadRound)>,
     /// The round that ends when a quorum has answered a heartbeat.
-    by_heartbeat: Option<Round>,
+    by_heartbeat: Option<ReadRound>,
 }
 
-impl Confirmation {
-    pub fn started(&self) -> Round {
+impl ReadIndex {
+    pub fn started(&self) -> ReadRound {
         self.started
     }
 
-    pub fn confirmed(&self) -> Round {
+    pub fn confirmed(&self) -> ReadRound {
         self.confirmed
     }
 
     /// Returns the round to wait for, which will not end before `last` is applied.
-    pub fn ask(&mut self, last: LogIndex) -> Round {
+    pub fn ask(&mut self, last: LogIndex) -> ReadRound {
         self.wanted = Some(last);
-        Round(self.started.0 + 1)
+        ReadRound(self.started.0 + 1)
     }
 
     /// What an earlier term left unfinished ends with this term's first entry.
@@ -75,13 +75,13 @@ impl Confirmation {
         is_due
     }
 
-    pub fn heartbeat_round(&self) -> Option<Round> {
+    pub fn heartbeat_round(&self) -> Option<ReadRound> {
         self.by_heartbeat
     }
 
     /// Ends it if a quorum has answered it, or if a later round has overtaken it.
     pub fn end_heartbeat_round(&mut self, has_quorum: bool) {
-        let is_over = |round: &mut Round| has_quorum || *round <= self.confirmed;
+        let is_over = |round: &mut ReadRound| has_quorum || *round <= self.confirmed;
         if let Some(round) = self.by_heartbeat.take_if(is_over) {
             self.confirmed = self.confirmed.max(round);
         }

@@ -8,48 +8,48 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_types::{BrokerId, Life, Moment};
+use weir_types::{BootId, BrokerId, Moment};
 
-use crate::message::{Body, Challenge, Message};
+use crate::message::{Challenge, Message, Rpc};
 
-pub(super) struct Lives {
-    own: Life,
+pub(super) struct Boots {
+    own: BootId,
     round_trip: Duration,
-    peers: BTreeMap<BrokerId, Acquaintance>,
+    peers: BTreeMap<BrokerId, PeerBoot>,
 }
 
 #[derive(Default)]
-struct Acquaintance {
-    life: Option<Life>,
+struct PeerBoot {
+    boot_id: Option<BootId>,
     challenge: Challenge,
     /// A burst of stale messages prompts one challenge, not one each.
     quiet_until: Moment,
 }
 
 /// What to say to the peer, and to which of its lives. A challenge goes to whichever is there.
-type Letter = (Option<Life>, Body);
+type Letter = (Option<BootId>, Rpc);
 
 /// What gets through the fence.
 pub(crate) enum Heard {
     /// The peer's adopted life said this to our present one.
-    Said(Body),
+    Said(Rpc),
     /// The adopted life has answered a challenge.
     SignOfLife,
     /// A life of the peer has been adopted, perhaps in place of an earlier one.
-    NewLife { is_first: bool },
+    NewBoot { is_first: bool },
 }
 
-impl Lives {
-    pub fn new(own: Life, round_trip: Duration) -> Self {
+impl Boots {
+    pub fn new(own: BootId, round_trip: Duration) -> Self {
         Self { own, round_trip, peers: BTreeMap::new() }
     }
 
-    pub fn own(&self) -> Life {
+    pub fn own(&self) -> BootId {
         self.own
     }
 
-    pub fn of(&self, peer: BrokerId) -> Option<Life> {
-        self.peers.get(&peer)?.life
+    pub fn of(&self, peer: BrokerId) -> Option<BootId> {
+        self.peers.get(&peer)?.boot_id
     }
 
     pub fn admit(
@@ -62,17 +62,19 @@ impl Lives {
         let is_adopted = self.of(from) == Some(message.sender);
         let is_for_me = message.receiver == Some(self.own);
         match message.body {
-            Body::Challenge(challenge) => {
+            Rpc::Challenge(challenge) => {
                 // Ours goes first. The peer speaks as soon as it has our proof, and would not be
                 // heard if its own came after that.
                 if !is_adopted {
                     out.push(self.challenge(now, from));
                 }
-                out.push((Some(message.sender), Body::Proof(challenge)));
+                out.push((Some(message.sender), Rpc::ChallengeResponse(challenge)));
                 None
             }
-            Body::Proof(_) if is_for_me && is_adopted => Some(Heard::SignOfLife),
-            Body::Proof(challenge) if is_for_me => self.adopt(from, message.sender, challenge),
+            Rpc::ChallengeResponse(_) if is_for_me && is_adopted => Some(Heard::SignOfLife),
+            Rpc::ChallengeResponse(challenge) if is_for_me => {
+                self.adopt(from, message.sender, challenge)
+            }
             body if is_for_me && is_adopted => Some(Heard::Said(body)),
             _ => {
                 self.greet(now, from, out);
@@ -91,15 +93,15 @@ impl Lives {
     pub fn challenge(&mut self, now: Moment, peer: BrokerId) -> Letter {
         let known = self.peers.entry(peer).or_default();
         known.quiet_until = now + self.round_trip;
-        (None, Body::Challenge(known.challenge))
+        (None, Rpc::Challenge(known.challenge))
     }
 
-    fn adopt(&mut self, peer: BrokerId, life: Life, answered: Challenge) -> Option<Heard> {
+    fn adopt(&mut self, peer: BrokerId, boot_id: BootId, answered: Challenge) -> Option<Heard> {
         let known = self.peers.entry(peer).or_default();
         if answered != known.challenge {
             return None;
         }
         known.challenge.0 += 1;
-        Some(Heard::NewLife { is_first: known.life.replace(life).is_none() })
+        Some(Heard::NewBoot { is_first: known.boot_id.replace(boot_id).is_none() })
     }
 }

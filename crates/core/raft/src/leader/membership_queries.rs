@@ -9,18 +9,18 @@ use std::collections::BTreeMap;
 
 use weir_types::BrokerId;
 
-use crate::Round;
-use crate::local::Local;
-use crate::message::{Body, Ruling};
+use crate::ReadRound;
+use crate::message::{NotAVoter, Rpc};
+use crate::raft_core::RaftCore;
 
 /// Each with the round that must be confirmed first.
 #[derive(Default)]
-pub(super) struct Petitions(BTreeMap<BrokerId, Round>);
+pub(super) struct MembershipQueries(BTreeMap<BrokerId, ReadRound>);
 
-impl Petitions {
-    pub fn file(&mut self, local: &mut Local, peer: BrokerId) {
-        if !local.store().voters().contains(&peer) {
-            self.0.entry(peer).or_insert_with(|| local.confirm());
+impl MembershipQueries {
+    pub fn add(&mut self, raft: &mut RaftCore, peer: BrokerId) {
+        if !raft.store().voters().contains(&peer) {
+            self.0.entry(peer).or_insert_with(|| raft.request_read_index());
         }
     }
 
@@ -29,18 +29,18 @@ impl Petitions {
     }
 
     /// The membership in force must be committed, and so must an entry of this term.
-    pub fn rule(&mut self, local: &mut Local) {
-        let confirmed = local.confirmation.confirmed();
+    pub fn answer(&mut self, raft: &mut RaftCore) {
+        let confirmed = raft.read_index.confirmed();
         for (peer, _) in self.0.extract_if(.., |_, round| *round <= confirmed) {
-            let store = local.store();
+            let store = raft.store();
             if !store.voters().contains(&peer) {
-                let ruling = Ruling {
-                    term: local.term(),
+                let answer = NotAVoter {
+                    term: raft.term(),
                     checkpoint: store.checkpoint.position,
                     commit: store.commit,
                     is_learner: store.membership().learners.contains(&peer),
                 };
-                local.send(peer, Body::Ruling(ruling));
+                raft.send(peer, Rpc::NotAVoter(answer));
             }
         }
     }

@@ -8,7 +8,7 @@ use crate::ReadId;
 
 /// Whom entries are read for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Reader {
+pub(crate) enum ReadFor {
     StateMachine,
     Follower(BrokerId),
     Copier(BrokerId),
@@ -17,15 +17,15 @@ pub(crate) enum Reader {
 }
 
 #[derive(Default)]
-pub(super) struct Reads {
+pub(super) struct DiskReads {
     latest: ReadId,
-    under_way: BTreeMap<Reader, ReadId>,
+    under_way: BTreeMap<ReadFor, ReadId>,
     paused_until: Moment,
 }
 
-impl Reads {
+impl DiskReads {
     /// `None` if the reader has to wait.
-    pub fn start(&mut self, now: Moment, reader: Reader) -> Option<ReadId> {
+    pub fn start(&mut self, now: Moment, reader: ReadFor) -> Option<ReadId> {
         if now < self.paused_until || self.under_way.contains_key(&reader) {
             return None;
         }
@@ -35,7 +35,7 @@ impl Reads {
     }
 
     /// `None` if the read was abandoned.
-    pub fn finish(&mut self, id: ReadId) -> Option<Reader> {
+    pub fn finish(&mut self, id: ReadId) -> Option<ReadFor> {
         let (reader, _) = self.under_way.extract_if(.., |_, awaited| *awaited == id).next()?;
         Some(reader)
     }

@@ -15,14 +15,14 @@ use crate::Quota;
 const TALLIES: u64 = 4096;
 
 #[derive(Default)]
-pub(crate) struct Space {
+pub(crate) struct QuotaUse {
     /// The last index of each tally, and its footprint.
     tallies: VecDeque<(LogIndex, u64)>,
     used: u64,
     pub quota: Quota,
 }
 
-impl Space {
+impl QuotaUse {
     pub fn new(quota: u64, tallies: Vec<(LogIndex, u64)>) -> Self {
         let used = tallies.iter().map(|(_, bytes)| bytes).sum();
         Self { tallies: tallies.into(), used, quota: Quota::of(quota) }

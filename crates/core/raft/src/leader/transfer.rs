@@ -1,0 +1,112 @@
+//! Giving the lead to another voter: when, to whom, and how.
+//!
+//! The leader takes no more proposals, and tells its heir to stand as soon as that holds every
+//! entry. If the heir has not won within a timeout, the leader carries on.
+
+use weir_types::{BrokerId, Moment};
+
+use super::followers::Followers;
+use super::quota;
+use crate::message::Rpc;
+use crate::raft_core::RaftCore;
+
+pub(super) struct LeadershipTransfer {
+    pub transferee: BrokerId,
+    call_at: Moment,
+    deadline: Moment,
+}
+
+impl LeadershipTransfer {
+    /// To that voter if it is an heir, or with `None` to the best one.
+    pub fn to(raft: &RaftCore, followers: &Followers, to: Option<BrokerId>) -> Option<Self> {
+        let transferees =
+            followers.transferees(raft).filter(|&(voter, _)| to.is_none_or(|to| to == voter));
+        let (transferee, _) = transferees.max_by_key(|&(voter, follower)| {
+            let is_wanted = raft.orders.wanted.voters.contains(&voter);
+            (follower.is_ready(), is_wanted, raft.raft_rs.matched(voter))
+        })?;
+        let deadline = raft.now + raft.config.timing.election_min;
+        Some(Self { transferee, call_at: raft.now, deadline })
+    }
+
+    /// Tells the heir to stand, if that is due. Returns whether it may yet do so.
+    pub fn run(&mut self, raft: &mut RaftCore, followers: &Followers) -> bool {
+        let holds_all = raft.raft_rs.matched(self.transferee) == raft.store().last.index;
+        if holds_all && raft.now >= self.call_at {
+            self.call_at = raft.now + raft.config.timing.round_trip();
+            raft.send(self.transferee, Rpc::TimeoutNow { term: raft.term() });
+        }
+        raft.now < self.deadline
+            && followers.staying_voters(raft).any(|(it, _)| it == self.transferee)
+    }
+}
+
+/// Whether a hand-over to this voter would be brief, and last: it could serve at once, it is no
+/// more than a moment behind, and its disk is not much slower or shorter than ours.
+pub(super) fn is_fit(raft: &RaftCore, followers: &Followers, voter: BrokerId, now: Moment) -> bool {
+    let timing = raft.config.timing;
+    followers.transferees(raft).any(|(transferee, follower)| {
+        transferee == voter
+            && follower.is_ready()
+            && follower.kept_up_within(timing.heartbeat * 2, now)
+            && follower.report.disk_lag < timing.quick_write() + raft.writes.lag(now) * 2
+            && follower.report.available >= quota::with_every_voter(raft, followers) / 3 * 2
+            && (follower.report.unspent > 0 || raft.store().space.unspent() == 0)
+    })
+}
+
+/// Whom to hand over to, if the leader's disk has stalled.
+///
+/// Only to a follower whose disk is quick. When all are slow, as under overload, moving gains
+/// nothing, and the new leader must read a range back through the same slow disk.
+pub(super) fn transferee_if_stalled(raft: &RaftCore, followers: &Followers) -> Option<BrokerId> {
+    let timing = raft.config.timing;
+    if raft.writes.delay(raft.now) < timing.stall {
+        return None;
+    }
+    let quick =
+        followers.transferees(raft).filter(|(_, it)| it.report.disk_lag < timing.quick_write());
+    let (matched, transferee) =
+        quick.map(|(transferee, _)| (raft.raft_rs.matched(transferee), transferee)).max()?;
+    (matched > raft.writes.persisted()).then_some(transferee)
+}
+
+/// Whom to hand over to, if the leader's log is full.
+///
+/// A follower with a small quota may fill up and then be elected. It could not propose the entry
+/// that frees it, but a voter with room can.
+pub(super) fn transferee_if_full(raft: &RaftCore, followers: &Followers) -> Option<BrokerId> {
+    let space = &raft.store().space;
+    let scant = space.quota.available / 128;
+    if space.unspent().max(space.room_for_proposals()) >= scant {
+        return None;
+    }
+    let holds_all =
+        |&(transferee, _): &_| raft.raft_rs.matched(transferee) == raft.store().last.index;
+    let transferees = followers.transferees(raft).filter(holds_all);
+    let (unspent, transferee) =
+        transferees.map(|(transferee, it)| (it.report.unspent, transferee)).max()?;
+    (unspent > scant * 2).then_some(transferee)
+}
+
+/// Whom to hand over to, if only the leader's own disk keeps the log small.
+pub(super) fn transferee_if_short_of_disk(
+    raft: &RaftCore,
+    followers: &Followers,
+) -> Option<BrokerId> {
+    if quota::without_the_leader(raft, followers)? / 2 <= raft.store().space.quota.available {
+        return None;
+    }
+    let fit = followers
+        .transferees(raft)
+        .filter(|&(transferee, _)| is_fit(raft, followers, transferee, raft.now));
+    Some(fit.map(|(transferee, it)| (it.report.available, transferee)).max()?.1)
+}
+
+/// Whether this voter might hand over again for a short disk. That the majority needs it here says
+/// nothing, as it may reach voters that this leader cannot.
+pub(super) fn has_a_shorter_disk(raft: &RaftCore, followers: &Followers, voter: BrokerId) -> bool {
+    let configured = quota::smallest_configured(raft, followers, raft.store().voters());
+    let own = raft.store().space.quota.available.min(configured);
+    followers.get(voter).is_some_and(|it| it.report.available < own / 3 * 2)
+}
