@@ -13,7 +13,7 @@ intake to the followers' disks everything is first come, first served, and each 
 - *Partitions take turns in the intake.* That leaves the 4 MiB in flight, which was a third of the wait, and does nothing for those who share the flood's partition.
 - *Quotas.* Somebody has to choose a rate, and it is wrong on the next disk.
 - *A window that follows the commit latency,* as TCP Vegas does. It seeks to keep the disk just full, and one connection already showed what that gives: 23 ms.
-- **A turnstile before the node** (`kafka/connection/turnstile.rs`). Connections with over 256 KiB unanswered share 1 MiB for the whole broker, in the order
+- **A turnstile before the node** (`kafka/connection/admission.rs`). Connections with over 256 KiB unanswered share 1 MiB for the whole broker, in the order
   of their asking. A fixed window adapts by itself: when commits slow down, so does the flood. A light request costs two comparisons and one shared read.
 
 Three brokers carry a fiftieth of `peak`, with their data in memory. Four alternating rounds. *Ahead* is the broker's rate times the mean

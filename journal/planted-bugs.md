@@ -33,7 +33,7 @@ The seed is the first storm to fail, counting from 0. Any change to the broker d
 | a follower acknowledges before its fsync | seed 210 | two batches at one offset |
 | a seal's `from` is not checked | at first only `tier`'s test; **now** seed 151 | a history that shrinks |
 | a leader counts itself before its fsync | at first only `replica`'s tests; **now** both new stories, at their first seed | |
-| the keeper deletes without checking that the bucket is its own | at first **nothing**; now `an_old_copy_of_the_bucket_that_is_put_back_under_a_running_keeper_loses_nothing` | |
+| the keeper deletes without checking that the bucket is its own | at first **nothing**; now `an_old_copy_of_the_bucket_that_is_put_back_under_running_maintenance_loses_nothing` | |
 | a vote leaves before its fsync | only `a_vote_counts_only_once_it_is_durable` | |
 | no second round of rejoining | only `a_commit_made_between_two_answers_is_still_copied` | |
 | a rejoined replica may vote again in its term | only `a_rejoined_replica_counts_as_having_voted_in_the_highest_term` | |

@@ -60,7 +60,7 @@ def long_names(connect, stop, group, _):
     return repeat(connect, stop, itertools.repeat(groups.flexible_join(group, "", "i", "x" * 40_000)))
 
 
-def heavy_roster(connect, stop, group, _):
+def heavy_metadata(connect, stop, group, _):
     """A static member whose every return, of a hundred bytes, saves a roster of 3 MB."""
     with contextlib.suppress(OSError), connect() as link:
         me = groups.joined(groups.ask(link, groups.join(group, version=5, instance="restless")))
@@ -129,7 +129,7 @@ ATTACKS = {
         long_member_ids,
         long_leaves,
         long_names,
-        heavy_roster,
+        heavy_metadata,
         unread_answers,
         long_lists_of_offsets,
         many_commits_at_once,

@@ -28,7 +28,7 @@ class Client:
     # patience (on default settings it retries for as long as a leader change may take),
     # idempotence (its program turns that on if asked),
     # replay (a member of a group can seek), and
-    # namesakes (it goes on in a topic that has taken the name of the one that it was using).
+    # recreated_topics (it goes on in a topic that has taken the name of the one that it was using).
     lacks: str = ""
     codecs: tuple = ("gzip", "snappy", "lz4", "zstd")
     idempotent: bool = False
@@ -52,7 +52,7 @@ CLIENTS = [
     Client("kcat", python("with_kcat.py"), lacks="admin transactions timestamps replay idempotence"),
     Client("kafka-python", python("with_kafka_python.py"), idempotent=True),
     Client("aiokafka", python("with_aiokafka.py"), lacks="cooperative"),
-    Client("franz-go", go("franz-go"), lacks="namesakes", idempotent=True),
+    Client("franz-go", go("franz-go"), lacks="recreated_topics", idempotent=True),
     SARAMA := Client("sarama", go("sarama"), lacks="replay patience"),
     Client("kafka-go", go("kafka-go"), lacks="transactions cooperative static patience replay idempotence"),
     KAFKAJS := Client(

@@ -214,7 +214,7 @@ def test_invented_producers_in_one_topic_evict_none_of_anothers(start_cluster):
         assert ends(cluster, topic) == 1, "the retry was stored again"
 
 
-@each_client(able_to="idempotence namesakes")
+@each_client(able_to="idempotence recreated_topics")
 def test_a_producer_carries_on_in_a_topic_that_is_created_again(absent_topic, client):
     topic = absent_topic.create()
     producer = topic.start(client, "produce", idempotent=True)

@@ -97,7 +97,7 @@ def test_deleting_records_moves_the_log_start_exactly_and_for_good(start_cluster
     topic.check()
 
 
-def test_a_deleted_topic_leaves_the_bucket_and_its_namesake_starts_empty(start_cluster):
+def test_a_deleted_topic_leaves_the_bucket_and_starts_empty_when_recreated(start_cluster):
     cluster = start_cluster(settings=QUICK)
     doomed = Topic(cluster, partitions=6)
     write_in_ranges(cluster, 5, doomed)
@@ -105,10 +105,10 @@ def test_a_deleted_topic_leaves_the_bucket_and_its_namesake_starts_empty(start_c
     admin.delete_topics([doomed.name])[doomed.name].result()
     wait_until(lambda: not cluster.bucket.files(), "every object of records to go")
 
-    namesake = Topic(cluster, partitions=6)
-    write_in_ranges(cluster, 1, namesake)
-    namesake.check()
-    assert namesake.bounds(0)[0] == 0 and cluster.verify()["records"] == 1000
+    recreated = Topic(cluster, partitions=6)
+    write_in_ranges(cluster, 1, recreated)
+    recreated.check()
+    assert recreated.bounds(0)[0] == 0 and cluster.verify()["records"] == 1000
 
 
 def test_a_deleted_topic_leaves_the_bucket_though_its_neighbours_are_kept_for_ever(start_cluster):

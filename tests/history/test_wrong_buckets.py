@@ -164,7 +164,7 @@ def test_a_broker_that_starts_while_the_bucket_is_down_leads_its_share(start_clu
     assert cluster.verify()["records"] == 1200
 
 
-def test_the_loss_of_the_archives_first_slot_mends_itself(start_cluster):
+def test_the_loss_of_the_archives_first_segment_mends_itself(start_cluster):
     cluster = start_cluster(settings=QUICK)
     topic = Topic(cluster)
     topic.write(400)

@@ -137,7 +137,7 @@ def is_served(link):
 
 
 @contextlib.contextmanager
-def with_120_seats(cluster):
+def with_120_connection_slots(cluster):
     """Gives a function that logs in to the one broker, as `admin` unless it is told otherwise."""
     (broker,) = cluster.brokers
     broker.kill()
@@ -152,9 +152,9 @@ def with_120_seats(cluster):
         yield lambda *login: wait_until(lambda: log_in(*login), "the broker to listen")
 
 
-def test_strangers_put_out_only_each_other_and_a_login_the_idlest(tmp_path):
+def test_unauthenticated_clients_put_out_only_each_other_and_a_login_the_idlest(tmp_path):
     with Secured(tmp_path, brokers=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
-        log_in, (broker,) = stack.enter_context(with_120_seats(cluster.start())), cluster.brokers
+        log_in, (broker,) = stack.enter_context(with_120_connection_slots(cluster.start())), cluster.brokers
         clients = [log_in() for _ in range(120)]
         assert all(map(is_served, clients))
         for _ in range(300):
@@ -167,7 +167,7 @@ def test_strangers_put_out_only_each_other_and_a_login_the_idlest(tmp_path):
 def test_a_user_who_opens_connections_without_end_puts_out_only_its_own(tmp_path):
     with Secured(tmp_path, brokers=1, **SETTINGS) as cluster:
         van, greedy = cluster.start().add_user(), cluster.add_user()
-        with with_120_seats(cluster) as log_in:
+        with with_120_connection_slots(cluster) as log_in:
             idle = [log_in(van) for _ in range(40)]
             assert all(map(is_served, idle))
             assert all(is_served(log_in(greedy)) for _ in range(200))

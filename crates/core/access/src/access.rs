@@ -6,7 +6,8 @@ use std::net::IpAddr;
 use crate::acl::EVERY;
 use crate::by_user::ByUser;
 use crate::{
-    ADMIN, Acl, Filter, Kind, Mechanism, Operation, Operations, Pattern, Permission, Resource,
+    ADMIN, Acl, Filter, Mechanism, Operation, Operations, Pattern, Permission, Resource,
+    ResourceKind,
 };
 
 const MAX_USERS: usize = 200_000;
@@ -38,7 +39,7 @@ pub struct Credential {
 }
 
 #[derive(Clone, Debug)]
-pub enum Change {
+pub enum AccessChange {
     /// Sets or, with `None`, removes passwords. A user with none left is gone.
     Passwords {
         user: String,
@@ -91,14 +92,15 @@ impl Access {
 
     pub fn operations(&self, user: &str, host: IpAddr, resource: Resource) -> Operations {
         let (kind, name) = match resource {
-            Resource::Topic(name) => (Kind::Topic, name),
-            Resource::Group(name) => (Kind::Group, name),
+            Resource::Topic(name) => (ResourceKind::Topic, name),
+            Resource::Group(name) => (ResourceKind::Group, name),
             Resource::Cluster => {
-                let on_cluster = self
-                    .sets(user)
-                    .flat_map(|acls| acls.range(Acl::first(Kind::Cluster, Pattern::Literal, "")..));
+                let on_cluster = self.sets(user).flat_map(|acls| {
+                    acls.range(Acl::first(ResourceKind::Cluster, Pattern::Literal, "")..)
+                });
                 return Operations::under(
-                    on_cluster.filter(|acl| acl.kind == Kind::Cluster && acl.holds_from(host)),
+                    on_cluster
+                        .filter(|acl| acl.kind == ResourceKind::Cluster && acl.holds_from(host)),
                 );
             }
         };
@@ -108,12 +110,12 @@ impl Access {
     /// Whether the user may write to some topic, which need not exist.
     pub fn writes_somewhere(&self, user: &str, host: IpAddr) -> bool {
         let does = |acl: &Acl, permission| {
-            (acl.kind, acl.permission) == (Kind::Topic, permission)
+            (acl.kind, acl.permission) == (ResourceKind::Topic, permission)
                 && matches!(acl.operation, Operation::Write | Operation::All)
                 && acl.holds_from(host)
         };
         self.sets(user).flatten().filter(|acl| does(acl, Permission::Allow)).any(|allowance| {
-            let mut others = self.covering(user, Kind::Topic, &allowance.name);
+            let mut others = self.covering(user, ResourceKind::Topic, &allowance.name);
             !others.any(|acl| does(acl, Permission::Deny) && acl.covers_all_of(allowance))
         })
     }
@@ -126,7 +128,7 @@ impl Access {
     fn covering<'a>(
         &'a self,
         user: &str,
-        kind: Kind,
+        kind: ResourceKind,
         name: &'a str,
     ) -> impl Iterator<Item = &'a Acl> + use<'a> {
         self.sets(user).flat_map(move |acls| {
@@ -142,12 +144,14 @@ impl Access {
     }
 
     /// Returns the ACLs that it removed. An error has changed nothing.
-    pub fn apply(&mut self, change: Change) -> Result<Vec<Acl>, BadChange> {
+    pub fn apply(&mut self, change: AccessChange) -> Result<Vec<Acl>, BadChange> {
         let mut removed = Vec::new();
         match change {
-            Change::Passwords { user, credentials } => self.set_passwords(&user, credentials)?,
-            Change::AddAcl(acl) => self.add(acl)?,
-            Change::RemoveAcls(filter) => {
+            AccessChange::Passwords { user, credentials } => {
+                self.set_passwords(&user, credentials)?
+            }
+            AccessChange::AddAcl(acl) => self.add(acl)?,
+            AccessChange::RemoveAcls(filter) => {
                 removed.extend(self.acls(&filter).cloned());
                 removed.iter().for_each(|acl| self.remove(acl));
             }
@@ -219,7 +223,7 @@ impl Access {
 /// prefix of the ACL that sorts just before.
 fn prefixes<'a>(
     acls: &'a BTreeSet<Acl>,
-    kind: Kind,
+    kind: ResourceKind,
     name: &'a str,
 ) -> impl Iterator<Item = &'a str> {
     let longest = &name[..name.floor_char_boundary(LONGEST_NAME)];
@@ -247,12 +251,20 @@ mod tests {
 
     fn acl(user: &str, permission: Permission, operation: Operation, on: (Pattern, &str)) -> Acl {
         let (name, user) = (on.1.into(), user.into());
-        Acl { kind: Kind::Topic, pattern: on.0, name, user, host: None, operation, permission }
+        Acl {
+            kind: ResourceKind::Topic,
+            pattern: on.0,
+            name,
+            user,
+            host: None,
+            operation,
+            permission,
+        }
     }
 
     fn with(acls: &[Acl]) -> Access {
         let mut access = Access::default();
-        acls.iter().for_each(|acl| drop(access.apply(Change::AddAcl(acl.clone())).unwrap()));
+        acls.iter().for_each(|acl| drop(access.apply(AccessChange::AddAcl(acl.clone())).unwrap()));
         access
     }
 
@@ -312,7 +324,7 @@ mod tests {
                     naming: Naming::Covering,
                     ..Filter::default()
                 };
-                let found = BTreeSet::from_iter(access.covering("van", Kind::Topic, &name));
+                let found = BTreeSet::from_iter(access.covering("van", ResourceKind::Topic, &name));
                 assert_eq!(found, access.acls(&covering).collect(), "{name}");
             }
         }
@@ -334,7 +346,7 @@ mod tests {
         let exact = Filter { name: Some("scans".into()), ..Filter::default() };
         assert_eq!(access.acls(&exact).count(), 1);
         let covering = Filter { naming: Naming::Covering, ..exact };
-        assert_eq!(access.apply(Change::RemoveAcls(covering)).unwrap().len(), 3);
+        assert_eq!(access.apply(AccessChange::RemoveAcls(covering)).unwrap().len(), 3);
         assert!(!may(&access, "van", Write, "scans") && may(&access, "van", Write, "payroll"));
     }
 }

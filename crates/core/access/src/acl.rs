@@ -7,7 +7,7 @@ pub(crate) const EVERY: &str = "*";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Acl {
-    pub kind: Kind,
+    pub kind: ResourceKind,
     pub pattern: Pattern,
     pub name: String,
     pub user: String,
@@ -18,7 +18,7 @@ pub struct Acl {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
+pub enum ResourceKind {
     Topic,
     Group,
     Cluster,
@@ -64,7 +64,7 @@ pub struct Operations(u16);
 /// Selects ACLs. A field that is `None` selects any.
 #[derive(Clone, Debug, Default)]
 pub struct Filter {
-    pub kind: Option<Kind>,
+    pub kind: Option<ResourceKind>,
     pub name: Option<String>,
     pub naming: Naming,
     pub user: Option<String>,
@@ -86,7 +86,7 @@ pub enum Naming {
 
 impl Acl {
     /// Sorts before every real ACL on that name.
-    pub(crate) fn first(kind: Kind, pattern: Pattern, name: &str) -> Self {
+    pub(crate) fn first(kind: ResourceKind, pattern: Pattern, name: &str) -> Self {
         let (operation, permission) = (Operation::All, Permission::Deny);
         Self {
             kind,

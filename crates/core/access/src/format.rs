@@ -12,7 +12,7 @@ use weir_types::format_as_enum;
 use crate::*;
 
 format_as_enum!(Mechanism, proto::Mechanism, [Sha256, Sha512]);
-format_as_enum!(Kind, proto::ResourceType, [Topic, Group, Cluster]);
+format_as_enum!(ResourceKind, proto::ResourceType, [Topic, Group, Cluster]);
 format_as_enum!(Pattern, proto::PatternType, [Literal, Prefixed]);
 format_as_enum!(Permission, proto::Permission, [Deny, Allow]);
 format_as_enum!(BadChange, proto::BadChange, [BadName, ReservedName, NoSuchPassword, Full]);
@@ -51,7 +51,7 @@ impl Format for Access {
     }
 }
 
-impl Format for Change {
+impl Format for AccessChange {
     type Proto = proto::Change;
 
     fn to_proto(&self) -> Self::Proto {
@@ -227,7 +227,7 @@ mod tests {
         let operations = [All, Read, Write, Create, Delete, Alter, Describe].into_iter();
         let operations = operations.chain([DescribeConfigs, AlterConfigs, IdempotentWrite]);
         operations.enumerate().map(|(n, operation)| Acl {
-            kind: [Kind::Topic, Kind::Group, Kind::Cluster][n % 3],
+            kind: [ResourceKind::Topic, ResourceKind::Group, ResourceKind::Cluster][n % 3],
             pattern: [Pattern::Literal, Pattern::Prefixed][n % 2],
             name: "scans".into(),
             user: ["van", "*"][n % 2].into(),
@@ -242,8 +242,8 @@ mod tests {
         let mut access = Access::default();
         let credentials = Mechanism::ALL.map(password).into();
         for change in acls()
-            .map(Change::AddAcl)
-            .chain([Change::Passwords { user: "van".into(), credentials }])
+            .map(AccessChange::AddAcl)
+            .chain([AccessChange::Passwords { user: "van".into(), credentials }])
         {
             access.apply(change).unwrap();
         }
@@ -260,9 +260,12 @@ mod tests {
     #[test]
     fn changes_are_read_as_they_were_written() {
         let credentials = [password(Mechanism::Sha256), (Mechanism::Sha512, None)].into();
-        check_sample("access/passwords", &Change::Passwords { user: "van".into(), credentials });
+        check_sample(
+            "access/passwords",
+            &AccessChange::Passwords { user: "van".into(), credentials },
+        );
         let acl = acls().next().unwrap();
-        check_sample("access/add-acl", &Change::AddAcl(acl.clone()));
+        check_sample("access/add-acl", &AccessChange::AddAcl(acl.clone()));
         let exact = Filter {
             kind: Some(acl.kind),
             name: Some(acl.name),
@@ -275,7 +278,7 @@ mod tests {
         let covering = Filter { naming: Naming::Covering, host: Some(None), ..Filter::default() };
         for (name, filter) in [("exact", exact), ("covering", covering), ("all", Filter::default())]
         {
-            check_sample(&format!("access/remove-acls-{name}"), &Change::RemoveAcls(filter));
+            check_sample(&format!("access/remove-acls-{name}"), &AccessChange::RemoveAcls(filter));
         }
     }
 

@@ -17,7 +17,7 @@ pub struct Gate {
 
 /// Whom a client claims to be.
 #[derive(Clone, Debug)]
-pub struct Identity {
+pub struct Principal {
     pub user: String,
     pub is_super: bool,
     /// `None` for [`ADMIN`], who is not in the catalog.
@@ -49,14 +49,14 @@ impl Gate {
         access: &Access,
         user: &str,
         mechanisms: &[Mechanism],
-    ) -> (Identity, Verifier) {
+    ) -> (Principal, Verifier) {
         let known = mechanisms.iter().find_map(|&mechanism| self.verifier(access, user, mechanism));
         // Made for a known user too, so that the time taken is the same.
         let decoy = decoy(&self.secret, access, user, mechanisms);
         let verifier = known.unwrap_or(decoy);
         let is_super = user == ADMIN || self.super_users.contains(user);
         let since = access.user(user).map(|user| user.since);
-        (Identity { user: user.to_owned(), is_super, since }, verifier)
+        (Principal { user: user.to_owned(), is_super, since }, verifier)
     }
 
     fn verifier(&self, access: &Access, user: &str, mechanism: Mechanism) -> Option<Verifier> {
@@ -70,7 +70,7 @@ impl Gate {
     }
 }
 
-impl Identity {
+impl Principal {
     /// False once the user is deleted, even if another is given the name.
     pub fn exists(&self, access: &Access) -> bool {
         access.user(&self.user).map(|user| user.since) == self.since
@@ -88,7 +88,7 @@ mod tests {
     use weir_types::format::encode;
 
     use super::*;
-    use crate::Change;
+    use crate::AccessChange;
     use crate::Mechanism::Sha256;
 
     fn gate(secret: &str) -> Gate {
@@ -101,7 +101,7 @@ mod tests {
 
     fn set(access: &mut Access, user: &str, credential: Option<Credential>) {
         let credentials = [(Sha256, credential)].into();
-        access.apply(Change::Passwords { user: user.into(), credentials }).unwrap();
+        access.apply(AccessChange::Passwords { user: user.into(), credentials }).unwrap();
     }
 
     #[test]

@@ -19,8 +19,10 @@ mod gate;
 mod scram;
 mod secret;
 
-pub use access::{Access, BadChange, Change, Credential, User};
-pub use acl::{Acl, Filter, Kind, Naming, Operation, Operations, Pattern, Permission, Resource};
-pub use gate::{ADMIN, Gate, Identity};
+pub use access::{Access, AccessChange, BadChange, Credential, User};
+pub use acl::{
+    Acl, Filter, Naming, Operation, Operations, Pattern, Permission, Resource, ResourceKind,
+};
+pub use gate::{ADMIN, Gate, Principal};
 pub use scram::{Challenged, Denied, Hello, Mechanism, Verifier};
 pub use secret::{Purpose, Secret, TooShort};

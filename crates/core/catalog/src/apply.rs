@@ -9,7 +9,7 @@ use weir_types::{CatalogVersion, format};
 
 use crate::backlog::{Applied, Reveals};
 use crate::catalog::Writes;
-use crate::{Catalog, Command, Outcome, Rejection, SlotNumber};
+use crate::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection};
 
 pub(crate) const PRODUCER_ID_BLOCK: u64 = 4096;
 
@@ -94,10 +94,10 @@ impl Catalog {
                 self.is_superseded = true;
                 Ok(Accepted::DONE)
             }
-            Command::Archived { slot, through } => self.archived(slot, through, version),
+            Command::Archived { segment, through } => self.archived(segment, through, version),
             Command::Fence { by } => {
                 self.writes = Writes::Fenced { by };
-                self.all_briefed = version;
+                self.assignments_version = version;
                 Ok(Accepted::DONE)
             }
             Command::Fold(fold) => self.record_fold(fold),
@@ -135,26 +135,26 @@ impl Catalog {
     /// Empties the backlog up to `through`, and changes the briefs that were waiting for that.
     fn archived(
         &mut self,
-        slot: SlotNumber,
+        segment: ArchiveSegmentNumber,
         through: CatalogVersion,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         // This is what makes a paused leader harmless. It may wake and fill a slot that has been
-        // pruned since, but slots are pruned only below `next_slot`, so it is never believed.
-        if slot != self.archive.next_slot {
-            return Err(Rejection::WrongSlot { next: self.archive.next_slot });
+        // pruned since, but slots are pruned only below `next_segment`, so it is never believed.
+        if segment != self.archive.next_segment {
+            return Err(Rejection::WrongSegment { next: self.archive.next_segment });
         }
-        self.archive.next_slot = slot.next();
+        self.archive.next_segment = segment.next();
         self.archive.through = through;
         while let Some(reveals) = Arc::make_mut(&mut self.backlog).pop_through(through) {
             match reveals {
                 Reveals::Nothing | Reveals::Topic(_) => {}
-                Reveals::Writable => self.all_briefed = version,
+                Reveals::Writable => self.assignments_version = version,
                 Reveals::Moves => self.reveal_moves(version),
                 Reveals::Sealed(shard, to) => {
                     if let Some(progress) = self.progress_mut(shard) {
                         progress.sealed = to;
-                        progress.briefed = version;
+                        progress.assignment_version = version;
                     }
                 }
             }

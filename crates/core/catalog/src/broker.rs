@@ -76,7 +76,7 @@ impl Catalog {
 
     pub(crate) fn check_registered(&self, brokers: &BTreeSet<BrokerId>) -> Result<(), Rejection> {
         match brokers.iter().find(|broker| !self.brokers.contains_key(broker)) {
-            Some(&stranger) => Err(Rejection::UnknownBroker(stranger)),
+            Some(&other) => Err(Rejection::UnknownBroker(other)),
             None => Ok(()),
         }
     }

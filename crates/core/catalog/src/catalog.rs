@@ -23,7 +23,7 @@ use crate::revival::Revival;
 use crate::roles::Roles;
 use crate::shards::Progress;
 use crate::topics::Topics;
-use crate::{BrokerInfo, Move, RollCall, ShardInfo, SlotNumber, Topic};
+use crate::{ArchiveSegmentNumber, BrokerInfo, Move, RollCall, ShardInfo, Topic};
 
 #[derive(Clone, Debug)]
 pub struct Catalog {
@@ -52,7 +52,7 @@ pub struct Catalog {
     pub(crate) orphan_search: Option<String>,
     pub(crate) next_producer: ProducerId,
     /// When something last changed that is in every shard's brief.
-    pub(crate) all_briefed: CatalogVersion,
+    pub(crate) assignments_version: CatalogVersion,
     pub(crate) writes: Writes,
     pub(crate) archive: ArchiveEnd,
     pub(crate) backlog: Arc<Backlog>,
@@ -87,10 +87,10 @@ pub(crate) enum Writes {
 /// How far the archive is known to go.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ArchiveEnd {
-    pub next_slot: SlotNumber,
+    pub next_segment: ArchiveSegmentNumber,
     pub through: CatalogVersion,
     /// The slot that began this generation, or this incarnation of the catalog.
-    pub claim: SlotNumber,
+    pub claim: ArchiveSegmentNumber,
 }
 
 impl Catalog {
@@ -115,7 +115,7 @@ impl Catalog {
             history: Arc::default(),
             orphan_search: None,
             next_producer: ProducerId(0),
-            all_briefed: CatalogVersion(0),
+            assignments_version: CatalogVersion(0),
             writes: Writes::Allowed(CatalogVersion(0)),
             archive: ArchiveEnd::default(),
             backlog: Arc::default(),

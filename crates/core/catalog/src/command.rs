@@ -14,7 +14,8 @@ use crate::backlog::Urgency;
 use crate::shards::MAX_SHARDS;
 use crate::topics::{MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
 use crate::{
-    BadSetting, BrokerInfo, HandOver, MAX_MOVES, MoveId, Salvage, SlotNumber, TopicOutline,
+    ArchiveSegmentNumber, BadSetting, BrokerInfo, FinalSeals, HandOver, MAX_MOVES, MoveId,
+    TopicOutline,
 };
 
 /// The archive keeps these for good, so what one does may change only with the cluster version.
@@ -77,11 +78,11 @@ pub enum Command {
         incarnation: Incarnation,
         /// The catalog chooses the replicas from these, or from all brokers if there are none.
         among: BTreeSet<BrokerId>,
-        salvage: Box<Salvage>,
+        salvage: Box<FinalSeals>,
     },
     /// The keeper's: this slot holds the commands up to `through`.
     Archived {
-        slot: SlotNumber,
+        segment: ArchiveSegmentNumber,
         through: CatalogVersion,
     },
     /// The keeper's: a later generation has claimed the archive.
@@ -126,7 +127,7 @@ pub enum Command {
         partition: PartitionId,
         id: MoveId,
     },
-    Access(weir_access::Change),
+    Access(weir_access::AccessChange),
     /// Never takes a later topic of the same name. One that is gone already is passed over.
     DeleteTopicById(TopicId),
     /// The leader's: every shard has logged the deletions up to this version, so their names may be
@@ -234,7 +235,7 @@ pub enum Rejection {
     #[error("the cluster is now in generation {current}")]
     WrongGeneration { current: Generation },
     #[error("the archive's next slot is {next}")]
-    WrongSlot { next: SlotNumber },
+    WrongSegment { next: ArchiveSegmentNumber },
     #[error(transparent)]
     History(#[from] HistoryRejection),
 

@@ -30,7 +30,7 @@ use crate::{Catalog, Outcome, Rejection, placement};
 /// The end of a surviving replica's log, after its last cut, as uploaded for a `Revive`. The lost
 /// replicas may have cut it elsewhere, so it is recorded only by the step that gives them up.
 #[derive(Clone, Debug, Default)]
-pub struct Salvage {
+pub struct FinalSeals {
     /// What the survivor knew to be committed, at its own offsets.
     pub committed: Option<Seal>,
     /// The rest of its log. A later leader may have given those offsets to other records, so these
@@ -41,9 +41,9 @@ pub struct Salvage {
 impl Catalog {
     /// Turns a wholly archived catalog into the next generation's, whose claim has the next slot.
     pub(crate) fn begin_generation(&mut self, brokers: u16) {
-        let (claim, version) = (self.archive.next_slot, self.archive.through.next());
-        self.archive = ArchiveEnd { next_slot: claim.next(), through: version, claim };
-        (self.version, self.all_briefed) = (version, version);
+        let (claim, version) = (self.archive.next_segment, self.archive.through.next());
+        self.archive = ArchiveEnd { next_segment: claim.next(), through: version, claim };
+        (self.version, self.assignments_version) = (version, version);
         self.generation = self.generation.next();
         self.founding.brokers = brokers;
         (self.brokers, self.roles, self.shards, self.moves) = Default::default();
@@ -52,7 +52,8 @@ impl Catalog {
         // A partition that the archive never heard of may be added again, on any shard.
         let incarnation = self.highest_incarnation().next();
         for progress in Arc::make_mut(&mut self.progress) {
-            *progress = Progress { incarnation, began: version, briefed: version, ..*progress };
+            *progress =
+                Progress { incarnation, began: version, assignment_version: version, ..*progress };
         }
 
         (self.revival, self.is_superseded) = (None, false);
@@ -86,7 +87,7 @@ impl Catalog {
         shard: ShardId,
         incarnation: Incarnation,
         among: &BTreeSet<BrokerId>,
-        salvage: Box<Salvage>,
+        salvage: Box<FinalSeals>,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.check_incarnation(shard, incarnation)?;
@@ -112,7 +113,8 @@ impl Catalog {
 
         if let Some(progress) = self.progress_mut(shard) {
             let incarnation = incarnation.next();
-            *progress = Progress { incarnation, began: version, briefed: version, ..*progress };
+            *progress =
+                Progress { incarnation, began: version, assignment_version: version, ..*progress };
         }
         self.start_incarnation(shard, replicas);
         self.forget_moves(|catalog, partition| catalog.shard_of(partition) == Some(shard));

@@ -15,14 +15,14 @@ pub const LATELY: Duration = Duration::from_secs(15 * 60);
 
 /// A broker of a cluster that takes writes was running at this time, by its own clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Heartbeat {
+pub struct BucketHeartbeat {
     pub cluster: ClusterId,
     pub generation: Generation,
     pub broker: BrokerId,
     pub at: Timestamp,
 }
 
-impl Heartbeat {
+impl BucketHeartbeat {
     pub async fn write(self, bucket: &dyn Bucket) -> Result<(), BucketError> {
         let key = self.key();
         let note = || vec!["A broker was running at the time in this key.\n".into()];

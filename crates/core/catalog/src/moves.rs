@@ -39,12 +39,12 @@ pub struct Move {
     /// `Some` once the partition has been handed over. Only shards can read it.
     pub producers: Option<Bytes>,
     /// Likewise: the version that handed it over, and the tenure that this ended.
-    pub(crate) left: Option<(CatalogVersion, Tenure)>,
+    pub(crate) left: Option<(CatalogVersion, PlacementEpoch)>,
 }
 
 /// A partition's time on its present shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Tenure {
+pub struct PlacementEpoch {
     /// How many times the partition has moved.
     pub moves: u32,
     /// The offset at which it arrived.
@@ -80,8 +80,8 @@ impl Catalog {
         &self.moves
     }
 
-    pub fn tenure(&self, partition: PartitionId) -> Option<Tenure> {
-        self.topics.get(partition.topic)?.tenures.get(partition.index as usize).copied()
+    pub fn placement_epoch(&self, partition: PartitionId) -> Option<PlacementEpoch> {
+        self.topics.get(partition.topic)?.placement_epochs.get(partition.index as usize).copied()
     }
 
     pub(crate) fn begin_moves(
@@ -136,7 +136,7 @@ impl Catalog {
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         let &Move { from, to, .. } = self.leaving(partition, id)?;
-        let before = self.tenure(partition).ok_or(Rejection::NotLeaving(partition))?;
+        let before = self.placement_epoch(partition).ok_or(Rejection::NotLeaving(partition))?;
         if end != self.sealed_end_past_holes(partition) {
             return Err(Rejection::NotLeaving(partition));
         }
@@ -144,8 +144,9 @@ impl Catalog {
         let first_epoch = before.shift.epoch(term) + EPOCH_GAP;
         let first_term = self.progress(to).incarnation.first_term();
         let shift = EpochShift(first_epoch.0.wrapping_sub(first_term.0).cast_signed());
-        let tenure = Tenure { moves: before.moves.saturating_add(1), from: end, shift };
-        Arc::make_mut(&mut self.topics).transfer(partition, to, tenure);
+        let placement_epoch =
+            PlacementEpoch { moves: before.moves.saturating_add(1), from: end, shift };
+        Arc::make_mut(&mut self.topics).transfer(partition, to, placement_epoch);
 
         let handed_over =
             Move { id, from, to, producers: Some(producers), left: Some((version, before)) };
@@ -156,10 +157,13 @@ impl Catalog {
     /// The shard and the tenure that briefs still give a partition whose hand-over is not archived.
     /// Were the target told sooner, a catalog that lost the hand-over would give the partition back
     /// to the source, without the records that the target had taken.
-    pub(crate) fn unarchived_hand_over(&self, partition: PartitionId) -> Option<(ShardId, Tenure)> {
+    pub(crate) fn unarchived_hand_over(
+        &self,
+        partition: PartitionId,
+    ) -> Option<(ShardId, PlacementEpoch)> {
         let moving = self.moves.get(&partition)?;
-        let (at, tenure) = moving.left?;
-        (at > self.archive.through).then_some((moving.from, tenure))
+        let (at, placement_epoch) = moving.left?;
+        (at > self.archive.through).then_some((moving.from, placement_epoch))
     }
 
     pub(crate) fn arrived(&mut self, partition: PartitionId, id: MoveId) -> Accepted {

@@ -6,7 +6,7 @@ use weir_index::{Bucket, OBJECTS, probe, retry};
 use weir_types::{BootId, Timestamp};
 
 use crate::archive::{Archive, Body, catch_up, read_catalog, try_read_catalog};
-use crate::{ArchiveError, Catalog, Heartbeat, RollCall};
+use crate::{ArchiveError, BucketHeartbeat, Catalog, RollCall};
 
 /// Fails if a cluster has used the bucket, so that empty disks never found a new one over it.
 pub async fn check_unused(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
@@ -22,14 +22,14 @@ pub async fn check_unused(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
 pub async fn claim_unused(bucket: &dyn Bucket, catalog: &Catalog) -> Result<(), ArchiveError> {
     check_unused(bucket).await?;
     probe(bucket).await?;
-    let found = Archive(bucket).fill(catalog.first_slot()).await?.founding.cluster;
+    let found = Archive(bucket).fill(catalog.first_segment()).await?.founding.cluster;
     if found == catalog.cluster() { Ok(()) } else { Err(ArchiveError::Foreign { found }) }
 }
 
 /// Fails if any broker of the archive's present generation is running and can reach the bucket.
 /// To find that none is takes [`ROLL_CALL_LASTS`](crate::ROLL_CALL_LASTS).
 pub async fn check_not_running(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
-    let newest = Archive(bucket).newest_slot().await?.ok_or(ArchiveError::Empty)?;
+    let newest = Archive(bucket).newest_segment().await?.ok_or(ArchiveError::Empty)?;
     let running = RollCall(newest.founding.cluster, newest.generation).call(bucket).await?;
     running.first().map_or(Ok(()), |&broker| Err(ArchiveError::StillRunning { broker }))
 }
@@ -40,9 +40,9 @@ pub async fn check_not_lately_running(
     bucket: &dyn Bucket,
     now: Timestamp,
 ) -> Result<(), ArchiveError> {
-    let newest = Archive(bucket).newest_slot().await?.ok_or(ArchiveError::Empty)?;
-    match Heartbeat::recent(bucket, newest.founding.cluster, newest.generation, now).await? {
-        Some(Heartbeat { broker, at, .. }) => {
+    let newest = Archive(bucket).newest_segment().await?.ok_or(ArchiveError::Empty)?;
+    match BucketHeartbeat::recent(bucket, newest.founding.cluster, newest.generation, now).await? {
+        Some(BucketHeartbeat { broker, at, .. }) => {
             let ago = Duration::from_millis(now.0.saturating_sub(at.0).try_into().unwrap_or(0));
             Err(ArchiveError::LatelyRunning { broker, ago })
         }
@@ -74,7 +74,7 @@ pub async fn restore(
     let (archive, body) = (Archive(bucket), Body::Claim { brokers, by: boot_id });
     loop {
         match try_restore(archive, &body).await {
-            Err(ArchiveError::Overtaken { slot }) => archive.give_notice(slot).await?,
+            Err(ArchiveError::Overtaken { segment }) => archive.give_notice(segment).await?,
             result => return result,
         }
     }
@@ -83,7 +83,7 @@ pub async fn restore(
 async fn try_restore(archive: Archive<'_>, body: &Body) -> Result<Catalog, ArchiveError> {
     let (mut catalog, _) = try_read_catalog(archive).await?;
     probe(archive.0).await?;
-    let first_tried = catalog.archive.next_slot;
+    let first_tried = catalog.archive.next_segment;
     let claimed = claim(archive, &mut catalog, body).await;
     // A claim in a slot that had been pruned fences nobody.
     archive.check_never_pruned(first_tried).await?;
@@ -100,7 +100,7 @@ async fn claim(
     body: &Body,
 ) -> Result<(), ArchiveError> {
     loop {
-        let held = archive.fill(catalog.next_slot(body.clone())).await?;
+        let held = archive.fill(catalog.next_segment(body.clone())).await?;
         let (number, won) = (held.number, held.body == *body);
         catalog.replay(held)?;
         if won {

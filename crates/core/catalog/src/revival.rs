@@ -74,9 +74,9 @@ impl Catalog {
 
     /// Turns a wholly archived catalog into the next incarnation's, whose claim has the next slot.
     pub(crate) fn begin_incarnation(&mut self, up: &BTreeSet<BrokerId>) {
-        let (claim, version) = (self.archive.next_slot, self.archive.through + VERSIONS_SKIPPED);
-        self.archive = ArchiveEnd { next_slot: claim.next(), through: version, claim };
-        (self.version, self.all_briefed) = (version, version);
+        let (claim, version) = (self.archive.next_segment, self.archive.through + VERSIONS_SKIPPED);
+        self.archive = ArchiveEnd { next_segment: claim.next(), through: version, claim };
+        (self.version, self.assignments_version) = (version, version);
         (self.incarnation, self.is_superseded) = (self.incarnation.next(), false);
 
         let mut candidates = (*self.brokers).clone();
@@ -136,7 +136,7 @@ impl Catalog {
                 self.delete_topic(id, version);
             }
         }
-        self.all_briefed = version;
+        self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(id)))
     }
 

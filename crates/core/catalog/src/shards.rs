@@ -42,7 +42,7 @@ pub(crate) struct Progress {
     /// The time of the last recorded cut whose time is known.
     pub recorded_until: Option<Timestamp>,
     /// When something last changed that is in this shard's brief alone.
-    pub briefed: CatalogVersion,
+    pub assignment_version: CatalogVersion,
 }
 
 impl Catalog {
@@ -76,8 +76,12 @@ impl Catalog {
         // Like a revived shard, a new one is not seeded before the archive knows of it.
         // Its epochs start no lower than the others': it may get a partition that a restore lost.
         let incarnation = self.highest_incarnation();
-        let progress =
-            Progress { incarnation, began: version, briefed: version, ..Progress::default() };
+        let progress = Progress {
+            incarnation,
+            began: version,
+            assignment_version: version,
+            ..Progress::default()
+        };
         Arc::make_mut(&mut self.progress).resize(total.into(), progress);
         for (id, replicas) in (first as u16..).zip(placed) {
             self.start_incarnation(ShardId(id), replicas);

@@ -10,7 +10,7 @@ use weir_index::Bucket;
 use weir_types::{BootId, BrokerId};
 
 use crate::archive::{Archive, Body, catch_up, read_catalog};
-use crate::{ArchiveError, Catalog, SlotNumber};
+use crate::{ArchiveError, ArchiveSegmentNumber, Catalog};
 
 /// A catalog that takes this many slots from under the revival has a majority, and is at work.
 const MOST_RACES_LOST: usize = 8;
@@ -26,18 +26,20 @@ pub async fn revive(
     let archive = Archive(bucket);
     let mut catalog = match read_catalog(archive).await {
         Ok((catalog, _)) => catalog,
-        Err(ArchiveError::Empty) if survivor.archive.next_slot == SlotNumber::FIRST => {
+        Err(ArchiveError::Empty)
+            if survivor.archive.next_segment == ArchiveSegmentNumber::FIRST =>
+        {
             Catalog::found(survivor.founding)
         }
         Err(error) => return Err(error),
     };
-    let (first_tried, claim) = (catalog.archive.next_slot, Body::Revival { up, by: boot_id });
+    let (first_tried, claim) = (catalog.archive.next_segment, Body::Revival { up, by: boot_id });
     let mut races_lost = 0;
     loop {
         check_descent(survivor, &catalog)?;
         let own = survivor.unarchived_beyond(catalog.archive);
         let body = own.filter(|own| follows_on(&catalog, own)).unwrap_or_else(|| claim.clone());
-        let held = archive.fill(catalog.next_slot(body.clone())).await?;
+        let held = archive.fill(catalog.next_segment(body.clone())).await?;
         let is_won = held.body == body;
         catalog.replay(held)?;
         if is_won && body == claim {
@@ -58,7 +60,7 @@ pub async fn revive(
 /// If every voter's disk was rolled back, they may have gone another way than the archive. One
 /// command of theirs that cannot be replayed would spoil it for good.
 fn follows_on(archived: &Catalog, body: &Body) -> bool {
-    archived.clone().replay(archived.next_slot(body.clone())).is_ok()
+    archived.clone().replay(archived.next_segment(body.clone())).is_ok()
 }
 
 /// The archive must be this cluster's, and hold all that the survivor knows to be archived.
@@ -67,8 +69,8 @@ fn check_descent(survivor: &Catalog, archived: &Catalog) -> Result<(), ArchiveEr
         Err(ArchiveError::Foreign { found: archived.cluster() })
     } else if archived.generation > survivor.generation {
         Err(ArchiveError::Fenced { by: archived.generation })
-    } else if archived.archive.next_slot < survivor.archive.next_slot {
-        Err(ArchiveError::EndsEarly { at: archived.archive.next_slot })
+    } else if archived.archive.next_segment < survivor.archive.next_segment {
+        Err(ArchiveError::EndsEarly { at: archived.archive.next_segment })
     } else {
         Ok(())
     }

@@ -29,7 +29,7 @@ impl Catalog {
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
         topics.grow(id, partitions, &shards);
-        self.all_briefed = version;
+        self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Created(id), Reveals::Topic(id)))
     }
 
@@ -39,7 +39,7 @@ impl Catalog {
         Arc::make_mut(&mut self.topics).delete(id);
         self.forget_moves(|_, partition| partition.topic == id);
         self.note_deletion(id);
-        self.all_briefed = version;
+        self.assignments_version = version;
         Accepted::Changed(Outcome::Done, Reveals::Topic(id))
     }
 
@@ -63,7 +63,7 @@ impl Catalog {
         }
         let shards = self.open_shards();
         Arc::make_mut(&mut self.topics).grow(id, partitions, &shards);
-        self.all_briefed = version;
+        self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(id)))
     }
 

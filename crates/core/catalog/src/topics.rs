@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use weir_types::{Offset, PartitionId, ShardId, TopicId};
 
 use crate::numbering::Numbering;
-use crate::{Rejection, Tenure, TopicSettings};
+use crate::{PlacementEpoch, Rejection, TopicSettings};
 
 pub(crate) const MAX_TOPICS: usize = 10_000;
 pub(crate) const MAX_PARTITIONS_PER_TOPIC: u32 = 10_000;
@@ -24,7 +24,7 @@ pub struct Topic {
     /// By partition.
     pub shards: Vec<ShardId>,
     /// By partition.
-    pub tenures: Vec<Tenure>,
+    pub placement_epochs: Vec<PlacementEpoch>,
     pub settings: TopicSettings,
     /// By partition.
     pub(crate) numberings: Vec<Numbering>,
@@ -121,7 +121,7 @@ impl Topics {
             id,
             name: name.to_owned(),
             shards: Vec::new(),
-            tenures: Vec::new(),
+            placement_epochs: Vec::new(),
             settings,
             numberings: Vec::new(),
             fresh_start: Offset(0),
@@ -135,7 +135,7 @@ impl Topics {
         for &(shard, first) in partitions.iter().skip(topic.shards.len()) {
             *self.partitions_on.entry(shard).or_default() += 1;
             topic.shards.push(shard);
-            topic.tenures.push(Tenure::default());
+            topic.placement_epochs.push(PlacementEpoch::default());
             topic.numberings.push(Numbering::starting_at(first));
         }
     }
@@ -160,15 +160,20 @@ impl Topics {
             load.of_all += 1;
             self.partitions_on.insert(load.shard, load.of_all);
             topic.shards.push(load.shard);
-            topic.tenures.push(Tenure::default());
+            topic.placement_epochs.push(PlacementEpoch::default());
             topic.numberings.push(Numbering::starting_at(topic.fresh_start));
         }
     }
 
-    pub fn transfer(&mut self, partition: PartitionId, to: ShardId, tenure: Tenure) {
+    pub fn transfer(
+        &mut self,
+        partition: PartitionId,
+        to: ShardId,
+        placement_epoch: PlacementEpoch,
+    ) {
         let Some(topic) = self.get_mut(partition.topic) else { return };
         let from = std::mem::replace(&mut topic.shards[partition.index as usize], to);
-        topic.tenures[partition.index as usize] = tenure;
+        topic.placement_epochs[partition.index as usize] = placement_epoch;
         self.partitions_on.entry(from).and_modify(|count| *count -= 1);
         *self.partitions_on.entry(to).or_default() += 1;
     }

@@ -4,11 +4,11 @@
 //! Under a running cluster, it forgives what the cluster has let go of meanwhile.
 
 use serde::Serialize;
-use weir_index::{Audit, Bucket, Listing, ObjectKey, ReadFailure, Verdict, audit};
+use weir_index::{Audit, Bucket, Listing, ObjectKey, ObjectStatus, ReadFailure, audit};
 use weir_types::{ClusterId, Generation};
 
 use crate::archive::{Archive, read_catalog};
-use crate::{ArchiveError, Catalog, SlotNumber};
+use crate::{ArchiveError, ArchiveSegmentNumber, Catalog};
 
 /// Beyond this many, problems and orphans are counted and not named.
 const MAX_NAMED: usize = 1000;
@@ -103,8 +103,8 @@ async fn read_archive(archive: Archive<'_>, report: &mut Report) -> Result<Catal
     damage.iter().for_each(|error| report.note(error));
     // A replay may start after these, but neither is ever pruned, and the generation before is
     // fenced by the second.
-    for slot in [SlotNumber::FIRST, catalog.archive.claim] {
-        if let Err(error) = archive.existing_slot(slot).await {
+    for segment in [ArchiveSegmentNumber::FIRST, catalog.archive.claim] {
+        if let Err(error) = archive.existing_segment(segment).await {
             report.note(error);
         }
     }
@@ -125,10 +125,10 @@ async fn find_orphans(
             else {
                 continue;
             };
-            match judge.verdict(&key, catalog.progress(key.range.shard).incarnation).await {
-                Ok(Verdict::Named | Verdict::Foreign) => {}
-                Ok(Verdict::Pending) => report.pending += 1,
-                Ok(Verdict::Orphan) => {
+            match judge.status(&key, catalog.progress(key.range.shard).incarnation).await {
+                Ok(ObjectStatus::Named | ObjectStatus::Foreign) => {}
+                Ok(ObjectStatus::Pending) => report.pending += 1,
+                Ok(ObjectStatus::Orphan) => {
                     report.orphans += 1;
                     report.orphan_bytes += listed.size;
                     if report.orphan_keys.len() < MAX_NAMED {

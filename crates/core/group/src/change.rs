@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_types::{PartitionId, ShardId};
 
-use crate::{Committed, GroupRefusal, Roster, Split};
+use crate::{Committed, GroupMetadata, GroupRefusal, Split};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupChange {
@@ -15,10 +15,10 @@ pub enum GroupChange {
         from_member: bool,
         offsets: Vec<(PartitionId, Committed)>,
     },
-    Roster {
+    GroupMetadata {
         group: String,
         charge: Charge,
-        roster: Arc<Roster>,
+        group_metadata: Arc<GroupMetadata>,
     },
     Delete {
         group: String,

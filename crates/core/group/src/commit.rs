@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use weir_types::{Offset, PartitionId};
 
-use crate::horizon::Horizon;
+use crate::topic_id_fence::TopicIdFence;
 use crate::{Caller, Committed, GroupRefusal, limits};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -49,31 +49,31 @@ pub(crate) struct Screened {
     pub results: Vec<Result<(), GroupRefusal>>,
     pub offsets: Vec<(PartitionId, Committed)>,
     /// Some were for a topic that is beyond the member's horizon.
-    pub has_namesakes: bool,
+    pub has_recreated_topics: bool,
 }
 
 impl Commit {
     /// Takes the offsets and resets out of it.
-    pub(crate) fn screen(&mut self, horizon: Horizon) -> Screened {
+    pub(crate) fn screen(&mut self, fence: TopicIdFence) -> Screened {
         let ends = &self.ends;
         let given = self.offsets.drain(..).map(|(id, it)| (id, check(it, ends.get(&id))));
         let resets = self.resets.drain(..).map(|(id, to)| (id, resolve(to, ends.get(&id))));
 
         let (mut results, mut offsets, mut in_doubt) = (Vec::new(), Vec::new(), Vec::new());
         for (partition, checked) in given.chain(resets) {
-            if horizon.excludes(partition.topic) {
+            if fence.excludes(partition.topic) {
                 in_doubt.push(partition);
                 results.push(Err(GroupRefusal::UnknownMember));
             } else {
                 results.push(checked.map(|committed| offsets.push((partition, committed))));
             }
         }
-        let has_namesakes = self.caller.is_some() && !in_doubt.is_empty();
-        if has_namesakes {
+        let has_recreated_topics = self.caller.is_some() && !in_doubt.is_empty();
+        if has_recreated_topics {
             // Told "nowhere", it might start at the end, past records that it has not read.
             offsets.extend(in_doubt.into_iter().map(|partition| (partition, Committed::default())));
         }
-        Screened { results, offsets, has_namesakes }
+        Screened { results, offsets, has_recreated_topics }
     }
 }
 

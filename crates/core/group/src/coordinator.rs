@@ -9,15 +9,15 @@ use weir_types::{Moment, PartitionId, Term, Ticket};
 
 use crate::commit::Screened;
 use crate::expiry::Expiry;
-use crate::horizon::Horizon;
 use crate::live::LiveGroups;
 use crate::member_id::MemberIds;
 use crate::membership::GroupMembership;
 use crate::outbox::{Awaited, Outbox};
 use crate::queue::Queue;
+use crate::topic_id_fence::TopicIdFence;
 use crate::{
-    ChangeId, Commit, ExpiryRules, GroupChange, GroupEffect, GroupOutcome, GroupRefusal,
-    GroupReply, GroupRequest, Groups, Join, Leave, Roster, Topics, inspection, limits,
+    ChangeId, Commit, ExpiryRules, GroupChange, GroupEffect, GroupMetadata, GroupOutcome,
+    GroupRefusal, GroupReply, GroupRequest, Groups, Join, KnownTopics, Leave, inspection, limits,
 };
 
 /// The timers of one poll stop at the group that brings them to this many members.
@@ -45,7 +45,7 @@ impl Coordinator {
             outbox: Outbox::default(),
         };
         for (name, group) in groups.after(None) {
-            if !group.roster().members.is_empty() {
+            if !group.group_metadata().members.is_empty() {
                 coordinator.advance(now, groups, name);
             }
         }
@@ -61,7 +61,7 @@ impl Coordinator {
         &mut self,
         now: Moment,
         groups: &Groups,
-        topics: &dyn Topics,
+        topics: &dyn KnownTopics,
         ticket: Ticket,
         request: GroupRequest,
         out: &mut Vec<GroupEffect>,
@@ -92,7 +92,7 @@ impl Coordinator {
     ) {
         let outcome = outcome.unwrap_or(GroupOutcome::Refused(GroupRefusal::Unavailable));
         match self.outbox.awaited.remove(&change) {
-            Some(Awaited::Roster { group }) if self.live.get(&group).is_some() => {
+            Some(Awaited::GroupMetadata { group }) if self.live.get(&group).is_some() => {
                 self.with_group(now, groups, &group, "", |membership, this| {
                     membership.saved(now, change, outcome, &mut this.outbox);
                 });
@@ -108,7 +108,7 @@ impl Coordinator {
         &mut self,
         now: Moment,
         groups: &Groups,
-        topics: &dyn Topics,
+        topics: &dyn KnownTopics,
         out: &mut Vec<GroupEffect>,
     ) {
         if now < self.next_wake() {
@@ -167,7 +167,7 @@ impl Coordinator {
     }
 
     fn flush(&mut self, now: Moment, out: &mut Vec<GroupEffect>) {
-        self.queue.charge_for_logging(now, std::mem::take(&mut self.outbox.roster_bytes));
+        self.queue.charge_for_logging(now, std::mem::take(&mut self.outbox.group_metadata_bytes));
         out.append(&mut self.outbox.effects);
     }
 
@@ -207,7 +207,7 @@ impl Coordinator {
         &mut self,
         now: Moment,
         groups: &Groups,
-        topics: &dyn Topics,
+        topics: &dyn KnownTopics,
         ticket: Ticket,
         request: GroupRequest,
     ) {
@@ -226,7 +226,7 @@ impl Coordinator {
         &mut self,
         now: Moment,
         groups: &Groups,
-        topics: &dyn Topics,
+        topics: &dyn KnownTopics,
         ticket: Ticket,
         request: GroupRequest,
     ) -> Result<Option<GroupReply>, GroupRefusal> {
@@ -246,9 +246,10 @@ impl Coordinator {
                 })?;
                 None
             }
-            GroupRequest::Heartbeat(beat) => {
-                let live = self.live.get_mut(&beat.group).ok_or(GroupRefusal::UnknownMember)?;
-                live.heartbeat(now, &beat.caller)?;
+            GroupRequest::Heartbeat(heartbeat) => {
+                let live =
+                    self.live.get_mut(&heartbeat.group).ok_or(GroupRefusal::UnknownMember)?;
+                live.heartbeat(now, &heartbeat.caller)?;
                 Some(GroupReply::Done)
             }
             GroupRequest::Leave(leave) => Some(self.leave(now, groups, &leave)),
@@ -319,17 +320,17 @@ impl Coordinator {
         ticket: Ticket,
         mut commit: Commit,
     ) -> Result<Option<GroupReply>, GroupRefusal> {
-        let horizon = match self.live.get_mut(&commit.group) {
+        let fence = match self.live.get_mut(&commit.group) {
             Some(live) => {
                 live.permit_commit(now, commit.caller.as_ref())?;
-                live.horizon(commit.caller.as_ref())
+                live.fence(commit.caller.as_ref())
             }
             None if commit.caller.is_some() => return Err(GroupRefusal::UnknownMember),
-            None => Horizon::NONE,
+            None => TopicIdFence::NONE,
         };
-        let Screened { results, offsets, has_namesakes } = commit.screen(horizon);
+        let Screened { results, offsets, has_recreated_topics } = commit.screen(fence);
         let Commit { group, user, caller, .. } = commit;
-        if let Some(caller) = caller.as_ref().filter(|_| has_namesakes) {
+        if let Some(caller) = caller.as_ref().filter(|_| has_recreated_topics) {
             self.with_group(now, groups, &group, "", |membership, this| {
                 membership.expel(now, &caller.member, &mut this.outbox);
             });
@@ -382,9 +383,11 @@ impl Coordinator {
     ) -> T {
         let mut membership = self.live.take(name).unwrap_or_else(|| match groups.get(name) {
             Some(group) => {
-                GroupMembership::new(name.into(), group.owner.clone(), group.roster(), now)
+                GroupMembership::new(name.into(), group.owner.clone(), group.group_metadata(), now)
             }
-            None => GroupMembership::new(name.into(), founder.into(), &Roster::default(), now),
+            None => {
+                GroupMembership::new(name.into(), founder.into(), &GroupMetadata::default(), now)
+            }
         });
         let result = event(&mut membership, self);
         membership.advance(now, &mut self.outbox);

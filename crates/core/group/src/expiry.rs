@@ -11,7 +11,7 @@ use weir_types::{Moment, PartitionId};
 
 use crate::groups::Group;
 use crate::outbox::{Awaited, Outbox};
-use crate::{ChangeCount, ChangeId, Committed, GroupChange, Groups, Topics, limits};
+use crate::{ChangeCount, ChangeId, Committed, GroupChange, Groups, KnownTopics, limits};
 
 /// A step ends with the group that brings it to this many offsets, counting 64 for each group.
 const OFFSETS_IN_A_STEP: usize = 4096;
@@ -78,7 +78,7 @@ impl Expiry {
         &mut self,
         now: Moment,
         groups: &Groups,
-        topics: &dyn Topics,
+        topics: &dyn KnownTopics,
         is_live: impl Fn(&str) -> bool,
         out: &mut Outbox,
     ) {
@@ -124,10 +124,13 @@ impl Expiry {
         name: &str,
         group: &Group,
         groups: &Groups,
-        topics: &dyn Topics,
+        topics: &dyn KnownTopics,
         out: &mut Outbox,
     ) {
-        assert!(group.roster().members.is_empty(), "group {name} has members, but is not live");
+        assert!(
+            group.group_metadata().members.is_empty(),
+            "group {name} has members, but is not live"
+        );
         let partitions = if self.rules.is_past_retention(groups, group) {
             None
         } else {

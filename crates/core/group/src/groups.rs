@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use weir_types::{PartitionId, TopicId};
 
-use crate::roster::StoredRoster;
+use crate::group_metadata::StoredMetadata;
 use crate::shares::Shares;
 use crate::{
-    ChangeCount, Charge, Committed, GroupChange, GroupOutcome, GroupRefusal, Roster, Split, limits,
+    ChangeCount, Charge, Committed, GroupChange, GroupMetadata, GroupOutcome, GroupRefusal, Split,
+    limits,
 };
 
 /// A clone shares every group with the original until one of them changes it.
@@ -39,7 +40,7 @@ pub(crate) struct Group {
     /// Its last commit or roster, and the groups' clock then.
     pub last_change: ChangeCount,
     pub last_change_at: Duration,
-    pub stored: StoredRoster,
+    pub stored: StoredMetadata,
     pub weight: usize,
 }
 
@@ -49,7 +50,9 @@ impl Groups {
             GroupChange::Commit { group, charge, from_member, offsets } => {
                 self.commit(group, charge, *from_member, offsets)
             }
-            GroupChange::Roster { group, charge, roster } => self.set_roster(group, charge, roster),
+            GroupChange::GroupMetadata { group, charge, group_metadata } => {
+                self.set_metadata(group, charge, group_metadata)
+            }
             GroupChange::Delete { group } => self.delete(group),
             GroupChange::DeleteOffsets { group, partitions } => {
                 self.delete_offsets(group, partitions)
@@ -124,8 +127,8 @@ impl Groups {
         groups.map(|(name, group)| (&**name, &**group))
     }
 
-    pub(crate) fn roster(&self, group: &str) -> Option<&Roster> {
-        self.get(group).map(Group::roster)
+    pub(crate) fn group_metadata(&self, group: &str) -> Option<&GroupMetadata> {
+        self.get(group).map(Group::group_metadata)
     }
 
     pub(crate) fn changes(&self) -> ChangeCount {
@@ -162,7 +165,7 @@ impl Groups {
     /// Weighs a group that is not here yet, and counts it against its owner.
     pub(crate) fn insert(&mut self, name: &str, mut group: Group) {
         let offsets: usize = group.offsets.values().map(offset_weight).sum();
-        group.weight = bare_weight(name, &group.owner) + group.roster().weight() + offsets;
+        group.weight = bare_weight(name, &group.owner) + group.group_metadata().weight() + offsets;
         self.weights.replace(&group.owner, 0, group.weight);
         self.counts.replace(&group.owner, 0, 1);
         let earlier = self.groups.insert(name.into(), Arc::new(group));
@@ -194,21 +197,23 @@ impl Groups {
         Ok(GroupOutcome::Each(results))
     }
 
-    fn set_roster(
+    fn set_metadata(
         &mut self,
         name: &str,
         charge: &Charge,
-        roster: &Arc<Roster>,
+        group_metadata: &Arc<GroupMetadata>,
     ) -> Result<GroupOutcome, GroupRefusal> {
         // The last member's leaving is never refused, or it would be proposed again for ever. The
         // group may since have been deleted, or may never have had room for its members.
-        if roster.members.is_empty() && !self.groups.contains_key(name) {
+        if group_metadata.members.is_empty() && !self.groups.contains_key(name) {
             return Ok(GroupOutcome::Done);
         }
         self.grow(name, charge, |group, most| {
-            match group.reweigh(group.roster().weight(), roster.weight(), most) {
-                Ok(()) => group.stored = roster.clone().into(),
-                Err(_) if roster.members.is_empty() && group.roster().members.is_empty() => {}
+            match group.reweigh(group.group_metadata().weight(), group_metadata.weight(), most) {
+                Ok(()) => group.stored = group_metadata.clone().into(),
+                Err(_)
+                    if group_metadata.members.is_empty()
+                        && group.group_metadata().members.is_empty() => {}
                 Err(refusal) => return Err(refusal),
             }
             Ok(GroupOutcome::Done)
@@ -305,12 +310,12 @@ impl Groups {
 }
 
 impl Group {
-    pub fn roster(&self) -> &Roster {
-        &self.stored.roster
+    pub fn group_metadata(&self) -> &GroupMetadata {
+        &self.stored.group_metadata
     }
 
     pub fn is_empty(&self) -> bool {
-        self.offsets.is_empty() && self.roster().members.is_empty()
+        self.offsets.is_empty() && self.group_metadata().members.is_empty()
     }
 
     /// Leaps from one to the next, as a shard's groups may have a million offsets in a few topics.

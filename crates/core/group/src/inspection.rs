@@ -9,8 +9,8 @@ use weir_types::PartitionId;
 use crate::live::LiveGroups;
 use crate::membership::GroupMembership;
 use crate::{
-    Committed, DescribedMember, Description, GroupRefusal, GroupState, Groups, Listing, limits,
-    subscription,
+    Committed, DescribedMember, Description, GroupListing, GroupRefusal, GroupState, Groups,
+    limits, subscription,
 };
 
 pub(crate) fn offsets(
@@ -36,7 +36,7 @@ pub(crate) fn page_of_offsets(
     offsets.take(limits::PARTITIONS_AT_ONCE).map(|(id, it)| (*id, Some(it.clone()))).collect()
 }
 
-pub(crate) fn list(groups: &Groups, live: &LiveGroups, after: Option<&str>) -> Vec<Listing> {
+pub(crate) fn list(groups: &Groups, live: &LiveGroups, after: Option<&str>) -> Vec<GroupListing> {
     let stored = groups.after(after).map(|(name, _)| name).take(limits::LISTED_AT_ONCE);
     let names =
         BTreeSet::from_iter(stored.chain(live.names_after(after).take(limits::LISTED_AT_ONCE)));
@@ -44,13 +44,15 @@ pub(crate) fn list(groups: &Groups, live: &LiveGroups, after: Option<&str>) -> V
     first.map(|name| listing(groups, name, live.get(name))).collect()
 }
 
-fn listing(groups: &Groups, group: &str, live: Option<&GroupMembership>) -> Listing {
-    let (state, protocol_type) = match (live, groups.roster(group)) {
+fn listing(groups: &Groups, group: &str, live: Option<&GroupMembership>) -> GroupListing {
+    let (state, protocol_type) = match (live, groups.group_metadata(group)) {
         (Some(live), _) => (live.state(), live.agreement.protocol_type.clone()),
-        (None, Some(roster)) => (GroupState::Empty, roster.agreement.protocol_type.clone()),
+        (None, Some(group_metadata)) => {
+            (GroupState::Empty, group_metadata.agreement.protocol_type.clone())
+        }
         (None, None) => (GroupState::Dead, String::new()),
     };
-    Listing { group: group.to_owned(), protocol_type, state }
+    GroupListing { group: group.to_owned(), protocol_type, state }
 }
 
 pub(crate) fn description(
@@ -58,7 +60,7 @@ pub(crate) fn description(
     group: &str,
     live: Option<&GroupMembership>,
 ) -> Description {
-    let Listing { state, protocol_type, .. } = listing(groups, group, live);
+    let GroupListing { state, protocol_type, .. } = listing(groups, group, live);
     let protocol =
         live.filter(|_| state == GroupState::Stable).map(|live| &live.agreement.protocol);
     let members = live.into_iter().flat_map(|live| &live.members).map(|(id, member)| {

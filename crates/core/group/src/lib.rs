@@ -9,7 +9,7 @@
 //! hears the outcome, and only then sends the `reply`.
 //!
 //! What groups may take is in `limits`, and `shares` divides that among users. A costly request waits
-//! in the `queue`, and a costly roster for its `roster_pace`. `expiry` gives back what idle groups no
+//! in the `queue`, and a costly roster for its `metadata_pace`. `expiry` gives back what idle groups no
 //! longer need, and `split` says which shard holds a group.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -19,32 +19,32 @@ mod commit;
 mod coordinator;
 mod expiry;
 mod format;
+mod group_metadata;
 mod groups;
-mod horizon;
 mod inspection;
 pub mod limits;
 mod live;
 mod member;
 mod member_id;
 mod membership;
+mod metadata_pace;
 mod outbox;
 mod queue;
 mod reply;
 mod request;
-mod roster;
-mod roster_pace;
 mod shares;
 mod split;
 mod subscription;
+mod topic_id_fence;
 
 pub use change::{ChangeCount, ChangeId, Charge, GroupChange, GroupOutcome};
 pub use commit::{Commit, End, Reset};
 pub use coordinator::Coordinator;
 pub use expiry::ExpiryRules;
+pub use group_metadata::GroupMetadata;
 pub use groups::Groups;
-pub use horizon::Topics;
 pub use outbox::GroupEffect;
 pub use reply::*;
 pub use request::*;
-pub use roster::Roster;
 pub use split::{Split, shard_of};
+pub use topic_id_fence::KnownTopics;

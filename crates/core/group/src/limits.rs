@@ -24,7 +24,7 @@ pub const LIVE_BYTES: usize = 64 << 20;
 /// What a coordinator's own records of a group take.
 pub const LIVE_GROUP_OVERHEAD: usize = 1024;
 /// The members of one group. Their roster has to fit in one log entry.
-pub const ROSTER_BYTES: usize = 4 << 20;
+pub const GROUP_METADATA_BYTES: usize = 4 << 20;
 /// In one group. A join looks at every one of them.
 pub const MEMBERS: usize = 4096;
 pub const PROTOCOLS: usize = 16;

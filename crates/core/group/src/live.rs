@@ -50,7 +50,7 @@ impl LiveGroups {
 
     /// The most that a group which has been taken out may weigh.
     pub fn room_for(&self, membership: &GroupMembership) -> usize {
-        self.weights.room(&membership.owner, limits::LIVE_BYTES).min(limits::ROSTER_BYTES)
+        self.weights.room(&membership.owner, limits::LIVE_BYTES).min(limits::GROUP_METADATA_BYTES)
     }
 
     /// The owner whose members are nearest to their limit, and how near, in percent.

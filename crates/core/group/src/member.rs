@@ -7,23 +7,23 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_types::{Moment, Ticket};
 
-use crate::horizon::Horizon;
+use crate::group_metadata::Profile;
 use crate::outbox::Outbox;
-use crate::roster::Profile;
+use crate::topic_id_fence::TopicIdFence;
 use crate::{GroupRefusal, GroupReply, Join, Protocol, limits};
 
 pub(crate) struct Member {
     /// Shared with the roster, so that a new coordinator has little to copy.
     pub profile: Arc<Profile>,
-    pub horizon: Horizon,
+    pub fence: TopicIdFence,
     heard: Moment,
     /// Its join while the group gathers joins, and its sync at any other time.
     held: Option<Ticket>,
 }
 
 impl Member {
-    pub fn new(profile: Arc<Profile>, horizon: Horizon, now: Moment) -> Self {
-        Self { profile, horizon, heard: now, held: None }
+    pub fn new(profile: Arc<Profile>, fence: TopicIdFence, now: Moment) -> Self {
+        Self { profile, fence, heard: now, held: None }
     }
 
     pub fn assign(&mut self, assignment: Bytes) {

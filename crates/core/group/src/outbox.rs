@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use weir_types::Ticket;
 
-use crate::roster_pace::RosterPace;
+use crate::metadata_pace::MetadataPace;
 use crate::{ChangeId, Charge, GroupChange, GroupOutcome, GroupRefusal, GroupReply};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,14 +23,14 @@ pub(crate) struct Outbox {
     /// What the shard's groups may weigh.
     pub limit: usize,
     /// The weight of the rosters among `effects`.
-    pub roster_bytes: usize,
-    pub roster_pace: RosterPace,
+    pub group_metadata_bytes: usize,
+    pub metadata_pace: MetadataPace,
     proposals: u64,
 }
 
 /// Who waits for a proposal.
 pub(crate) enum Awaited {
-    Roster {
+    GroupMetadata {
         group: String,
     },
     Nobody,
@@ -56,8 +56,8 @@ impl Outbox {
     }
 
     pub fn propose(&mut self, change: GroupChange, awaited: Awaited) -> ChangeId {
-        if let GroupChange::Roster { roster, .. } = &change {
-            self.roster_bytes += roster.weight();
+        if let GroupChange::GroupMetadata { group_metadata, .. } = &change {
+            self.group_metadata_bytes += group_metadata.weight();
         }
         self.proposals += 1;
         let id = ChangeId(self.proposals);
@@ -69,7 +69,7 @@ impl Outbox {
     /// Answers a client that waited for a change.
     pub fn conclude(&mut self, awaited: Awaited, outcome: GroupOutcome) {
         match (awaited, outcome) {
-            (Awaited::Roster { .. } | Awaited::Nobody, _) => {}
+            (Awaited::GroupMetadata { .. } | Awaited::Nobody, _) => {}
             (
                 Awaited::Whole(ticket) | Awaited::Items { ticket, .. },
                 GroupOutcome::Refused(refusal),
@@ -89,7 +89,7 @@ impl Outbox {
 impl Awaited {
     pub fn ticket(&self) -> Option<Ticket> {
         match self {
-            Self::Roster { .. } | Self::Nobody => None,
+            Self::GroupMetadata { .. } | Self::Nobody => None,
             Self::Whole(ticket) | Self::Items { ticket, .. } => Some(*ticket),
         }
     }

@@ -25,7 +25,7 @@ const BURST: Duration = Duration::from_millis(4);
 
 /// For one line: enough for every member of the largest group to join at once.
 const LONGEST_LINE: usize = limits::MEMBERS;
-const BYTES_IN_A_LINE: usize = 4 * limits::ROSTER_BYTES;
+const BYTES_IN_A_LINE: usize = 4 * limits::GROUP_METADATA_BYTES;
 const BYTES_IN_ALL: usize = 4 * BYTES_IN_A_LINE;
 
 #[derive(Default)]

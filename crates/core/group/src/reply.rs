@@ -19,7 +19,7 @@ pub enum GroupReply {
     Offsets(Vec<(PartitionId, Option<Committed>)>),
     Described(Description),
     /// Sorted. If there are [`crate::limits::LISTED_AT_ONCE`], more may follow.
-    Listed(Vec<Listing>),
+    Listed(Vec<GroupListing>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -162,7 +162,7 @@ pub struct DescribedMember {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Listing {
+pub struct GroupListing {
     pub group: String,
     pub protocol_type: String,
     pub state: GroupState,

@@ -59,7 +59,7 @@ pub use layout::{Chunk, FinishedRun, Layout};
 pub use listing::Listing;
 pub use lookup::SizedStart;
 pub use object::{ObjectRef, Place};
-pub use orphan::{Judge, Verdict};
+pub use orphan::{Judge, ObjectStatus};
 pub use read::{ReadFailure, read_once};
 pub use sweep::{Starts, Sweep, Swept, sweep};
 pub use upload::{Seal, Upload, download_checkpoint, upload};

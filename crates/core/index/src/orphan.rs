@@ -16,7 +16,7 @@ use crate::{Bucket, History, ObjectKey, ObjectRef, ReadFailure};
 const REMEMBERED_INDEX_OBJECTS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum ObjectStatus {
     /// The history names it. If it is released, a sweep deletes it.
     Named,
     /// It may yet be recorded, or belongs to a later generation, which alone may judge it.
@@ -46,19 +46,19 @@ impl<'a> Judge<'a> {
     }
 
     /// `incarnation` is that of the key's shard, in the same catalog.
-    pub async fn verdict(
+    pub async fn status(
         &mut self,
         key: &ObjectKey,
         incarnation: Incarnation,
-    ) -> Result<Verdict, ReadFailure> {
+    ) -> Result<ObjectStatus, ReadFailure> {
         Ok(if key.range.cluster != self.cluster {
-            Verdict::Foreign
+            ObjectStatus::Foreign
         } else if self.may_be_recorded(key, incarnation) {
-            Verdict::Pending
+            ObjectStatus::Pending
         } else if self.is_named(key).await? {
-            Verdict::Named
+            ObjectStatus::Named
         } else {
-            Verdict::Orphan
+            ObjectStatus::Orphan
         })
     }
 

@@ -21,7 +21,7 @@ use weir_group::{Commit, End, limits};
 use weir_shard::Shard;
 use weir_types::{BootId, Moment, Offset, PartitionId, ShardId, Ticket};
 
-use crate::hosting::Hosts;
+use crate::replica_manager::ShardReplicas;
 
 /// Long enough for a change of leader. The member's heartbeats wait behind its commit.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -96,7 +96,9 @@ impl EndsRequest {
     pub fn answer(self, shard: &Shard, catalog: &Catalog) -> EndsResponse {
         let bounds = self.partitions.iter().filter_map(|&partition| {
             // Unless the ledger and the catalog agree, one of them has yet to hear of a move.
-            shard.tenure(partition).filter(|&it| Some(it) == catalog.tenure(partition))?;
+            shard
+                .placement_epoch(partition)
+                .filter(|&it| Some(it) == catalog.placement_epoch(partition))?;
             shard.bounds(partition).map(|bounds| (partition, bounds.start, bounds.end))
         });
         let bounds = Vec::from_iter(bounds);
@@ -129,20 +131,22 @@ impl Commits {
         (ticket, shard): (Ticket, ShardId),
         commit: Commit,
         catalog: &Catalog,
-        hosts: &Hosts,
+        replicas: &ShardReplicas,
     ) -> Option<Commit> {
-        let Some(host) = hosts.get(&shard).filter(|host| host.leading_since().is_some()) else {
+        let Some(replica) =
+            replicas.get(&shard).filter(|replica| replica.leading_since().is_some())
+        else {
             return Some(commit);
         };
         // What is stored was checked once, so an idle consumer never waits for another shard.
-        let stored = |id| host.shard().groups().committed(&commit.group, id).map(|it| it.offset);
+        let stored = |id| replica.shard().groups().committed(&commit.group, id).map(|it| it.offset);
         let offsets = commit.offsets.iter().map(|(id, it)| (*id, Some(it.offset)));
         let new = offsets.filter(|&(id, offset)| offset > stored(id));
         let in_doubt = new.chain(commit.resets.iter().map(|&(id, _)| (id, None))).collect();
 
         let (after_serial, deadline) = (self.last_serial, now + LONGEST_WAIT);
         let mut waiting = Waiting { ticket, shard, commit, in_doubt, after_serial, deadline };
-        waiting.learn(&self.known, catalog, hosts);
+        waiting.learn(&self.known, catalog, replicas);
         let count = waiting.in_doubt.len();
         if count == 0 || (count > SMALL_COMMIT && self.in_doubt + count > MOST_IN_DOUBT) {
             waiting.give_up(|_| true);
@@ -183,14 +187,14 @@ impl Commits {
         &mut self,
         now: Moment,
         catalog: &Catalog,
-        hosts: &Hosts,
+        replicas: &ShardReplicas,
     ) -> (Vec<Waiting>, Vec<EndsRequest>) {
         let is_down = |partition| {
             let since = catalog.shard_of(partition).and_then(|it| self.silent_since.get(&it));
             since.is_some_and(|&since| now >= since + LONGEST_WAIT)
         };
         let ready = self.waiting.extract_if(.., |waiting| {
-            waiting.learn(&self.known, catalog, hosts);
+            waiting.learn(&self.known, catalog, replicas);
             let is_late = now >= waiting.deadline;
             waiting.give_up(|partition| is_late || is_down(partition));
             waiting.in_doubt.is_empty()
@@ -229,13 +233,18 @@ impl Commits {
 
 impl Waiting {
     /// Takes out of doubt the partitions of which enough is known.
-    fn learn(&mut self, known: &FxHashMap<PartitionId, Known>, catalog: &Catalog, hosts: &Hosts) {
+    fn learn(
+        &mut self,
+        known: &FxHashMap<PartitionId, Known>,
+        catalog: &Catalog,
+        replicas: &ShardReplicas,
+    ) {
         self.in_doubt.retain(|&(partition, enough)| {
             let Known { start, end, serial, is_read_only } =
                 known.get(&partition).copied().unwrap_or_default();
             // Even a follower that lags has applied only records that were committed.
-            let replica = catalog.shard_of(partition).and_then(|shard| hosts.get(&shard));
-            let applied = replica.and_then(|host| host.shard().bounds(partition));
+            let replica = catalog.shard_of(partition).and_then(|shard| replicas.get(&shard));
+            let applied = replica.and_then(|replica| replica.shard().bounds(partition));
             let end = applied.map_or(end, |applied| applied.end.max(end));
             if serial > self.after_serial {
                 self.commit.ends.insert(partition, End::Confirmed { start, end, is_read_only });

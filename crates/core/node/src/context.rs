@@ -8,8 +8,8 @@ use crate::NodeConfig;
 use crate::bucket_check::BucketCheck;
 use crate::catalog_copy::proposals::Proposals;
 use crate::commits::Commits;
-use crate::directory::Directory;
 use crate::output::Output;
+use crate::peer_table::PeerTable;
 use crate::produces::Produces;
 use crate::quotas::Quotas;
 use crate::reads::Reads;
@@ -19,7 +19,7 @@ pub(crate) struct Context<'a> {
     pub config: &'a NodeConfig,
     pub catalog: &'a Catalog,
     pub quotas: &'a Quotas,
-    pub directory: &'a Directory,
+    pub peer_table: &'a PeerTable,
     pub bucket_check: &'a BucketCheck,
     pub upload_window: &'a UploadWindow,
     pub proposals: &'a mut Proposals,

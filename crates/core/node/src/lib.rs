@@ -5,7 +5,7 @@
 //! The simulator runs the very same code between fake ones.
 //!
 //! Start with `node`, which routes each [`Event`] and polls the parts. A produce then runs through
-//! `produces`, `host::proposing`, `host::in_flight` and `host::applying`, in that order.
+//! `produces`, `shard_replica::proposing`, `shard_replica::in_flight` and `shard_replica::applying`, in that order.
 //!
 //! | module | what it holds |
 //! |---|---|
@@ -14,16 +14,16 @@
 //! | `output` | the outbox as the parts fill it |
 //! | `format` | what it sends and proposes, as bytes |
 //! | `produces`, `reads`, `commits` | the clients' requests that are waiting |
-//! | `host` | one shard's replica, and the batches on their way through it |
-//! | `lead` | what only a shard's leader does |
-//! | `hosting` | which replicas run here, and how they start and end |
+//! | `shard_replica` | one shard's replica, and the batches on their way through it |
+//! | `shard_leader` | what only a shard's leader does |
+//! | `replica_manager` | which replicas run here, and how they start and end |
 //! | `quotas` | their shares of the disk |
 //! | `catalog_copy` | this broker's copy of the catalog, and what it asks of it |
 //! | `planner` | where the catalog's leader wants everything to be |
-//! | `directory` | who is up, and who leads |
+//! | `peer_table` | who is up, and who leads |
 //! | `advice`, `revival` | what to do about a log that has lost its majority, and doing it |
 //! | `bucket_check` | whether this broker's bucket is the cluster's |
-//! | `figures` | what the operator is shown |
+//! | `metrics` | what the operator is shown |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -33,28 +33,26 @@ mod catalog_copy;
 mod clean_stop;
 mod commits;
 mod context;
-mod directory;
-mod figures;
 mod format;
-mod host;
-mod hosting;
 mod interface;
-mod lead;
+mod metrics;
 mod node;
 mod output;
+mod peer_table;
 mod planner;
 mod produces;
 mod quotas;
 mod reads;
+mod replica_manager;
 mod revival;
 mod scrubber;
+mod shard_leader;
+mod shard_replica;
 
 pub use advice::{Advice, Holding, Remedy};
 pub use bucket_check::{BucketReport, BucketStanding};
 pub use catalog_copy::first_changes;
 pub use clean_stop::{NoProof, Proofs};
-pub use figures::meters::{Histogram, Meters};
-pub use figures::sample::{LedShard, Sample};
 pub use interface::config::NodeConfig;
 pub use interface::event::Event;
 pub use interface::job::{BlockingJob, BucketJob, Done};
@@ -62,9 +60,11 @@ pub use interface::message::PeerMessage;
 pub use interface::outbox::{Flush, FlushId, Outbox};
 pub use interface::request::{Fetch, FetchPartition, Fetched, Found, Lookup, Reply, Request};
 pub use interface::view::{BrokerReport, Leader, LogReport, View};
-pub use lead::traffic::Traffic;
+pub use metrics::sample::{LedShard, Sample};
+pub use metrics::totals::{Histogram, NodeMetrics};
 pub use node::Node;
 pub use planner::PlanRules;
+pub use shard_leader::traffic::Traffic;
 pub use weir_group::ExpiryRules;
 pub use weir_raft::{Lane, Timing};
 pub use weir_shard::{Appended, Records, Refusal, SealRules, Slices};

@@ -10,12 +10,12 @@ use weir_wal::{Change, Checkpoint, Entry};
 
 use crate::interface::job::{Transfer, Work};
 use crate::interface::message::Body;
-use crate::{BlockingJob, BucketJob, Flush, FlushId, Meters, Outbox, PeerMessage, Reply};
+use crate::{BlockingJob, BucketJob, Flush, FlushId, NodeMetrics, Outbox, PeerMessage, Reply};
 
 #[derive(Default)]
 pub(crate) struct Output {
     pub outbox: Outbox,
-    pub meters: Meters,
+    pub metrics: NodeMetrics,
     /// What is written and sent may be of this cluster version, and of no later one.
     pub version: ClusterVersion,
     last_flush: FlushId,
@@ -44,7 +44,7 @@ impl Output {
         if let Reply::Group(Err(why)) | Reply::Catalog(Err(why)) | Reply::ProducerId(Err(why)) =
             &reply
         {
-            self.meters.refused(*why);
+            self.metrics.refused(*why);
         }
         self.outbox.replies.push((ticket, reply));
     }
@@ -99,8 +99,8 @@ impl Output {
     #[cold]
     fn note_damage(&mut self, log: LogId, news: DamageNews, replica: &Replica) {
         let (DamageNews { found, repaired }, left) = (news, replica.damage().parts());
-        self.meters.damage_found += found;
-        self.meters.damage_repaired += repaired;
+        self.metrics.damage_found += found;
+        self.metrics.damage_repaired += repaired;
         if found > 0 {
             let first = replica.damage().first_entry().map(|index| index.0);
             tracing::warn!(%log, parts = found, first, "found damage in the log; check the disk");
@@ -127,7 +127,7 @@ impl Output {
         self.flushed = through;
         let Unflushed { log, write, asked, .. } =
             self.unflushed.pop_front_if(|write| write.flush <= through)?;
-        self.meters.log_write.record(now - asked, 1);
+        self.metrics.log_write.record(now - asked, 1);
         Some((log, write))
     }
 

@@ -19,7 +19,7 @@ use weir_shard::SealRules;
 use weir_types::BrokerId;
 use weir_wal::{Space, footprint, quota_pool};
 
-use crate::hosting::Hosts;
+use crate::replica_manager::ShardReplicas;
 
 /// The catalog is written afresh after a quarter of this at most, and can itself take twice as much.
 const LARGEST_CATALOG_QUOTA: u64 = 1 << 30;
@@ -81,12 +81,12 @@ impl Quotas {
     }
 
     /// Call when the log reports, and when a replica starts. `shares` counts those about to start too.
-    pub fn share(&self, catalog: &mut Replica, shards: &mut Hosts, shares: usize) {
+    pub fn share(&self, catalog: &mut Replica, shards: &mut ShardReplicas, shares: usize) {
         let (space, shares) = (&self.space, shares.max(1) as u64);
         let pool = self.pool();
         let catalogs = self.catalogs_share();
         let even = (pool - catalogs) / shares;
-        let totals = Totals::of(shards.values().map(|host| host.replica.usage()), even);
+        let totals = Totals::of(shards.values().map(|replica| replica.raft.usage()), even);
         let unwritten = totals.unwritten + catalog.usage().unwritten;
         let room = space.room_for_entries.saturating_sub(unwritten);
 
@@ -107,7 +107,7 @@ impl Quotas {
         let left = (pool - catalogs).saturating_sub(totals.used) as f64;
         let scale = (left / totals.unspent.max(1) as f64).min(1.0);
         let quota = Quota { configured, left_to_others, ..Quota::default() };
-        for replica in shards.values_mut().map(|host| &mut host.replica) {
+        for replica in shards.values_mut().map(|replica| &mut replica.raft) {
             let used = replica.usage().used;
             let available = used.min(even) + (even.saturating_sub(used) as f64 * scale) as u64;
             // One that is over its share may go on, as its majority may need it. It leaves the last

@@ -51,7 +51,7 @@ impl Scrubber {
         let Some((log, from)) = next else {
             let read = std::mem::take(&mut self.read_in_this_pass);
             self.at = None;
-            out.meters.scrub_passes += 1;
+            out.metrics.scrub_passes += 1;
             return self.rest(now, CHEAPEST_PASS.saturating_sub(read));
         };
         self.due = Moment::NEVER;
@@ -64,7 +64,7 @@ impl Scrubber {
         let next = step.next.filter(|&next| next <= until);
         (self.at, self.until) = (Some((log, next)), next.and(Some(until)));
         self.read_in_this_pass += step.bytes;
-        out.meters.scrubbed_bytes += step.bytes;
+        out.metrics.scrubbed_bytes += step.bytes;
         self.rest(now, step.bytes);
     }
 

@@ -5,8 +5,8 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use weir_catalog::{Brief, PartitionBrief};
-use weir_shard::{Command, Intake, Shard, Verdict};
+use weir_catalog::{PartitionAssignment, ShardAssignment};
+use weir_shard::{AppendOutcome, ProposalQueue, Shard, ShardCommand};
 use weir_types::*;
 use weir_wal::{Entry, EntryKind};
 
@@ -32,7 +32,7 @@ fn main() {
             checkpoint(&mut shard)
         );
         let (most, began) = (shard.producer_rows().known - 1, Instant::now());
-        let eviction = Command::EvictProducers(shard.plan_eviction(most));
+        let eviction = ShardCommand::EvictProducers(shard.plan_eviction(most));
         apply(&mut shard, eviction.encode());
         let evicted = most + 1 - shard.producer_rows().known;
         println!("        one eviction, of {evicted} pairs: {:.1?}", began.elapsed());
@@ -42,7 +42,7 @@ fn main() {
 fn checkpoint(shard: &mut Shard) -> String {
     let (mut size, mut encoding, mut decoding) = (0, Duration::MAX, Duration::MAX);
     for _ in 0..10 {
-        apply(shard, Command::Cut { age: Duration::ZERO }.encode());
+        apply(shard, ShardCommand::Cut { age: Duration::ZERO }.encode());
         let began = Instant::now();
         let bytes = shard.unsealed().back().expect("it was just cut").after.bytes();
         (size, encoding) = (bytes.len(), encoding.min(began.elapsed()));
@@ -54,12 +54,13 @@ fn checkpoint(shard: &mut Shard) -> String {
 }
 
 fn with_partitions() -> Shard {
-    let (start, floor, tenure) = Default::default();
-    let told = |index| PartitionBrief { id: partition(index), start, floor, tenure };
+    let (start, floor, placement_epoch) = Default::default();
+    let told = |index| PartitionAssignment { id: partition(index), start, floor, placement_epoch };
     let (version, partitions) = (CatalogVersion(1), (0..PARTITIONS).map(told).collect());
-    let brief = Brief { version, writable: true, partitions, ..Brief::default() };
+    let assignment =
+        ShardAssignment { version, writable: true, partitions, ..ShardAssignment::default() };
     let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
-    apply(&mut shard, Command::Adopt(brief).encode());
+    apply(&mut shard, ShardCommand::Adopt(assignment).encode());
     shard
 }
 
@@ -68,20 +69,20 @@ fn partition(index: u32) -> PartitionId {
 }
 
 fn round(producers: u32, first: i32) -> Vec<Bytes> {
-    let (mut intake, pairs) = (Intake::default(), u64::from(producers * PARTITIONS));
+    let (mut queue, pairs) = (ProposalQueue::default(), u64::from(producers * PARTITIONS));
     for pair in (0..pairs).map(|n| n * 104_729 % pairs) {
         let sequence =
             Sequence { producer: ProducerId(pair / u64::from(PARTITIONS)), epoch: 0, first };
         let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
         let to = partition(pair as u32 % PARTITIONS);
-        intake.push(Moment::START, to, batch, ()).expect("the intake has room");
+        queue.push(Moment::START, to, batch, ()).expect("the intake has room");
     }
-    std::iter::from_fn(|| Some(intake.pack(Moment::START, 0.0, 1 << 30, |_| Some(1 << 30))?.data))
+    std::iter::from_fn(|| Some(queue.pack(Moment::START, 0.0, 1 << 30, |_| Some(1 << 30))?.data))
         .collect()
 }
 
 fn apply(shard: &mut Shard, data: Bytes) {
     let entry = Entry { position: Position::default(), kind: EntryKind::Command, data };
-    let check = |_, _: &Stripped, verdict| assert!(matches!(verdict, Verdict::Appended(..)));
+    let check = |_, _: &Stripped, outcome| assert!(matches!(outcome, AppendOutcome::Appended(..)));
     shard.apply(&entry, check).expect("the entry is well formed");
 }

@@ -14,7 +14,7 @@ pub struct Bounds {
 
 /// What became of a committed batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum AppendOutcome {
     /// The shift says which leader epoch to stamp on it.
     Appended(Appended, EpochShift),
     /// An earlier copy was appended, there.

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::Brief;
+use weir_catalog::ShardAssignment;
 use weir_group::GroupChange;
 use weir_types::format::Undecodable;
 use weir_types::{PartitionId, format};
@@ -18,13 +18,13 @@ pub(crate) const BATCHES: u8 = 2;
 
 /// Everything that a shard's leader proposes, other than batches.
 #[derive(Debug)]
-pub enum Command {
+pub enum ShardCommand {
     /// Ends the open range, which has been open for `age`.
     Cut {
         age: Duration,
     },
     /// Brings the catalog's facts into the log, so that all replicas learn them at the same index.
-    Adopt(Brief),
+    Adopt(ShardAssignment),
     Group(GroupChange),
     /// Stops the partitions that are leaving, and ends the open range.
     Freeze,
@@ -34,7 +34,7 @@ pub enum Command {
     EvictProducers(Vec<(PartitionId, Rows)>),
 }
 
-impl Command {
+impl ShardCommand {
     pub fn encode(&self) -> Bytes {
         [&[COMMAND][..], &format::encode(self)].concat().into()
     }
@@ -43,7 +43,7 @@ impl Command {
 pub(crate) enum Decoded<'a> {
     NewLeader,
     Batches(&'a [u8]),
-    Command(Command),
+    Command(ShardCommand),
 }
 
 pub(crate) fn decode(data: &[u8]) -> Result<Decoded<'_>, Undecodable> {

@@ -1,14 +1,14 @@
 //! A shard: many partitions and consumer groups on one replicated log.
 //!
 //! Every replica keeps a [`Shard`], which is a pure function of the committed entries (I1). The
-//! leader also keeps an [`Intake`] of batches that wait to be proposed, a [`Tail`] of records to
+//! leader also keeps an [`ProposalQueue`] of batches that wait to be proposed, a [`Tail`] of records to
 //! serve, and a [`Sealer`] that sees each range into the bucket. None of them knows about Raft.
 //!
-//! A batch goes through `intake`, `packing`, `shard`, `ledger` and `tail`, in that order.
+//! A batch goes through `queue`, `packing`, `shard`, `ledger` and `tail`, in that order.
 //!
 //! | subject | modules |
 //! |---|---|
-//! | making an entry | `intake`, `refused`, `packing`, `command`, `room` |
+//! | making an entry | `queue`, `refused`, `packing`, `command`, `room` |
 //! | applying it, on every replica | `shard`, `ledger`, `checkpoint` |
 //! | commands and checkpoints as bytes | `format` |
 //! | what a client is told | `answer` |
@@ -21,9 +21,9 @@ mod answer;
 mod checkpoint;
 mod command;
 mod format;
-mod intake;
 mod ledger;
 mod packing;
+mod proposal_queue;
 mod refused;
 mod room;
 mod salvage;
@@ -31,12 +31,12 @@ mod sealer;
 mod shard;
 mod tail;
 
-pub use answer::{Appended, Bounds, Records, Refusal, Slices, Verdict};
+pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
 pub use checkpoint::Checkpoint;
-pub use command::Command;
-pub use intake::{Intake, Packed};
-pub use ledger::departures::{Departure, Departures};
+pub use command::ShardCommand;
 pub use ledger::eviction::Rows;
+pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};
+pub use proposal_queue::{Packed, ProposalQueue};
 pub use room::Room;
 pub use salvage::{Certainty, RangeEnd, Salvage, Salvaged};
 pub use sealer::{SealRules, SealStep, Sealer};

@@ -8,7 +8,7 @@
 pub enum Room {
     Records,
     Groups,
-    Briefs,
+    Assignments,
 }
 
 impl Room {
@@ -20,7 +20,7 @@ impl Room {
         let limit = match self {
             Self::Records => 0.88,
             Self::Groups => 0.92,
-            Self::Briefs => 0.95,
+            Self::Assignments => 0.95,
         };
         (limit - fullness).max(0.0)
     }

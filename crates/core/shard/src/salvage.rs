@@ -11,7 +11,7 @@ use weir_types::format::Undecodable;
 use weir_types::{LogIndex, Position, Term, UNSEALED_OFFSET_LIMIT};
 use weir_wal::Entry;
 
-use crate::{Appended, Applied, Checkpoint, Contents, Shard, Verdict};
+use crate::{AppendOutcome, Appended, Applied, Checkpoint, Contents, Shard};
 
 /// The next range of a survivor's log.
 #[derive(Clone, Debug)]
@@ -71,12 +71,12 @@ impl Salvage {
             }
             for entry in entries.iter().filter(|entry| entry.position.index <= self.through) {
                 last = entry.position;
-                let applied = shard.apply(entry, |partition, batch, verdict| {
-                    if let Verdict::Appended(at, _) = verdict {
+                let applied = shard.apply(entry, |partition, batch, outcome| {
+                    if let AppendOutcome::Appended(at, _) = outcome {
                         firsts.entry(partition).or_insert(at.base);
                     }
-                    let (verdict, term) = self.certainty.place(verdict, last.term);
-                    contents.keep(partition, batch, verdict, term);
+                    let (outcome, term) = self.certainty.place(outcome, last.term);
+                    contents.keep(partition, batch, outcome, term);
                 })?;
                 if matches!(applied, Applied::Cut(_)) && self.certainty == Certainty::Committed {
                     break 'range RangeEnd::Cut;
@@ -95,13 +95,13 @@ impl Salvage {
 }
 
 impl Certainty {
-    fn place(self, verdict: Verdict, term: Term) -> (Verdict, Term) {
-        match (self, verdict) {
-            (Self::Uncertain(term), Verdict::Appended(at, shift)) => {
+    fn place(self, outcome: AppendOutcome, term: Term) -> (AppendOutcome, Term) {
+        match (self, outcome) {
+            (Self::Uncertain(term), AppendOutcome::Appended(at, shift)) => {
                 let base = at.base + UNSEALED_OFFSET_LIMIT;
-                (Verdict::Appended(Appended { base, ..at }, shift), term)
+                (AppendOutcome::Appended(Appended { base, ..at }, shift), term)
             }
-            _ => (verdict, term),
+            _ => (outcome, term),
         }
     }
 }

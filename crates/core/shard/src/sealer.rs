@@ -13,7 +13,7 @@ use std::time::Duration;
 use weir_index::{FinishedRun, Pace, Seal};
 use weir_types::{LogIndex, Moment, TopicId};
 
-use crate::{Command, Range, Shard, Tail};
+use crate::{Range, Shard, ShardCommand, Tail};
 
 /// A backlog drains several ranges at a time, within two ranges' worth of memory.
 const UPLOADS_AT_ONCE: usize = 8;
@@ -93,21 +93,21 @@ impl Sealer {
         now: Moment,
         shard: &Shard,
         quota: u64,
-        a_brief_waits: bool,
-    ) -> Option<Command> {
+        an_assignment_waits: bool,
+    ) -> Option<ShardCommand> {
         if shard.is_dirty() {
             self.dirty_since.get_or_insert(now);
         }
         let age = self.dirty_since.map(|since| now - since);
         // Several ranges must fit in the quota, so that some can fill while others upload.
-        let large = shard.open_footprint(a_brief_waits) >= self.rules.size.min(quota / 16);
+        let large = shard.open_footprint(an_assignment_waits) >= self.rules.size.min(quota / 16);
         // Behind a backlog, cutting by age would only pile up small ranges and their checkpoints.
         let old = age.is_some_and(|age| age >= self.rules.interval) && shard.unsealed().is_empty();
         if self.cut_proposed.is_some() || !(large || old || self.is_urgent) {
             return None;
         }
         self.cut_proposed = Some(now);
-        Some(Command::Cut { age: age.unwrap_or_default() })
+        Some(ShardCommand::Cut { age: age.unwrap_or_default() })
     }
 
     /// Makes the next cut due at once.

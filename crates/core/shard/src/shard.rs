@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use weir_catalog::{Brief, Tenure, UnarchivedTopics};
+use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::{GroupOutcome, Groups};
 use weir_types::format::Undecodable;
 use weir_types::{CatalogVersion, LogIndex, Offset, PartitionId, Position, Stripped, format};
@@ -18,7 +18,7 @@ use crate::command::{self, Decoded};
 use crate::ledger::partition::Span;
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::packing::Unpacker;
-use crate::{Bounds, Checkpoint, Command, Departure, Departures, Rows, Verdict};
+use crate::{AppendOutcome, Bounds, Checkpoint, MoveStage, OutgoingMoves, Rows, ShardCommand};
 
 pub struct Shard {
     ledger: Ledger,
@@ -52,7 +52,7 @@ struct OpenRange {
     record_bytes: u64,
     footprint: u64,
     /// The part of that which its latest brief takes.
-    last_brief: u64,
+    last_assignment: u64,
     /// It holds something that a restore would miss. Briefs do not count: sealing a range brings a
     /// new brief, so an idle shard would seal for ever.
     dirty: bool,
@@ -66,7 +66,7 @@ impl OpenRange {
             before,
             record_bytes: 0,
             footprint: 0,
-            last_brief: 0,
+            last_assignment: 0,
             dirty: false,
             terms_and_memberships: 0,
         }
@@ -112,7 +112,7 @@ impl Shard {
     pub fn apply(
         &mut self,
         entry: &Entry,
-        mut judged: impl FnMut(PartitionId, &Stripped, Verdict),
+        mut judged: impl FnMut(PartitionId, &Stripped, AppendOutcome),
     ) -> Result<Applied, Undecodable> {
         self.open.footprint += footprint(entry.data.len());
         if entry.kind == EntryKind::Membership {
@@ -125,24 +125,24 @@ impl Shard {
                 Applied::Nothing
             }
             Decoded::NewLeader => self.leader_changed(entry.position),
-            Decoded::Command(Command::Cut { age }) => self.cut(entry.position, age),
-            Decoded::Command(Command::Adopt(brief)) => {
-                self.open.last_brief = footprint(entry.data.len());
-                self.adopt(brief)
+            Decoded::Command(ShardCommand::Cut { age }) => self.cut(entry.position, age),
+            Decoded::Command(ShardCommand::Adopt(assignment)) => {
+                self.open.last_assignment = footprint(entry.data.len());
+                self.adopt(assignment)
             }
-            Decoded::Command(Command::Group(change)) => {
+            Decoded::Command(ShardCommand::Group(change)) => {
                 self.open.dirty = true;
                 Applied::Group(self.ledger.groups.apply(&change))
             }
-            Decoded::Command(Command::Freeze) => {
+            Decoded::Command(ShardCommand::Freeze) => {
                 self.ledger.freeze(entry.position.index);
                 self.cut(entry.position, Duration::ZERO)
             }
-            Decoded::Command(Command::Thaw) => {
-                self.ledger.departures.thaw();
+            Decoded::Command(ShardCommand::Thaw) => {
+                self.ledger.outgoing_moves.thaw();
                 Applied::Nothing
             }
-            Decoded::Command(Command::EvictProducers(plan)) => {
+            Decoded::Command(ShardCommand::EvictProducers(plan)) => {
                 self.ledger.evict_producers(&plan);
                 Applied::Evicted
             }
@@ -160,7 +160,7 @@ impl Shard {
     fn append_all(
         &mut self,
         mut unpacker: Unpacker,
-        judged: &mut impl FnMut(PartitionId, &Stripped, Verdict),
+        judged: &mut impl FnMut(PartitionId, &Stripped, AppendOutcome),
     ) -> Result<(), Undecodable> {
         let mut batches = Vec::with_capacity(LOOKED_UP_TOGETHER);
         while !unpacker.is_done() {
@@ -169,21 +169,21 @@ impl Shard {
             }
             self.ledger.warm_up(&batches);
             for (partition, batch) in &batches {
-                let verdict = self.ledger.append(*partition, batch);
-                if let Verdict::Appended(..) = verdict {
+                let outcome = self.ledger.append(*partition, batch);
+                if let AppendOutcome::Appended(..) = outcome {
                     self.open.record_bytes += batch.size() as u64;
                     self.open.dirty = true;
                 }
-                judged(*partition, batch, verdict);
+                judged(*partition, batch, outcome);
             }
             batches.clear();
         }
         Ok(())
     }
 
-    fn adopt(&mut self, brief: Brief) -> Applied {
-        let sealed = brief.sealed;
-        self.ledger.adopt(brief);
+    fn adopt(&mut self, assignment: ShardAssignment) -> Applied {
+        let sealed = assignment.sealed;
+        self.ledger.adopt(assignment);
         self.release(sealed)
     }
 
@@ -233,17 +233,17 @@ impl Shard {
 
     /// Which of the partition's stays on this shard the ledger holds, if any. `None` also once its
     /// departure is final, since another shard may then have later records.
-    pub fn tenure(&self, partition: PartitionId) -> Option<Tenure> {
-        let is_final = matches!(self.departures().get(partition), Some((_, Departure::Final)));
-        self.ledger.tenure(partition).filter(|_| !is_final)
+    pub fn placement_epoch(&self, partition: PartitionId) -> Option<PlacementEpoch> {
+        let is_final = matches!(self.outgoing_moves().get(partition), Some((_, MoveStage::Final)));
+        self.ledger.placement_epoch(partition).filter(|_| !is_final)
     }
 
-    pub fn departures(&self) -> &Departures {
-        &self.ledger.departures
+    pub fn outgoing_moves(&self) -> &OutgoingMoves {
+        &self.ledger.outgoing_moves
     }
 
     pub fn takes_records_of(&self, partition: PartitionId) -> bool {
-        self.bounds(partition).is_some() && !self.departures().is_frozen(partition)
+        self.bounds(partition).is_some() && !self.outgoing_moves().is_frozen(partition)
     }
 
     /// False if it has too many producers to carry along.
@@ -311,8 +311,8 @@ impl Shard {
 
     /// Without the latest brief, unless the next one waits for its room. Every seal brings a new
     /// brief, so a large one would make an idle shard seal for ever.
-    pub(crate) fn open_footprint(&self, a_brief_waits: bool) -> u64 {
-        self.open.footprint - if a_brief_waits { 0 } else { self.open.last_brief }
+    pub(crate) fn open_footprint(&self, an_assignment_waits: bool) -> u64 {
+        self.open.footprint - if an_assignment_waits { 0 } else { self.open.last_assignment }
     }
 
     pub(crate) fn is_dirty(&self) -> bool {

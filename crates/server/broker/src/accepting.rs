@@ -17,44 +17,51 @@ use tokio::time::sleep;
 use weir_kafka::{Arrival, Closed, ConnectionId, Security, log_in};
 use weir_node::Event;
 
-use crate::client_threads::{Seated, report};
+use crate::client_threads::{LoggedIn, report};
+use crate::connection_slots::ConnectionSlots;
 use crate::descriptors;
 use crate::node_thread::NodeHandle;
-use crate::seats::Seats;
 use crate::security::ClientTls;
 use crate::socket::{Socket, Tcp};
 
 const BACKLOG: u32 = 4096;
 /// Each may hold 64 KiB of a TLS handshake.
-const MOST_STRANGERS: usize = 4096;
+const MOST_UNAUTHENTICATED: usize = 4096;
 /// A full house turns over about a thousand strangers a second. If it were faster, a storm of honest
 /// logins would put each other out. If it were slower, silent sockets would keep them waiting.
-const GRACE_PER_SEAT: Duration = Duration::from_millis(1);
+const GRACE_PER_SLOT: Duration = Duration::from_millis(1);
 const LEAST_GRACE: Duration = Duration::from_millis(100);
 /// In seconds.
 const ALARM_LASTS: u32 = 10;
 
-pub(crate) struct Entrance {
+pub(crate) struct Acceptor {
     node: NodeHandle,
     tls: Option<ClientTls>,
     security: Option<Arc<Security>>,
-    strangers: Seats,
-    clients: Seats,
-    threads: Vec<mpsc::Sender<Seated>>,
+    unauthenticated: ConnectionSlots,
+    clients: ConnectionSlots,
+    threads: Vec<mpsc::Sender<LoggedIn>>,
 }
 
-impl Entrance {
+impl Acceptor {
     pub fn new(
         node: NodeHandle,
         tls: Option<ClientTls>,
         security: Option<Arc<Security>>,
-        threads: Vec<mpsc::Sender<Seated>>,
+        threads: Vec<mpsc::Sender<LoggedIn>>,
     ) -> Self {
         let files = descriptors::for_clients();
-        let strangers = (files / 16).clamp(1, MOST_STRANGERS);
-        let grace = (GRACE_PER_SEAT * strangers as u32).max(LEAST_GRACE);
-        let clients = Seats::new(files - strangers, Duration::ZERO);
-        Self { node, tls, security, strangers: Seats::new(strangers, grace), clients, threads }
+        let unauthenticated = (files / 16).clamp(1, MOST_UNAUTHENTICATED);
+        let grace = (GRACE_PER_SLOT * unauthenticated as u32).max(LEAST_GRACE);
+        let clients = ConnectionSlots::new(files - unauthenticated, Duration::ZERO);
+        Self {
+            node,
+            tls,
+            security,
+            unauthenticated: ConnectionSlots::new(unauthenticated, grace),
+            clients,
+            threads,
+        }
     }
 
     /// Run it on the threads for logins: a handshake takes as much processor as hundreds of produces.
@@ -63,21 +70,21 @@ impl Entrance {
         let listener = socket.listen(BACKLOG)?;
         tracing::info!(address = %listener.local_addr()?, "serving Kafka clients");
 
-        let entrance = Arc::new(self);
-        tokio::spawn(entrance.clone().watch_evictions());
+        let acceptor = Arc::new(self);
+        tokio::spawn(acceptor.clone().watch_evictions());
         for id in (0..).map(ConnectionId) {
             let Ok((stream, from)) = listener.accept().await else {
                 sleep(descriptors::ACCEPT_AGAIN_AFTER).await;
                 continue;
             };
-            if entrance.node.views.borrow().superseded {
+            if acceptor.node.views.borrow().superseded {
                 continue;
             }
-            let mut seat = entrance.strangers.take(id, from.ip().to_string()).await;
-            let entrance = entrance.clone();
+            let mut slot = acceptor.unauthenticated.take(id, from.ip().to_string()).await;
+            let acceptor = acceptor.clone();
             tokio::spawn(async move {
-                match seat.during(entrance.log_in(stream, id, from)).await {
-                    Some(Ok(arrival)) => entrance.seat(arrival, id, from).await,
+                match slot.during(acceptor.log_in(stream, id, from)).await {
+                    Some(Ok(arrival)) => acceptor.admit(arrival, id, from).await,
                     Some(Err(why)) => report(from, why),
                     None => report(from, Closed::Evicted),
                 }
@@ -106,11 +113,11 @@ impl Entrance {
         Ok(arrival)
     }
 
-    async fn seat(&self, mut arrival: Arrival<Socket>, id: ConnectionId, from: SocketAddr) {
-        let seat = self.clients.take(id, arrival.user()).await;
-        arrival.stream.tcp().last_heard = Some(seat.last_heard.clone());
+    async fn admit(&self, mut arrival: Arrival<Socket>, id: ConnectionId, from: SocketAddr) {
+        let slot = self.clients.take(id, arrival.user()).await;
+        arrival.stream.tcp().last_heard = Some(slot.last_heard.clone());
         let thread = &self.threads[id.0 as usize % self.threads.len()];
-        let _ = thread.send(Seated { arrival, from, seat }).await;
+        let _ = thread.send(LoggedIn { arrival, from, slot }).await;
     }
 
     async fn watch_evictions(self: Arc<Self>) {

@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
-use weir_catalog::KeeperConfig;
+use weir_catalog::MaintenanceConfig;
 use weir_cold::{ColdConfig, ColdReader};
 use weir_index::S3Bucket;
 use weir_kafka::{Fairness, Security, WireConfig};
@@ -18,17 +18,17 @@ use weir_node::{Event, LogReport, Node, NodeConfig, SealRules, View};
 use weir_types::{BootId, BrokerId};
 use weir_wal::{Log, LogReader};
 
-use crate::accepting::Entrance;
+use crate::accepting::Acceptor;
 use crate::admin_port::{self, Hosts, Logins};
 use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
-use crate::desk::Replies;
-use crate::nap::Nap;
+use crate::node_client::Replies;
 use crate::node_thread::{NodeHandle, NodeThread, Outlets};
 use crate::peers::{Peers, Trust};
+use crate::poll_coalescing::PollCoalescing;
 use crate::security::ClientTls;
 use crate::status::troubles;
-use crate::{Settings, admin, founding, keeper, log_thread, observe, stopping, threads};
+use crate::{Settings, admin, founding, log_thread, maintenance, observe, stopping, threads};
 
 const POOL_WORKERS: usize = 2;
 const A_LITTLE_NICER: i32 = 3;
@@ -40,7 +40,7 @@ const SEALING_IS_BEHIND_AFTER: Duration = Duration::from_secs(5);
 /// Or once a log has used this share of its quota.
 const SEALING_IS_BEHIND_ABOVE: f32 = 0.5;
 /// A search lists the whole bucket, and an orphan costs only its storage.
-const CHORES_PER_SEARCH_FOR_ORPHANS: u32 = 6;
+const TASKS_PER_SEARCH_FOR_ORPHANS: u32 = 6;
 
 /// Runs a broker until it is told to stop by SIGTERM or Ctrl-C. `build` is its release and commit.
 pub fn run(settings: &Settings, build: &str) -> Result<()> {
@@ -59,17 +59,17 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     let views = watch::Sender::new(first_view);
     let broker = Broker::new(settings, &pools, config, views.subscribe())?;
 
-    let mut desks = Vec::new();
-    let entrance = broker.start_client_threads(&mut desks)?;
+    let mut node_clients = Vec::new();
+    let acceptor = broker.start_client_threads(&mut node_clients)?;
     let routes = broker.admin_routes(log.reader())?;
     let (hand_back, idle_log) = oneshot::channel();
-    let outlets = broker.outlets(views, desks, log, hand_back)?;
+    let outlets = broker.outlets(views, node_clients, log, hand_back)?;
     broker.start_node_thread(node, clock, outlets, ports.peer)?;
     broker.start_background();
     broker.start_admin_port(ports.admin, routes)?;
     tracing::info!(broker = %broker.config.me, build, "started");
 
-    let serving = broker.serve_clients(ports.kafka, entrance, idle_log);
+    let serving = broker.serve_clients(ports.kafka, acceptor, idle_log);
     let outcome = pools.background.block_on(serving);
     drop(entered);
     // The other threads still use the pools, and end with the process.
@@ -151,19 +151,19 @@ impl<'a> Broker<'a> {
         Ok(Self { security, settings, config, pools, node, bucket, cold_bucket, cold })
     }
 
-    /// Adds each thread's desk to `desks`.
-    fn start_client_threads(&self, desks: &mut Vec<Arc<Replies>>) -> Result<Entrance> {
+    /// Adds each thread's desk to `node_clients`.
+    fn start_client_threads(&self, node_clients: &mut Vec<Arc<Replies>>) -> Result<Acceptor> {
         let Self { settings, pools, node, security, .. } = self;
         let fairness = Fairness::new(Some(pools.inflating.handle().clone()));
         let threads = ClientThreads {
             node: node.clone(),
             cold: self.cold.clone(),
             wire: WireConfig { security: security.clone(), fairness, ..wire_config(settings) },
-            nap: Nap(settings.tuning.client_nap),
+            coalescing: PollCoalescing(settings.tuning.client_nap),
         };
-        let threads = threads.spawn(settings.tuning.client_threads.into(), desks)?;
+        let threads = threads.spawn(settings.tuning.client_threads.into(), node_clients)?;
         let tls = ClientTls::start(&settings.tls, pools.logins.handle(), node.clone())?;
-        Ok(Entrance::new(node.clone(), tls, security.clone(), threads))
+        Ok(Acceptor::new(node.clone(), tls, security.clone(), threads))
     }
 
     fn admin_routes(&self, log: LogReader) -> Result<Router> {
@@ -192,13 +192,13 @@ impl<'a> Broker<'a> {
     fn outlets(
         &self,
         views: watch::Sender<Arc<View>>,
-        desks: Vec<Arc<Replies>>,
+        node_clients: Vec<Arc<Replies>>,
         log: Log,
         hand_back: oneshot::Sender<Log>,
     ) -> Result<Outlets> {
         Ok(Outlets {
             views,
-            desks,
+            node_clients,
             reader: log.reader(),
             log: log_thread::spawn(log, self.node.clone(), hand_back)?,
             bucket: self.bucket.clone(),
@@ -228,8 +228,13 @@ impl<'a> Broker<'a> {
     fn start_background(&self) {
         let background = &self.pools.background;
         let inflating = self.pools.inflating.handle().clone();
-        let chores = keeper_config(self.settings);
-        background.spawn(keeper::run(self.node.clone(), self.bucket.clone(), chores, inflating));
+        let config = maintenance_config(self.settings);
+        background.spawn(maintenance::run(
+            self.node.clone(),
+            self.bucket.clone(),
+            config,
+            inflating,
+        ));
         background.spawn(troubles::log(self.node.clone()));
         background.spawn(watch_cold_reads(self.node.clone(), self.cold.clone(), self.config.seal));
     }
@@ -238,10 +243,10 @@ impl<'a> Broker<'a> {
     async fn serve_clients(
         &self,
         kafka: TcpSocket,
-        entrance: Entrance,
+        acceptor: Acceptor,
         log: oneshot::Receiver<Log>,
     ) -> Result<()> {
-        let accepting = self.pools.logins.spawn(entrance.accept(kafka));
+        let accepting = self.pools.logins.spawn(acceptor.accept(kafka));
         let stopping =
             stopping::stop_when_told(&self.node, &*self.bucket, self.config.boot_id, log);
         tokio::select! {
@@ -285,10 +290,10 @@ fn bind(address: SocketAddr, name: &str) -> Result<TcpSocket> {
     Ok(socket)
 }
 
-fn keeper_config(settings: &Settings) -> KeeperConfig {
+fn maintenance_config(settings: &Settings) -> MaintenanceConfig {
     let chore_interval = settings.tuning.chore_interval;
-    let orphan_interval = chore_interval.saturating_mul(CHORES_PER_SEARCH_FOR_ORPHANS);
-    KeeperConfig { chore_interval, orphan_interval, ..KeeperConfig::default() }
+    let orphan_interval = chore_interval.saturating_mul(TASKS_PER_SEARCH_FOR_ORPHANS);
+    MaintenanceConfig { chore_interval, orphan_interval, ..MaintenanceConfig::default() }
 }
 
 fn cold_config(settings: &Settings) -> ColdConfig {

@@ -16,10 +16,10 @@ use tokio::task::spawn_local;
 use weir_cold::ColdReader;
 use weir_kafka::{Arrival, Closed, Forwarded, Routes, Wire, WireConfig};
 
-use crate::desk::{Desk, Replies};
-use crate::nap::Nap;
+use crate::connection_slots::ConnectionSlot;
+use crate::node_client::{NodeClient, Replies};
 use crate::node_thread::NodeHandle;
-use crate::seats::Seat;
+use crate::poll_coalescing::PollCoalescing;
 use crate::socket::Socket;
 use crate::threads;
 
@@ -32,54 +32,69 @@ pub(crate) struct ClientThreads {
     pub node: NodeHandle,
     pub cold: ColdReader,
     pub wire: WireConfig,
-    pub nap: Nap,
+    pub coalescing: PollCoalescing,
 }
 
 /// A connection that has logged in, between two threads.
-pub(crate) struct Seated {
+pub(crate) struct LoggedIn {
     pub arrival: Arrival<Socket>,
     pub from: SocketAddr,
-    pub seat: Seat,
+    pub slot: ConnectionSlot,
 }
 
 impl ClientThreads {
-    /// Returns where to send new connections, and adds a desk for each thread to `desks`.
+    /// Returns where to send new connections, and adds a desk for each thread to `node_clients`.
     pub fn spawn(
         &self,
         pairs: usize,
-        desks: &mut Vec<Arc<Replies>>,
-    ) -> io::Result<Vec<mpsc::Sender<Seated>>> {
+        node_clients: &mut Vec<Arc<Replies>>,
+    ) -> io::Result<Vec<mpsc::Sender<LoggedIn>>> {
         let (admin, requests) = mpsc::unbounded_channel();
-        self.spawn_one("admin-requests".into(), Routes::default(), desks, async move |wire| {
-            weir_process::lower_thread_priority(OTHERS_NICER);
-            answer_forwarded(wire, requests).await;
-        })?;
+        self.spawn_one(
+            "admin-requests".into(),
+            Routes::default(),
+            node_clients,
+            async move |wire| {
+                weir_process::lower_thread_priority(OTHERS_NICER);
+                answer_forwarded(wire, requests).await;
+            },
+        )?;
         let routes = Routes { admin: Some(admin), consumers: None };
-        (0..pairs).map(|number| self.spawn_pair(number, &routes, desks)).collect()
+        (0..pairs).map(|number| self.spawn_pair(number, &routes, node_clients)).collect()
     }
 
     fn spawn_pair(
         &self,
         number: usize,
         routes: &Routes,
-        desks: &mut Vec<Arc<Replies>>,
-    ) -> io::Result<mpsc::Sender<Seated>> {
+        node_clients: &mut Vec<Arc<Replies>>,
+    ) -> io::Result<mpsc::Sender<LoggedIn>> {
         let (to_producers, mut accepted) = mpsc::channel(64);
         let (to_consumers, mut moved) = mpsc::channel(64);
         let (consumers, requests) = mpsc::unbounded_channel();
         let both_routes = Routes { consumers: Some(consumers), ..routes.clone() };
-        self.spawn_one(format!("producers-{number}"), both_routes, desks, async move |wire| {
-            while let Some(accepted) = accepted.recv().await {
-                spawn_local(begin(wire.clone(), accepted, to_consumers.clone()));
-            }
-        })?;
-        self.spawn_one(format!("consumers-{number}"), routes.clone(), desks, async move |wire| {
-            weir_process::lower_thread_priority(OTHERS_NICER);
-            spawn_local(answer_forwarded(wire.clone(), requests));
-            while let Some(moved) = moved.recv().await {
-                spawn_local(carry_on(wire.clone(), moved));
-            }
-        })?;
+        self.spawn_one(
+            format!("producers-{number}"),
+            both_routes,
+            node_clients,
+            async move |wire| {
+                while let Some(accepted) = accepted.recv().await {
+                    spawn_local(begin(wire.clone(), accepted, to_consumers.clone()));
+                }
+            },
+        )?;
+        self.spawn_one(
+            format!("consumers-{number}"),
+            routes.clone(),
+            node_clients,
+            async move |wire| {
+                weir_process::lower_thread_priority(OTHERS_NICER);
+                spawn_local(answer_forwarded(wire.clone(), requests));
+                while let Some(moved) = moved.recv().await {
+                    spawn_local(carry_on(wire.clone(), moved));
+                }
+            },
+        )?;
         Ok(to_producers)
     }
 
@@ -87,20 +102,26 @@ impl ClientThreads {
         &self,
         name: String,
         routes: Routes,
-        desks: &mut Vec<Arc<Replies>>,
-        main: impl AsyncFnOnce(Rc<Wire<Desk>>) + Send + 'static,
+        node_clients: &mut Vec<Arc<Replies>>,
+        main: impl AsyncFnOnce(Rc<Wire<NodeClient>>) + Send + 'static,
     ) -> io::Result<()> {
-        let number = desks.len();
+        let number = node_clients.len();
         let replies = Arc::<Replies>::default();
-        desks.push(replies.clone());
-        let Self { node, cold, wire, nap } = self.clone();
-        threads::dedicated(name, Some(nap), move || {
-            main(Wire::new(Desk::open(number, node, replies, cold), WireConfig { routes, ..wire }))
+        node_clients.push(replies.clone());
+        let Self { node, cold, wire, coalescing } = self.clone();
+        threads::dedicated(name, Some(coalescing), move || {
+            main(Wire::new(
+                NodeClient::open(number, node, replies, cold),
+                WireConfig { routes, ..wire },
+            ))
         })
     }
 }
 
-async fn answer_forwarded(wire: Rc<Wire<Desk>>, mut requests: mpsc::UnboundedReceiver<Forwarded>) {
+async fn answer_forwarded(
+    wire: Rc<Wire<NodeClient>>,
+    mut requests: mpsc::UnboundedReceiver<Forwarded>,
+) {
     while let Some(request) = requests.recv().await {
         spawn_local(request.answer(wire.clone()));
     }
@@ -108,14 +129,14 @@ async fn answer_forwarded(wire: Rc<Wire<Desk>>, mut requests: mpsc::UnboundedRec
 
 /// Serves a new connection until it ends, or turns out to be a consumer's and is sent on.
 async fn begin(
-    wire: Rc<Wire<Desk>>,
-    Seated { arrival, from, mut seat }: Seated,
-    consumers: mpsc::Sender<Seated>,
+    wire: Rc<Wire<NodeClient>>,
+    LoggedIn { arrival, from, mut slot }: LoggedIn,
+    consumers: mpsc::Sender<LoggedIn>,
 ) {
-    let served = seat.during(Box::pin(arrival.serve_unless_consumer(wire))).await;
+    let served = slot.during(Box::pin(arrival.serve_unless_consumer(wire))).await;
     match served.unwrap_or(Err(Closed::Evicted)) {
         Ok(Some(mut arrival)) => match arrival.stream.tcp().leave_thread() {
-            Ok(()) => drop(consumers.send(Seated { arrival, from, seat }).await),
+            Ok(()) => drop(consumers.send(LoggedIn { arrival, from, slot }).await),
             Err(error) => report(from, error.into()),
         },
         Ok(None) => {}
@@ -123,8 +144,8 @@ async fn begin(
     }
 }
 
-async fn carry_on(wire: Rc<Wire<Desk>>, Seated { arrival, from, mut seat }: Seated) {
-    let served = seat.during(Box::pin(arrival.serve(wire))).await;
+async fn carry_on(wire: Rc<Wire<NodeClient>>, LoggedIn { arrival, from, mut slot }: LoggedIn) {
+    let served = slot.during(Box::pin(arrival.serve(wire))).await;
     if let Err(why) = served.unwrap_or(Err(Closed::Evicted)) {
         report(from, why);
     }

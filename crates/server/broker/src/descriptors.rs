@@ -13,7 +13,7 @@ use tokio::time::sleep;
 /// From Kafka's clients, unless that is over half of all.
 const KEPT: u64 = 2048;
 /// The strangers on one port may have this fraction of what is kept.
-const STRANGERS_SHARE: u64 = 8;
+const UNAUTHENTICATED_SHARE: u64 = 8;
 
 /// After a failure to accept, which would otherwise repeat at once.
 pub(crate) const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
@@ -26,26 +26,26 @@ pub(crate) fn for_clients() -> usize {
 ///
 /// When there are too many, the oldest is ended. If the newest were refused, a few idle sockets could
 /// lock out the operator or a peer.
-pub(crate) async fn accept_strangers<T>(
+pub(crate) async fn accept_unauthenticated<T>(
     listener: TcpListener,
     start: impl Fn(TcpStream) -> JoinHandle<T>,
 ) {
-    let most = (kept() / STRANGERS_SHARE) as usize;
-    let mut strangers = VecDeque::<JoinHandle<T>>::new();
+    let most = (kept() / UNAUTHENTICATED_SHARE) as usize;
+    let mut unauthenticated = VecDeque::<JoinHandle<T>>::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(ACCEPT_AGAIN_AFTER).await;
             continue;
         };
-        strangers.retain(|task| !task.is_finished());
-        if strangers.len() >= most
-            && let Some(oldest) = strangers.pop_front()
+        unauthenticated.retain(|task| !task.is_finished());
+        if unauthenticated.len() >= most
+            && let Some(oldest) = unauthenticated.pop_front()
         {
             oldest.abort();
             // Its socket is closed only once it has ended.
             let _ = oldest.await;
         }
-        strangers.push_back(start(stream));
+        unauthenticated.push_back(start(stream));
     }
 }
 

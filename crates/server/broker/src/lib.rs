@@ -12,11 +12,11 @@
 //! | subject | modules |
 //! |---|---|
 //! | before it runs, and at its end | `settings`, `founding`, `stopping` |
-//! | a client's way to the node | `accepting`, `client_threads`, `desk` |
-//! | the node, and where its outbox goes | `node_thread`, `peers`, `log_thread`, `keeper` |
+//! | a client's way to the node | `accepting`, `client_threads`, `node_client` |
+//! | the node, and where its outbox goes | `node_thread`, `peers`, `log_thread`, `maintenance` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
-//! | who gets in, and how many | `security`, `descriptors`, `seats` |
-//! | what threads are made of | `threads`, `socket`, `mailbox`, `nap`, `clock` |
+//! | who gets in, and how many | `security`, `descriptors`, `connection_slots` |
+//! | what threads are made of | `threads`, `socket`, `mailbox`, `poll_coalescing`, `clock` |
 //!
 //! Nothing here decides anything that a promise depends on. It only carries events to the node and
 //! does what the node's outbox says.
@@ -27,17 +27,17 @@ mod admin_port;
 mod broker;
 mod client_threads;
 mod clock;
+mod connection_slots;
 mod descriptors;
-mod desk;
 mod founding;
-mod keeper;
 mod log_thread;
 mod mailbox;
-mod nap;
+mod maintenance;
+mod node_client;
 mod node_thread;
 mod observe;
 mod peers;
-mod seats;
+mod poll_coalescing;
 mod security;
 mod settings;
 mod socket;

@@ -12,8 +12,8 @@ use weir_types::{BrokerId, Moment, Ticket};
 use weir_wal::LogReader;
 
 use crate::clock::{self, Clock};
-use crate::desk::{self, Replies};
 use crate::mailbox::Mailbox;
+use crate::node_client::{self, Replies};
 use crate::peers::Peers;
 
 /// The node, from any other thread.
@@ -64,7 +64,7 @@ impl NodeHandle {
 /// Where the contents of the outbox go.
 pub(crate) struct Outlets {
     pub views: watch::Sender<Arc<View>>,
-    pub desks: Vec<Arc<Replies>>,
+    pub node_clients: Vec<Arc<Replies>>,
     pub log: mpsc::Sender<Flush>,
     pub reader: LogReader,
     pub bucket: Arc<dyn Bucket>,
@@ -76,15 +76,15 @@ pub(crate) struct NodeThread {
     outlets: Outlets,
     peers: Peers,
     /// Those who wait for the reply to an [`Input::Ask`].
-    askers: Slab<oneshot::Sender<Reply>>,
+    requesters: Slab<oneshot::Sender<Reply>>,
     /// Those of this turn, gathered so that each desk is posted to once.
-    replies_by_desk: Vec<Vec<(Ticket, Reply)>>,
+    replies_by_node_client: Vec<Vec<(Ticket, Reply)>>,
 }
 
 impl NodeThread {
     pub fn new(handle: NodeHandle, outlets: Outlets, peers: Peers) -> Self {
-        let replies_by_desk = outlets.desks.iter().map(|_| Vec::new()).collect();
-        Self { handle, outlets, peers, askers: Slab::new(), replies_by_desk }
+        let replies_by_node_client = outlets.node_clients.iter().map(|_| Vec::new()).collect();
+        Self { handle, outlets, peers, requesters: Slab::new(), replies_by_node_client }
     }
 
     pub async fn run(mut self, mut node: Node, clock: Clock) {
@@ -122,12 +122,15 @@ impl NodeThread {
     fn hand_in(&mut self, node: &mut Node, now: Moment, input: Input) {
         let event = match input {
             Input::Event(event) => event,
-            Input::Ask(request, asker) => {
-                // Its ticket names the desk after the last, which is how the reply finds `askers`.
-                let no_desk = self.replies_by_desk.len();
-                Event::Request(desk::ticket(no_desk, self.askers.insert(asker)), request)
+            Input::Ask(request, requester) => {
+                // Its ticket names the desk after the last, which is how the reply finds `requesters`.
+                let no_node_client = self.replies_by_node_client.len();
+                Event::Request(
+                    node_client::ticket(no_node_client, self.requesters.insert(requester)),
+                    request,
+                )
             }
-            Input::Sample(asker) => return drop(asker.send(node.sample())),
+            Input::Sample(requester) => return drop(requester.send(node.sample())),
             Input::Halt => unreachable!("the loop ends at it"),
         };
         node.handle(now, event);
@@ -135,7 +138,7 @@ impl NodeThread {
 
     /// The disk comes first, because it is the slowest step of an acknowledgement.
     fn carry_out(&mut self, outbox: &mut Outbox) {
-        let Outlets { views, desks, log, reader, bucket, background } = &self.outlets;
+        let Outlets { views, node_clients, log, reader, bucket, background } = &self.outlets;
         if let Some(flush) = outbox.flush.take() {
             log.send(flush).expect("the log's thread ends only with the process");
         }
@@ -147,15 +150,15 @@ impl NodeThread {
             views.send_replace(view);
         }
         for (ticket, reply) in outbox.replies.drain(..) {
-            let (desk, key) = desk::locate(ticket);
-            match self.replies_by_desk.get_mut(desk) {
+            let (node_client, key) = node_client::locate(ticket);
+            match self.replies_by_node_client.get_mut(node_client) {
                 Some(replies) => replies.push((ticket, reply)),
-                None => drop(self.askers.remove(key).send(reply)),
+                None => drop(self.requesters.remove(key).send(reply)),
             }
         }
-        for (desk, replies) in desks.iter().zip(&mut self.replies_by_desk) {
+        for (node_client, replies) in node_clients.iter().zip(&mut self.replies_by_node_client) {
             if !replies.is_empty() {
-                desk.post(replies.drain(..));
+                node_client.post(replies.drain(..));
             }
         }
         for job in outbox.blocking_jobs.drain(..) {

@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
-use crate::seats::LastHeard;
+use crate::connection_slots::LastHeard;
 
 /// `T` is what lies under TLS: a [`Tcp`], perhaps with a buffer.
 pub(crate) enum Socket<T = Tcp> {

@@ -5,17 +5,19 @@ use std::io;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::LocalSet;
 
-use crate::nap::Nap;
+use crate::poll_coalescing::PollCoalescing;
 
 /// A thread on the acknowledgement path. Its tasks never move, so they share without locks.
 pub(crate) fn dedicated<F: Future<Output = ()>>(
     name: String,
-    nap: Option<Nap>,
+    coalescing: Option<PollCoalescing>,
     main: impl FnOnce() -> F + Send + 'static,
 ) -> io::Result<()> {
     let mut builder = Builder::new_current_thread();
-    if let Some(nap) = nap {
-        builder.on_thread_park(move || nap.take()).on_thread_unpark(move || nap.wake());
+    if let Some(coalescing) = coalescing {
+        builder
+            .on_thread_park(move || coalescing.sleep())
+            .on_thread_unpark(move || coalescing.wake());
     }
     // Looking at the sockets in mid-turn would only break a batch of requests in two.
     let runtime = builder.event_interval(1024).enable_all().build()?;

@@ -17,7 +17,7 @@ use weir_types::{PartitionId, ProducerId, ShardId};
 
 use crate::codec::put_size;
 use crate::codes::Code;
-use crate::connection::Room;
+use crate::connection::Headroom;
 use crate::fetch::Session;
 use crate::frame::Frame;
 use crate::groups::kafkajs::Rewinds;
@@ -62,7 +62,7 @@ pub struct Client {
     /// What other threads know of it. This goes with each request that is forwarded, and comes back.
     pub elsewhere: Cell<Option<Box<Client>>>,
     /// Set in that copy.
-    pub forwarded_from: Option<Room>,
+    pub forwarded_from: Option<Headroom>,
 }
 
 /// Where nobody logs in, an address stands for a user.
@@ -145,7 +145,7 @@ impl<B: Backend> Call<'_, B> {
     }
 
     /// The memory of the thread that will send the response.
-    pub fn room(&self) -> &Room {
+    pub fn room(&self) -> &Headroom {
         self.client.forwarded_from.as_ref().unwrap_or(self.wire.budget.room())
     }
 

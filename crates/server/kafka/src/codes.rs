@@ -245,7 +245,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::SeedTaken
         | Rejection::WrongIncarnation { .. }
         | Rejection::WrongGeneration { .. }
-        | Rejection::WrongSlot { .. }
+        | Rejection::WrongSegment { .. }
         | Rejection::History(_)
         | Rejection::Retired(_)
         | Rejection::NotDrained(_)

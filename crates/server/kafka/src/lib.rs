@@ -49,7 +49,7 @@ use weir_types::BrokerId;
 
 pub use backend::{Backend, ConnectionId};
 pub use closed::Closed;
-pub use connection::{Arrival, Turnstile};
+pub use connection::{AdmissionControl, Arrival};
 pub use fairness::Fairness;
 pub use groups::hang_ups::HangUps;
 pub use routing::{Forwarded, Routes};
@@ -78,7 +78,7 @@ pub struct WireConfig {
     /// `None` lets anybody do anything.
     pub security: Option<Arc<Security>>,
     pub hang_ups: HangUps,
-    pub turnstile: Turnstile,
+    pub admission: AdmissionControl,
     pub fairness: Arc<Fairness>,
     pub routes: Routes,
 }
@@ -96,7 +96,7 @@ impl Default for WireConfig {
             session_bytes: 64 << 20,
             security: None,
             hang_ups: HangUps::default(),
-            turnstile: Turnstile::default(),
+            admission: AdmissionControl::default(),
             fairness: Fairness::new(None),
             routes: Routes::default(),
         }

@@ -195,14 +195,16 @@ impl Answer<'_> {
     fn topic(&mut self, topic: &Topic) {
         self.begin_topic(0, Some(&topic.name), topic_uuid(self.view, topic.id));
         self.writer.count(topic.shards.len());
-        for (index, (&id, tenure)) in topic.shards.iter().zip(&topic.tenures).enumerate() {
+        for (index, (&id, placement_epoch)) in
+            topic.shards.iter().zip(&topic.placement_epochs).enumerate()
+        {
             let encode = || encode_shard(self.view, id, self.version);
             let shard = self.shards.entry(id).or_insert_with(encode);
             self.writer.i16(shard.code);
             self.writer.i32(index as i32);
             self.writer.i32(shard.leader);
             if self.version >= 7 {
-                self.writer.i32(leaders::epoch(tenure.shift.epoch(shard.term)));
+                self.writer.i32(leaders::epoch(placement_epoch.shift.epoch(shard.term)));
             }
             self.writer.raw(&shard.rest);
         }

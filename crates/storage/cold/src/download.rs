@@ -45,7 +45,7 @@ pub(crate) async fn download(
         }
         back_off(tries).await;
         tries += 1;
-        shared.meters.retries.add(1);
+        shared.metrics.retries.add(1);
         shared.throttle().charge(Instant::now(), range.end - range.start);
     }
 }
@@ -74,7 +74,7 @@ async fn get_hedged(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> O
             && shared.throttle().allows_hedge(Instant::now(), bytes)
             && let Some(_room) = shared.reserve(bytes)
         {
-            shared.meters.hedges.add(1);
+            shared.metrics.hedges.add(1);
             shared.throttle().charge(Instant::now(), bytes);
             if let Ok(block) = get(shared, object, range).await {
                 return block;
@@ -92,7 +92,7 @@ async fn get_hedged(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> O
 }
 
 async fn get(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> Result<Bytes, ReadFailure> {
-    shared.meters.gets.add(1);
-    shared.meters.get_bytes.add(range.end - range.start);
+    shared.metrics.gets.add(1);
+    shared.metrics.get_bytes.add(range.end - range.start);
     within_timeout(object, read_once(&*shared.bucket, object, range.clone())).await
 }

@@ -29,7 +29,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
         if next_tidy <= now {
             next_tidy = now + TIDY_INTERVAL;
             let cursors = shared.schedule().close_abandoned(now);
-            shared.meters.cursors.set(cursors as u64);
+            shared.metrics.cursors.set(cursors as u64);
         }
         while lookups.len() < CONCURRENT_LOOKUPS
             && let Some(lookup) = shared.next_lookup()
@@ -41,8 +41,8 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
         }
 
         let cursor_bytes = shared.schedule().weight();
-        shared.meters.cursor_bytes.set(cursor_bytes);
-        let has_cursors = cursor_bytes > 0 || shared.meters.cursors.get() > 0;
+        shared.metrics.cursor_bytes.set(cursor_bytes);
+        let has_cursors = cursor_bytes > 0 || shared.metrics.cursors.get() > 0;
         let opens_at = shared.throttle().opens_at();
         tokio::select! {
             biased;

@@ -66,7 +66,7 @@ impl ColdReader {
         let (this, read) = (self.clone(), Read { history, consumer, partition, offset, max_bytes });
         async move {
             let batches = this.wait_for(&read).await.inspect_err(|e| this.note_failure(e))?;
-            this.shared.meters.served_bytes.add(batches.iter().map(|b| b.len() as u64).sum());
+            this.shared.metrics.served_bytes.add(batches.iter().map(|b| b.len() as u64).sum());
             Ok(batches)
         }
     }
@@ -100,23 +100,23 @@ impl ColdReader {
     }
 
     pub fn stats(&self) -> ColdStats {
-        let Shared { meters, pages, budget, .. } = &*self.shared;
+        let Shared { metrics, pages, budget, .. } = &*self.shared;
         ColdStats {
-            served_bytes: meters.served_bytes.get(),
-            gets: meters.gets.get(),
-            get_bytes: meters.get_bytes.get(),
-            hedges: meters.hedges.get(),
-            retries: meters.retries.get(),
+            served_bytes: metrics.served_bytes.get(),
+            gets: metrics.gets.get(),
+            get_bytes: metrics.get_bytes.get(),
+            hedges: metrics.hedges.get(),
+            retries: metrics.retries.get(),
             page_reads: pages.reads.get(),
-            failed_reads: meters.failed_reads.get(),
-            memory_bytes: budget.used() + pages.bytes.get() + meters.cursor_bytes.get(),
-            cursors: meters.cursors.get(),
+            failed_reads: metrics.failed_reads.get(),
+            memory_bytes: budget.used() + pages.bytes.get() + metrics.cursor_bytes.get(),
+            cursors: metrics.cursors.get(),
         }
     }
 
     /// Says which object a consumer has lately found missing or corrupt.
     pub fn alarm(&self) -> Option<String> {
-        self.shared.meters.alarm(now(&self.runtime))
+        self.shared.metrics.alarm(now(&self.runtime))
     }
 
     pub(crate) fn pages(&self) -> &Pages {
@@ -158,9 +158,9 @@ impl ColdReader {
     }
 
     fn note_failure(&self, error: &ColdError) {
-        self.shared.meters.failed_reads.add(1);
+        self.shared.metrics.failed_reads.add(1);
         if let ColdError::Read(failure) = error {
-            self.shared.meters.note_failure(now(&self.runtime), failure);
+            self.shared.metrics.note_failure(now(&self.runtime), failure);
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::budget::{Budget, Reservation};
 use crate::cache::Cache;
 use crate::pages::Pages;
 use crate::schedule::{Lookup, Schedule};
-use crate::stats::Meters;
+use crate::stats::ColdMetrics;
 use crate::throttle::Throttle;
 
 /// Some tens of microseconds: longer than the schedule is held by a thread that is running.
@@ -27,7 +27,7 @@ pub(crate) struct Shared {
     pub config: ColdConfig,
     pub bucket: Arc<dyn Bucket>,
     pub pages: Pages,
-    pub meters: Meters,
+    pub metrics: ColdMetrics,
     /// Wakes the driver.
     pub work: Arc<Notify>,
     pub budget: Arc<Budget>,
@@ -48,7 +48,7 @@ impl Shared {
             pages: Pages::new(bucket.clone(), config.page_bytes()),
             schedule: Mutex::new(Schedule::new(config, Cache::new(budget.clone()))),
             throttle: Mutex::new(Throttle::new(config.bytes_per_s, now)),
-            meters: Meters::default(),
+            metrics: ColdMetrics::default(),
             is_sealing_behind: AtomicBool::new(false),
             is_jammed: AtomicBool::new(false),
             unjammed: Notify::new(),

@@ -47,7 +47,7 @@ impl Counter {
 }
 
 #[derive(Default)]
-pub(crate) struct Meters {
+pub(crate) struct ColdMetrics {
     pub served_bytes: Counter,
     pub gets: Counter,
     pub get_bytes: Counter,
@@ -59,7 +59,7 @@ pub(crate) struct Meters {
     damage: Mutex<Option<(Instant, ReadFailure)>>,
 }
 
-impl Meters {
+impl ColdMetrics {
     /// Only for failures that a consumer met. Reading ahead may run into what has expired.
     pub fn note_failure(&self, now: Instant, failure: &ReadFailure) {
         match failure {

@@ -20,7 +20,7 @@ pub struct Sealed {
     pub catalog: Catalog,
 }
 
-struct Chair(Mutex<Sealed>);
+struct FakeBroker(Mutex<Sealed>);
 
 pub fn batch(compression: Compression, first: i32) -> Batch {
     let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
@@ -37,7 +37,7 @@ impl Sealed {
             replicas: 1,
             version: ClusterVersion::NEWEST,
         };
-        Self::kept_during(Catalog::found(founding), Chair::live).await
+        Self::kept_during(Catalog::found(founding), FakeBroker::live).await
     }
 
     /// A bucket to which a keeper has just archived that catalog.
@@ -45,29 +45,35 @@ impl Sealed {
         Self::kept_during(catalog, async |_, _| sleep(Duration::from_secs(1)).await).await.bucket
     }
 
-    async fn kept_during(catalog: Catalog, life: impl AsyncFnOnce(&Chair, &MemoryBucket)) -> Self {
+    async fn kept_during(
+        catalog: Catalog,
+        life: impl AsyncFnOnce(&FakeBroker, &MemoryBucket),
+    ) -> Self {
         let bucket = MemoryBucket::new(1);
-        let chair =
-            Arc::new(Chair(Mutex::new(Self { bucket: bucket.clone(), past: vec![], catalog })));
+        let chair = Arc::new(FakeBroker(Mutex::new(Self {
+            bucket: bucket.clone(),
+            past: vec![],
+            catalog,
+        })));
         let (chore_interval, orphan_interval) = (Duration::from_secs(1), Duration::from_secs(600));
-        let config = KeeperConfig {
+        let config = MaintenanceConfig {
             chore_interval,
             orphan_interval,
             fanout: 2,
-            slots_per_snapshot: 5,
-            ..KeeperConfig::default()
+            segments_per_snapshot: 5,
+            ..MaintenanceConfig::default()
         };
         tokio::select! {
             biased;
             () = life(&chair, &bucket) => {}
-            () = keep(Arc::new(bucket.clone()), chair.clone(), config) => {}
+            () = maintain(Arc::new(bucket.clone()), chair.clone(), config) => {}
         }
         let chair = Arc::into_inner(chair).expect("the keeper has been dropped");
         chair.0.into_inner().expect("nothing has panicked")
     }
 }
 
-impl Chair {
+impl FakeBroker {
     async fn live(&self, bucket: &MemoryBucket) {
         let (name, broker) = (|| "scans".to_owned(), BrokerId(0));
         let settings = vec![("retention.ms".into(), "-1".into())];
@@ -130,7 +136,7 @@ impl Chair {
 }
 
 #[async_trait]
-impl Seat for Chair {
+impl LocalBroker for FakeBroker {
     fn catalog(&self) -> Arc<Catalog> {
         Arc::new(self.0.lock().expect("nothing has panicked").catalog.clone())
     }

@@ -34,13 +34,15 @@ async fn audit(world: &Rc<World>) {
     let have_finished =
         async || (world.oracle.borrow().records.producers.at_work == 0).then_some(());
     world.eventually("I2: every producer's last batch is acknowledged", have_finished).await;
-    let is_idle = async || cluster.processes().all(|process| process.desk.is_idle()).then_some(());
+    let is_idle =
+        async || cluster.processes().all(|process| process.node_client.is_idle()).then_some(());
     world.eventually("every request is answered", is_idle).await;
 
     let at_rest = async || cluster.catalog().filter(|catalog| catalog.moves().is_empty());
     let catalog = world.eventually("a broker serves, and every move has ended", at_rest).await;
-    let tenures = catalog.topics().flat_map(|topic| &topic.tenures);
-    world.counts.borrow_mut().partitions_moved = tenures.map(|it| u64::from(it.moves)).sum();
+    let placement_epochs = catalog.topics().flat_map(|topic| &topic.placement_epochs);
+    world.counts.borrow_mut().partitions_moved =
+        placement_epochs.map(|it| u64::from(it.moves)).sum();
     world.oracle.borrow().topics.check(&catalog);
     world.oracle.borrow().records.check_none_is_missing(&catalog, &world.oracle.borrow().topics);
     let partitions = catalog.topics().flat_map(|topic| topic.partitions());

@@ -64,19 +64,25 @@ impl Cluster {
 
     /// The processes whose Kafka port is open.
     pub fn serving(&self) -> impl Iterator<Item = Rc<Process>> {
-        self.processes().filter(|process| process.desk.view().caught_up)
+        self.processes().filter(|process| process.node_client.view().caught_up)
     }
 
     /// The newest catalog that any broker has.
     pub fn catalog(&self) -> Option<Arc<Catalog>> {
-        let catalogs = self.serving().map(|process| process.desk.view().catalog.clone());
+        let catalogs = self.serving().map(|process| process.node_client.view().catalog.clone());
         catalogs.max_by_key(|catalog| catalog.version())
     }
 
     /// What the log's newest leader says of it, first hand.
     pub fn report(&self, log: LogId) -> Option<LogReport> {
         let own = |process: Rc<Process>| {
-            process.desk.view().logs.get(&log).filter(|r| r.leader == Some(process.id)).cloned()
+            process
+                .node_client
+                .view()
+                .logs
+                .get(&log)
+                .filter(|r| r.leader == Some(process.id))
+                .cloned()
         };
         self.processes().filter_map(own).max_by_key(|report| report.term)
     }
@@ -86,7 +92,7 @@ impl Cluster {
         let Some(catalog) = self.catalog() else { return false };
         let is_well = |machine: &Rc<Machine>| {
             let process = machine.process().filter(|process| process.is_running());
-            process.is_some_and(|process| has_rejoined(process.id, &process.desk.view()))
+            process.is_some_and(|process| has_rejoined(process.id, &process.node_client.view()))
                 && catalog.brokers().contains_key(&machine.id)
                 && !catalog.is_draining(machine.id)
         };
@@ -113,11 +119,11 @@ impl Cluster {
     pub fn describe(&self) -> String {
         let mut text = String::new();
         for process in self.processes() {
-            let (id, view) = (process.id, process.desk.view());
+            let (id, view) = (process.id, process.node_client.view());
             let _ = write!(text, " {id}: {:?}", view.brokers.get(&id).map(|own| &own.troubles));
         }
         for process in self.processes() {
-            let (id, view) = (process.id, process.desk.view());
+            let (id, view) = (process.id, process.node_client.view());
             let _ = write!(text, "\nbroker {id} has catalog {}", view.catalog.version());
             for (log, report) in view.logs.iter().filter(|(_, report)| report.leader == Some(id)) {
                 let _ = write!(text, "\n  and leads {log}: {report:?}");

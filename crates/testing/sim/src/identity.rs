@@ -160,7 +160,7 @@ impl Strike<'_> {
     fn stop_cleanly(&self, while_stopped: impl FnOnce(&Strike) + 'static) {
         let Some(process) = self.machine.process() else { return };
         process.is_leaving.set(true);
-        process.desk.tell(Event::Leave);
+        process.node_client.tell(Event::Leave);
         let (world, cluster) = (self.world.clone(), self.cluster.clone());
         let (machine, lasts) = (self.machine.clone(), self.lasts);
         spawn_local(async move {
@@ -205,7 +205,7 @@ impl Strike<'_> {
 }
 
 async fn publish(world: &World, machine: &Machine, process: &Process) -> Option<CleanStop> {
-    let proofs = Proofs::for_stop(&process.desk.view(), process.id).ok()?;
+    let proofs = Proofs::for_stop(&process.node_client.view(), process.id).ok()?;
     let boot_id = BootId(world.dice.number());
     let bucket = machine.bucket(world);
     timeout(PUBLISH_WITHIN, proofs.publish(&*bucket, boot_id)).await.ok()?.ok()

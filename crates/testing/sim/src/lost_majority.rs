@@ -196,7 +196,7 @@ fn note_lost_logs(cluster: &Cluster, victims: &BTreeSet<BrokerId>, fate: Fate) {
     let mut lost = cluster.losses.logs.borrow_mut();
     lost.insert(LogId::Catalog);
     for process in cluster.processes().filter(|_| fate != Fate::NeverStopped) {
-        let view = process.desk.view();
+        let view = process.node_client.view();
         for (&log, holding) in view.brokers.get(&process.id).into_iter().flat_map(|it| &it.holdings)
         {
             let voters = &holding.remains.voters;

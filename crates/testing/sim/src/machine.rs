@@ -107,8 +107,8 @@ impl Machine {
         self.inbound.borrow_mut().drop_arrived(Instant::now());
         let process = Process::start(world, cluster, self, log, recovered);
         for peer in cluster.processes().filter(|peer| peer.id != self.id) {
-            peer.desk.tell(Event::PeerUp(self.id));
-            process.desk.tell(Event::PeerUp(peer.id));
+            peer.node_client.tell(Event::PeerUp(self.id));
+            process.node_client.tell(Event::PeerUp(peer.id));
         }
         self.process.replace(Some(process));
     }
@@ -134,7 +134,7 @@ impl Machine {
         let Some(process) = self.process.take() else { return };
         process.end();
         for peer in cluster.processes().filter(|peer| !loses_power && peer.id != self.id) {
-            peer.desk.tell(Event::PeerClosed(self.id));
+            peer.node_client.tell(Event::PeerClosed(self.id));
         }
     }
 

@@ -68,7 +68,7 @@ impl Network {
             let place = (leaves + world.plan.network_latency + delay, self.sent.get());
             to.inbound.borrow_mut().0.insert(place, (from, bytes.clone()));
         }
-        to.process().inspect(|process| process.desk.work.notify_one());
+        to.process().inspect(|process| process.node_client.work.notify_one());
     }
 }
 

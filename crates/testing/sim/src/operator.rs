@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use weir_node::{Advice, Event, Remedy};
-use weir_shard::{Shard, Verdict};
+use weir_shard::{AppendOutcome, Shard};
 use weir_types::{BootId, BrokerId, ClusterVersion, LogId, Position, Stripped};
 use weir_wal::{Log, LogConfig, MemoryDisk};
 
@@ -39,13 +39,13 @@ pub async fn run(world: Rc<World>) {
             cluster.processes().filter(|it| it.is_running() && !far_side.contains(&it.id));
         let Some(asked) = world.dice.shuffled(within_reach).pop() else { continue };
         // It takes a while to read advice, and what has changed by then was only passing news.
-        let read = asked.desk.view().advice();
+        let read = asked.node_client.view().advice();
         if read.is_empty() {
             continue;
         }
         world.rest(1600..=2000).await;
         let is_fresh = asked.is_running() && asked.running_since.get().elapsed().as_millis() > 1600;
-        let view = asked.desk.view();
+        let view = asked.node_client.view();
         for advice in view.advice().into_iter().filter(|it| is_fresh && read.contains(it)) {
             // The oracle needs a catalog to tell what a shard held, and news of a leader may be old.
             let has_catalog = view.catalog_leader().is_some() && cluster.catalog().is_some();
@@ -58,7 +58,8 @@ pub async fn run(world: Rc<World>) {
 
 fn follow(world: &World, cluster: &Cluster, advice: Advice) {
     let Advice { log, bring_back, last_resort } = &advice;
-    let tell = |broker, event| cluster.machine(broker).process().map(|it| it.desk.tell(event));
+    let tell =
+        |broker, event| cluster.machine(broker).process().map(|it| it.node_client.tell(event));
     let losses = &cluster.losses;
     let is_gone = |broker| {
         losses.gone.borrow().contains(broker)
@@ -127,8 +128,8 @@ fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<Position
                 );
                 return Vec::new();
             }
-            let keep = |partition, batch: &Stripped, verdict| {
-                if let Verdict::Appended(appended, _) = verdict {
+            let keep = |partition, batch: &Stripped, outcome| {
+                if let AppendOutcome::Appended(appended, _) = outcome {
                     held.push(Held::new(partition, batch, appended.base, at <= found.commit));
                 }
             };

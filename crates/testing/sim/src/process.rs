@@ -20,10 +20,10 @@ use weir_types::{BootId, BrokerId, LogId, Moment};
 use weir_wal::{Log, LogError, LogReader, Recovered};
 
 use crate::cluster::Cluster;
-use crate::desk::Desk;
 use crate::machine::Machine;
+use crate::node_client::NodeClient;
 use crate::world::World;
-use crate::{faults, keeper};
+use crate::{faults, maintenance};
 
 /// A node that asks to be polled again this often in one instant would burn a core.
 const MOST_TURNS_AT_ONCE: u32 = 10_000;
@@ -36,7 +36,7 @@ pub const FASTEST_CLOCK: f64 = 1.3;
 
 pub struct Process {
     pub id: BrokerId,
-    pub desk: Arc<Desk>,
+    pub node_client: Arc<NodeClient>,
     pub cold: ColdReader,
     /// How far its monotonic clock has jumped.
     pub clock_ahead: Cell<Duration>,
@@ -98,7 +98,7 @@ impl Process {
         let cold = ColdConfig { memory, ..ColdConfig::default() };
         let process = Rc::new(Self {
             id: machine.id,
-            desk: Arc::new(Desk::new(view)),
+            node_client: Arc::new(NodeClient::new(view)),
             cold: ColdReader::new(machine.bucket(world), Handle::current(), cold),
             clock_ahead: Cell::default(),
             running_since: Cell::new(Instant::now()),
@@ -119,7 +119,11 @@ impl Process {
         });
         process.spawn(threads.clone().turn_the_node(node));
         process.spawn(threads.write_the_log(log, to_flush));
-        process.spawn(keeper::run(world.clone(), machine.clone(), process.desk.clone()));
+        process.spawn(maintenance::run(
+            world.clone(),
+            machine.clone(),
+            process.node_client.clone(),
+        ));
         process
     }
 
@@ -149,7 +153,7 @@ impl Process {
 
     pub fn end(&self) {
         self.state.set(State::Ended);
-        self.desk.close();
+        self.node_client.close();
     }
 
     fn spawn(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
@@ -181,7 +185,7 @@ impl Threads {
             let uptime = (instant - started).mul_f64(clock_rate) + process.clock_ahead.get();
             let now = Moment::START + uptime;
 
-            let mut events = process.desk.take_events();
+            let mut events = process.node_client.take_events();
             // Clients may be heard first after a pause, before the news that another leads.
             let hears_at = process.running_since.get() + PEERS_ARE_HEARD_AFTER;
             while instant >= hears_at
@@ -192,7 +196,7 @@ impl Threads {
             if !events.is_empty() || wake <= now {
                 events.into_iter().for_each(|event| node.handle(now, event));
                 self.empty(node.poll(now));
-                process.desk.check_nobody_hangs(process.running_since.get());
+                process.node_client.check_nobody_hangs(process.running_since.get());
                 wake = node.next_wake(now);
                 turns = (instant, if turns.0 == instant { turns.1 + 1 } else { 0 });
                 assert!(turns.1 < MOST_TURNS_AT_ONCE, "broker {} never rests", machine.id);
@@ -209,7 +213,7 @@ impl Threads {
             }
             tokio::select! {
                 biased;
-                () = process.desk.work.notified() => {}
+                () = process.node_client.work.notified() => {}
                 () = &mut alarm => {}
             }
         }
@@ -219,7 +223,7 @@ impl Threads {
         let Self { world, cluster, machine, process, .. } = &**self;
         if let Some(flush) = outbox.flush.take() {
             if !world.plan.waits_for_fsync {
-                process.desk.tell(Event::Flushed(flush.id));
+                process.node_client.tell(Event::Flushed(flush.id));
             }
             drop(self.flushes.send(flush));
         }
@@ -229,15 +233,15 @@ impl Threads {
             }
         }
         if let Some(view) = outbox.view.take() {
-            check_history_only_grows(&process.desk.view().catalog, &view.catalog);
-            if !Arc::ptr_eq(&process.desk.view().catalog, &view.catalog) {
+            check_history_only_grows(&process.node_client.view().catalog, &view.catalog);
+            if !Arc::ptr_eq(&process.node_client.view().catalog, &view.catalog) {
                 world.oracle.borrow_mut().offsets.saw(&view.catalog);
             }
-            process.desk.publish(view);
+            process.node_client.publish(view);
         }
         for (ticket, reply) in outbox.replies.drain(..) {
             world.note(format_args!("{} replies {reply:?}", machine.id));
-            process.desk.answer(ticket, reply);
+            process.node_client.answer(ticket, reply);
         }
         for job in outbox.blocking_jobs.drain(..) {
             let this = self.clone();
@@ -245,7 +249,7 @@ impl Threads {
                 this.wait_for_the_disk().await;
                 let done = job.run(&this.reader);
                 this.world.rest(0..=2).await;
-                this.process.desk.tell(Event::Done(done));
+                this.process.node_client.tell(Event::Done(done));
             });
         }
         for job in outbox.bucket_jobs.drain(..) {
@@ -256,7 +260,7 @@ impl Threads {
                 if is_upload {
                     faults::spring_trap(&this.world, &this.cluster, &this.machine);
                 }
-                this.process.desk.tell(Event::Done(done));
+                this.process.node_client.tell(Event::Done(done));
             });
         }
     }
@@ -264,7 +268,7 @@ impl Threads {
     async fn write_the_log(self: Rc<Self>, mut log: Log, mut flushes: UnboundedReceiver<Flush>) {
         let (mut is_untidy, mut look_at) = (true, Instant::now());
         loop {
-            self.process.desk.tell(Event::Space(log.space()));
+            self.process.node_client.tell(Event::Space(log.space()));
             let first = match log.repeat_manifest_after() {
                 _ if is_untidy => Ok(flushes.try_recv().ok()),
                 Some(idle) => timeout(idle, flushes.recv()).await,
@@ -304,7 +308,7 @@ impl Threads {
         }
         self.wait_for_the_disk().await;
         log.write(&all.changes)?;
-        self.process.desk.tell(Event::Flushed(all.id));
+        self.process.node_client.tell(Event::Flushed(all.id));
         log.tidy()
     }
 

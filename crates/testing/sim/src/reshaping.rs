@@ -147,7 +147,7 @@ fn order(world: &World, command: impl FnOnce(&Catalog) -> Option<Command>) {
         world.note(format_args!("ORDER {command:?}"));
         let (drains, is_drain) = (world.drains.clone(), matches!(command, Command::Drain(_)));
         let orders = drains.borrow_mut().order(&command);
-        let reply = broker.desk.ask(Request::Catalog(command));
+        let reply = broker.node_client.ask(Request::Catalog(command));
         spawn_local(async move {
             let Some(reply) = reply.await else { return };
             orders.into_iter().for_each(|it| drains.borrow_mut().settle(it, is_drain, &reply));

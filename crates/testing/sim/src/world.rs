@@ -56,7 +56,7 @@ pub struct Counts {
     /// Second processes under a broker's id.
     pub duplicates: u64,
     /// Topics that were created under the name of a deleted one.
-    pub namesakes: u64,
+    pub recreated_topics: u64,
     pub disasters: u64,
     /// How often the operator followed advice to revive a log, and to vouch for disks.
     pub revivals: u64,
@@ -185,7 +185,7 @@ impl AddAssign for Counts {
         self.wrong_buckets += more.wrong_buckets;
         self.clean_stops += more.clean_stops;
         self.duplicates += more.duplicates;
-        self.namesakes += more.namesakes;
+        self.recreated_topics += more.recreated_topics;
         self.disasters += more.disasters;
         self.revivals += more.revivals;
         self.vouches += more.vouches;

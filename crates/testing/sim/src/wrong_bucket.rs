@@ -10,7 +10,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
-use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection, Seat, keep, restore};
+use weir_catalog::{
+    Catalog, Command, Founding, LocalBroker, Outcome, Rejection, maintain, restore,
+};
 use weir_index::MemoryBucket;
 use weir_node::BucketStanding;
 use weir_types::{BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, Timestamp};
@@ -66,7 +68,7 @@ impl Strike<'_> {
 
 pub async fn wait_until_it_leads_nothing(world: &World, ill: BrokerId) {
     let stands_aside = async || {
-        let view = world.cluster().machine(ill).process()?.desk.view();
+        let view = world.cluster().machine(ill).process()?.node_client.view();
         let says_so = view.brokers.get(&ill)?.bucket.standing == BucketStanding::Wrong;
         (says_so && view.logs.values().all(|log| log.leader != Some(ill))).then_some(())
     };
@@ -87,7 +89,8 @@ async fn make(world: &World, mistake: Mistake) -> WatchedBucket {
     }
     match mistake {
         Mistake::AnotherClusters => {
-            let archiving = keep(Arc::new(store.clone()), Arc::new(Stranger), <_>::default());
+            let archiving =
+                maintain(Arc::new(store.clone()), Arc::new(OtherCluster), <_>::default());
             let _ = timeout(Duration::from_millis(1), archiving).await;
         }
         // A copy from before the first slot cannot be restored from, and is left as it is.
@@ -98,10 +101,10 @@ async fn make(world: &World, mistake: Mistake) -> WatchedBucket {
 }
 
 /// The leader of another cluster, which gets as far as archiving its founding.
-struct Stranger;
+struct OtherCluster;
 
 #[async_trait]
-impl Seat for Stranger {
+impl LocalBroker for OtherCluster {
     fn catalog(&self) -> Arc<Catalog> {
         let founding = Founding {
             cluster: ClusterId(2),

@@ -78,10 +78,10 @@ fn a_broker_that_forgot_a_commit_elects_nobody_who_lacks_it() {
 }
 
 #[test]
-fn a_leader_that_does_not_hear_the_catalog_takes_no_record_for_a_deleted_topics_namesake() {
+fn a_leader_that_does_not_hear_the_catalog_takes_no_record_for_a_recreated_topic() {
     let acts = [Recover, wait(1000), Strike(Fault::DeafenLearners), wait(5000)].repeat(8);
     let counts = tell(2 * TELLINGS, |seed| Plan { brokers: 5, shards: 5, ..story(seed, &acts) });
-    assert!(counts.namesakes > 2 * TELLINGS, "{counts:?}");
+    assert!(counts.recreated_topics > 2 * TELLINGS, "{counts:?}");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use weir_index::BucketError;
 use weir_types::format::Undecodable;
 use weir_types::{BrokerId, ClusterId, ClusterVersion, Generation};
 
-use super::SlotNumber;
+use super::ArchiveSegmentNumber;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ArchiveError {
@@ -26,7 +26,7 @@ pub enum ArchiveError {
          bucket's name, prefix and endpoint, and if not, put that object back",
         lacks.0
     )]
-    OldCopy { lacks: SlotNumber },
+    OldCopy { lacks: ArchiveSegmentNumber },
     #[error("{}", crate::Rejection::Fenced { by: *by })]
     Fenced { by: Generation },
     #[error(
@@ -61,11 +61,11 @@ pub enum ArchiveError {
     #[error("{key} cannot be read: {why}")]
     Unreadable { key: String, why: Undecodable },
     #[error(
-        "the archive has gone on past slot {slot} without this catalog; if that lasts, its \
+        "the archive has gone on past slot {segment} without this catalog; if that lasts, its \
          voters' disks are old copies: put the newer ones back, or else stop a majority of the \
          voters and see `weir revive --catalog --dry-run`"
     )]
-    Overtaken { slot: SlotNumber },
+    Overtaken { segment: ArchiveSegmentNumber },
     #[error("the catalog was revived on other brokers; connect these to them, and they follow it")]
     Superseded,
     #[error(
@@ -77,9 +77,9 @@ pub enum ArchiveError {
         "the archive ends at slot {at}, which this catalog is past; check the bucket's name and \
          prefix, and that it is no old copy"
     )]
-    EndsEarly { at: SlotNumber },
-    #[error("slot {slot} of the archive does not follow from the ones before it: {why}")]
-    Inconsistent { slot: SlotNumber, why: String },
+    EndsEarly { at: ArchiveSegmentNumber },
+    #[error("slot {segment} of the archive does not follow from the ones before it: {why}")]
+    Inconsistent { segment: ArchiveSegmentNumber, why: String },
 }
 
 /// A field that this build does not know would be passed over in silence.

@@ -19,13 +19,13 @@
 mod error;
 mod ownership;
 mod replay;
-mod slot;
+mod segment;
 mod store;
 
 pub use error::ArchiveError;
 use error::check_is_known;
 pub use ownership::check_holds_archive;
 pub(crate) use replay::{catch_up, read_catalog, try_read_catalog};
-pub use slot::SlotNumber;
-pub(crate) use slot::{Body, Slot};
+pub use segment::ArchiveSegmentNumber;
+pub(crate) use segment::{ArchiveSegment, Body};
 pub(crate) use store::Archive;

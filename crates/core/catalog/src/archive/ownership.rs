@@ -14,11 +14,11 @@ pub async fn check_holds_archive(
     bucket: &dyn Bucket,
     catalog: &Catalog,
 ) -> Result<(), ArchiveError> {
-    let (archive, last) = (Archive(bucket), catalog.archive.next_slot.previous());
-    let found = match archive.slot(last.unwrap_or_default()).await? {
-        Some(slot) => slot,
+    let (archive, last) = (Archive(bucket), catalog.archive.next_segment.previous());
+    let found = match archive.segment(last.unwrap_or_default()).await? {
+        Some(segment) => segment,
         // A catalog that lags may name a slot that has been pruned since.
-        None => match archive.newest_slot().await? {
+        None => match archive.newest_segment().await? {
             Some(newest) => newest,
             None => return last.map_or(Ok(()), |_| Err(ArchiveError::Empty)),
         },

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_types::format;
 
-use super::{Archive, ArchiveError, Body, Slot, SlotNumber, check_is_known};
+use super::{Archive, ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, check_is_known};
 use crate::apply::Accepted;
 use crate::backlog::Applied;
 use crate::{Catalog, Command};
@@ -37,7 +37,7 @@ pub(crate) async fn try_read_catalog(
     // leader filled them again. It can have done so only after writing a newer snapshot.
     match archive.snapshots().await?.last() {
         Some(newest) if Some(newest) != snapshots.last() => {
-            Err(ArchiveError::Overtaken { slot: newest.previous().unwrap_or_default() })
+            Err(ArchiveError::Overtaken { segment: newest.previous().unwrap_or_default() })
         }
         _ => result,
     }
@@ -48,33 +48,33 @@ pub(crate) async fn catch_up(
     archive: Archive<'_>,
     catalog: &mut Catalog,
 ) -> Result<(), ArchiveError> {
-    let mut slots = stream::iter(catalog.archive.next_slot.0..=u64::MAX)
-        .map(|number| archive.slot(SlotNumber(number)))
+    let mut segments = stream::iter(catalog.archive.next_segment.0..=u64::MAX)
+        .map(|number| archive.segment(ArchiveSegmentNumber(number)))
         .buffered(PARALLEL_READS);
-    while let Some(slot) = slots.try_next().await?.flatten() {
-        catalog.replay(slot)?;
+    while let Some(segment) = segments.try_next().await?.flatten() {
+        catalog.replay(segment)?;
     }
     Ok(())
 }
 
 async fn read_from(
     archive: Archive<'_>,
-    snapshots: &[SlotNumber],
+    snapshots: &[ArchiveSegmentNumber],
 ) -> Result<(Catalog, Vec<ArchiveError>), ArchiveError> {
     let mut damage = Vec::new();
     let mut catalog = starting_point(archive, snapshots, &mut damage).await?;
-    let first = catalog.archive.next_slot;
-    let listed_end = archive.slots(first).await?.last().map_or(first, |last| last.next());
+    let first = catalog.archive.next_segment;
+    let listed_end = archive.segments(first).await?.last().map_or(first, |last| last.next());
     let end = snapshots.last().map_or(listed_end, |&newest| listed_end.max(newest));
-    let mut slots = stream::iter(first.0..end.0)
-        .map(|number| archive.existing_slot(SlotNumber(number)))
+    let mut segments = stream::iter(first.0..end.0)
+        .map(|number| archive.existing_segment(ArchiveSegmentNumber(number)))
         .buffered(PARALLEL_READS);
-    while let Some(slot) = slots.try_next().await? {
-        catalog.replay(slot)?;
+    while let Some(segment) = segments.try_next().await? {
+        catalog.replay(segment)?;
     }
     // A snapshot is written after the commands in it are archived, so they cannot be left over.
     if !catalog.is_archived() {
-        catalog.replay(archive.existing_slot(end).await?)?;
+        catalog.replay(archive.existing_segment(end).await?)?;
     }
     Ok((catalog, damage))
 }
@@ -82,7 +82,7 @@ async fn read_from(
 /// The newest snapshot that can be read, or else the founding.
 async fn starting_point(
     archive: Archive<'_>,
-    snapshots: &[SlotNumber],
+    snapshots: &[ArchiveSegmentNumber],
     damage: &mut Vec<ArchiveError>,
 ) -> Result<Catalog, ArchiveError> {
     // Slots are kept back to the second newest snapshot, and no further.
@@ -95,12 +95,12 @@ async fn starting_point(
     if let [newest, _] = damage.as_slice() {
         return Err(newest.clone());
     }
-    if snapshots.is_empty() && archive.slots(SlotNumber::FIRST).await?.is_empty() {
+    if snapshots.is_empty() && archive.segments(ArchiveSegmentNumber::FIRST).await?.is_empty() {
         return Err(ArchiveError::Empty);
     }
-    let founding = match archive.existing_slot(SlotNumber::FIRST).await {
+    let founding = match archive.existing_segment(ArchiveSegmentNumber::FIRST).await {
         Err(lost @ (ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. })) => {
-            let second = archive.slot(SlotNumber::FIRST.next()).await?;
+            let second = archive.segment(ArchiveSegmentNumber::FIRST.next()).await?;
             damage.push(lost.clone());
             second.ok_or(lost)?.founding
         }
@@ -108,18 +108,18 @@ async fn starting_point(
     };
     let mut catalog = Catalog::found(founding);
     check_is_known(founding.version)?;
-    catalog.replay(catalog.first_slot())?;
+    catalog.replay(catalog.first_segment())?;
     Ok(catalog)
 }
 
 impl Catalog {
-    pub(crate) fn replay(&mut self, slot: Slot) -> Result<(), ArchiveError> {
-        let (number, through) = (slot.number, slot.through());
-        let inconsistent = |why: String| ArchiveError::Inconsistent { slot: number, why };
-        if slot != self.next_slot(slot.body.clone()) {
+    pub(crate) fn replay(&mut self, segment: ArchiveSegment) -> Result<(), ArchiveError> {
+        let (number, through) = (segment.number, segment.through());
+        let inconsistent = |why: String| ArchiveError::Inconsistent { segment: number, why };
+        if segment != self.next_segment(segment.body.clone()) {
             return Err(inconsistent("it is of another cluster, generation or place".to_owned()));
         }
-        match slot.body {
+        match segment.body {
             Body::Founding => {}
             Body::Commands(commands) => {
                 for applied in commands {
@@ -136,7 +136,7 @@ impl Catalog {
                 return Ok(());
             }
         }
-        let archived = Command::Archived { slot: number, through };
+        let archived = Command::Archived { segment: number, through };
         let result = self.execute(archived, self.version);
         result.map(drop).map_err(|rejection| inconsistent(rejection.to_string()))
     }

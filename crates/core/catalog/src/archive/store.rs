@@ -6,11 +6,11 @@ use weir_index::{Bucket, BucketError, KEYS_PER_DELETE, LISTING_PAGE, retry};
 use weir_types::format::{Format, decode_versioned, encode_versioned};
 use weir_types::{ClusterVersion, Medium, crc32c};
 
-use super::{ArchiveError, Slot, SlotNumber};
+use super::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber};
 use crate::Catalog;
 use crate::format::{CatalogHeader, Notice};
 
-const SLOTS: &str = "archive/slots/";
+const SEGMENTS: &str = "archive/slots/";
 const SNAPSHOTS: &str = "archive/snapshots/";
 const NOTICES: &str = "archive/notices/";
 
@@ -23,46 +23,60 @@ pub(crate) struct Archive<'a>(pub &'a dyn Bucket);
 impl Archive<'_> {
     /// Writes a slot unless it is taken, and returns what it holds then. After a lost reply that
     /// is what was offered, but a deposed leader may have put less there, and a restore its claim.
-    pub async fn fill(self, slot: Slot) -> Result<Slot, ArchiveError> {
-        match self.create(&key(SLOTS, slot.number), &slot).await {
-            Ok(()) => Ok(slot),
-            Err(BucketError::AlreadyExists) => self.existing_slot(slot.number).await,
+    pub async fn fill(self, segment: ArchiveSegment) -> Result<ArchiveSegment, ArchiveError> {
+        match self.create(&key(SEGMENTS, segment.number), &segment).await {
+            Ok(()) => Ok(segment),
+            Err(BucketError::AlreadyExists) => self.existing_segment(segment.number).await,
             Err(error) => Err(error.into()),
         }
     }
 
-    pub async fn slot(self, number: SlotNumber) -> Result<Option<Slot>, ArchiveError> {
-        let key = key(SLOTS, number);
+    pub async fn segment(
+        self,
+        number: ArchiveSegmentNumber,
+    ) -> Result<Option<ArchiveSegment>, ArchiveError> {
+        let key = key(SEGMENTS, number);
         self.read(&key).await?.map(|body| decode(&key, &body)).transpose()
     }
 
-    pub async fn existing_slot(self, number: SlotNumber) -> Result<Slot, ArchiveError> {
-        self.slot(number).await?.ok_or_else(|| ArchiveError::Missing { key: key(SLOTS, number) })
+    pub async fn existing_segment(
+        self,
+        number: ArchiveSegmentNumber,
+    ) -> Result<ArchiveSegment, ArchiveError> {
+        self.segment(number)
+            .await?
+            .ok_or_else(|| ArchiveError::Missing { key: key(SEGMENTS, number) })
     }
 
     /// It is never pruned.
-    pub async fn newest_slot(self) -> Result<Option<Slot>, ArchiveError> {
-        match self.slots(SlotNumber::FIRST).await?.pop() {
-            Some(newest) => self.existing_slot(newest).await.map(Some),
+    pub async fn newest_segment(self) -> Result<Option<ArchiveSegment>, ArchiveError> {
+        match self.segments(ArchiveSegmentNumber::FIRST).await?.pop() {
+            Some(newest) => self.existing_segment(newest).await.map(Some),
             None => Ok(None),
         }
     }
 
     /// The slots from `first` on, in order.
-    pub async fn slots(self, first: SlotNumber) -> Result<Vec<SlotNumber>, ArchiveError> {
-        self.list(SLOTS, first).await
+    pub async fn segments(
+        self,
+        first: ArchiveSegmentNumber,
+    ) -> Result<Vec<ArchiveSegmentNumber>, ArchiveError> {
+        self.list(SEGMENTS, first).await
     }
 
-    pub async fn delete_slots(self, numbers: &[SlotNumber]) -> Result<(), ArchiveError> {
-        self.delete(SLOTS, numbers).await
+    pub async fn delete_segments(
+        self,
+        numbers: &[ArchiveSegmentNumber],
+    ) -> Result<(), ArchiveError> {
+        self.delete(SEGMENTS, numbers).await
     }
 
     /// Every command that `catalog` has applied must be archived already.
     pub async fn write_snapshot(self, catalog: &Catalog) -> Result<(), ArchiveError> {
-        self.create_if_absent(&key(SNAPSHOTS, catalog.archive.next_slot), catalog).await
+        self.create_if_absent(&key(SNAPSHOTS, catalog.archive.next_segment), catalog).await
     }
 
-    pub async fn snapshot(self, number: SlotNumber) -> Result<Catalog, ArchiveError> {
+    pub async fn snapshot(self, number: ArchiveSegmentNumber) -> Result<Catalog, ArchiveError> {
         let key = key(SNAPSHOTS, number);
         let Some(body) = self.read(&key).await? else { return Err(ArchiveError::Missing { key }) };
         let CatalogHeader(version) = decode(&key, &body)?;
@@ -71,28 +85,34 @@ impl Archive<'_> {
     }
 
     /// In order.
-    pub async fn snapshots(self) -> Result<Vec<SlotNumber>, ArchiveError> {
-        self.list(SNAPSHOTS, SlotNumber::FIRST).await
+    pub async fn snapshots(self) -> Result<Vec<ArchiveSegmentNumber>, ArchiveError> {
+        self.list(SNAPSHOTS, ArchiveSegmentNumber::FIRST).await
     }
 
-    pub async fn delete_snapshots(self, numbers: &[SlotNumber]) -> Result<(), ArchiveError> {
+    pub async fn delete_snapshots(
+        self,
+        numbers: &[ArchiveSegmentNumber],
+    ) -> Result<(), ArchiveError> {
         self.delete(SNAPSHOTS, numbers).await
     }
 
     /// Asks the generation that filled this slot to leave a later one free for a restore's claim.
-    pub async fn give_notice(self, filled: SlotNumber) -> Result<(), ArchiveError> {
+    pub async fn give_notice(self, filled: ArchiveSegmentNumber) -> Result<(), ArchiveError> {
         self.create_if_absent(&key(NOTICES, filled), &Notice(filled)).await
     }
 
     /// Whether the generation that began with this claim has been given notice.
-    pub async fn has_notice(self, claim: SlotNumber) -> Result<bool, ArchiveError> {
+    pub async fn has_notice(self, claim: ArchiveSegmentNumber) -> Result<bool, ArchiveError> {
         Ok(!self.list(NOTICES, claim).await?.is_empty())
     }
 
     /// Fails if the slot may have been pruned at some time, and so may have been filled twice.
-    pub async fn check_never_pruned(self, slot: SlotNumber) -> Result<(), ArchiveError> {
-        let beyond = self.list(SNAPSHOTS, slot.next()).await?;
-        if beyond.is_empty() { Ok(()) } else { Err(ArchiveError::Overtaken { slot }) }
+    pub async fn check_never_pruned(
+        self,
+        segment: ArchiveSegmentNumber,
+    ) -> Result<(), ArchiveError> {
+        let beyond = self.list(SNAPSHOTS, segment.next()).await?;
+        if beyond.is_empty() { Ok(()) } else { Err(ArchiveError::Overtaken { segment }) }
     }
 
     async fn create(
@@ -132,20 +152,28 @@ impl Archive<'_> {
         Err(ArchiveError::Corrupt { key: key.to_owned() })
     }
 
-    async fn list(self, prefix: &str, first: SlotNumber) -> Result<Vec<SlotNumber>, ArchiveError> {
+    async fn list(
+        self,
+        prefix: &str,
+        first: ArchiveSegmentNumber,
+    ) -> Result<Vec<ArchiveSegmentNumber>, ArchiveError> {
         let mut numbers = Vec::new();
         let mut after = first.previous().map(|number| key(prefix, number));
         loop {
             let page = retry(|| self.0.list(prefix, after.as_deref())).await?;
             let names = page.iter().filter_map(|listed| listed.key.strip_prefix(prefix));
-            numbers.extend(names.filter_map(|name| name.parse().ok()).map(SlotNumber));
+            numbers.extend(names.filter_map(|name| name.parse().ok()).map(ArchiveSegmentNumber));
             // Going on to an empty page would chase a busy keeper for ever.
             let Some(last) = page.get(LISTING_PAGE - 1) else { return Ok(numbers) };
             after = Some(last.key.clone());
         }
     }
 
-    async fn delete(self, prefix: &str, numbers: &[SlotNumber]) -> Result<(), ArchiveError> {
+    async fn delete(
+        self,
+        prefix: &str,
+        numbers: &[ArchiveSegmentNumber],
+    ) -> Result<(), ArchiveError> {
         for numbers in numbers.chunks(KEYS_PER_DELETE) {
             let keys: Vec<_> = numbers.iter().map(|&number| key(prefix, number)).collect();
             retry(|| self.0.delete(&keys)).await?;
@@ -160,6 +188,6 @@ fn decode<T: Format<Proto: Message + Default>>(key: &str, body: &[u8]) -> Result
 }
 
 /// Padded, so that a listing is in order.
-fn key(prefix: &str, number: SlotNumber) -> String {
+fn key(prefix: &str, number: ArchiveSegmentNumber) -> String {
     format!("{prefix}{:020}", number.0)
 }

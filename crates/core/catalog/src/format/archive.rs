@@ -1,43 +1,47 @@
 //! The archive's objects, and the commands that wait for it.
 
-use weir_proto::catalog::{self as proto, slot, unarchived};
+use weir_proto::catalog::{self as proto, archive_segment, unarchived};
 use weir_proto::records::Unit;
 use weir_types::ClusterVersion;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
 use super::require;
-use crate::archive::{Body, Slot};
+use crate::archive::{ArchiveSegment, Body};
 use crate::backlog::{Applied, Backlog, Reveals};
 use crate::catalog::ArchiveEnd;
-use crate::{Founding, SlotNumber};
+use crate::{ArchiveSegmentNumber, Founding};
 
 /// What is read of a snapshot first. One of a later cluster version may hold what this build would
 /// take for damage, such as a setting that it does not know.
 pub(crate) struct CatalogHeader(pub ClusterVersion);
 
-pub(crate) struct Notice(pub SlotNumber);
+pub(crate) struct Notice(pub ArchiveSegmentNumber);
 
-impl Format for Slot {
-    type Proto = proto::Slot;
+impl Format for ArchiveSegment {
+    type Proto = proto::ArchiveSegment;
 
     fn to_proto(&self) -> Self::Proto {
         let Self { founding, generation, number, after, body } = self;
         let body = match body {
-            Body::Founding => slot::Body::First(Unit {}),
+            Body::Founding => archive_segment::Body::First(Unit {}),
             Body::Commands(commands) => {
-                slot::Body::Commands(slot::Commands { commands: commands.to_proto() })
+                archive_segment::Body::Commands(archive_segment::Commands {
+                    commands: commands.to_proto(),
+                })
             }
-            Body::Claim { brokers, by } => slot::Body::Restore(slot::Restore {
-                broker_count: brokers.to_proto(),
-                claimant: by.to_proto(),
-            }),
-            Body::Revival { up, by } => slot::Body::Revive(slot::Revive {
+            Body::Claim { brokers, by } => {
+                archive_segment::Body::Restore(archive_segment::Restore {
+                    broker_count: brokers.to_proto(),
+                    claimant: by.to_proto(),
+                })
+            }
+            Body::Revival { up, by } => archive_segment::Body::Revive(archive_segment::Revive {
                 live_brokers: up.to_proto(),
                 claimant: by.to_proto(),
             }),
         };
-        proto::Slot {
+        proto::ArchiveSegment {
             founding: Some(founding.to_proto()),
             generation: generation.to_proto(),
             number: number.to_proto(),
@@ -48,12 +52,12 @@ impl Format for Slot {
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let body = match proto.body.ok_or(Malformed)? {
-            slot::Body::First(Unit {}) => Body::Founding,
-            slot::Body::Commands(it) => Body::Commands(live(it.commands)?),
-            slot::Body::Restore(it) => {
+            archive_segment::Body::First(Unit {}) => Body::Founding,
+            archive_segment::Body::Commands(it) => Body::Commands(live(it.commands)?),
+            archive_segment::Body::Restore(it) => {
                 Body::Claim { brokers: live(it.broker_count)?, by: live(it.claimant)? }
             }
-            slot::Body::Revive(it) => {
+            archive_segment::Body::Revive(it) => {
                 Body::Revival { up: live(it.live_brokers)?, by: live(it.claimant)? }
             }
         };
@@ -160,19 +164,19 @@ impl Format for ArchiveEnd {
     type Proto = proto::ArchiveEnd;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { next_slot, through, claim } = self;
+        let Self { next_segment, through, claim } = self;
         proto::ArchiveEnd {
-            next_slot: next_slot.to_proto(),
+            next_segment: next_segment.to_proto(),
             through_version: through.to_proto(),
-            claim_slot: claim.to_proto(),
+            claim_segment: claim.to_proto(),
         }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         Ok(Self {
-            next_slot: live(proto.next_slot)?,
+            next_segment: live(proto.next_segment)?,
             through: live(proto.through_version)?,
-            claim: live(proto.claim_slot)?,
+            claim: live(proto.claim_segment)?,
         })
     }
 }
@@ -193,10 +197,10 @@ impl Format for Notice {
     type Proto = proto::Notice;
 
     fn to_proto(&self) -> Self::Proto {
-        proto::Notice { slot: self.0.to_proto() }
+        proto::Notice { segment: self.0.to_proto() }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        live(proto.slot).map(Self)
+        live(proto.segment).map(Self)
     }
 }

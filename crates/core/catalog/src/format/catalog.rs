@@ -41,7 +41,7 @@ impl Format for Catalog {
             history,
             orphan_search,
             next_producer,
-            all_briefed,
+            assignments_version,
             writes,
             archive,
             backlog,
@@ -68,7 +68,7 @@ impl Format for Catalog {
             brokers: brokers.to_proto(),
             roles: Some(roles.to_proto()),
             shards: shards.collect(),
-            assignments_version: all_briefed.to_proto(),
+            assignments_version: assignments_version.to_proto(),
             topics: topics.iter().map(Format::to_proto).collect(),
             next_topic_id: topics.next_id.to_proto(),
             deleted_topic_names: deleted_names.to_proto(),
@@ -103,7 +103,7 @@ impl Format for Catalog {
             history: required(proto.history)?,
             orphan_search: proto.orphan_search,
             next_producer: live(proto.next_producer_id)?,
-            all_briefed: live(proto.assignments_version)?,
+            assignments_version: live(proto.assignments_version)?,
             writes: required(proto.writes)?,
             archive: required(proto.archive_end)?,
             backlog: live(proto.backlog)?,
@@ -117,7 +117,7 @@ fn pack_shard(
     info: Option<&ShardInfo>,
     split: Option<&Split>,
 ) -> proto::Shard {
-    let Progress { incarnation, began, sealed, recorded_until, briefed } = progress;
+    let Progress { incarnation, began, sealed, recorded_until, assignment_version } = progress;
     let placement = info.map(|ShardInfo { incarnation: placed, replicas, unseeded, seed }| {
         assert_eq!(placed, incarnation, "each incarnation is placed as it begins");
         let (replicas, unseeded) = (replicas.to_proto(), unseeded.to_proto());
@@ -128,7 +128,7 @@ fn pack_shard(
         began_version: began.to_proto(),
         sealed_index: sealed.to_proto(),
         recorded_until: recorded_until.to_proto(),
-        assignment_version: briefed.to_proto(),
+        assignment_version: assignment_version.to_proto(),
         placement,
         group_split: split.map(Split::to_proto),
     }
@@ -150,7 +150,7 @@ fn unpack_shards(stored: Vec<proto::Shard>) -> Decoded<Shards> {
             began: live(shard.began_version)?,
             sealed: live(shard.sealed_index)?,
             recorded_until: live(shard.recorded_until)?,
-            briefed: live(shard.assignment_version)?,
+            assignment_version: live(shard.assignment_version)?,
         });
         if let Some(Placement { replicas, seed, unseeded }) = shard.placement {
             let (replicas, unseeded, seed) = (live(replicas)?, live(unseeded)?, required(seed)?);

@@ -7,9 +7,9 @@ use weir_proto::catalog::command::*;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
-use super::brief::{pack_unarchived_topic, unpack_unarchived_topic};
+use super::assignment::{pack_unarchived_topic, unpack_unarchived_topic};
 use super::rows;
-use crate::{Command, HandOver, Salvage};
+use crate::{Command, FinalSeals, HandOver};
 
 impl Format for Command {
     type Proto = proto::Command;
@@ -19,8 +19,8 @@ impl Format for Command {
             Self::Seal(seal) => Kind::Seal(seal.to_proto()),
             Self::Fold(fold) => Kind::Fold(fold.to_proto()),
             Self::Swept(swept) => Kind::Swept(swept.to_proto()),
-            Self::Archived { slot, through } => Kind::Archived(Archived {
-                slot: slot.to_proto(),
+            Self::Archived { segment, through } => Kind::Archived(Archived {
+                segment: segment.to_proto(),
                 through_version: through.to_proto(),
             }),
             Self::RaiseStart(starts) => Kind::RaiseStart(RaiseStart {
@@ -110,7 +110,7 @@ impl Format for Command {
 
             Self::Resume => Kind::Resume(Resume {}),
             Self::Revive { shard, incarnation, among, salvage } => {
-                let Salvage { committed, uncertain } = &**salvage;
+                let FinalSeals { committed, uncertain } = &**salvage;
                 Kind::ReviveShard(ReviveShard {
                     shard: shard.to_proto(),
                     incarnation: incarnation.to_proto(),
@@ -136,7 +136,7 @@ impl Format for Command {
             Kind::Fold(it) => Self::Fold(live(it)?),
             Kind::Swept(it) => Self::Swept(live(it)?),
             Kind::Archived(it) => {
-                Self::Archived { slot: live(it.slot)?, through: live(it.through_version)? }
+                Self::Archived { segment: live(it.segment)?, through: live(it.through_version)? }
             }
             Kind::RaiseStart(it) => {
                 let partitions = unpack_partitions(it.partitions)?;
@@ -206,7 +206,7 @@ impl Format for Command {
                 shard: live(it.shard)?,
                 incarnation: live(it.incarnation)?,
                 among: live(it.among_brokers)?,
-                salvage: Box::new(Salvage {
+                salvage: Box::new(FinalSeals {
                     committed: live(it.committed)?,
                     uncertain: live(it.uncertain)?,
                 }),

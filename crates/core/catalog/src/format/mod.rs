@@ -5,7 +5,7 @@
 //! commands, so brokers that encoded them differently would not reject the same ones.
 
 mod archive;
-mod brief;
+mod assignment;
 mod catalog;
 mod command;
 #[cfg(test)]
@@ -17,10 +17,10 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format_as_inner;
 
 pub(crate) use self::archive::{CatalogHeader, Notice};
-pub use self::brief::{pack_unarchived_topics, unpack_unarchived_topics};
-use crate::{EpochShift, MoveId, SlotNumber};
+pub use self::assignment::{pack_unarchived_topics, unpack_unarchived_topics};
+use crate::{ArchiveSegmentNumber, EpochShift, MoveId};
 
-format_as_inner!(SlotNumber(u64), EpochShift(i64), MoveId(weir_types::CatalogVersion));
+format_as_inner!(ArchiveSegmentNumber(u64), EpochShift(i64), MoveId(weir_types::CatalogVersion));
 
 fn require(holds: bool) -> Decoded<()> {
     if holds { Ok(()) } else { Err(Malformed) }

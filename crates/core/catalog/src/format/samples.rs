@@ -28,7 +28,8 @@ const INCARNATION: Incarnation = Incarnation(3);
 const TOPIC: TopicId = TopicId(4);
 const PARTITION: PartitionId = PartitionId { topic: TOPIC, index: 1 };
 const MOVE: MoveId = MoveId(CatalogVersion(50));
-const TENURE: Tenure = Tenure { moves: 2, from: Offset(600), shift: EpochShift(-7) };
+const PLACEMENT_EPOCH: PlacementEpoch =
+    PlacementEpoch { moves: 2, from: Offset(600), shift: EpochShift(-7) };
 const FOUNDING: Founding = Founding {
     cluster: ClusterId(0xfeed_face_cafe_f00d),
     brokers: 5,
@@ -106,7 +107,7 @@ fn topics() -> Topics {
         id: TOPIC,
         name: "scans".into(),
         shards: vec![ShardId(0), SHARD],
-        tenures: vec![Tenure::default(), TENURE],
+        placement_epochs: vec![PlacementEpoch::default(), PLACEMENT_EPOCH],
         settings: settings(),
         numberings: vec![Numbering::starting_at(Offset(0)), Numbering { start: Offset(95), holes }],
         fresh_start: Offset(1 << 40),
@@ -120,7 +121,7 @@ fn catalog() -> Catalog {
         began: CatalogVersion(20),
         sealed: LogIndex(80),
         recorded_until: Some(Timestamp(1_800_000_000_000)),
-        briefed: CatalogVersion(21),
+        assignment_version: CatalogVersion(21),
     };
     let shard = ShardInfo {
         incarnation: INCARNATION,
@@ -133,7 +134,7 @@ fn catalog() -> Catalog {
         },
     };
     let leaving = Move { id: MOVE, from: ShardId(0), to: SHARD, producers: None, left: None };
-    let (producers, left) = (Some("producers".into()), Some((CatalogVersion(51), TENURE)));
+    let (producers, left) = (Some("producers".into()), Some((CatalogVersion(51), PLACEMENT_EPOCH)));
     let handed_over = Move { from: SHARD, to: ShardId(0), producers, left, ..leaving.clone() };
     let mut backlog = Backlog::default();
     let sealed = Reveals::Sealed(SHARD, RANGE.to);
@@ -165,12 +166,12 @@ fn catalog() -> Catalog {
         history: Arc::default(),
         orphan_search: Some("objects/7/".into()),
         next_producer: ProducerId(8192),
-        all_briefed: CatalogVersion(46),
+        assignments_version: CatalogVersion(46),
         writes: Writes::Allowed(CatalogVersion(22)),
         archive: ArchiveEnd {
-            next_slot: SlotNumber(12),
+            next_segment: ArchiveSegmentNumber(12),
             through: CatalogVersion(55),
-            claim: SlotNumber(10),
+            claim: ArchiveSegmentNumber(10),
         },
         backlog: Arc::new(backlog),
         access: Arc::default(),
@@ -191,13 +192,13 @@ fn commands() -> Vec<(&'static str, Command)> {
     let passwords = access::change::Passwords { user: "van".into(), set: vec![], remove: vec![1] };
     let change = access::Change { kind: Some(access::change::Kind::Passwords(passwords)) };
     let (end, term, producers) = (Offset(600), Term(11), Bytes::from("producers"));
-    let salvage = Box::new(Salvage { committed: Some(seal(1)), uncertain: Some(seal(2)) });
+    let salvage = Box::new(FinalSeals { committed: Some(seal(1)), uncertain: Some(seal(2)) });
     let (validate_only, other) = (true, PartitionId::new(TopicId(1), 7));
     vec![
         ("seal", Seal(seal(1))),
         ("fold", Fold(live(tier::Fold { inputs: vec![root_name], root }).unwrap())),
         ("swept", Swept(live(swept).unwrap())),
-        ("archived", Archived { slot: SlotNumber(12), through }),
+        ("archived", Archived { segment: ArchiveSegmentNumber(12), through }),
         ("raise-start", RaiseStart(vec![(partition, Offset(95)), (other, Offset(5))])),
         ("reserve-producer-ids", ReserveProducerIds),
         ("searched-for-orphans", SearchedForOrphans { position: Some("objects/7/".into()) }),
@@ -251,21 +252,25 @@ fn every_command_keeps_its_encoding() {
 }
 
 #[test]
-fn a_brief_keeps_its_encoding() {
+fn an_assignment_keeps_its_encoding() {
     let (id, start, floor) = (PartitionId::new(TOPIC, 0), Offset(95), Offset(190));
-    let unmoved = PartitionBrief { id, start, floor, tenure: Tenure::default() };
-    let arriving = Passage::Arriving("producers".into());
-    let brief = Brief {
+    let unmoved =
+        PartitionAssignment { id, start, floor, placement_epoch: PlacementEpoch::default() };
+    let arriving = MoveRole::Arriving("producers".into());
+    let assignment = ShardAssignment {
         version: CatalogVersion(46),
         incarnation: INCARNATION,
         sealed: LogIndex(80),
         writable: true,
         topics: vec![TopicId(1), TOPIC],
-        partitions: vec![unmoved, PartitionBrief { id: PARTITION, tenure: TENURE, ..unmoved }],
-        passages: [(id, Passage::Leaving(MOVE)), (PARTITION, arriving)].into(),
+        partitions: vec![
+            unmoved,
+            PartitionAssignment { id: PARTITION, placement_epoch: PLACEMENT_EPOCH, ..unmoved },
+        ],
+        move_roles: [(id, MoveRole::Leaving(MOVE)), (PARTITION, arriving)].into(),
         unarchived: [(TopicId(2), None), (TOPIC, Some(outline()))].into(),
     };
-    check_sample("catalog/brief", &brief);
+    check_sample("catalog/shard-assignment", &assignment);
 }
 
 #[tokio::test]
@@ -277,20 +282,20 @@ async fn the_archives_objects_and_their_keys_keep_their_encoding() {
         ("restore", Body::Claim { brokers: 4, by }),
         ("revive", Body::Revival { up: brokers([0, 2]), by }),
     ] {
-        check_sample(&format!("catalog/slots/{name}"), &catalog.next_slot(body));
+        check_sample(&format!("catalog/segments/{name}"), &catalog.next_segment(body));
     }
 
-    let (bucket, first) = (MemoryBucket::new(1), SlotNumber::FIRST);
+    let (bucket, first) = (MemoryBucket::new(1), ArchiveSegmentNumber::FIRST);
     let (archive, founded) = (Archive(&bucket), Catalog::found(FOUNDING));
-    archive.fill(founded.first_slot()).await.unwrap();
+    archive.fill(founded.first_segment()).await.unwrap();
     archive.write_snapshot(&founded).await.unwrap();
-    archive.give_notice(SlotNumber(12)).await.unwrap();
+    archive.give_notice(ArchiveSegmentNumber(12)).await.unwrap();
     for (folder, number) in [("slots", 0), ("snapshots", 0), ("notices", 12)] {
         let key = format!("archive/{folder}/{number:020}");
         let object = bucket.peek(&key).unwrap();
         for stored in check_sample_bytes(&format!("catalog/archive-{folder}"), &object) {
             bucket.replace(&key, Some(stored.into()));
-            assert_eq!(archive.existing_slot(first).await.unwrap(), founded.first_slot());
+            assert_eq!(archive.existing_segment(first).await.unwrap(), founded.first_segment());
             assert_eq!(archive.snapshot(first).await.unwrap().encode(), founded.encode());
         }
     }

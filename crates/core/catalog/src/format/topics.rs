@@ -13,7 +13,7 @@ use weir_types::{ClusterVersion, Offset, PartitionId, TopicId};
 use super::require;
 use crate::numbering::{Hole, Numbering};
 use crate::topics::Topics;
-use crate::{Move, Tenure, Topic, TopicSettings};
+use crate::{Move, PlacementEpoch, Topic, TopicSettings};
 
 pub(super) fn unpack_topics(stored: Vec<proto::Topic>, next_id: TopicId) -> Decoded<Topics> {
     require(stored.is_sorted_by(|a, b| a.id < b.id))?;
@@ -31,7 +31,7 @@ impl Format for Topic {
     type Proto = proto::Topic;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { id, name, shards, tenures, settings, numberings, fresh_start } = self;
+        let Self { id, name, shards, placement_epochs, settings, numberings, fresh_start } = self;
         let (mut log_start_offset, mut table) = (Vec::new(), proto::Holes::default());
         for (partition, Numbering { start, holes }) in (0..).zip(numberings) {
             log_start_offset.push(start.to_proto());
@@ -48,7 +48,7 @@ impl Format for Topic {
             settings: Some(settings.to_proto()),
             shard: shards.to_proto(),
             log_start_offset,
-            placement_epochs: pack_tenures(tenures.iter()),
+            placement_epochs: pack_placement_epochs(placement_epochs.iter()),
             holes: Some(table),
             new_partition_offset: fresh_start.to_proto(),
         }
@@ -72,7 +72,7 @@ impl Format for Topic {
             id: live(proto.id)?,
             name: proto.name,
             shards: live(proto.shard)?,
-            tenures: unpack_tenures(proto.placement_epochs, partitions)?,
+            placement_epochs: unpack_placement_epochs(proto.placement_epochs, partitions)?,
             settings: required(proto.settings)?,
             numberings,
             fresh_start: live(proto.new_partition_offset)?,
@@ -95,31 +95,33 @@ impl Format for TopicSettings {
 }
 
 /// A column in which few rows have anything to say.
-pub(super) fn pack_tenures<'a>(
-    tenures: impl Iterator<Item = &'a Tenure>,
-) -> BTreeMap<u32, proto::Tenure> {
-    let moved = (0..).zip(tenures).filter(|(_, tenure)| **tenure != Tenure::default());
-    moved.map(|(row, tenure)| (row, tenure.to_proto())).collect()
+pub(super) fn pack_placement_epochs<'a>(
+    placement_epochs: impl Iterator<Item = &'a PlacementEpoch>,
+) -> BTreeMap<u32, proto::PlacementEpoch> {
+    let moved = (0..)
+        .zip(placement_epochs)
+        .filter(|(_, placement_epoch)| **placement_epoch != PlacementEpoch::default());
+    moved.map(|(row, placement_epoch)| (row, placement_epoch.to_proto())).collect()
 }
 
-pub(super) fn unpack_tenures(
-    moved: BTreeMap<u32, proto::Tenure>,
+pub(super) fn unpack_placement_epochs(
+    moved: BTreeMap<u32, proto::PlacementEpoch>,
     rows: usize,
-) -> Decoded<Vec<Tenure>> {
-    let mut tenures = vec![Tenure::default(); rows];
-    for (row, tenure) in moved {
-        *tenures.get_mut(row as usize).ok_or(Malformed)? = live(tenure)?;
+) -> Decoded<Vec<PlacementEpoch>> {
+    let mut placement_epochs = vec![PlacementEpoch::default(); rows];
+    for (row, placement_epoch) in moved {
+        *placement_epochs.get_mut(row as usize).ok_or(Malformed)? = live(placement_epoch)?;
     }
-    Ok(tenures)
+    Ok(placement_epochs)
 }
 
-impl Format for Tenure {
-    type Proto = proto::Tenure;
+impl Format for PlacementEpoch {
+    type Proto = proto::PlacementEpoch;
 
     fn to_proto(&self) -> Self::Proto {
         let Self { moves, from, shift } = self;
         let (first_offset, leader_epoch_shift) = (from.to_proto(), shift.to_proto());
-        proto::Tenure { epoch: *moves, first_offset, leader_epoch_shift }
+        proto::PlacementEpoch { epoch: *moves, first_offset, leader_epoch_shift }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
@@ -131,10 +133,11 @@ impl Format for Tenure {
 pub(super) fn pack_move((partition, moving): (&PartitionId, &Move)) -> proto::Move {
     let Move { id, from, to, producers, left } = moving;
     assert_eq!(producers.is_some(), left.is_some(), "a hand-over sets both");
-    let handed_over = producers.clone().zip(*left).map(|(producers, (version, tenure))| {
-        let placement_epoch = Some(tenure.to_proto());
-        HandedOver { version: version.to_proto(), placement_epoch, producers }
-    });
+    let handed_over =
+        producers.clone().zip(*left).map(|(producers, (version, placement_epoch))| {
+            let placement_epoch = Some(placement_epoch.to_proto());
+            HandedOver { version: version.to_proto(), placement_epoch, producers }
+        });
     proto::Move {
         partition: Some(partition.to_proto()),
         id: id.to_proto(),

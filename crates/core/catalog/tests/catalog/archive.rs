@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, SHARD, create, founding, register, settle};
 #[tokio::test(start_paused = true)]
 async fn a_range_is_sealed_one_put_after_it_is_recorded_and_no_sooner() {
     let (cluster, put) = (Cluster::found(1), Duration::from_millis(100));
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     cluster.topic("scans", 1, &[]);
     settle().await;
     sleep(Duration::from_secs(3)).await; // Between two turns of the chores.
@@ -19,20 +19,20 @@ async fn a_range_is_sealed_one_put_after_it_is_recorded_and_no_sooner() {
     // A request now takes from half of that to twice that.
     cluster.bucket.set_faults(Faults { latency_p50: put, latency_p99: put, ..Faults::default() });
     cluster.apply(Command::Seal(seal)).unwrap();
-    let recorded = cluster.now().brief(SHARD);
+    let recorded = cluster.now().assignment(SHARD);
     // The PUT takes effect halfway, which tells how long this one takes.
-    let (began, slots) = (Instant::now(), cluster.keys("archive/slots"));
-    while cluster.keys("archive/slots") == slots {
+    let (began, segments) = (Instant::now(), cluster.keys("archive/slots"));
+    while cluster.keys("archive/slots") == segments {
         assert!(began.elapsed() <= put, "the PUT did not begin at once");
         sleep(Duration::from_millis(1)).await;
     }
     sleep(began.elapsed() - Duration::from_millis(3)).await;
-    assert_eq!(cluster.now().brief(SHARD).sealed, LogIndex(0));
+    assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(0));
     sleep(Duration::from_millis(8)).await;
     let after = cluster.bucket.counts();
     assert_eq!((after.puts, after.gets, after.lists), (before.puts + 1, before.gets, before.lists));
-    assert_eq!(cluster.now().brief(SHARD).sealed, LogIndex(10));
-    assert!(cluster.now().brief_version(SHARD) > recorded.version);
+    assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(10));
+    assert!(cluster.now().assignment_version(SHARD) > recorded.version);
 }
 
 #[tokio::test(start_paused = true)]
@@ -49,7 +49,7 @@ async fn a_range_is_recorded_once_and_even_if_its_topic_was_deleted_meanwhile() 
 #[tokio::test(start_paused = true)]
 async fn an_idle_cluster_writes_nothing() {
     let cluster = Cluster::found(1);
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     cluster.topic("scans", 4, &[]);
     cluster.seal(SHARD, 20).await;
     settle().await;
@@ -68,7 +68,7 @@ async fn a_full_backlog_refuses_retriably_keeps_room_for_seals_and_drains() {
     let cluster = Cluster::start(bucket, catalog, 1);
     cluster.apply(register(3, None)).unwrap();
     cluster.seal(SHARD, 1).await;
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     settle().await;
     assert!(cluster.now().is_archived());
     cluster.apply(Command::ReserveProducerIds).unwrap();
@@ -90,42 +90,42 @@ async fn producers_still_start_when_the_backlog_takes_no_more_changes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_keeper_goes_on_from_the_less_that_a_deposed_one_put_in_its_slot() {
+async fn a_leader_goes_on_from_the_less_that_a_deposed_one_put_in_its_segment() {
     let cluster = Cluster::found(1);
-    let first = cluster.keeper();
+    let first = cluster.maintenance();
     settle().await;
     drop(first);
     cluster.topic("scans", 1, &[]);
     let deposed = Cluster::start(cluster.bucket.clone(), Catalog::clone(&cluster.now()), 2);
     cluster.topic("vans", 1, &[]);
-    let unheard = deposed.keeper();
+    let unheard = deposed.maintenance();
     settle().await;
     drop(unheard);
 
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     settle().await;
     assert_eq!(cluster.restored().await.now().topics().count(), 2);
     assert_eq!(cluster.bucket.overwrites(), 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_pruned_slot_that_a_paused_leader_fills_again_fools_nobody() {
+async fn a_pruned_segment_that_a_paused_leader_fills_again_fools_nobody() {
     let cluster = Cluster::found(1);
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     let scans = PartitionId::new(cluster.topic("scans", 1, &[]), 0);
     settle().await;
     // It has passed its checks, and is idle.
     let paused = Cluster::start(cluster.bucket.clone(), Catalog::clone(&cluster.now()), 2);
-    let _paused_keeper = paused.keeper();
+    let _paused_maintenance = paused.maintenance();
     sleep(Duration::from_secs(1)).await;
     cluster.seal(SHARD, 60).await;
     settle().await;
-    let slots = cluster.keys("archive/slots");
-    assert!(slots.len() < 40 && cluster.keys("archive/snapshots").len() == 2);
+    let segments = cluster.keys("archive/slots");
+    assert!(segments.len() < 40 && cluster.keys("archive/snapshots").len() == 2);
 
     paused.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
     settle().await;
-    assert_eq!(cluster.keys("archive/slots").len(), slots.len() + 1);
+    assert_eq!(cluster.keys("archive/slots").len(), segments.len() + 1);
     assert!(!paused.now().is_archived());
     assert!(paused.trouble("archive").contains("without this catalog"));
     assert_eq!(cluster.restored().await.read(scans).await.len(), 60);
@@ -135,39 +135,39 @@ async fn a_pruned_slot_that_a_paused_leader_fills_again_fools_nobody() {
 async fn another_clusters_bucket_is_neither_founded_over_nor_written_to() {
     let owner = Cluster::found(1);
     check_unused(&owner.bucket).await.unwrap();
-    let keeper = owner.keeper();
+    let maintenance = owner.maintenance();
     owner.topic("scans", 1, &[]);
     owner.seal(SHARD, 3).await;
-    drop(keeper);
+    drop(maintenance);
     assert!(matches!(check_unused(&owner.bucket).await, Err(ArchiveError::InUse { .. })));
 
     let before = owner.bucket.keys();
-    let stranger = Cluster::start(owner.bucket.clone(), Catalog::found(founding(2, 3, 1)), 2);
-    let _keeper = stranger.keeper();
+    let other = Cluster::start(owner.bucket.clone(), Catalog::found(founding(2, 3, 1)), 2);
+    let _maintenance = other.maintenance();
     settle().await;
-    assert!(stranger.trouble("archive").contains("belongs to cluster 1"));
+    assert!(other.trouble("archive").contains("belongs to cluster 1"));
     assert_eq!(owner.bucket.keys(), before);
 }
 
 #[tokio::test(start_paused = true)]
 async fn nothing_is_sealed_to_a_bucket_that_has_lost_its_archive() {
     let cluster = Cluster::found(1);
-    let keeper = cluster.keeper();
+    let maintenance = cluster.maintenance();
     settle().await;
-    drop(keeper);
+    drop(maintenance);
     let moved = Cluster::start(MemoryBucket::new(2), Catalog::clone(&cluster.now()), 2);
-    let _keeper = moved.keeper();
+    let _maintenance = moved.maintenance();
     moved.seal(SHARD, 1).await;
     settle().await;
     assert!(moved.trouble("archive").contains("holds no archive"));
-    assert_eq!(moved.now().brief(SHARD).sealed, LogIndex(0));
+    assert_eq!(moved.now().assignment(SHARD).sealed, LogIndex(0));
 }
 
 #[tokio::test(start_paused = true)]
 async fn nothing_is_sealed_to_a_bucket_that_ignores_create_only() {
     let cluster = Cluster::found(1);
     cluster.bucket.set_faults(Faults { ignores_create_only: true, ..Faults::default() });
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     cluster.seal(SHARD, 1).await;
     settle().await;
     assert!(cluster.keys("archive/").is_empty());
@@ -175,6 +175,6 @@ async fn nothing_is_sealed_to_a_bucket_that_ignores_create_only() {
 
     cluster.bucket.set_faults(Faults::default());
     settle().await;
-    assert_eq!(cluster.now().brief(SHARD).sealed, LogIndex(10));
+    assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(10));
     assert_eq!(cluster.trouble("archive"), "");
 }

@@ -12,7 +12,8 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use weir_catalog::{
-    BrokerInfo, Catalog, Command, Founding, KeeperConfig, Outcome, Rejection, Seat, keep, restore,
+    BrokerInfo, Catalog, Command, Founding, LocalBroker, MaintenanceConfig, Outcome, Rejection,
+    maintain, restore,
 };
 use weir_index::{
     Attempt, Chunk, FinishedRun, Layout, MemoryBucket, RangeName, Seal, Uncached, upload,
@@ -28,7 +29,7 @@ pub const RECORD_BYTES: usize = 1000;
 #[derive(Clone)]
 pub struct Cluster {
     pub bucket: MemoryBucket,
-    pub config: KeeperConfig,
+    pub config: MaintenanceConfig,
     catalog: Arc<Mutex<Arc<Catalog>>>,
     /// Not a `watch` channel: that wakes its waiters in a random order, and a seed would not replay.
     change: Arc<Notify>,
@@ -44,9 +45,9 @@ pub struct Cluster {
 }
 
 /// Dropping it is a crash.
-pub struct RunningKeeper(JoinHandle<()>);
+pub struct RunningMaintenance(JoinHandle<()>);
 
-impl Drop for RunningKeeper {
+impl Drop for RunningMaintenance {
     fn drop(&mut self) {
         self.0.abort();
     }
@@ -89,7 +90,11 @@ impl Cluster {
     pub fn start(bucket: MemoryBucket, catalog: Catalog, seed: u64) -> Self {
         let cluster = Self {
             bucket,
-            config: KeeperConfig { fanout: 3, slots_per_snapshot: 8, ..KeeperConfig::default() },
+            config: MaintenanceConfig {
+                fanout: 3,
+                segments_per_snapshot: 8,
+                ..MaintenanceConfig::default()
+            },
             catalog: Arc::new(Mutex::new(Arc::new(catalog))),
             change: Arc::default(),
             alarms: Arc::default(),
@@ -112,10 +117,10 @@ impl Cluster {
         Self { began: self.began, ..Self::start(self.bucket.clone(), catalog, self.draw()) }
     }
 
-    pub fn keeper(&self) -> RunningKeeper {
-        let config = KeeperConfig { seed: self.draw(), ..self.config.clone() };
-        let (bucket, seat) = (Arc::new(self.bucket.clone()), Arc::new(self.clone()));
-        RunningKeeper(tokio::spawn(keep(bucket, seat, config)))
+    pub fn maintenance(&self) -> RunningMaintenance {
+        let config = MaintenanceConfig { seed: self.draw(), ..self.config.clone() };
+        let (bucket, broker) = (Arc::new(self.bucket.clone()), Arc::new(self.clone()));
+        RunningMaintenance(tokio::spawn(maintain(bucket, broker, config)))
     }
 
     pub fn now(&self) -> Arc<Catalog> {
@@ -138,8 +143,8 @@ impl Cluster {
         }
     }
 
-    pub fn trouble(&self, chore: &str) -> String {
-        self.alarms.lock().unwrap().get(chore).cloned().unwrap_or_default()
+    pub fn trouble(&self, task: &str) -> String {
+        self.alarms.lock().unwrap().get(task).cloned().unwrap_or_default()
     }
 
     pub fn draw(&self) -> u64 {
@@ -153,9 +158,9 @@ impl Cluster {
     /// Uploads the shard's next range: a run for each of its partitions, made now.
     pub async fn upload(&self, shard: ShardId) -> Seal {
         let (catalog, time) = (self.now(), self.wall());
-        let brief = catalog.brief(shard);
+        let assignment = catalog.assignment(shard);
         let mut runs = Vec::new();
-        for partition in &brief.partitions {
+        for partition in &assignment.partitions {
             let base = catalog.history().sealed_end(partition.id).max(partition.floor);
             let chunk = |base: Offset| {
                 let value = self.draw().to_be_bytes().repeat(RECORD_BYTES / 8);
@@ -170,7 +175,7 @@ impl Cluster {
                 chunks: (0..self.batches_per_run).map(|n| chunk(base + n)).collect(),
             });
         }
-        let (from, incarnation) = (catalog.recorded_end(shard), brief.incarnation);
+        let (from, incarnation) = (catalog.recorded_end(shard), assignment.incarnation);
         let range = RangeName {
             cluster: catalog.cluster(),
             generation: catalog.generation(),
@@ -214,7 +219,7 @@ impl Cluster {
 }
 
 #[async_trait]
-impl Seat for Cluster {
+impl LocalBroker for Cluster {
     fn catalog(&self) -> Arc<Catalog> {
         self.stale_view.clone().unwrap_or_else(|| self.now())
     }
@@ -236,11 +241,11 @@ impl Seat for Cluster {
         Timestamp(1_800_000_000_000 + self.began.elapsed().as_millis() as i64)
     }
 
-    fn alarm(&self, chore: &'static str, trouble: Option<String>) {
+    fn alarm(&self, task: &'static str, trouble: Option<String>) {
         let mut alarms = self.alarms.lock().unwrap();
         match trouble {
-            Some(trouble) => alarms.insert(chore, trouble),
-            None => alarms.remove(chore),
+            Some(trouble) => alarms.insert(task, trouble),
+            None => alarms.remove(task),
         };
     }
 }

@@ -11,25 +11,31 @@ use crate::cluster::{Cluster, RECORD_BYTES, SHARD, settle};
 #[tokio::test(start_paused = true)]
 async fn expired_records_leave_the_bucket_and_pin_no_others() {
     let cluster = Cluster::found(1);
-    let _keeper = cluster.keeper();
-    let brief = PartitionId::new(cluster.topic("brief", 1, &[("retention.ms", "1000000")]), 0);
+    let _maintenance = cluster.maintenance();
+    let assignment = PartitionId::new(cluster.topic("brief", 1, &[("retention.ms", "1000000")]), 0);
     let lasting = PartitionId::new(cluster.topic("lasting", 1, &[]), 0);
     cluster.seal(SHARD, 20).await;
     sleep(Duration::from_secs(700)).await;
     cluster.seal(SHARD, 5).await;
     settle().await;
-    assert_eq!((cluster.now().start(brief), cluster.keys(".data").len()), (Some(Offset(0)), 50));
+    assert_eq!(
+        (cluster.now().start(assignment), cluster.keys(".data").len()),
+        (Some(Offset(0)), 50)
+    );
 
     settle().await;
-    assert_eq!((cluster.now().start(brief), cluster.keys(".data").len()), (Some(Offset(20)), 30));
-    assert_eq!((cluster.read(brief).await.len(), cluster.read(lasting).await.len()), (5, 25));
+    assert_eq!(
+        (cluster.now().start(assignment), cluster.keys(".data").len()),
+        (Some(Offset(20)), 30)
+    );
+    assert_eq!((cluster.read(assignment).await.len(), cluster.read(lasting).await.len()), (5, 25));
     assert_eq!(cluster.keys(".checkpoint").len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_partition_is_trimmed_to_its_size_as_it_grows() {
     let cluster = Cluster::found(1);
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     let limit = (RECORD_BYTES * 5).to_string();
     let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.bytes", &limit)]), 0);
     for end in [20, 30] {
@@ -43,7 +49,7 @@ async fn a_partition_is_trimmed_to_its_size_as_it_grows() {
 #[tokio::test(start_paused = true)]
 async fn uploads_that_were_never_recorded_count_for_nothing_in_a_partitions_size() {
     let cluster = Cluster::found(1);
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     let limit = (RECORD_BYTES * 5).to_string();
     let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.bytes", &limit)]), 0);
     cluster.seal(SHARD, 4).await;
@@ -58,7 +64,7 @@ async fn uploads_that_were_never_recorded_count_for_nothing_in_a_partitions_size
 #[tokio::test(start_paused = true)]
 async fn a_partition_that_retention_has_emptied_seals_on_from_its_end() {
     let cluster = Cluster::found(1);
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.ms", "20000")]), 0);
     cluster.seal(SHARD, 7).await;
     settle().await;
@@ -71,7 +77,7 @@ async fn a_partition_that_retention_has_emptied_seals_on_from_its_end() {
 async fn retention_reads_nothing_while_nothing_is_due() {
     let mut cluster = Cluster::found(1);
     cluster.config.orphan_interval = Duration::from_secs(3600);
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     cluster.topic("scans", 8, &[]);
     cluster.seal(SHARD, 30).await;
     settle().await;
@@ -83,23 +89,23 @@ async fn retention_reads_nothing_while_nothing_is_due() {
 #[tokio::test(start_paused = true)]
 async fn a_deleted_topic_stays_in_the_bucket_until_its_deletion_is_archived() {
     let cluster = Cluster::found(1);
-    let keeper = cluster.keeper();
+    let maintenance = cluster.maintenance();
     cluster.topic("scans", 2, &[]);
     cluster.seal(SHARD, 12).await;
     settle().await;
-    drop(keeper);
+    drop(maintenance);
     let objects = cluster.keys("objects/");
 
     // This keeper sees the deletion, and never sees it archived.
     cluster.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
     let mut cut_off = cluster.clone();
     cut_off.stale_view = Some(cluster.now());
-    let keeper = cut_off.keeper();
+    let maintenance = cut_off.maintenance();
     settle().await;
-    drop(keeper);
+    drop(maintenance);
     assert_eq!(cluster.keys("objects/"), objects);
 
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     settle().await;
     assert_eq!(cluster.keys("objects/"), cluster.keys(".checkpoint"));
     assert_eq!(cluster.keys(".checkpoint").len(), 1);
@@ -108,7 +114,7 @@ async fn a_deleted_topic_stays_in_the_bucket_until_its_deletion_is_archived() {
 #[tokio::test(start_paused = true)]
 async fn an_upload_is_kept_however_old_until_its_range_is_sealed_under_other_names() {
     let cluster = Cluster::found(1);
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     cluster.topic("scans", 1, &[]);
     let key = cluster.upload(SHARD).await.objects()[0].key.to_string();
     sleep(Duration::from_secs(24 * 3600)).await;
@@ -129,18 +135,18 @@ async fn an_upload_is_kept_however_old_until_its_range_is_sealed_under_other_nam
 async fn a_stale_or_empty_catalog_deletes_nothing() {
     let cluster = Cluster::found(1);
     let empty = Catalog::found(cluster.now().founding());
-    let keeper = cluster.keeper();
+    let maintenance = cluster.maintenance();
     cluster.topic("scans", 1, &[]);
     cluster.seal(SHARD, 2).await;
     let stale = Catalog::clone(&cluster.now());
     cluster.seal(SHARD, 3).await;
-    drop(keeper);
+    drop(maintenance);
 
     let before = cluster.keys("objects/");
     for catalog in [empty, stale] {
         let impostor = Cluster::start(cluster.bucket.clone(), catalog, 2);
         let _ = impostor.apply(Command::DeleteTopic { name: "scans".into() });
-        let _keeper = impostor.keeper();
+        let _maintenance = impostor.maintenance();
         settle().await;
         assert_eq!(cluster.keys("objects/"), before);
         assert_ne!(impostor.trouble("archive"), "");
@@ -148,10 +154,10 @@ async fn a_stale_or_empty_catalog_deletes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_copy_of_the_bucket_that_is_put_back_under_a_running_keeper_loses_nothing() {
+async fn an_old_copy_of_the_bucket_that_is_put_back_under_running_maintenance_loses_nothing() {
     let mut cluster = Cluster::found(1);
     cluster.config.orphan_interval = Duration::from_secs(10);
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     cluster.topic("scans", 1, &[]);
     cluster.seal(SHARD, 2).await;
     settle().await;
@@ -175,7 +181,7 @@ async fn an_old_copy_of_the_bucket_that_is_put_back_under_a_running_keeper_loses
 #[tokio::test(start_paused = true)]
 async fn a_damaged_index_deletes_nothing_below_it_and_does_not_stop_sealing() {
     let cluster = Cluster::found(1);
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     cluster.topic("scans", 1, &[]);
     cluster.seal(SHARD, 9).await;
     settle().await;
@@ -195,7 +201,7 @@ async fn a_damaged_index_deletes_nothing_below_it_and_does_not_stop_sealing() {
 async fn deletion_keeps_to_its_rate() {
     let mut cluster = Cluster::found(1);
     (cluster.config.deletes_per_second, cluster.config.fanout) = (1, 64);
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     cluster.topic("scans", 1, &[]);
     cluster.seal(SHARD, 400).await;
     settle().await;
@@ -217,7 +223,7 @@ async fn starts_inside_extents_become_exact_in_turn_at_32_reads_a_second() {
         let catalog = cluster.now();
         (0..4000).filter(|&n| catalog.start(PartitionId::new(scans, n)) == Some(Offset(3))).count()
     };
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     sleep(Duration::from_secs(55)).await;
     assert_eq!(exact(), 6 * 320);
     sleep(Duration::from_secs(70)).await;
@@ -238,7 +244,7 @@ async fn deletion_keeps_up_with_twice_the_objects_of_peak_in_a_bucket_that_takes
     cluster.config.fanout = 8;
     let (latency_p50, latency_p99) = (Duration::from_millis(500), Duration::from_secs(2));
     cluster.bucket.set_faults(Faults { latency_p50, latency_p99, ..Faults::default() });
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     for topic in 0..40 {
         cluster.topic(&format!("scans-{topic}"), 10, &[("retention.ms", "60000")]);
     }

@@ -18,14 +18,14 @@ use crate::cluster::{Cluster, SHARD, grow, register, settle};
 pub async fn sealed(records: usize) -> (Cluster, PartitionId) {
     let cluster = Cluster::found(1);
     let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.ms", "-1")]), 0);
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     cluster.seal(SHARD, records).await;
     settle().await;
     (cluster, scans)
 }
 
 async fn archive(cluster: &Cluster) {
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     settle().await;
 }
 
@@ -35,7 +35,7 @@ async fn resume(cluster: &Cluster) {
 }
 
 fn floor(cluster: &Cluster, index: usize) -> u64 {
-    cluster.now().brief(SHARD).partitions[index].floor.0
+    cluster.now().assignment(SHARD).partitions[index].floor.0
 }
 
 fn revive(incarnation: u32, among: &[u16]) -> Command {
@@ -73,11 +73,11 @@ async fn a_restore_has_every_sealed_record_and_is_read_only_until_its_hole_is_ar
     assert_eq!(new.apply(claim(1)), Ok(Outcome::SeedGranted));
 
     new.apply(Command::Resume).unwrap();
-    let before = new.now().brief(SHARD);
+    let before = new.now().assignment(SHARD);
     assert_eq!((before.writable, before.sealed, floor(&new, 0)), (false, LogIndex(300), 0));
     assert_eq!(new.now().past_holes(scans, Offset(30)), Offset(30));
     archive(&new).await;
-    let after = new.now().brief(SHARD);
+    let after = new.now().assignment(SHARD);
     assert!(after.writable && after.version > before.version);
     assert_eq!(floor(&new, 0), 30 + HOLE);
     assert_eq!(new.now().past_holes(scans, Offset(31)), Offset(30 + HOLE));
@@ -140,21 +140,21 @@ async fn a_restored_partition_does_not_start_past_its_end() {
 #[tokio::test(start_paused = true)]
 async fn a_survivor_is_fenced_for_good_and_changes_nothing_that_its_successor_reads() {
     let (old, scans) = sealed(10).await;
-    let _survivor = old.keeper();
+    let _survivor = old.maintenance();
     settle().await;
     let new = old.restored().await;
-    let _keeper = new.keeper();
+    let _maintenance = new.maintenance();
     new.apply(Command::Resume).unwrap();
     settle().await;
     new.seal(SHARD, 60).await; // Enough for the new generation to prune.
     let records = new.read(scans).await;
 
-    let sealed = old.now().brief(SHARD).sealed;
+    let sealed = old.now().assignment(SHARD).sealed;
     old.apply(Command::Seal(old.upload(SHARD).await)).unwrap();
     old.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
     settle().await;
-    let brief = old.now().brief(SHARD);
-    assert_eq!((brief.sealed, brief.writable), (sealed, false));
+    let assignment = old.now().assignment(SHARD);
+    assert_eq!((assignment.sealed, assignment.writable), (sealed, false));
     assert!(old.trouble("archive").contains("stop this cluster"));
     let refusal = old.apply(Command::Seal(old.upload(SHARD).await));
     assert_eq!(refusal, Err(Rejection::Fenced { by: Generation(1) }));
@@ -181,12 +181,12 @@ async fn a_restore_refuses_an_archive_with_a_gap_and_gets_round_a_damaged_snapsh
     let (old, scans) = sealed(40).await;
     old.bucket.replace(old.keys("archive/snapshots").last().unwrap(), Some("rubbish".into()));
     let key = old.keys("archive/slots").into_iter().nth_back(1).unwrap();
-    let slot = old.bucket.peek(&key);
+    let segment = old.bucket.peek(&key);
     old.bucket.replace(&key, None);
     let refusal = restore(&old.bucket, 3, BootId(1)).await.unwrap_err();
     assert_eq!(refusal, ArchiveError::Missing { key: key.clone() });
 
-    old.bucket.replace(&key, slot);
+    old.bucket.replace(&key, segment);
     assert_eq!(old.restored().await.read(scans).await.len(), 40);
 }
 
@@ -203,13 +203,13 @@ async fn a_revived_shard_starts_past_a_hole_once_that_is_archived_and_spares_the
     assert_eq!(cluster.apply(revive(0, &[])), stale);
     assert_eq!(cluster.apply(Command::Seal(late)), stale);
     assert_eq!(cluster.apply(claim(1)), Err(Rejection::NotArchivedYet));
-    assert!(!cluster.now().brief(SHARD).writable);
+    assert!(!cluster.now().assignment(SHARD).writable);
 
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     settle().await;
     assert_eq!(cluster.apply(claim(1)), Ok(Outcome::SeedGranted));
     assert_eq!(floor(&cluster, 0), 2 + HOLE);
-    assert_eq!(cluster.now().brief(ShardId(1)).partitions[0].floor, Offset(0));
+    assert_eq!(cluster.now().assignment(ShardId(1)).partitions[0].floor, Offset(0));
     let seed = cluster.now().shards()[&SHARD].seed.clone();
     assert_eq!(seed.voters, [1, 2, 3].map(BrokerId).into());
 
@@ -222,7 +222,7 @@ async fn a_revived_shard_starts_past_a_hole_once_that_is_archived_and_spares_the
 fn first_epoch(cluster: &Cluster, partition: PartitionId) -> LeaderEpoch {
     let catalog = cluster.now();
     let shard = &catalog.shards()[&catalog.shard_of(partition).unwrap()];
-    catalog.tenure(partition).unwrap().shift.epoch(shard.incarnation.first_term())
+    catalog.placement_epoch(partition).unwrap().shift.epoch(shard.incarnation.first_term())
 }
 
 #[tokio::test(start_paused = true)]
@@ -283,9 +283,9 @@ impl Bucket for Paused {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restore_that_pauses_while_its_slot_is_filled_and_pruned_loses_nothing() {
+async fn a_restore_that_pauses_while_its_segment_is_filled_and_pruned_loses_nothing() {
     let (old, scans) = sealed(3).await;
-    let _survivor = old.keeper();
+    let _survivor = old.maintenance();
     let paused = Paused(old.bucket.clone(), Instant::now() + Duration::from_secs(300));
     let (restored, ()) = tokio::join!(restore(&paused, 3, BootId(1)), old.seal(SHARD, 60));
     assert_eq!(old.succeeded_by(restored.unwrap()).read(scans).await.len(), 63);
@@ -297,10 +297,10 @@ async fn a_restore_that_pauses_while_its_slot_is_filled_and_pruned_loses_nothing
 async fn a_restore_overtakes_a_survivor_that_never_stops_archiving() {
     for head_start in 1..=20 {
         let (mut old, scans) = sealed(3).await;
-        old.config.slots_per_snapshot = 1000;
+        old.config.segments_per_snapshot = 1000;
         let (latency_p50, latency_p99) = (Duration::from_millis(50), Duration::from_millis(100));
         old.bucket.set_faults(Faults { latency_p50, latency_p99, ..Faults::default() });
-        let _survivor = old.keeper();
+        let _survivor = old.maintenance();
         let stay_busy = async {
             for turn in 0..2000 {
                 drop(old.apply(register(0, Some(format!("rack-{turn}")))));
@@ -355,18 +355,18 @@ async fn stay_busy(cluster: &Cluster, seconds: u32) {
 #[tokio::test(start_paused = true)]
 async fn a_survivor_that_would_win_every_race_gives_way_and_its_successor_does_not() {
     // With the second, the survivor also writes snapshots faster than the archive can be read.
-    for slots_per_snapshot in [100_000, 8] {
+    for segments_per_snapshot in [100_000, 8] {
         let (mut old, scans) = sealed(3).await;
-        old.config.slots_per_snapshot = slots_per_snapshot;
+        old.config.segments_per_snapshot = segments_per_snapshot;
         old.config.chore_interval = Duration::from_millis(200);
-        let _survivor = old.keeper();
+        let _survivor = old.maintenance();
         let distant = Distant(old.bucket.clone(), Duration::from_millis(100));
         let new = tokio::select! {
             biased;
             () = stay_busy(&old, 10) => panic!("the restore waits for the old cluster to fall silent"),
             new = restore(&distant, 3, BootId(1)) => old.succeeded_by(new.unwrap()),
         };
-        let _keeper = new.keeper();
+        let _maintenance = new.maintenance();
         new.apply(Command::Resume).unwrap();
         settle().await;
         assert_eq!(old.now().fenced_by(), Some(Generation(1)));
@@ -378,7 +378,7 @@ async fn a_survivor_that_would_win_every_race_gives_way_and_its_successor_does_n
 #[tokio::test(start_paused = true)]
 async fn a_cluster_goes_on_once_the_notice_of_an_abandoned_restore_is_deleted() {
     let (cluster, scans) = sealed(3).await;
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     let distant = Distant(cluster.bucket.clone(), Duration::from_millis(100));
     let notice_is_given = async {
         while cluster.keys("archive/notices").is_empty() {

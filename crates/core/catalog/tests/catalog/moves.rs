@@ -1,4 +1,4 @@
-use weir_catalog::{Command, HandOver, Passage, Rejection};
+use weir_catalog::{Command, HandOver, MoveRole, Rejection};
 use weir_types::{
     Incarnation, LeaderEpoch, Offset, PartitionId, ShardId, Term, UNSEALED_OFFSET_LIMIT as HOLE,
 };
@@ -19,7 +19,7 @@ async fn moving() -> (Cluster, PartitionId) {
 }
 
 async fn archive(cluster: &Cluster) {
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     settle().await;
 }
 
@@ -30,17 +30,20 @@ fn hand_over(cluster: &Cluster, partition: PartitionId, end: u64) -> Command {
 
 /// The lowest epoch that the partition can have from now on, and its next offset.
 fn first(cluster: &Cluster, partition: PartitionId) -> (LeaderEpoch, u64) {
-    let brief = cluster.now().brief(cluster.now().shard_of(partition).unwrap());
-    let told = brief.partitions[0];
-    (told.tenure.shift.epoch(brief.incarnation.first_term()), told.floor.max(told.tenure.from).0)
+    let assignment = cluster.now().assignment(cluster.now().shard_of(partition).unwrap());
+    let told = assignment.partitions[0];
+    (
+        told.placement_epoch.shift.epoch(assignment.incarnation.first_term()),
+        told.floor.max(told.placement_epoch.from).0,
+    )
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_partition_is_handed_over_once_at_its_sealed_end_and_its_history_reads_on() {
     let (cluster, scans) = moving().await;
-    assert!(cluster.now().brief(SOURCE).passages.is_empty());
+    assert!(cluster.now().assignment(SOURCE).move_roles.is_empty());
     archive(&cluster).await;
-    assert!(matches!(cluster.now().brief(SOURCE).passages[&scans], Passage::Leaving(_)));
+    assert!(matches!(cluster.now().assignment(SOURCE).move_roles[&scans], MoveRole::Leaving(_)));
 
     assert_eq!(cluster.apply(hand_over(&cluster, scans, 6)), Err(Rejection::NotLeaving(scans)));
     cluster.apply(hand_over(&cluster, scans, 5)).unwrap();
@@ -49,11 +52,14 @@ async fn a_partition_is_handed_over_once_at_its_sealed_end_and_its_history_reads
     assert!(cluster.apply(Command::CancelMove { partition: scans, id }).is_err());
 
     // A catalog that lost the hand-over must find the partition where it was.
-    assert!(matches!(cluster.now().brief(SOURCE).passages[&scans], Passage::Leaving(_)));
-    assert!(cluster.now().brief(TARGET).partitions.is_empty());
+    assert!(matches!(cluster.now().assignment(SOURCE).move_roles[&scans], MoveRole::Leaving(_)));
+    assert!(cluster.now().assignment(TARGET).partitions.is_empty());
     archive(&cluster).await;
-    assert!(cluster.now().brief(SOURCE).partitions.is_empty());
-    assert_eq!(cluster.now().brief(TARGET).passages[&scans], Passage::Arriving("producers".into()));
+    assert!(cluster.now().assignment(SOURCE).partitions.is_empty());
+    assert_eq!(
+        cluster.now().assignment(TARGET).move_roles[&scans],
+        MoveRole::Arriving("producers".into())
+    );
     assert!(matches!(first(&cluster, scans), (epoch, 5) if epoch.0 > TERM.0));
     cluster.seal(TARGET, 4).await;
     archive(&cluster).await;
@@ -72,7 +78,8 @@ async fn a_restore_that_never_heard_of_a_hand_over_reuses_no_offset_or_epoch() {
     archive(&new).await;
     assert_eq!(new.now().shard_of(scans), Some(SOURCE));
     assert_eq!(first(&new, scans).1, 5 + HOLE);
-    let old_epoch = old.now().tenure(scans).unwrap().shift.epoch(Incarnation(0).first_term());
+    let old_epoch =
+        old.now().placement_epoch(scans).unwrap().shift.epoch(Incarnation(0).first_term());
     assert!(first(&new, scans).0 > old_epoch + 1_000_000);
 }
 

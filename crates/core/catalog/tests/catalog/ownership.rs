@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use weir_catalog::{
-    ANSWER_ROLL_CALL_EVERY, ArchiveError, BrokerInfo, Catalog, Command, Founding, HEARTBEAT_EVERY,
-    Heartbeat, LATELY, check_holds_archive, check_not_lately_running, check_not_running,
+    ANSWER_ROLL_CALL_EVERY, ArchiveError, BrokerInfo, BucketHeartbeat, Catalog, Command, Founding,
+    HEARTBEAT_EVERY, LATELY, check_holds_archive, check_not_lately_running, check_not_running,
     claim_unused, rehearse_restore, restore, verify,
 };
 use weir_index::{Attempt, Faults, Kind, MemoryBucket, ObjectKey, RangeName, Seal};
@@ -23,13 +23,13 @@ fn copy_of(bucket: &MemoryBucket) -> MemoryBucket {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_archives_end_exposes_an_empty_bucket_a_strangers_and_an_old_copy() {
+async fn the_archives_end_exposes_an_empty_bucket_another_clusters_and_an_old_copy() {
     let (cluster, _) = sealed(2).await;
     let (lagging, old_copy) = (cluster.now(), copy_of(&cluster.bucket));
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     cluster.seal(SHARD, 60).await;
     settle().await;
-    let (catalog, stranger) = (cluster.now(), Catalog::found(founding(2, 3, 1)));
+    let (catalog, other) = (cluster.now(), Catalog::found(founding(2, 3, 1)));
 
     assert_eq!(check_holds_archive(&cluster.bucket, &catalog).await, Ok(()));
     assert_eq!(check_holds_archive(&cluster.bucket, &lagging).await, Ok(()));
@@ -38,7 +38,7 @@ async fn the_archives_end_exposes_an_empty_bucket_a_strangers_and_an_old_copy() 
         Err(ArchiveError::Empty)
     );
     let foreign = Err(ArchiveError::Foreign { found: ClusterId(1) });
-    assert_eq!(check_holds_archive(&cluster.bucket, &stranger).await, foreign);
+    assert_eq!(check_holds_archive(&cluster.bucket, &other).await, foreign);
     let refusal = check_holds_archive(&old_copy, &catalog).await;
     assert!(matches!(refusal, Err(ArchiveError::OldCopy { .. })), "{refusal:?}");
 }
@@ -53,7 +53,7 @@ async fn of_two_clusters_that_are_founded_on_one_bucket_at_once_one_is_refused()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_later_cluster_version_is_refused_in_a_founding_a_slot_and_a_snapshot() {
+async fn a_later_cluster_version_is_refused_in_a_founding_a_segment_and_a_snapshot() {
     let later = ClusterVersion(ClusterVersion::NEWEST.0 + 1);
     let is_refused = async |bucket: &MemoryBucket| {
         let before = bucket.counts().puts;
@@ -66,7 +66,7 @@ async fn a_later_cluster_version_is_refused_in_a_founding_a_slot_and_a_snapshot(
     is_refused(&bucket).await;
 
     let (cluster, _) = sealed(2).await;
-    let keeper = cluster.keeper();
+    let maintenance = cluster.maintenance();
     for broker in (0..3).map(BrokerId) {
         let info = BrokerInfo { knows: later, ..BrokerInfo::default() };
         cluster.apply(Command::Register { broker, info }).unwrap();
@@ -78,7 +78,7 @@ async fn a_later_cluster_version_is_refused_in_a_founding_a_slot_and_a_snapshot(
 
     cluster.seal(SHARD, 30).await;
     settle().await;
-    drop(keeper);
+    drop(maintenance);
     assert!(!cluster.keys("snapshots/").is_empty());
     is_refused(&cluster.bucket).await;
 }
@@ -88,7 +88,7 @@ async fn a_restored_cluster_deletes_nothing_until_it_is_resumed() {
     let (old, _) = sealed(30).await;
     let never_archived = old.upload(SHARD).await.objects()[0].key.to_string();
     let (before, new) = (old.bucket.counts().deletes, old.restored().await);
-    let _keeper = new.keeper();
+    let _maintenance = new.maintenance();
     // Enough slots for a snapshot to be due, and a whole topic for a sweep.
     for number in 0..40 {
         new.topic(&format!("topic-{number}"), 1, &[]);
@@ -104,7 +104,7 @@ async fn a_restored_cluster_deletes_nothing_until_it_is_resumed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_first_slot_is_not_needed_to_restore_resume_or_seal_and_is_written_again() {
+async fn the_first_segment_is_not_needed_to_restore_resume_or_seal_and_is_written_again() {
     // Before the first snapshot, and after.
     for ranges in [1, 30] {
         let (old, scans) = sealed(ranges).await;
@@ -114,7 +114,7 @@ async fn the_first_slot_is_not_needed_to_restore_resume_or_seal_and_is_written_a
 
         let new =
             old.succeeded_by(weir_catalog::restore(&old.bucket, 2, <_>::default()).await.unwrap());
-        let _keeper = new.keeper();
+        let _maintenance = new.maintenance();
         new.apply(Command::Resume).unwrap();
         settle().await;
         new.seal(SHARD, 1).await;
@@ -159,9 +159,10 @@ async fn heartbeats_show_that_a_generation_ran_lately_and_do_not_pile_up() {
     let (bucket, broker) = (&cluster.bucket, BrokerId(2));
     let after = |time: Duration| Timestamp(1_800_000_000_000 + time.as_millis() as i64);
     assert_eq!(check_not_lately_running(bucket, after(Duration::ZERO)).await, Ok(()));
-    for beat in 0..=100 {
-        let at = after(beat * HEARTBEAT_EVERY);
-        let heartbeat = Heartbeat { cluster: ClusterId(1), generation: Generation(0), broker, at };
+    for nth in 0..=100 {
+        let at = after(nth * HEARTBEAT_EVERY);
+        let heartbeat =
+            BucketHeartbeat { cluster: ClusterId(1), generation: Generation(0), broker, at };
         heartbeat.write(bucket).await.unwrap();
         heartbeat.delete_expired(bucket).await.unwrap();
     }
@@ -187,11 +188,11 @@ async fn a_rehearsal_only_reads_and_tells_the_time_of_each_shards_last_archived_
         seal.cut_at = cut_at;
         cluster.apply(Command::Seal(seal)).unwrap();
     };
-    let keeper = cluster.keeper();
+    let maintenance = cluster.maintenance();
     record(Some(Timestamp(7))).await;
     record(None).await;
     settle().await;
-    drop(keeper);
+    drop(maintenance);
     record(Some(Timestamp(9))).await;
 
     let before = cluster.bucket.counts();
@@ -218,8 +219,8 @@ async fn the_search_for_orphans_is_quick_and_goes_on_where_the_last_leader_left_
         let range = RangeName { shard: ShardId(1), from, to: from.next(), ..orphan.range };
         plant(ObjectKey { range, attempt: Attempt(from.0), kind });
     }
-    let strangers = RangeName { cluster: ClusterId(2), ..orphan.range };
-    plant(ObjectKey { range: strangers, ..orphan });
+    let foreign = RangeName { cluster: ClusterId(2), ..orphan.range };
+    plant(ObjectKey { range: foreign, ..orphan });
     let latency = Duration::from_millis(300);
     let faults = Faults { latency_p50: latency, latency_p99: 3 * latency, ..Faults::default() };
     cluster.bucket.set_faults(faults);
@@ -228,7 +229,7 @@ async fn the_search_for_orphans_is_quick_and_goes_on_where_the_last_leader_left_
     let (mut searching, mut leaders) = (Duration::ZERO, 0);
     let is_there = || cluster.bucket.peek(&orphan.to_string()).is_some();
     while is_there() || leaders < 2 {
-        let _keeper = cluster.keeper();
+        let _maintenance = cluster.maintenance();
         sleep(cluster.config.orphan_interval).await;
         let began = Instant::now();
         sleep(Duration::from_secs(18)).await;

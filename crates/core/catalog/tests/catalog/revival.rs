@@ -1,7 +1,7 @@
 //! The catalog goes on from a survivor, and takes back what the shards know beyond it.
 
 use weir_catalog::{
-    ArchiveError, Brief, Catalog, Command, Outcome, Rejection, Salvage, revive, verify,
+    ArchiveError, Catalog, Command, FinalSeals, Outcome, Rejection, ShardAssignment, revive, verify,
 };
 use weir_types::{
     BootId, BrokerId, Incarnation, Offset, PartitionId, UNSEALED_OFFSET_LIMIT as HOLE,
@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, SHARD, create, grow, settle};
 const FOR_EVER: &[(&str, &str)] = &[("retention.ms", "-1")];
 
 async fn archive(cluster: &Cluster) {
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     settle().await;
 }
 
@@ -25,7 +25,7 @@ async fn revived(old: &Cluster, survivor: &Catalog) -> Cluster {
 }
 
 /// As a shard's leader does, whose log ends with this brief.
-fn give_back(cluster: &Cluster, logged: &Brief) {
+fn give_back(cluster: &Cluster, logged: &ShardAssignment) {
     while let Some(lost) = cluster.now().lost_change(&logged.unarchived) {
         cluster.apply(lost).unwrap();
     }
@@ -40,10 +40,10 @@ async fn a_survivor_that_lacks_seals_deletes_none_of_their_objects() {
     let old = Cluster::found(1);
     let scans = PartitionId::new(old.topic("scans", 1, FOR_EVER), 0);
     let survivor = old.now();
-    let keeper = old.keeper();
+    let maintenance = old.maintenance();
     old.seal(SHARD, 30).await;
     settle().await;
-    drop(keeper);
+    drop(maintenance);
     let sealed = old.read(scans).await;
 
     let new = revived(&old, &survivor).await;
@@ -73,7 +73,7 @@ async fn the_old_voters_archive_nothing_more_and_no_number_of_theirs_is_used_aga
     assert!(old.trouble("archive").contains("was revived"));
     assert_eq!(old.apply(create("later", 1, &[])), Err(Rejection::Superseded));
 
-    assert!(new.now().brief_version(SHARD) > old.now().version());
+    assert!(new.now().assignment_version(SHARD) > old.now().version());
     assert!(new.topic("lost", 1, &[]) > lost);
     let Ok(Outcome::ProducerIds(ours)) = new.apply(Command::ReserveProducerIds) else { panic!() };
     assert!(ours.start >= theirs.end);
@@ -83,8 +83,8 @@ async fn the_old_voters_archive_nothing_more_and_no_number_of_theirs_is_used_aga
 async fn a_survivor_never_takes_over_another_clusters_bucket_or_a_restored_ones() {
     let old = Cluster::found(1);
     archive(&old).await;
-    let stranger = Catalog::found(crate::cluster::founding(2, 3, 1));
-    assert!(matches!(try_revive(&old, &stranger).await, Err(ArchiveError::Foreign { .. })));
+    let other = Catalog::found(crate::cluster::founding(2, 3, 1));
+    assert!(matches!(try_revive(&old, &other).await, Err(ArchiveError::Foreign { .. })));
     let elsewhere = Cluster::found(1);
     assert_eq!(try_revive(&elsewhere, &old.now()).await.err(), Some(ArchiveError::Empty));
     old.restored().await;
@@ -101,7 +101,7 @@ async fn a_shard_gives_back_the_topics_that_were_created_grown_and_deleted_in_lo
     old.apply(delete("replaced")).unwrap();
     old.apply(Command::FreeNames { through: old.now().version() }).unwrap();
     let (successor, clashing) = (old.topic("replaced", 2, FOR_EVER), old.topic("clash", 1, &[]));
-    let (logged, seal) = (old.now().brief(SHARD), old.upload(SHARD).await);
+    let (logged, seal) = (old.now().assignment(SHARD), old.upload(SHARD).await);
 
     let new = revived(&old, &survivor).await;
     let rival = new.topic("clash", 1, &[]);
@@ -137,7 +137,7 @@ async fn a_topic_is_given_back_though_the_catalog_was_lost_again_first() {
     archive(&old).await;
     let survivor = old.now();
     let scans = old.topic("scans", 1, FOR_EVER);
-    let (logged, seal) = (old.now().brief(SHARD), old.upload(SHARD).await);
+    let (logged, seal) = (old.now().assignment(SHARD), old.upload(SHARD).await);
 
     // The second catalog had got it back, and is lost before anybody else knows of that.
     let second = revived(&old, &survivor).await;
@@ -161,7 +161,7 @@ async fn a_partition_that_is_given_back_on_a_shard_that_was_lost_too_reuses_no_o
     let new = revived(&old, &survivor).await;
     let (incarnation, among, salvage) = (Incarnation(0), [].into(), Box::default());
     new.apply(Command::Revive { shard: SHARD, incarnation, among, salvage }).unwrap();
-    give_back(&new, &old.now().brief(SHARD));
+    give_back(&new, &old.now().assignment(SHARD));
     let starts = [0, 1].map(|index| new.now().start(PartitionId::new(scans, index)).unwrap());
     assert_eq!(starts, [Offset(HOLE), Offset(0)]);
 }
@@ -176,10 +176,10 @@ async fn a_revival_whose_last_seal_does_not_fit_changes_nothing() {
         cluster.apply(Command::Revive { shard: SHARD, incarnation, among, salvage })
     };
     let before = cluster.now().encode();
-    assert!(revive(Salvage { committed: None, uncertain: Some(seal.clone()) }).is_err());
+    assert!(revive(FinalSeals { committed: None, uncertain: Some(seal.clone()) }).is_err());
     assert_eq!(cluster.now().encode(), before);
 
-    revive(Salvage { committed: Some(seal), uncertain: None }).unwrap();
+    revive(FinalSeals { committed: Some(seal), uncertain: None }).unwrap();
     archive(&cluster).await;
     assert_eq!(cluster.now().past_holes(scans, Offset(1)), Offset(1 + HOLE));
 }
@@ -191,7 +191,7 @@ async fn a_topic_that_is_given_back_gets_a_name_that_no_other_has() {
     archive(&old).await;
     let survivor = old.now();
     let lost = old.topic("clash", 1, &[]);
-    let logged = old.now().brief(SHARD);
+    let logged = old.now().assignment(SHARD);
 
     let new = revived(&old, &survivor).await;
     let names = ["clash".to_owned(), format!("clash.recovered-{lost}")];

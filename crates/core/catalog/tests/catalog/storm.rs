@@ -8,7 +8,7 @@ use weir_catalog::{Catalog, Command, restore, verify};
 use weir_index::{Extent, Faults, MemoryBucket, Seal};
 use weir_types::{BootId, LogIndex, Offset, PartitionId, ShardId};
 
-use crate::cluster::{Cluster, RunningKeeper, founding, settle};
+use crate::cluster::{Cluster, RunningMaintenance, founding, settle};
 
 const SHARDS: u16 = 2;
 
@@ -40,14 +40,14 @@ async fn storm(seed: u64) {
     cluster.topic("fleeting", 3, &[("retention.ms", "20000")]);
     cluster.bucket.set_faults(faults());
 
-    let mut keepers = Vec::new();
+    let mut maintenance_tasks = Vec::new();
     let mut promised: BTreeMap<(PartitionId, Offset), Extent> = BTreeMap::new();
     for _generation in 0..3 {
         cluster.doubt = 0.1;
-        let recorded = run_generation(&cluster, &mut keepers).await;
+        let recorded = run_generation(&cluster, &mut maintenance_tasks).await;
         // What shards have been told is sealed, they have dropped from their logs.
         let catalog = cluster.now();
-        let is_sealed = |seal: &&Seal| seal.range.to <= catalog.brief(seal.range.shard).sealed;
+        let is_sealed = |seal: &&Seal| seal.range.to <= catalog.assignment(seal.range.shard).sealed;
         for extent in recorded.iter().filter(is_sealed).flat_map(Seal::extents) {
             assert_eq!(promised.insert((extent.partition, extent.base), extent), None);
         }
@@ -65,7 +65,7 @@ async fn storm(seed: u64) {
     }
 
     cluster.bucket.set_faults(Faults::default());
-    keepers.push(cluster.keeper());
+    maintenance_tasks.push(cluster.maintenance());
     settle().await;
     settle().await;
     let report = verify(&cluster.bucket, |_| ()).await;
@@ -89,8 +89,11 @@ async fn storm(seed: u64) {
 }
 
 /// Returns the seals that the catalog accepted.
-async fn run_generation(cluster: &Cluster, keepers: &mut Vec<RunningKeeper>) -> Vec<Seal> {
-    keepers.push(cluster.keeper());
+async fn run_generation(
+    cluster: &Cluster,
+    maintenance_tasks: &mut Vec<RunningMaintenance>,
+) -> Vec<Seal> {
+    maintenance_tasks.push(cluster.maintenance());
     while !cluster.now().is_writable() {
         sleep(Duration::from_secs(1)).await;
     }
@@ -102,14 +105,14 @@ async fn run_generation(cluster: &Cluster, keepers: &mut Vec<RunningKeeper>) -> 
             // The shard's leader dies between upload and seal.
             0 => continue,
             // The catalog's leader crashes.
-            1 => *keepers.last_mut().unwrap() = cluster.keeper(),
+            1 => *maintenance_tasks.last_mut().unwrap() = cluster.maintenance(),
             // It is replaced, and does not know.
-            2 => keepers.push(cluster.keeper()),
+            2 => maintenance_tasks.push(cluster.maintenance()),
             // An earlier one wakes, and sees nothing new.
             3 => {
                 let mut deposed = cluster.clone();
                 deposed.stale_view = Some(cluster.now());
-                keepers.insert(0, deposed.keeper());
+                maintenance_tasks.insert(0, deposed.maintenance());
             }
             _ => {}
         }
@@ -117,6 +120,6 @@ async fn run_generation(cluster: &Cluster, keepers: &mut Vec<RunningKeeper>) -> 
         recorded.push(seal);
         sleep(Duration::from_millis(cluster.draw() % 3000)).await;
     }
-    assert!(cluster.now().brief(ShardId(0)).sealed > LogIndex(0));
+    assert!(cluster.now().assignment(ShardId(0)).sealed > LogIndex(0));
     recorded
 }

@@ -24,7 +24,7 @@ fn a_topic_deleted_and_created_again_is_a_new_topic() {
     let mut catalog = placed(3, 1, 2);
     let first = catalog.apply(create("scans", 1, &[])).unwrap();
     catalog.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
-    assert!(catalog.brief(SHARD).topics.is_empty());
+    assert!(catalog.assignment(SHARD).topics.is_empty());
     catalog.apply(Command::FreeNames { through: catalog.version() }).unwrap();
     assert_ne!(catalog.apply(create("scans", 1, &[])).unwrap(), first);
 }
@@ -33,11 +33,11 @@ fn a_topic_deleted_and_created_again_is_a_new_topic() {
 fn a_name_is_used_again_only_once_every_shard_has_logged_its_deletion() {
     let mut catalog = placed(3, 1, 2);
     catalog.apply(create("scans", 1, &[])).unwrap();
-    let stale = catalog.brief_version(SHARD);
+    let stale = catalog.assignment_version(SHARD);
     catalog.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
-    let briefed = catalog.clone();
+    let assignment_version = catalog.clone();
     let adopted = |log| match log {
-        LogId::Shard(shard, _) => briefed.brief_version(shard),
+        LogId::Shard(shard, _) => assignment_version.assignment_version(shard),
         LogId::Catalog => unreachable!(),
     };
     let lagging = LogId::Shard(SHARD, catalog.shards()[&SHARD].incarnation);
@@ -84,17 +84,17 @@ fn a_refused_or_merely_validated_command_changes_nothing() {
 }
 
 #[test]
-fn a_log_start_never_falls_and_changes_only_its_own_shards_brief() {
+fn a_log_start_never_falls_and_changes_only_its_own_shards_assignment() {
     let mut catalog = placed(3, 1, 2);
     catalog.apply(create("scans", 2, &[])).unwrap();
-    let (partition, other) = (PartitionId::new(TopicId(0), 0), catalog.brief(ShardId(1)));
-    let version = catalog.brief_version(SHARD);
+    let (partition, other) = (PartitionId::new(TopicId(0), 0), catalog.assignment(ShardId(1)));
+    let version = catalog.assignment_version(SHARD);
     for start in [70, 40] {
         catalog.apply(Command::RaiseStart(vec![(partition, Offset(start))])).unwrap();
     }
-    assert_eq!(catalog.brief(SHARD).partitions[0].start, Offset(70));
-    assert!(catalog.brief_version(SHARD) > version);
-    assert_eq!(catalog.brief(ShardId(1)), other);
+    assert_eq!(catalog.assignment(SHARD).partitions[0].start, Offset(70));
+    assert!(catalog.assignment_version(SHARD) > version);
+    assert_eq!(catalog.assignment(ShardId(1)), other);
 }
 
 #[test]

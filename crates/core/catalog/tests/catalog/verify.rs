@@ -15,9 +15,9 @@ async fn a_sound_bucket_is_counted_with_its_orphans_and_left_unchanged() {
     let (winner, loser) = (cluster.upload(SHARD).await, cluster.upload(SHARD).await);
     assert_eq!(verify(&cluster.bucket, |_| ()).await.pending, 4);
     cluster.apply(Command::Seal(winner)).unwrap();
-    let keeper = cluster.keeper();
+    let maintenance = cluster.maintenance();
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-    drop(keeper);
+    drop(maintenance);
 
     let (before, mut calls) = (cluster.bucket.counts(), 0);
     let report = verify(&cluster.bucket, |_| calls += 1).await;
@@ -56,11 +56,11 @@ async fn an_empty_bucket_is_not_sound() {
 #[tokio::test(start_paused = true)]
 async fn an_index_object_that_a_sweep_has_deleted_and_not_yet_recorded_is_not_missed() {
     let (cluster, _) = sealed(10).await;
-    let keeper = cluster.keeper();
+    let maintenance = cluster.maintenance();
     sleep(Duration::from_secs(1)).await;
     cluster.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
     sleep(Duration::from_secs(1)).await;
-    drop(keeper);
+    drop(maintenance);
 
     // What is left under them stands for orphans, and for PUTs that landed late.
     let swept = cluster.keys(".index");
@@ -74,7 +74,7 @@ async fn what_a_running_cluster_deletes_meanwhile_is_not_missed_but_what_is_lost
     let cluster = Cluster::found(1);
     let (latency_p50, latency_p99) = (Duration::from_millis(1), Duration::from_millis(1));
     cluster.bucket.set_faults(Faults { latency_p50, latency_p99, ..Faults::default() });
-    let _keeper = cluster.keeper();
+    let _maintenance = cluster.maintenance();
     for (topic, loses_one) in [("scans", false), ("labels", true)] {
         cluster.topic(topic, 1, &[]);
         cluster.seal(SHARD, 3).await;

@@ -14,9 +14,9 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, decode, live, required};
 use weir_types::format_as_inner;
 
+use crate::group_metadata::{Agreement, Profile, StoredMetadata};
 use crate::groups::Group;
-use crate::horizon::Horizon;
-use crate::roster::{Agreement, Profile, StoredRoster};
+use crate::topic_id_fence::TopicIdFence;
 use crate::*;
 
 format_as_inner!(ChangeCount(u64), GroupGeneration(i32));
@@ -32,7 +32,7 @@ impl Format for Groups {
                 id: name.to_string(),
                 owner: owner.to_string(),
                 offsets: Some(offsets::to_proto(offsets.iter())),
-                roster: stored.encoded.clone(),
+                group_metadata: stored.encoded.clone(),
                 last_change: last_change.to_proto(),
                 last_change_micros: last_change_at.to_proto(),
             }
@@ -63,7 +63,10 @@ impl Format for Groups {
                 offsets: BTreeMap::from_iter(offsets),
                 last_change: live(stored.last_change)?,
                 last_change_at: live(stored.last_change_micros)?,
-                stored: StoredRoster { roster: decode(&stored.roster)?, encoded: stored.roster },
+                stored: StoredMetadata {
+                    group_metadata: decode(&stored.group_metadata)?,
+                    encoded: stored.group_metadata,
+                },
                 weight: 0,
             };
             require(!group.is_empty())?;
@@ -87,11 +90,13 @@ impl Format for GroupChange {
                     offsets: Some(offsets::to_proto(offsets.iter().map(|(id, it)| (id, it)))),
                 })
             }
-            Self::Roster { group, charge, roster } => Kind::SetRoster(SetRoster {
-                group: group.clone(),
-                charge: Some(charge.to_proto()),
-                roster: Some(roster.to_proto()),
-            }),
+            Self::GroupMetadata { group, charge, group_metadata } => {
+                Kind::SetMetadata(SetMetadata {
+                    group: group.clone(),
+                    charge: Some(charge.to_proto()),
+                    group_metadata: Some(group_metadata.to_proto()),
+                })
+            }
             Self::Delete { group } => Kind::DeleteGroup(DeleteGroup { group: group.clone() }),
             Self::DeleteOffsets { group, partitions } => Kind::DeleteOffsets(DeleteOffsets {
                 group: group.clone(),
@@ -122,10 +127,10 @@ impl Format for GroupChange {
                 from_member: it.from_member,
                 offsets: offsets::from_proto(it.offsets)?,
             },
-            Kind::SetRoster(it) => Self::Roster {
+            Kind::SetMetadata(it) => Self::GroupMetadata {
                 group: it.group,
                 charge: required(it.charge)?,
-                roster: required(it.roster)?,
+                group_metadata: required(it.group_metadata)?,
             },
             Kind::DeleteGroup(it) => Self::Delete { group: it.group },
             Kind::DeleteOffsets(it) => {
@@ -158,20 +163,20 @@ impl Format for Charge {
     }
 }
 
-impl Format for Roster {
-    type Proto = proto::Roster;
+impl Format for GroupMetadata {
+    type Proto = proto::GroupMetadata;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { agreement, members, horizons } = self;
+        let Self { agreement, members, fences } = self;
         let Agreement { generation, protocol_type, protocol, leader } = agreement;
-        assert_eq!(members.len(), horizons.len(), "a roster has one horizon for each member");
-        let members = members.iter().zip(horizons);
-        proto::Roster {
+        assert_eq!(members.len(), fences.len(), "a roster has one horizon for each member");
+        let members = members.iter().zip(fences);
+        proto::GroupMetadata {
             generation: generation.to_proto(),
             protocol_type: protocol_type.clone(),
             protocol_name: protocol.clone(),
             leader: leader.clone(),
-            members: members.map(|((id, it), horizon)| member(id, it, *horizon)).collect(),
+            members: members.map(|((id, it), fence)| member(id, it, *fence)).collect(),
         }
     }
 
@@ -188,7 +193,7 @@ impl Format for Roster {
             protocol: proto.protocol_name,
             leader: proto.leader,
         };
-        let mut roster = Self { agreement, ..Self::default() };
+        let mut group_metadata = Self { agreement, ..Self::default() };
         for member in proto.members {
             let profile = Profile {
                 instance: member.instance_id,
@@ -199,14 +204,14 @@ impl Format for Roster {
                 protocols: live(member.protocols)?,
                 assignment: member.assignment,
             };
-            roster.members.insert(member.id, Arc::new(profile));
-            roster.horizons.push(Horizon(live(member.topic_id_fence)?));
+            group_metadata.members.insert(member.id, Arc::new(profile));
+            group_metadata.fences.push(TopicIdFence(live(member.topic_id_fence)?));
         }
-        Ok(roster)
+        Ok(group_metadata)
     }
 }
 
-fn member(id: &str, profile: &Profile, Horizon(fence): Horizon) -> proto::Member {
+fn member(id: &str, profile: &Profile, TopicIdFence(fence): TopicIdFence) -> proto::Member {
     let Profile {
         instance,
         client_id,

@@ -7,7 +7,7 @@ use weir_types::sample::check_sample;
 use weir_types::{Offset, PartitionId, ShardId, TopicId};
 
 use super::*;
-use crate::roster::tests::roster;
+use crate::group_metadata::tests::group_metadata;
 
 fn partition(topic: u32, index: u32) -> PartitionId {
     PartitionId::new(TopicId(topic), index)
@@ -37,7 +37,14 @@ fn changes() -> Vec<(&'static str, GroupChange)> {
             "commit",
             GroupChange::Commit { group: group(), charge: charge(), from_member: true, offsets },
         ),
-        ("roster", GroupChange::Roster { group: group(), charge: charge(), roster: roster() }),
+        (
+            "group-metadata",
+            GroupChange::GroupMetadata {
+                group: group(),
+                charge: charge(),
+                group_metadata: group_metadata(),
+            },
+        ),
         ("delete", GroupChange::Delete { group: "other".into() }),
         ("expire-offsets", expire(Some(partitions.clone()))),
         ("expire-group", expire(None)),

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use weir_types::{Moment, Ticket};
 
 use super::{GroupMembership, Phase};
-use crate::horizon::Horizon;
+use crate::group_metadata::Profile;
 use crate::member::Member;
 use crate::member_id::MemberIds;
 use crate::outbox::Outbox;
-use crate::roster::Profile;
+use crate::topic_id_fence::TopicIdFence;
 use crate::{GroupRefusal, GroupReply, Join, Joined, limits, subscription};
 
 impl GroupMembership {
@@ -35,7 +35,7 @@ impl GroupMembership {
         let mut profile = Profile::from(join);
         self.received += id.len() + profile.weight();
         let old = former.as_ref().map(|former| self.members[former].profile.clone());
-        let horizon = former.as_ref().map_or(Horizon::NONE, |former| self.members[former].horizon);
+        let fence = former.as_ref().map_or(TopicIdFence::NONE, |former| self.members[former].fence);
         if let Some(old) = &old {
             profile.assignment = old.assignment.clone();
             profile.instance.clone_from(&old.instance);
@@ -50,7 +50,7 @@ impl GroupMembership {
             self.supersede(now, former, &id, out);
         }
         self.agreement.protocol_type.clone_from(&join.protocol_type);
-        let mut member = Member::new(profile.into(), horizon, now);
+        let mut member = Member::new(profile.into(), fence, now);
 
         if changes_nothing {
             self.insert(id.clone(), member);

@@ -19,12 +19,14 @@ use std::sync::Arc;
 
 use weir_types::{Moment, Ticket};
 
-use crate::horizon::Horizon;
+use crate::group_metadata::Agreement;
 use crate::member::Member;
 use crate::member_id::birth;
 use crate::outbox::Outbox;
-use crate::roster::Agreement;
-use crate::{Caller, ChangeId, GroupRefusal, GroupReply, GroupState, Leaver, Roster, limits};
+use crate::topic_id_fence::TopicIdFence;
+use crate::{
+    Caller, ChangeId, GroupMetadata, GroupRefusal, GroupReply, GroupState, Leaver, limits,
+};
 
 pub(crate) struct GroupMembership {
     pub name: Arc<str>,
@@ -40,7 +42,7 @@ pub(crate) struct GroupMembership {
     received: usize,
     /// The horizon of the last member that was expelled, and when its session would have ended.
     /// aiokafka commits once more before it joins again, and then as an outsider.
-    expelled: Option<(Horizon, Moment)>,
+    expelled: Option<(TopicIdFence, Moment)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,15 +74,19 @@ enum Save {
 
 impl GroupMembership {
     /// Everyone on the roster gets a whole session in which to find this coordinator.
-    pub fn new(name: Arc<str>, owner: Arc<str>, roster: &Roster, now: Moment) -> Self {
-        let horizons = roster.horizons.iter().copied().chain(std::iter::repeat(Horizon::NONE));
-        let members: BTreeMap<_, _> = (roster.members.iter().zip(horizons))
-            .map(|((id, profile), horizon)| {
-                (id.clone(), Member::new(profile.clone(), horizon, now))
-            })
+    pub fn new(
+        name: Arc<str>,
+        owner: Arc<str>,
+        group_metadata: &GroupMetadata,
+        now: Moment,
+    ) -> Self {
+        let fences =
+            group_metadata.fences.iter().copied().chain(std::iter::repeat(TopicIdFence::NONE));
+        let members: BTreeMap<_, _> = (group_metadata.members.iter().zip(fences))
+            .map(|((id, profile), fence)| (id.clone(), Member::new(profile.clone(), fence, now)))
             .collect();
         let phase = if members.is_empty() { Phase::Empty } else { Phase::Stable };
-        let agreement = roster.agreement.clone();
+        let agreement = group_metadata.agreement.clone();
         let holder =
             |(id, member): (&String, &Member)| Some((member.profile.instance.clone()?, id.clone()));
         let holders = members.iter().filter_map(holder).collect();
@@ -121,16 +127,16 @@ impl GroupMembership {
     }
 
     /// An outsider is taken at its word, unless it may be a member that has just been expelled.
-    pub fn horizon(&self, caller: Option<&Caller>) -> Horizon {
+    pub fn fence(&self, caller: Option<&Caller>) -> TopicIdFence {
         let member = caller.and_then(|caller| self.members.get(&caller.member));
-        let outsiders = self.expelled.map_or(Horizon::NONE, |(horizon, _)| horizon);
-        member.map_or(outsiders, |member| member.horizon)
+        let outsiders = self.expelled.map_or(TopicIdFence::NONE, |(fence, _)| fence);
+        member.map_or(outsiders, |member| member.fence)
     }
 
     /// Nothing less makes a cooperative consumer drop its positions, and ask where the group is.
     pub fn expel(&mut self, now: Moment, id: &str, out: &mut Outbox) {
         let Some(member) = self.members.get(id) else { return };
-        self.expelled = Some((member.horizon, now + member.profile.session_timeout));
+        self.expelled = Some((member.fence, now + member.profile.session_timeout));
         self.remove(now, id, GroupRefusal::UnknownMember, out);
         self.rebalance(now, out);
     }

@@ -13,12 +13,12 @@ use bytes::Bytes;
 use weir_types::{Moment, Ticket};
 
 use super::{GroupMembership, Phase, Save};
-use crate::horizon::Horizon;
 use crate::member::Member;
 use crate::outbox::{Awaited, Outbox};
+use crate::topic_id_fence::TopicIdFence;
 use crate::{
-    ChangeId, GroupChange, GroupGeneration, GroupOutcome, GroupRefusal, GroupReply, Joined,
-    JoinedMember, Roster, SyncGroup, Synced, Topics, limits, subscription,
+    ChangeId, GroupChange, GroupGeneration, GroupMetadata, GroupOutcome, GroupRefusal, GroupReply,
+    Joined, JoinedMember, KnownTopics, SyncGroup, Synced, limits, subscription,
 };
 
 /// A roster that outweighs what its members have sent by no more than this is saved at once.
@@ -31,7 +31,7 @@ impl GroupMembership {
         now: Moment,
         ticket: Ticket,
         sync: &SyncGroup,
-        topics: &dyn Topics,
+        topics: &dyn KnownTopics,
         room: usize,
         out: &mut Outbox,
     ) -> Result<(), GroupRefusal> {
@@ -128,7 +128,7 @@ impl GroupMembership {
         let at = match (self.weight().saturating_sub(self.received), self.save) {
             (..=UNPACED_BYTES, _) => now,
             (_, Save::Booked(at)) => at,
-            (excess, _) => out.roster_pace.book(now, &self.owner, excess),
+            (excess, _) => out.metadata_pace.book(now, &self.owner, excess),
         };
         if now < at {
             self.save = Save::Booked(at);
@@ -136,15 +136,15 @@ impl GroupMembership {
         }
         self.received = 0;
         let members = self.members.iter().map(|(id, member)| (id.clone(), member.profile.clone()));
-        let roster = Arc::new(Roster {
+        let group_metadata = Arc::new(GroupMetadata {
             agreement: self.agreement.clone(),
             members: members.collect(),
-            horizons: self.members.values().map(|member| member.horizon).collect(),
+            fences: self.members.values().map(|member| member.fence).collect(),
         });
         let group = self.name.to_string();
         let charge = out.charge(self.owner.to_string());
-        let change = GroupChange::Roster { group: group.clone(), charge, roster };
-        self.save = Save::Proposed(out.propose(change, Awaited::Roster { group }));
+        let change = GroupChange::GroupMetadata { group: group.clone(), charge, group_metadata };
+        self.save = Save::Proposed(out.propose(change, Awaited::GroupMetadata { group }));
     }
 
     pub(super) fn joined(&self, id: &str) -> Joined {
@@ -223,7 +223,7 @@ impl GroupMembership {
     fn assign(
         &mut self,
         assignments: &[(String, Bytes)],
-        topics: &dyn Topics,
+        topics: &dyn KnownTopics,
         room: usize,
     ) -> Result<(), GroupRefusal> {
         let assignments: BTreeMap<_, _> =
@@ -236,11 +236,11 @@ impl GroupMembership {
         self.received += new;
         for (id, member) in &mut self.members {
             let assigned = assignments.get(id).copied().unwrap_or_default();
-            member.horizon = match &*self.agreement.protocol_type {
+            member.fence = match &*self.agreement.protocol_type {
                 subscription::CONSUMER => {
-                    member.horizon.after(&member.profile.assignment, assigned, topics)
+                    member.fence.after(&member.profile.assignment, assigned, topics)
                 }
-                _ => Horizon::NONE,
+                _ => TopicIdFence::NONE,
             };
             member.assign(Bytes::copy_from_slice(assigned));
         }

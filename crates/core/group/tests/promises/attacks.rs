@@ -83,7 +83,7 @@ fn with_a_heavy_group() -> Stage {
 }
 
 #[test]
-fn small_requests_cannot_put_a_large_roster_in_the_log_at_will_nor_keep_others_waiting() {
+fn small_requests_cannot_put_large_metadata_in_the_log_at_will_nor_keep_others_waiting() {
     let mut stage = with_a_heavy_group();
     // Each return of a static member saves the roster.
     stage.is_slow = true;
@@ -100,7 +100,8 @@ fn small_requests_cannot_put_a_large_roster_in_the_log_at_will_nor_keep_others_w
 }
 
 #[test]
-fn static_members_that_return_in_a_rush_share_a_roster_and_are_assigned_only_once_it_is_saved() {
+fn static_members_that_return_in_a_rush_share_a_metadata_write_and_are_assigned_only_once_it_is_saved()
+ {
     let mut stage = with_a_heavy_group();
     let returns =
         (0..100).map(|_| stage.ask_in_turn(GroupRequest::Join(theirs(instance("restless")))));
@@ -114,6 +115,6 @@ fn static_members_that_return_in_a_rush_share_a_roster_and_are_assigned_only_onc
     assert!(matches!(stage.replies[&synced], GroupReply::Synced(_)));
 
     stage.fail_over();
-    let beat = Heartbeat { group: "hog".into(), caller: caller(&last) };
-    assert_eq!(stage.ask(GroupRequest::Heartbeat(beat)), GroupReply::Done);
+    let heartbeat = Heartbeat { group: "hog".into(), caller: caller(&last) };
+    assert_eq!(stage.ask(GroupRequest::Heartbeat(heartbeat)), GroupReply::Done);
 }

@@ -94,8 +94,11 @@ fn only_an_empty_group_is_deleted_and_then_nothing_of_it_is_left() {
     stage.ask(commit(Some(&a), &[(SCANS, 9)]));
     assert_eq!(stage.ask(delete()), refused(NotEmpty));
     stage.ask(leave(&a));
-    let listing =
-        Listing { group: GROUP.into(), protocol_type: "consumer".into(), state: GroupState::Empty };
+    let listing = GroupListing {
+        group: GROUP.into(),
+        protocol_type: "consumer".into(),
+        state: GroupState::Empty,
+    };
     assert_eq!(stage.ask(GroupRequest::List { after: None }), GroupReply::Listed(vec![listing]));
     assert_eq!(stage.ask(delete()), GroupReply::Done);
     assert_eq!(stage.ask(delete()), refused(UnknownGroup));

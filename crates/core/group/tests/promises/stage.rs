@@ -27,7 +27,7 @@ impl Created {
     }
 }
 
-impl Topics for Created {
+impl KnownTopics for Created {
     fn named(&self, name: &str) -> Option<TopicId> {
         self.0.iter().rposition(|it| *it == name).map(|id| TopicId(id as u32))
     }

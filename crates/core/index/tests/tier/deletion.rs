@@ -54,7 +54,7 @@ async fn a_lost_index_object_dooms_nothing() {
     world.delete([&lost]);
     world.deleted.insert(partition(1));
     assert_eq!(world.next_sweep(SHARD).await.unwrap_err(), ReadFailure::Missing(lost));
-    assert_eq!(world.verdict(&world.sealed[0].object).await, Err(ReadFailure::Missing(lost)));
+    assert_eq!(world.status(&world.sealed[0].object).await, Err(ReadFailure::Missing(lost)));
 }
 
 #[tokio::test]
@@ -62,25 +62,25 @@ async fn an_orphan_is_one_that_can_never_be_recorded() {
     let mut world = World::new(0);
     world.fill(8, &[1]).await;
     let named = world.sealed[0].object;
-    assert_eq!(world.verdict(&named).await, Ok(Verdict::Named));
+    assert_eq!(world.status(&named).await, Ok(ObjectStatus::Named));
     let rival = ObjectKey { attempt: Attempt(999), ..named };
-    assert_eq!(world.verdict(&rival).await, Ok(Verdict::Orphan));
+    assert_eq!(world.status(&rival).await, Ok(ObjectStatus::Orphan));
 
     let next = world.next_range(SHARD);
-    for (range, verdict) in [
-        (next, Verdict::Pending),
-        (RangeName { shard: ShardId(7), ..named.range }, Verdict::Pending),
-        (RangeName { generation: NOW.next(), ..named.range }, Verdict::Pending),
-        (RangeName { cluster: CLUSTER.next(), ..named.range }, Verdict::Foreign),
-        (RangeName { generation: Generation(0), ..next }, Verdict::Orphan),
-        (RangeName { incarnation: Incarnation(0), ..next }, Verdict::Orphan),
+    for (range, status) in [
+        (next, ObjectStatus::Pending),
+        (RangeName { shard: ShardId(7), ..named.range }, ObjectStatus::Pending),
+        (RangeName { generation: NOW.next(), ..named.range }, ObjectStatus::Pending),
+        (RangeName { cluster: CLUSTER.next(), ..named.range }, ObjectStatus::Foreign),
+        (RangeName { generation: Generation(0), ..next }, ObjectStatus::Orphan),
+        (RangeName { incarnation: Incarnation(0), ..next }, ObjectStatus::Orphan),
     ] {
-        assert_eq!(world.verdict(&ObjectKey { range, ..rival }).await, Ok(verdict), "{range:?}");
+        assert_eq!(world.status(&ObjectKey { range, ..rival }).await, Ok(status), "{range:?}");
     }
     let mut restored = Judge::new(&world.bucket, &world.history, CLUSTER, NOW.next());
-    assert_eq!(restored.verdict(&named, Incarnation(2)).await, Ok(Verdict::Named));
+    assert_eq!(restored.status(&named, Incarnation(2)).await, Ok(ObjectStatus::Named));
     world.history = History::default();
-    assert_eq!(world.verdict(&named).await, Ok(Verdict::Pending));
+    assert_eq!(world.status(&named).await, Ok(ObjectStatus::Pending));
 }
 
 const TOPICS: u32 = 6;
@@ -173,7 +173,7 @@ async fn step(world: &mut World, late: &mut Vec<Late>, rng: &mut StdRng) {
 async fn delete_orphans(world: &World) {
     let mut judge = Judge::new(&world.bucket, &world.history, CLUSTER, NOW);
     for key in world.keys() {
-        if judge.verdict(&key, Incarnation(1)).await == Ok(Verdict::Orphan) {
+        if judge.status(&key, Incarnation(1)).await == Ok(ObjectStatus::Orphan) {
             world.delete([&key]);
         }
     }

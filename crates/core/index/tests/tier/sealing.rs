@@ -164,12 +164,12 @@ async fn of_two_folds_of_the_same_roots_one_is_recorded_and_the_other_is_an_orph
     let mut keys = world.keys();
     keys.retain(|key| key.kind == Kind::Index(1));
     keys.sort();
-    assert_eq!(world.verdict(&keys[1]).await, Ok(Verdict::Pending));
+    assert_eq!(world.status(&keys[1]).await, Ok(ObjectStatus::Pending));
 
     world.history.fold(first.unwrap()).unwrap();
     assert_eq!(world.history.fold(second.unwrap()), Err(HistoryRejection::InputsChanged));
-    assert_eq!(world.verdict(&keys[0]).await, Ok(Verdict::Named));
-    assert_eq!(world.verdict(&keys[1]).await, Ok(Verdict::Orphan));
+    assert_eq!(world.status(&keys[0]).await, Ok(ObjectStatus::Named));
+    assert_eq!(world.status(&keys[1]).await, Ok(ObjectStatus::Orphan));
 }
 
 #[tokio::test]

@@ -148,8 +148,8 @@ impl World {
         self.keys().into_iter().filter(|key| matches!(key.kind, Kind::Data(_))).collect()
     }
 
-    pub async fn verdict(&self, key: &ObjectKey) -> Result<Verdict, ReadFailure> {
-        Judge::new(&self.bucket, &self.history, CLUSTER, NOW).verdict(key, Incarnation(1)).await
+    pub async fn status(&self, key: &ObjectKey) -> Result<ObjectStatus, ReadFailure> {
+        Judge::new(&self.bucket, &self.history, CLUSTER, NOW).status(key, Incarnation(1)).await
     }
 
     pub async fn audit(&self) -> Audit {

@@ -26,14 +26,14 @@ impl Answering {
     ) {
         let earlier = std::mem::take(&mut self.0);
         for question in questions {
-            let asker = question.marker.broker;
-            let known = earlier.get(&asker).filter(|(asked, _)| *asked == question);
+            let requester = question.marker.broker;
+            let known = earlier.get(&requester).filter(|(asked, _)| *asked == question);
             let mut look = known.map_or(Look::Due(now), |&(_, look)| look);
             if matches!(look, Look::Due(at) if at <= now) {
                 start_looking(question);
                 look = Look::UnderWay;
             }
-            self.0.insert(asker, (question, look));
+            self.0.insert(requester, (question, look));
         }
     }
 

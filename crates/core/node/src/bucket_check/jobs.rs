@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_catalog::{ArchiveError, Catalog, Heartbeat, RollCall, check_holds_archive};
+use weir_catalog::{ArchiveError, BucketHeartbeat, Catalog, RollCall, check_holds_archive};
 use weir_index::Bucket;
 use weir_types::{BrokerId, Timestamp};
 
@@ -52,7 +52,7 @@ impl CheckJob {
                 Checked::RollCall { is_in_reach: roll_call.answer(bucket, me).await.is_ok() }
             }
             Self::Heartbeat { of: RollCall(cluster, generation), me, may_delete } => {
-                let heartbeat = Heartbeat { cluster, generation, broker: me, at: wall };
+                let heartbeat = BucketHeartbeat { cluster, generation, broker: me, at: wall };
                 let is_written = heartbeat.write(bucket).await.is_ok();
                 if is_written && may_delete {
                     // The next heartbeat tries again.

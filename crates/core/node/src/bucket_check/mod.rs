@@ -26,9 +26,9 @@ use self::answering::Answering;
 use self::jobs::{CheckJob, Checked};
 use self::marker::Marker;
 use self::signs_of_life::SignsOfLife;
-use crate::directory::Directory;
 use crate::interface::job::Transfer;
 use crate::output::Output;
+use crate::peer_table::PeerTable;
 
 /// No shard is handed back to a broker for this long, unless it is confirmed sooner.
 const FIRST_CHECK_TAKES: Duration = Duration::from_secs(2);
@@ -127,9 +127,9 @@ impl BucketCheck {
 
     /// For a revival of the catalog, whose voters can confirm nobody: most of the brokers that
     /// answer in good time, this one included, have its bucket.
-    pub fn is_right_by_those_left(&self, now: Moment, directory: &Directory) -> bool {
+    pub fn is_right_by_those_left(&self, now: Moment, peer_table: &PeerTable) -> bool {
         let answers =
-            |question| directory.brokers.values().filter_map(move |it| it.bucket.answer(question));
+            |question| peer_table.brokers.values().filter_map(move |it| it.bucket.answer(question));
         let count = |found| {
             self.report.question.into_iter().flat_map(answers).filter(|&it| it == found).count()
         };
@@ -144,9 +144,9 @@ impl BucketCheck {
     }
 
     /// Whether some other broker has the same bucket. Unlike a confirmation, this needs no leader.
-    pub fn is_shared(&self, directory: &Directory) -> bool {
+    pub fn is_shared(&self, peer_table: &PeerTable) -> bool {
         let is_found = |question| {
-            directory.brokers.values().any(|it| it.bucket.answer(question) == Some(true))
+            peer_table.brokers.values().any(|it| it.bucket.answer(question) == Some(true))
         };
         self.is(BucketStanding::Confirmed)
             || (!self.is(BucketStanding::Wrong) && self.report.question.is_some_and(is_found))
@@ -173,7 +173,7 @@ impl BucketCheck {
         &mut self,
         now: Moment,
         catalog: &Arc<Catalog>,
-        directory: &Directory,
+        peer_table: &PeerTable,
         out: &mut Output,
     ) {
         // A broker with an empty disk does not know yet whose bucket it should be.
@@ -186,7 +186,7 @@ impl BucketCheck {
         }
         let mut start = |job| out.transfer(Transfer::Check(job));
         let marker = self.marker(catalog);
-        match (&self.stage, self.verdict(now, catalog, directory)) {
+        match (&self.stage, self.verdict(now, catalog, peer_table)) {
             (&Stage::Resting { until }, _) if now >= until => {
                 self.stage = Stage::Reading;
                 let to_write = (!self.is(BucketStanding::Confirmed)).then_some(marker);
@@ -213,7 +213,8 @@ impl BucketCheck {
             }
             _ => {}
         }
-        let others = directory.brokers.iter().filter(|&(&id, _)| id != self.me && self.has_archive);
+        let others =
+            peer_table.brokers.iter().filter(|&(&id, _)| id != self.me && self.has_archive);
         let questions = others.filter_map(|(_, report)| report.bucket.question);
         self.answering.poll(now, questions, |question| start(CheckJob::Peer(question)));
         self.signs_of_life.answer_roll_call(now, catalog, self.me, &mut start);
@@ -228,11 +229,11 @@ impl BucketCheck {
         now: Moment,
         checked: Checked,
         catalog: &Catalog,
-        directory: &Directory,
+        peer_table: &PeerTable,
     ) {
         match checked {
             Checked::Own(outcome) => {
-                self.stage = self.after_reading(now, outcome, catalog, directory)
+                self.stage = self.after_reading(now, outcome, catalog, peer_table)
             }
             Checked::Peer(question, found) => {
                 self.answering.looked(now, question, found);
@@ -249,7 +250,7 @@ impl BucketCheck {
         now: Moment,
         outcome: Result<(), ArchiveError>,
         catalog: &Catalog,
-        directory: &Directory,
+        peer_table: &PeerTable,
     ) -> Stage {
         use ArchiveError::{Bucket, Empty, Foreign, OldCopy};
 
@@ -276,7 +277,7 @@ impl BucketCheck {
                 // A wrong endpoint looks like an outage. But then the others' bucket has answered
                 // them between this failure and the one before.
                 let is_wrong = matches!(error, Bucket(BucketError::Unavailable(_)))
-                    && self.verdict(now, catalog, directory) == Some(false);
+                    && self.verdict(now, catalog, peer_table) == Some(false);
                 let standing = if is_wrong { BucketStanding::Wrong } else { self.report.standing };
                 self.stand(standing, Some(error.to_string()));
                 self.ask(catalog);
@@ -286,12 +287,12 @@ impl BucketCheck {
     }
 
     /// Whether those who decide have found the marker, once enough of them have answered.
-    fn verdict(&self, now: Moment, catalog: &Catalog, directory: &Directory) -> Option<bool> {
+    fn verdict(&self, now: Moment, catalog: &Catalog, peer_table: &PeerTable) -> Option<bool> {
         let question = self.report.question?;
-        let answer_of = |broker: &BrokerId| directory.brokers.get(broker)?.bucket.answer(question);
+        let answer_of = |broker: &BrokerId| peer_table.brokers.get(broker)?.bucket.answer(question);
         let is_confirmed =
-            |&id: &BrokerId| directory.bucket_standing(id) == BucketStanding::Confirmed;
-        let others = directory.brokers.keys().copied().filter(|&id| id != self.me);
+            |&id: &BrokerId| peer_table.bucket_standing(id) == BucketStanding::Confirmed;
+        let others = peer_table.brokers.keys().copied().filter(|&id| id != self.me);
         let confirmed = Vec::from_iter(others.filter(is_confirmed));
         let settled = confirmed.iter().filter_map(answer_of).min();
         // One that is heard but does not hear must not keep the others from sealing.
@@ -306,15 +307,15 @@ impl BucketCheck {
         let mut voters = catalog.voters();
         // A revived catalog chose its voters from whoever was up. They may be too few to outvote
         // one wrong bucket, or have died before they could be given their votes.
-        let up = voters.iter().filter(|id| directory.brokers.contains_key(id)).count();
+        let up = voters.iter().filter(|id| peer_table.brokers.contains_key(id)).count();
         if catalog.incarnation() > Incarnation(0) && up <= (voters.len() / 2).max(1) {
             // A process that has just started has heard nobody yet, and would decide alone.
             voters = match self.is_overdue(now) {
-                true => directory.brokers.keys().copied().collect(),
+                true => peer_table.brokers.keys().copied().collect(),
                 false => catalog.brokers().keys().copied().collect(),
             };
         }
-        voters.insert(directory.leader(LogId::Catalog)?.broker);
+        voters.insert(peer_table.leader(LogId::Catalog)?.broker);
         let answer_of = |id: &BrokerId| if *id == self.me { Some(true) } else { answer_of(id) };
         let has_majority = |&found: &bool| {
             voters.iter().filter(|id| answer_of(id) == Some(found)).count() > voters.len() / 2

@@ -10,7 +10,7 @@ use crate::{BrokerReport, LogReport};
 const ME: BrokerId = BrokerId(0);
 
 /// A process that has just started, leads that catalog, and has written its marker.
-async fn survivor() -> (BucketCheck, Catalog, Directory) {
+async fn survivor() -> (BucketCheck, Catalog, PeerTable) {
     let (cluster, version) = (ClusterId(1), ClusterVersion::FIRST);
     let mut lost =
         Catalog::found(Founding { cluster, brokers: 3, shards: 1, replicas: 3, version });
@@ -19,28 +19,28 @@ async fn survivor() -> (BucketCheck, Catalog, Directory) {
     }
     let catalog = revive(&MemoryBucket::new(1), &lost, [ME].into(), BootId(1)).await.unwrap();
 
-    let mut directory = Directory::default();
-    directory.brokers.insert(ME, BrokerReport::default());
-    directory.logs.insert(LogId::Catalog, LogReport { leader: Some(ME), ..LogReport::default() });
+    let mut peer_table = PeerTable::default();
+    peer_table.brokers.insert(ME, BrokerReport::default());
+    peer_table.logs.insert(LogId::Catalog, LogReport { leader: Some(ME), ..LogReport::default() });
     let mut check = BucketCheck::new(ME, BootId(2));
-    check.finished(Moment::START, Checked::Own(Ok(())), &catalog, &directory);
-    (check, catalog, directory)
+    check.finished(Moment::START, Checked::Own(Ok(())), &catalog, &peer_table);
+    (check, catalog, peer_table)
 }
 
 #[tokio::test]
 async fn the_only_voter_waits_for_the_other_brokers_and_they_outvote_it() {
-    let (check, catalog, mut directory) = survivor().await;
-    assert_eq!(check.verdict(Moment::START, &catalog, &directory), None);
+    let (check, catalog, mut peer_table) = survivor().await;
+    assert_eq!(check.verdict(Moment::START, &catalog, &peer_table), None);
 
     let answers = vec![(check.report.question.unwrap(), false)];
     let bucket = BucketReport { answers, ..BucketReport::default() };
     let report = BrokerReport { bucket, ..BrokerReport::default() };
-    directory.brokers.extend([1, 2].map(|id| (BrokerId(id), report.clone())));
-    assert_eq!(check.verdict(Moment::START, &catalog, &directory), Some(false));
+    peer_table.brokers.extend([1, 2].map(|id| (BrokerId(id), report.clone())));
+    assert_eq!(check.verdict(Moment::START, &catalog, &peer_table), Some(false));
 }
 
 #[tokio::test]
 async fn the_only_broker_that_is_left_goes_on_alone() {
-    let (check, catalog, directory) = survivor().await;
-    assert_eq!(check.verdict(Moment::START + ANSWERS_TAKE, &catalog, &directory), Some(true));
+    let (check, catalog, peer_table) = survivor().await;
+    assert_eq!(check.verdict(Moment::START + ANSWERS_TAKE, &catalog, &peer_table), Some(true));
 }

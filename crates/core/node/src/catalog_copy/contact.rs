@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use weir_types::{CatalogVersion, LogId, Moment};
 
-use crate::directory::Directory;
+use crate::peer_table::PeerTable;
 
 /// Longer than the catalog's election, or than a healthy copy ever lags.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -23,11 +23,11 @@ pub(crate) struct Contact {
 }
 
 impl Contact {
-    pub fn observe(&mut self, now: Moment, own: CatalogVersion, directory: &Directory) {
-        let newest = directory.brokers.values().map(|broker| broker.catalog_version).max();
+    pub fn observe(&mut self, now: Moment, own: CatalogVersion, peer_table: &PeerTable) {
+        let newest = peer_table.brokers.values().map(|broker| broker.catalog_version).max();
         let still_lacks = self.lacks.filter(|&(version, _)| own < version && newest > Some(own));
         self.lacks = still_lacks.or(newest.filter(|&newest| own < newest).map(|it| (it, now)));
-        let is_leaderless = directory.leader(LogId::Catalog).is_none();
+        let is_leaderless = peer_table.leader(LogId::Catalog).is_none();
         self.leaderless_since = is_leaderless.then(|| self.leaderless_since.unwrap_or(now));
     }
 

@@ -13,13 +13,13 @@ use weir_wal::Standing;
 use super::each;
 use crate::bucket_check::marker::Marker;
 use crate::bucket_check::{BucketReport, Question};
-use crate::directory::Announcement;
-use crate::lead::traffic::Traffic;
+use crate::peer_table::BrokerHeartbeat;
+use crate::shard_leader::traffic::Traffic;
 use crate::{BrokerReport, BucketStanding, Holding, LogReport};
 
 format_as_enum!(BucketStanding, proto::BucketStanding, [Checking, Unconfirmed, Confirmed, Wrong]);
 
-impl Format for Announcement {
+impl Format for BrokerHeartbeat {
     type Proto = proto::BrokerHeartbeat;
 
     fn to_proto(&self) -> Self::Proto {

@@ -52,7 +52,7 @@ impl PeerMessage {
                 };
                 Body::Replica(log, incarnation, Message::decode(bytes)?)
             }
-            Some(Kind::Heartbeat(heartbeat)) => Body::Announce(live(heartbeat)?),
+            Some(Kind::Heartbeat(heartbeat)) => Body::Heartbeat(live(heartbeat)?),
             Some(Kind::Proposal(forwarded)) => Body::Propose(live(forwarded)?),
             Some(Kind::BoundsRequest(proto::BoundsRequest { log, id, partitions })) => {
                 let request = EndsRequest { id: required(id)?, partitions: live(partitions)? };
@@ -71,7 +71,7 @@ fn head_of(body: &Body) -> Kind {
             log: Some(log.to_proto()),
             catalog_incarnation: if *log == LogId::Catalog { incarnation.to_proto() } else { 0 },
         }),
-        Body::Announce(announcement) => Kind::Heartbeat(announcement.to_proto()),
+        Body::Heartbeat(heartbeat) => Kind::Heartbeat(heartbeat.to_proto()),
         Body::Propose(forwarded) => Kind::Proposal(forwarded.to_proto()),
         Body::AskEnds(log, EndsRequest { id, partitions }) => {
             Kind::BoundsRequest(proto::BoundsRequest {

@@ -14,9 +14,9 @@ use crate::bucket_check::marker::Marker;
 use crate::bucket_check::{BucketReport, Question};
 use crate::catalog_copy::proposals::{Forwarded, Proposal, ProposalId};
 use crate::commits::{EndsRequest, EndsResponse, RequestId};
-use crate::directory::Announcement;
 use crate::interface::message::Body;
-use crate::lead::traffic::Traffic;
+use crate::peer_table::BrokerHeartbeat;
+use crate::shard_leader::traffic::Traffic;
 use crate::{BrokerReport, BucketStanding, Holding, LogReport, PeerMessage};
 
 const LOG: LogId = LogId::Shard(ShardId(3), Incarnation(2));
@@ -27,7 +27,7 @@ fn proposal() -> Proposal {
     Proposal { id: PROPOSAL, command: Command::DeleteTopic { name: "scans".into() } }
 }
 
-fn announcement(standing: BucketStanding) -> Announcement {
+fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
     let position = |index| Position { term: Term(5), index: LogIndex(index) };
     let marker = Marker { cluster: ClusterId(77), broker: BrokerId(1), boot_id: BootId(u64::MAX) };
     let question = Question { marker, round: 2 };
@@ -67,7 +67,7 @@ fn announcement(standing: BucketStanding) -> Announcement {
         traffic: Some(Traffic { rate: 9000, busiest: vec![(PARTITION, 8000)] }),
     };
     let (leading, awaited) = ([(LOG, report)].into(), vec![(LOG, BrokerId(2))]);
-    Announcement { broker, incarnation: Incarnation(1), leading, awaited }
+    BrokerHeartbeat { broker, incarnation: Incarnation(1), leading, awaited }
 }
 
 /// The first thing that a replica with no log says.
@@ -122,7 +122,7 @@ fn every_message_encodes_as_its_sample_does() {
     let response = EndsResponse { id, bounds, is_complete: true, is_read_only: true };
     check_frame("bounds-response", Body::Ends(response));
 
-    check_frame("broker-heartbeat", Body::Announce(announcement(BucketStanding::Confirmed)));
+    check_frame("broker-heartbeat", Body::Heartbeat(heartbeat(BucketStanding::Confirmed)));
 }
 
 /// A frame whose head has a field that this build does not know, after whatever it does know.
@@ -134,15 +134,15 @@ fn from_a_later_build(head: proto::PeerMessage) -> Body {
 }
 
 #[test]
-fn an_announcement_is_heard_whatever_a_later_build_adds_to_it() {
-    let mut later = announcement(BucketStanding::Wrong).to_proto();
+fn a_heartbeat_is_heard_whatever_a_later_build_adds_to_it() {
+    let mut later = heartbeat(BucketStanding::Wrong).to_proto();
     let broker = later.broker.as_mut().unwrap();
     broker.bucket.as_mut().unwrap().standing = 99;
     broker.holdings[0].remains.as_mut().unwrap().standing = 99;
     let body = Some(proto::peer_message::Body::Heartbeat(later));
-    let Body::Announce(heard) = from_a_later_build(proto::PeerMessage { body }) else { panic!() };
+    let Body::Heartbeat(heard) = from_a_later_build(proto::PeerMessage { body }) else { panic!() };
 
-    let mut expected = announcement(BucketStanding::Unconfirmed);
+    let mut expected = heartbeat(BucketStanding::Unconfirmed);
     expected.broker.holdings.get_mut(&LOG).unwrap().remains.standing = Standing::Unproven;
     assert_eq!((heard.broker, heard.leading), (expected.broker, expected.leading));
 }

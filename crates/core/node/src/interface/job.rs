@@ -19,7 +19,7 @@ use weir_wal::{CleanStop, Entry, LogReader, ReadError, Scrubbed};
 
 use crate::Proofs;
 use crate::bucket_check::jobs::{CheckJob, Checked};
-use crate::host::lost_checkpoint::Source;
+use crate::shard_replica::lost_checkpoint::Source;
 
 use crate::catalog_copy::decoding;
 
@@ -96,7 +96,7 @@ pub(crate) enum Finished {
     SeedDownloaded(Result<Bytes, ReadFailure>),
     Checked(Checked),
     /// Of use only to the lead of this term, which may have ended meanwhile.
-    ForLead(Term, ForLead),
+    ForLeader(Term, ForLeader),
     ForRevival(ForRevival),
 }
 
@@ -107,7 +107,7 @@ pub(crate) enum ForRevival {
 }
 
 /// A range is named by its cut, `to`.
-pub(crate) enum ForLead {
+pub(crate) enum ForLeader {
     ReadBack { to: LogIndex, contents: Result<Contents, ReadBackError> },
     Slab(Slab),
     Uploaded { to: LogIndex, seal: Result<Seal, BucketError> },
@@ -130,7 +130,7 @@ impl BlockingJob {
             Work::ReadBack { log, term, range } => {
                 let to = range.to;
                 let contents = range.run(|from| Ok(reader.read(log, from, to, READ_BACK_STEP)?));
-                Done(log, Finished::ForLead(term, ForLead::ReadBack { to, contents }))
+                Done(log, Finished::ForLeader(term, ForLeader::ReadBack { to, contents }))
             }
             Work::Salvage { log, range } => {
                 let through = range.through;
@@ -141,7 +141,7 @@ impl BlockingJob {
                 Done(log, Finished::Scrubbed(reader.scrub(log, from, bytes)))
             }
             Work::TouchSlab { log, term, order } => {
-                Done(log, Finished::ForLead(term, ForLead::Slab(order.fill())))
+                Done(log, Finished::ForLeader(term, ForLeader::Slab(order.fill())))
             }
             Work::EncodeCheckpoint { log, checkpoint } => {
                 // It keeps its bytes, for the upload and the truncation that will want them.
@@ -191,7 +191,7 @@ impl BucketJob {
                     seal.cut_at = since_cut.map(|time| wall - time);
                 }
                 let RangeName { shard, incarnation, to, .. } = upload.range;
-                let uploaded = Finished::ForLead(term, ForLead::Uploaded { to, seal });
+                let uploaded = Finished::ForLeader(term, ForLeader::Uploaded { to, seal });
                 Done(LogId::Shard(shard, incarnation), uploaded)
             }
             Transfer::UploadSalvaged { upload, runs, checkpoint } => {

@@ -7,7 +7,7 @@ use weir_types::{ClusterVersion, Incarnation, LogId};
 
 use crate::catalog_copy::proposals::Forwarded;
 use crate::commits::{EndsRequest, EndsResponse};
-use crate::directory::Announcement;
+use crate::peer_table::BrokerHeartbeat;
 
 #[derive(Clone, Debug)]
 pub struct PeerMessage {
@@ -22,7 +22,7 @@ pub(crate) enum Body {
     Replica(LogId, Incarnation, Message),
     AskEnds(LogId, EndsRequest),
     Ends(EndsResponse),
-    Announce(Announcement),
+    Heartbeat(BrokerHeartbeat),
     Propose(Forwarded),
     /// It is of a version or a kind that this build does not know.
     Unread,
@@ -32,7 +32,7 @@ impl PeerMessage {
     pub fn lane(&self) -> Lane {
         match &self.body {
             Body::Replica(_, _, message) => message.lane(),
-            Body::Announce(_) | Body::Unread => Lane::Control,
+            Body::Heartbeat(_) | Body::Unread => Lane::Control,
             Body::AskEnds(..) | Body::Ends(_) => Lane::Data,
             Body::Propose(_) => Lane::Data,
         }

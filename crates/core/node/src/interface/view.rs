@@ -111,7 +111,7 @@ impl View {
     /// The partition's leader epoch. It never falls, not even when the partition changes shards.
     pub fn epoch(&self, partition: PartitionId) -> Option<LeaderEpoch> {
         let term = self.term(self.catalog.shard_of(partition)?);
-        Some(self.catalog.tenure(partition)?.shift.epoch(term))
+        Some(self.catalog.placement_epoch(partition)?.shift.epoch(term))
     }
 
     pub fn replicas(&self, shard: ShardId) -> &[BrokerId] {
@@ -131,7 +131,7 @@ impl View {
     }
 
     /// Whether this broker should run the keeper (I13).
-    pub fn is_keeper(&self, me: BrokerId) -> bool {
+    pub fn runs_maintenance(&self, me: BrokerId) -> bool {
         let is_confirmed = |own: &BrokerReport| own.bucket.standing == BucketStanding::Confirmed;
         self.catalog_leader() == Some(me) && self.brokers.get(&me).is_some_and(is_confirmed)
     }

@@ -22,8 +22,8 @@ impl Node {
         let GroupRequest::Commit(commit) = request else {
             return self.coordinate(now, ticket, shard, request);
         };
-        let (catalog, hosts) = (&self.copy.catalog, &self.hosting.hosts);
-        if let Some(commit) = self.commits.arrive(now, (ticket, shard), commit, catalog, hosts) {
+        let (catalog, replicas) = (&self.copy.catalog, &self.replica_manager.replicas);
+        if let Some(commit) = self.commits.arrive(now, (ticket, shard), commit, catalog, replicas) {
             self.coordinate(now, ticket, shard, GroupRequest::Commit(commit));
         }
     }
@@ -32,7 +32,8 @@ impl Node {
         if now < self.commits.next_wake() {
             return;
         }
-        let (ready, requests) = self.commits.poll(now, &self.copy.catalog, &self.hosting.hosts);
+        let (ready, requests) =
+            self.commits.poll(now, &self.copy.catalog, &self.replica_manager.replicas);
         for Waiting { ticket, shard, commit, .. } in ready {
             self.coordinate(now, ticket, shard, GroupRequest::Commit(commit));
         }
@@ -44,8 +45,10 @@ impl Node {
         let (me, shard) = (self.config.me, request.id.shard);
         let Some(info) = self.copy.catalog.shards().get(&shard) else { return };
         let log = LogId::Shard(shard, info.incarnation);
-        match (self.directory.leader(log), self.hosting.host_of(log)) {
-            (_, Some(host)) if host.leading_since().is_some() => host.tell_ends(now, me, request),
+        match (self.peer_table.leader(log), self.replica_manager.replica_of(log)) {
+            (_, Some(replica)) if replica.leading_since().is_some() => {
+                replica.tell_ends(now, me, request)
+            }
             (Some(leader), _) if leader.broker != me => {
                 self.out.send(leader.broker, Body::AskEnds(log, request));
             }
@@ -54,9 +57,9 @@ impl Node {
     }
 
     fn coordinate(&mut self, now: Moment, ticket: Ticket, shard: ShardId, request: GroupRequest) {
-        let (hosting, mut cx) = self.hosting_and_context(now);
-        match hosting.hosts.get_mut(&shard) {
-            Some(host) => host.group(&mut cx, ticket, request),
+        let (manager, mut cx) = self.manager_and_context(now);
+        match manager.replicas.get_mut(&shard) {
+            Some(replica) => replica.group(&mut cx, ticket, request),
             None => cx.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
         }
     }

@@ -23,7 +23,7 @@ impl Node {
     pub(super) fn claim_clean_stop(&mut self, now: Moment) {
         let Some(claim) = &mut self.clean_stop else { return };
         // A copy of the bucket has the proof too, and would grant a second claim.
-        if self.bucket_check.is_shared(&self.directory)
+        if self.bucket_check.is_shared(&self.peer_table)
             && let Some(proofs) = Proofs::of(&self.copy.catalog, self.config.me)
         {
             claim.try_if_due(now, proofs, self.config.boot_id, &mut self.out);
@@ -55,7 +55,7 @@ impl Node {
 
     pub(super) fn awaits_clean_stop(&self) -> bool {
         let Some(claim) = &self.clean_stop else { return false };
-        let shards = self.hosting.hosts.values().map(|host| &host.replica);
+        let shards = self.replica_manager.replicas.values().map(|replica| &replica.raft);
         shards.chain([&self.copy.replica]).any(|replica| replica.awaits_claim_of(claim.stop))
     }
 

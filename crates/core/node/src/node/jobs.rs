@@ -13,9 +13,11 @@ impl Node {
             Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state, &mut self.out),
             Finished::CatalogDecoded(at, catalog) => self.copy.decoded(at, catalog),
             Finished::CleanStopClaimed(claimed) => self.clean_stop_claimed(now, claimed),
-            Finished::SeedDownloaded(state) => self.hosting.seeds.downloaded(now, log, state),
+            Finished::SeedDownloaded(state) => {
+                self.replica_manager.seeds.downloaded(now, log, state)
+            }
             Finished::Checked(checked) => {
-                self.bucket_check.finished(now, checked, &self.copy.catalog, &self.directory);
+                self.bucket_check.finished(now, checked, &self.copy.catalog, &self.peer_table);
             }
             Finished::Entries(id, entries) => {
                 if let Some(replica) = self.replica(log) {
@@ -29,12 +31,12 @@ impl Node {
                 }
             }
             Finished::CheckpointDownloaded(source, state) => {
-                if let Some(host) = self.hosting.host_of(log) {
-                    host.checkpoint_downloaded(now, source, state);
+                if let Some(replica) = self.replica_manager.replica_of(log) {
+                    replica.checkpoint_downloaded(now, source, state);
                 }
             }
             Finished::ForRevival(finished) => {
-                self.chores_at = now;
+                self.housekeeping_at = now;
                 if let Some(revived) = self.revivals.finished(now, log, finished)
                     && revived.incarnation() > self.copy.incarnation()
                     && self.hear_of_version(revived.cluster_version())
@@ -43,9 +45,9 @@ impl Node {
                     self.copy.replica.set_contacts(self.peers.clone());
                 }
             }
-            Finished::ForLead(term, finished) => {
-                if let Some(host) = self.hosting.host_of(log) {
-                    host.finished(now, term, finished);
+            Finished::ForLeader(term, finished) => {
+                if let Some(replica) = self.replica_manager.replica_of(log) {
+                    replica.finished(now, term, finished);
                 }
             }
         }

@@ -1,7 +1,7 @@
 //! The node itself: it routes each event to the part that it concerns, and polls the parts in order.
 
-mod chores;
 mod groups;
+mod housekeeping;
 mod identity;
 mod jobs;
 mod news;
@@ -24,15 +24,15 @@ use crate::catalog_copy::{CatalogCopy, Settled};
 use crate::clean_stop;
 use crate::commits::Commits;
 use crate::context::Context;
-use crate::directory::Directory;
-use crate::hosting::Hosting;
-use crate::hosting::seeds::Claim;
 use crate::interface::message::Body;
 use crate::output::Output;
+use crate::peer_table::PeerTable;
 use crate::planner::Planner;
 use crate::produces::Produces;
 use crate::quotas::Quotas;
 use crate::reads::Reads;
+use crate::replica_manager::ReplicaManager;
+use crate::replica_manager::seeds::Claim;
 use crate::revival::Revivals;
 use crate::scrubber::Scrubber;
 use crate::{Event, LogReport, NodeConfig, Outbox, PeerMessage, Reply, Sample};
@@ -40,9 +40,9 @@ use crate::{Event, LogReport, NodeConfig, Outbox, PeerMessage, Reply, Sample};
 pub struct Node {
     config: NodeConfig,
     copy: CatalogCopy,
-    hosting: Hosting,
+    replica_manager: ReplicaManager,
     quotas: Quotas,
-    directory: Directory,
+    peer_table: PeerTable,
     bucket_check: BucketCheck,
     upload_window: UploadWindow,
     produces: Produces,
@@ -66,7 +66,7 @@ pub struct Node {
     /// The cluster is at a version that this build does not know, so the node does nothing more.
     too_old_for: Option<ClusterVersion>,
     leaving: bool,
-    chores_at: Moment,
+    housekeeping_at: Moment,
     announce_at: Moment,
     register_at: Moment,
     upgrade_at: Moment,
@@ -81,9 +81,9 @@ impl Node {
         let stop = recovered.values().filter_map(|log| log.clean_stop).max_by_key(|it| it.number);
         let mut node = Self {
             copy: CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog)),
-            hosting: Hosting::open(now, &config, recovered, &mut out),
+            replica_manager: ReplicaManager::open(now, &config, recovered, &mut out),
             quotas: Quotas::new(config.log_capacity),
-            directory: Directory::default(),
+            peer_table: PeerTable::default(),
             bucket_check: BucketCheck::new(config.me, config.boot_id),
             upload_window: UploadWindow::default(),
             scrubber: Scrubber::new(now, config.scrub_rate),
@@ -103,7 +103,7 @@ impl Node {
             clean_stop: stop.map(|stop| clean_stop::Claim::new(stop, now)),
             too_old_for: None,
             leaving: false,
-            chores_at: now,
+            housekeeping_at: now,
             announce_at: now,
             register_at: now,
             upgrade_at: now,
@@ -132,7 +132,7 @@ impl Node {
                 self.announce_at = now;
             }
             Event::PeerClosed(peer) => {
-                self.directory.socket_closed(peer);
+                self.peer_table.socket_closed(peer);
                 self.replicas().for_each(|(_, replica)| replica.peer_closed(now, peer));
             }
             Event::Flushed(through) => {
@@ -170,7 +170,7 @@ impl Node {
             }
             Event::Leave => {
                 self.leaving = true;
-                self.chores_at = now;
+                self.housekeeping_at = now;
                 self.announce_at = now;
             }
         }
@@ -185,15 +185,15 @@ impl Node {
         if self.too_old_for.is_some() {
             return &mut self.out.outbox;
         }
-        if self.copy.has_news || now >= self.chores_at {
-            self.chores(now);
+        if self.copy.has_news || now >= self.housekeeping_at {
+            self.housekeeping(now);
         }
         self.poll_commits(now);
-        let (hosting, mut cx) = self.hosting_and_context(now);
-        hosting.hosts.values_mut().for_each(|host| host.poll(&mut cx));
-        cx.reads.poll(now, cx.catalog, &mut hosting.hosts, cx.out);
+        let (manager, mut cx) = self.manager_and_context(now);
+        manager.replicas.values_mut().for_each(|replica| replica.poll(&mut cx));
+        cx.reads.poll(now, cx.catalog, &mut manager.replicas, cx.out);
 
-        if let Some(report) = self.directory.logs.get(&LogId::Catalog)
+        if let Some(report) = self.peer_table.logs.get(&LogId::Catalog)
             && self.copy.forward(now, report, &mut self.out)
         {
             self.poll_catalog(now);
@@ -206,17 +206,17 @@ impl Node {
         if self.too_old_for.is_some() {
             return Moment::NEVER;
         }
-        let hosts = self.hosting.hosts.values().map(|host| host.next_wake(now));
-        let own = [self.chores_at, self.reads.next_wake(), self.copy.replica.next_wake()];
-        hosts.chain(own).chain([self.commits.next_wake()]).min().unwrap_or(Moment::NEVER)
+        let replicas = self.replica_manager.replicas.values().map(|replica| replica.next_wake(now));
+        let own = [self.housekeeping_at, self.reads.next_wake(), self.copy.replica.next_wake()];
+        replicas.chain(own).chain([self.commits.next_wake()]).min().unwrap_or(Moment::NEVER)
     }
 
     pub fn sample(&mut self) -> Sample {
         Sample::take(
-            &self.out.meters,
+            &self.out.metrics,
             self.quotas.space,
             &self.copy.catalog,
-            &mut self.hosting.hosts,
+            &mut self.replica_manager.replicas,
         )
     }
 
@@ -231,13 +231,13 @@ impl Node {
                     replica.receive(now, from, message);
                 }
             }
-            Body::Announce(announcement) => {
-                self.follow_catalog(now, announcement.incarnation);
-                self.directory.hear(now, from, announcement);
+            Body::Heartbeat(heartbeat) => {
+                self.follow_catalog(now, heartbeat.incarnation);
+                self.peer_table.hear(now, from, heartbeat);
             }
             Body::AskEnds(log, request) => {
-                if let Some(host) = self.hosting.host_of(log) {
-                    host.tell_ends(now, from, request);
+                if let Some(replica) = self.replica_manager.replica_of(log) {
+                    replica.tell_ends(now, from, request);
                 }
             }
             Body::Ends(response) => self.commits.answered(now, response),
@@ -287,8 +287,8 @@ impl Node {
                     Ok(Err(_)) => Claim::Rejected,
                     Err(_) => Claim::FateUnknown,
                 };
-                let (hosting, mut cx) = self.hosting_and_context(now);
-                hosting.claimed(&mut cx, log, claim);
+                let (manager, mut cx) = self.manager_and_context(now);
+                manager.claimed(&mut cx, log, claim);
                 self.share_space();
             }
             Purpose::Revival(log) => self.revivals.settled(log, outcome),
@@ -301,8 +301,8 @@ impl Node {
     }
 
     fn share_space(&mut self) {
-        let shares = self.hosting.shares();
-        self.quotas.share(&mut self.copy.replica, &mut self.hosting.hosts, shares);
+        let shares = self.replica_manager.shares();
+        self.quotas.share(&mut self.copy.replica, &mut self.replica_manager.replicas, shares);
     }
 
     /// A retired broker no longer follows the catalog, and may never get the entry that says so.
@@ -311,28 +311,34 @@ impl Node {
         let is_left_out = |report: &LogReport| !report.members.contains(&me);
         catalog.is_retired(me)
             || (catalog.is_draining(me)
-                && self.directory.logs.get(&LogId::Catalog).is_some_and(is_left_out))
+                && self.peer_table.logs.get(&LogId::Catalog).is_some_and(is_left_out))
     }
 
     fn replica(&mut self, log: LogId) -> Option<&mut Replica> {
         match log {
             LogId::Catalog => Some(&mut self.copy.replica),
-            LogId::Shard(..) => self.hosting.host_of(log).map(|host| &mut host.replica),
+            LogId::Shard(..) => {
+                self.replica_manager.replica_of(log).map(|replica| &mut replica.raft)
+            }
         }
     }
 
     fn replicas(&mut self) -> impl Iterator<Item = (LogId, &mut Replica)> {
-        let shards = self.hosting.hosts.values_mut().map(|host| (host.log(), &mut host.replica));
+        let shards = self
+            .replica_manager
+            .replicas
+            .values_mut()
+            .map(|replica| (replica.log(), &mut replica.raft));
         shards.chain([(LogId::Catalog, &mut self.copy.replica)])
     }
 
-    fn hosting_and_context(&mut self, now: Moment) -> (&mut Hosting, Context<'_>) {
+    fn manager_and_context(&mut self, now: Moment) -> (&mut ReplicaManager, Context<'_>) {
         let context = Context {
             now,
             config: &self.config,
             catalog: &self.copy.catalog,
             quotas: &self.quotas,
-            directory: &self.directory,
+            peer_table: &self.peer_table,
             bucket_check: &self.bucket_check,
             upload_window: &self.upload_window,
             proposals: &mut self.copy.proposals,
@@ -341,6 +347,6 @@ impl Node {
             commits: &mut self.commits,
             out: &mut self.out,
         };
-        (&mut self.hosting, context)
+        (&mut self.replica_manager, context)
     }
 }

@@ -6,25 +6,25 @@ use std::sync::Arc;
 use weir_types::{LogId, Moment};
 
 use super::Node;
-use crate::directory::{ANNOUNCE_EVERY, Announcement};
 use crate::interface::message::Body;
+use crate::peer_table::{BROKER_HEARTBEAT_EVERY, BrokerHeartbeat};
 use crate::{BrokerReport, Holding, LogReport, View};
 
 impl Node {
     pub(super) fn spread_news(&mut self, now: Moment) {
-        let leader = self.directory.leader(LogId::Catalog);
+        let leader = self.peer_table.leader(LogId::Catalog);
         let announced = leader.filter(|it| it.broker == self.config.me).map(|it| it.term);
         let mut is_due = now >= self.announce_at || announced != self.copy.leading;
         is_due |= std::mem::take(&mut self.bucket_check.has_news);
-        for host in self.hosting.hosts.values_mut() {
-            is_due |= std::mem::take(&mut host.has_news);
+        for replica in self.replica_manager.replicas.values_mut() {
+            is_due |= std::mem::take(&mut replica.has_news);
         }
         if is_due {
             self.announce(now);
         }
-        let directory_changed = std::mem::take(&mut self.directory.has_news);
+        let peer_table_changed = std::mem::take(&mut self.peer_table.has_news);
         let catalog_changed = std::mem::take(&mut self.copy.has_news);
-        if directory_changed || catalog_changed {
+        if peer_table_changed || catalog_changed {
             self.out.outbox.view = Some(Arc::new(self.view()));
         }
     }
@@ -36,15 +36,15 @@ impl Node {
             superseded: self.superseded || self.duplicate,
             too_old_for: self.too_old_for,
             awaits_clean_stop: self.awaits_clean_stop(),
-            logs: self.directory.logs.clone(),
-            brokers: self.directory.brokers.clone(),
-            lingering: self.directory.lingering.clone(),
+            logs: self.peer_table.logs.clone(),
+            brokers: self.peer_table.brokers.clone(),
+            lingering: self.peer_table.lingering.clone(),
         }
     }
 
     fn announce(&mut self, now: Moment) {
         let ready = self.serves_clients() && !self.leaving;
-        let announcement = Announcement {
+        let heartbeat = BrokerHeartbeat {
             broker: BrokerReport {
                 ready,
                 catching_up: self.catching_up(now),
@@ -57,22 +57,22 @@ impl Node {
             },
             incarnation: self.copy.incarnation(),
             leading: self.reports(now),
-            awaited: self.hosting.awaited(),
+            awaited: self.replica_manager.awaited(),
         };
         for &peer in &self.peers {
-            self.out.send(peer, Body::Announce(announcement.clone()));
+            self.out.send(peer, Body::Heartbeat(heartbeat.clone()));
         }
-        self.directory.hear(now, self.config.me, announcement);
-        self.directory.has_news = true;
-        self.announce_at = now + ANNOUNCE_EVERY;
+        self.peer_table.hear(now, self.config.me, heartbeat);
+        self.peer_table.has_news = true;
+        self.announce_at = now + BROKER_HEARTBEAT_EVERY;
     }
 
     /// One for each log that this broker leads.
     fn reports(&self, now: Moment) -> BTreeMap<LogId, LogReport> {
         let mut reports = BTreeMap::new();
-        for host in self.hosting.hosts.values() {
-            if let Some(report) = host.report(now, &self.config) {
-                reports.insert(host.log(), report);
+        for replica in self.replica_manager.replicas.values() {
+            if let Some(report) = replica.report(now, &self.config) {
+                reports.insert(replica.log(), report);
             }
         }
         if let Some(term) = self.copy.leading {
@@ -84,7 +84,11 @@ impl Node {
 
     fn holdings(&self) -> BTreeMap<LogId, Holding> {
         let catalog = Holding { remains: self.copy.replica.remains(), unsealed_bytes: 0 };
-        let shards = self.hosting.hosts.values().map(|host| (host.log(), host.holding()));
+        let shards = self
+            .replica_manager
+            .replicas
+            .values()
+            .map(|replica| (replica.log(), replica.holding()));
         shards.chain([(LogId::Catalog, catalog)]).collect()
     }
 
@@ -94,8 +98,9 @@ impl Node {
             troubles.push(format!("catalog: {trouble}"));
         }
         troubles.extend(self.bucket_check.trouble());
-        troubles.extend(self.hosting.troubles());
-        let used = self.hosting.hosts.values().map(|host| host.replica.usage().used).sum();
+        troubles.extend(self.replica_manager.troubles());
+        let used =
+            self.replica_manager.replicas.values().map(|replica| replica.raft.usage().used).sum();
         troubles.extend(self.quotas.trouble(used));
         troubles.extend(self.alarms.iter().map(|(source, trouble)| format!("{source}: {trouble}")));
         troubles

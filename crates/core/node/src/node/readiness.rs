@@ -32,7 +32,7 @@ impl Node {
         for (log, replica) in self.logs_that_count_on_it() {
             let first = Seen { led_at: now, in_sync_at: None };
             let mut last = self.readiness.get(&log).copied().unwrap_or(first);
-            if let Some(report) = self.directory.logs.get(&log).filter(|it| it.leader.is_some()) {
+            if let Some(report) = self.peer_table.logs.get(&log).filter(|it| it.leader.is_some()) {
                 last.led_at = now;
                 // The leader's word alone may be about this broker's last life.
                 let follows = |it: &Replica| it.caught_up() && it.leader() == report.leader;
@@ -55,8 +55,12 @@ impl Node {
         let (me, catalog) = (self.config.me, &self.copy.catalog);
         let placed = catalog.shards().iter().filter(move |(_, info)| info.replicas.contains(&me));
         let shards = placed.map(|(id, info)| {
-            let host = self.hosting.hosts.get(id).filter(|it| it.incarnation == info.incarnation);
-            (LogId::Shard(*id, info.incarnation), host.map(|host| &host.replica))
+            let replica = self
+                .replica_manager
+                .replicas
+                .get(id)
+                .filter(|it| it.incarnation == info.incarnation);
+            (LogId::Shard(*id, info.incarnation), replica.map(|replica| &replica.raft))
         });
         let votes = catalog.voters().contains(&me);
         shards.chain(votes.then_some((LogId::Catalog, Some(&self.copy.replica))))

@@ -31,7 +31,13 @@ impl Node {
     }
 
     fn read(&mut self, now: Moment, ticket: Ticket, query: Query) {
-        self.reads.arrive(now, ticket, query, &self.copy.catalog, &mut self.hosting.hosts);
+        self.reads.arrive(
+            now,
+            ticket,
+            query,
+            &self.copy.catalog,
+            &mut self.replica_manager.replicas,
+        );
     }
 
     /// Puts each batch in the intake of its shard. The reply goes out when the last is settled.
@@ -39,18 +45,18 @@ impl Node {
         if batches.is_empty() {
             return self.out.reply(ticket, Reply::Produced(Vec::new()));
         }
-        let askers = self.produces.open(ticket, batches.len());
-        for (asker, (partition, batch)) in askers.zip(batches) {
+        let slots = self.produces.open(ticket, batches.len());
+        for (slot, (partition, batch)) in slots.zip(batches) {
             let Some(shard) = self.copy.catalog.shard_of(partition) else {
-                self.produces.settle(asker, Err(Refusal::UnknownPartition), &mut self.out);
+                self.produces.settle(slot, Err(Refusal::UnknownPartition), &mut self.out);
                 continue;
             };
-            let Some(host) = self.hosting.hosts.get_mut(&shard) else {
-                self.produces.settle(asker, Err(Refusal::NotLeader), &mut self.out);
+            let Some(replica) = self.replica_manager.replicas.get_mut(&shard) else {
+                self.produces.settle(slot, Err(Refusal::NotLeader), &mut self.out);
                 continue;
             };
-            if let Err(asker) = host.produce(now, partition, batch, asker) {
-                self.produces.settle(asker, Err(Refusal::QueueFull), &mut self.out);
+            if let Err(slot) = replica.produce(now, partition, batch, slot) {
+                self.produces.settle(slot, Err(Refusal::QueueFull), &mut self.out);
             }
         }
     }

@@ -34,11 +34,11 @@ fn chain_from(
             return Some(chain);
         }
         for &shard in &leads[&broker] {
-            for (seat, taker) in view.replicas(shard).iter().enumerate() {
+            for (place, taker) in view.replicas(shard).iter().enumerate() {
                 let can_lead = leads.contains_key(taker) && view.in_sync(shard).contains(taker);
                 if can_lead && reached.insert(*taker) {
                     let mut replicas = view.replicas(shard).to_vec();
-                    replicas.swap(0, seat);
+                    replicas.swap(0, place);
                     let step = Command::Place { shard, replicas };
                     queue.push_back((*taker, [&chain[..], &[step]].concat()));
                 }

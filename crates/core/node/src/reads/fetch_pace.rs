@@ -35,9 +35,9 @@ pub(crate) struct FetchPace {
 
 /// Which tick of each pace is a fetch's own.
 #[derive(Clone, Copy)]
-pub(crate) struct Beat(u32);
+pub(crate) struct FetchTick(u32);
 
-impl Beat {
+impl FetchTick {
     pub fn of(partitions: impl Iterator<Item = PartitionId>) -> Self {
         Self(FxBuildHasher.hash_one(partitions.min()) as u32)
     }
@@ -48,9 +48,9 @@ impl FetchPace {
         Self { tick: shortest / TICKS, ticks: TICKS.into(), since: Moment::START, held: 0 }
     }
 
-    pub fn next(&self, beat: Beat, after: Moment) -> Moment {
+    pub fn next(&self, fetch_tick: FetchTick, after: Moment) -> Moment {
         let ticks = self.ticks.round() as u32;
-        next_multiple(after, self.tick * ticks, self.tick * (beat.0 % ticks))
+        next_multiple(after, self.tick * ticks, self.tick * (fetch_tick.0 % ticks))
     }
 
     /// Counts a fetch that was made to wait. Pacing would not make the others any fewer.
@@ -92,8 +92,8 @@ mod tests {
 
     const PACE: Duration = Duration::from_millis(8);
 
-    fn beat(topic: u32) -> Beat {
-        Beat::of([7, 3].into_iter().map(|index| PartitionId::new(TopicId(topic), index)))
+    fn fetch_tick(topic: u32) -> FetchTick {
+        FetchTick::of([7, 3].into_iter().map(|index| PartitionId::new(TopicId(topic), index)))
     }
 
     fn moments() -> impl Iterator<Item = Moment> {
@@ -104,8 +104,8 @@ mod tests {
     fn the_pace_follows_the_number_of_consumers_within_its_bounds() {
         let (mut pace, mut now) = (FetchPace::new(PACE), Moment::START);
         let period = |pace: &FetchPace| {
-            let first = pace.next(beat(0), Moment::START);
-            pace.next(beat(0), first) - first
+            let first = pace.next(fetch_tick(0), Moment::START);
+            pace.next(fetch_tick(0), first) - first
         };
         for (consumers, millis) in [(40, 8), (300, 12), (5000, 32), (40, 8)] {
             let until = now + Duration::from_secs(2);
@@ -118,13 +118,14 @@ mod tests {
     }
 
     #[test]
-    fn a_beat_is_within_one_pace_and_topics_are_spread_over_the_ticks() {
+    fn a_fetch_tick_is_within_one_pace_and_topics_are_spread_over_the_ticks() {
         let pace = FetchPace::new(PACE);
         for now in moments() {
-            let beats: BTreeSet<_> = (0..40).map(|topic| pace.next(beat(topic), now)).collect();
-            assert_eq!(beats.len(), TICKS as usize);
-            assert!(beats.iter().all(|&at| now < at && at <= now + PACE));
-            assert_eq!(FetchPace::new(Duration::ZERO).next(beat(0), now), now);
+            let fetch_ticks: BTreeSet<_> =
+                (0..40).map(|topic| pace.next(fetch_tick(topic), now)).collect();
+            assert_eq!(fetch_ticks.len(), TICKS as usize);
+            assert!(fetch_ticks.iter().all(|&at| now < at && at <= now + PACE));
+            assert_eq!(FetchPace::new(Duration::ZERO).next(fetch_tick(0), now), now);
         }
     }
 

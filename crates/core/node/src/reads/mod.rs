@@ -15,11 +15,11 @@ use smallvec::SmallVec;
 use weir_catalog::Catalog;
 use weir_types::{Moment, PartitionId, ShardId, Ticket};
 
-use self::fetch_pace::{Beat, FetchPace, end_of_wait};
+use self::fetch_pace::{FetchPace, FetchTick, end_of_wait};
 use self::query::{Query, Source, Wait};
-use crate::host::Host;
-use crate::hosting::Hosts;
 use crate::output::Output;
+use crate::replica_manager::ShardReplicas;
+use crate::shard_replica::ShardReplica;
 
 /// How often to look again at a read whose range is on its way from the disk.
 const LOOK_WHILE_LOADING: Duration = Duration::from_millis(10);
@@ -43,7 +43,7 @@ struct Read {
     ticket: Ticket,
     query: Query,
     arrived: Moment,
-    beat: Beat,
+    fetch_tick: FetchTick,
     /// Until then, a few records are not enough to answer it.
     paced_until: Moment,
     /// When to look first, if its shards have been confirmed by then.
@@ -70,7 +70,7 @@ impl Reads {
         ticket: Ticket,
         query: Query,
         catalog: &Catalog,
-        hosts: &mut Hosts,
+        replicas: &mut ShardReplicas,
     ) {
         let mut shards = SmallVec::<[ShardId; 4]>::new();
         for shard in query.partitions().filter_map(|partition| catalog.shard_of(partition)) {
@@ -79,10 +79,10 @@ impl Reads {
             }
         }
         let key = ReadKey(self.reads.vacant_key());
-        let (beat, keeps_up) = (Beat::of(query.partitions()), query.keeps_up());
-        let confirm = |host: &mut Host| host.confirm_read(now, keeps_up, key);
-        shards.retain(|shard| hosts.get_mut(shard).is_some_and(confirm));
-        let paced_until = self.pace.next(beat, now);
+        let (fetch_tick, keeps_up) = (FetchTick::of(query.partitions()), query.keeps_up());
+        let confirm = |replica: &mut ShardReplica| replica.confirm_read(now, keeps_up, key);
+        shards.retain(|shard| replicas.get_mut(shard).is_some_and(confirm));
+        let paced_until = self.pace.next(fetch_tick, now);
         let mut first_look = now;
         if keeps_up {
             // A look before its beat would only find too little.
@@ -93,7 +93,7 @@ impl Reads {
             ticket,
             query,
             arrived: now,
-            beat,
+            fetch_tick,
             paced_until,
             first_look,
             unconfirmed: shards.len(),
@@ -125,12 +125,12 @@ impl Reads {
         }
         for key in self.watchers.remove(&partition).into_iter().flatten() {
             let read = &self.reads[key.0];
-            self.look_by(key, self.pace.next(read.beat, read.last_look));
+            self.look_by(key, self.pace.next(read.fetch_tick, read.last_look));
         }
     }
 
     /// Sends the fetches that wait on `shard` to look for its new leader.
-    pub fn lead_lost(&mut self, now: Moment, shard: ShardId) {
+    pub fn leadership_lost(&mut self, now: Moment, shard: ShardId) {
         let waits = |read: &Read| read.unconfirmed == 0 && read.confirmed.contains(&shard);
         let waiting = self.reads.iter().filter(|(_, read)| waits(read));
         let keys: Vec<_> = waiting.map(|(key, _)| ReadKey(key)).collect();
@@ -143,7 +143,13 @@ impl Reads {
         self.due.first().map_or(Moment::NEVER, |&(due, _)| due)
     }
 
-    pub fn poll(&mut self, now: Moment, catalog: &Catalog, hosts: &mut Hosts, out: &mut Output) {
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        catalog: &Catalog,
+        replicas: &mut ShardReplicas,
+        out: &mut Output,
+    ) {
         let mut work_left = WORK_IN_A_TURN;
         for _ in 0..LOOKS_IN_A_TURN {
             if work_left == 0 {
@@ -158,9 +164,9 @@ impl Reads {
             let max_wait = read.query.max_wait();
             let deadline = arrived + max_wait;
 
-            let (confirmed, meters) = (&read.confirmed, &mut out.meters);
+            let (confirmed, metrics) = (&read.confirmed, &mut out.metrics);
             let mut source =
-                Source { now, catalog, hosts, confirmed, meters, work_left: &mut work_left };
+                Source { now, catalog, replicas, confirmed, metrics, work_left: &mut work_left };
             let is_paced = now < paced_until;
             match read.query.answer(&mut source, now - arrived, is_paced) {
                 Ok(reply) => out.reply(self.finish(key), reply),

@@ -6,8 +6,8 @@ use weir_catalog::Catalog;
 use weir_shard::{Bounds, Loading, Shard, Slices, Tail};
 use weir_types::{LeaderEpoch, Limit, Moment, Offset, PartitionId, ShardId};
 
-use crate::hosting::Hosts;
-use crate::{Fetch, FetchPartition, Fetched, Found, Lookup, Meters, Records, Refusal, Reply};
+use crate::replica_manager::ShardReplicas;
+use crate::{Fetch, FetchPartition, Fetched, Found, Lookup, NodeMetrics, Records, Refusal, Reply};
 
 /// A consumer that is this far behind is catching up, and is never paced.
 const PLENTY: usize = 256 << 10;
@@ -41,9 +41,9 @@ pub(crate) enum Wait {
 pub(crate) struct Source<'a> {
     pub now: Moment,
     pub catalog: &'a Catalog,
-    pub hosts: &'a mut Hosts,
+    pub replicas: &'a mut ShardReplicas,
     pub confirmed: &'a [ShardId],
-    pub meters: &'a mut Meters,
+    pub metrics: &'a mut NodeMetrics,
     /// What is left of this turn, in looks at a partition.
     pub work_left: &'a mut usize,
 }
@@ -160,7 +160,7 @@ impl Source<'_> {
             let Led { shard, tail, bounds: Bounds { start, end }, .. } = match self.led_at(wanted) {
                 Ok(led) => led,
                 Err(why) => {
-                    self.meters.refused(why);
+                    self.metrics.refused(why);
                     return Err(why);
                 }
             };
@@ -176,7 +176,7 @@ impl Source<'_> {
             Ok(Fetched { start, end, records })
         };
         let fetched = fetch.partitions.iter().map(fetch_one).collect();
-        self.meters.tail_bytes += taken as u64;
+        self.metrics.tail_bytes += taken as u64;
         self.spend(taken / BYTES_PER_LOOK);
         fetched
     }
@@ -204,12 +204,20 @@ impl Source<'_> {
 
     fn led(&mut self, partition: PartitionId) -> Result<Led<'_>, Refusal> {
         let id = self.catalog.shard_of(partition).ok_or(Refusal::UnknownPartition)?;
-        let host = self.hosts.get_mut(&id).filter(|_| self.confirmed.contains(&id));
-        let (shard, lead) = host.and_then(|host| host.led()).ok_or(Refusal::NotLeader)?;
+        let replica = self.replicas.get_mut(&id).filter(|_| self.confirmed.contains(&id));
+        let (shard, leader) =
+            replica.and_then(|replica| replica.led()).ok_or(Refusal::NotLeader)?;
         // Unless the ledger and the catalog agree, one of them has yet to hear of a move.
-        let tenure =
-            shard.tenure(partition).filter(|&it| Some(it) == self.catalog.tenure(partition));
-        let (tenure, bounds) = tenure.zip(shard.bounds(partition)).ok_or(Refusal::NotLeader)?;
-        Ok(Led { shard, tail: &mut lead.tail, epoch: tenure.shift.epoch(lead.term), bounds })
+        let placement_epoch = shard
+            .placement_epoch(partition)
+            .filter(|&it| Some(it) == self.catalog.placement_epoch(partition));
+        let (placement_epoch, bounds) =
+            placement_epoch.zip(shard.bounds(partition)).ok_or(Refusal::NotLeader)?;
+        Ok(Led {
+            shard,
+            tail: &mut leader.tail,
+            epoch: placement_epoch.shift.epoch(leader.term),
+            bounds,
+        })
     }
 }

@@ -14,8 +14,8 @@ use weir_types::{BootId, LogId, Moment};
 use self::shard::ShardRevival;
 use crate::Refusal;
 use crate::context::Context;
-use crate::hosting::{Hosts, is_replaced};
 use crate::interface::job::{ForRevival, Transfer};
+use crate::replica_manager::{ShardReplicas, is_replaced};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const UNSURE_OF_THE_BUCKET: &str =
@@ -45,8 +45,8 @@ impl Revivals {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, hosts: &Hosts) {
-        let is_led = |log| cx.directory.leader(log).is_some();
+    pub fn poll(&mut self, cx: &mut Context, replicas: &ShardReplicas) {
+        let is_led = |log| cx.peer_table.leader(log).is_some();
         self.catalog.take_if(|it| it.try_at != Moment::NEVER && is_led(LogId::Catalog));
         self.shards
             .retain(|&log, it| it.is_busy() || !(is_led(log) || is_replaced(cx.catalog, &log)));
@@ -57,9 +57,9 @@ impl Revivals {
             boot_id.0.wrapping_add(self.jobs)
         };
         if let Some(revival) = self.catalog.as_mut().filter(|it| cx.now >= it.try_at) {
-            if cx.bucket_check.is_right_by_those_left(cx.now, cx.directory) {
+            if cx.bucket_check.is_right_by_those_left(cx.now, cx.peer_table) {
                 revival.try_at = Moment::NEVER;
-                let up = cx.directory.brokers.keys().copied().collect();
+                let up = cx.peer_table.brokers.keys().copied().collect();
                 let survivor = Box::new(cx.catalog.clone());
                 cx.out.transfer(Transfer::ReviveCatalog { survivor, up, by: BootId(next_name()) });
             } else {
@@ -67,7 +67,12 @@ impl Revivals {
             }
         }
         for (&log, revival) in &mut self.shards {
-            revival.poll(cx, log, hosts.values().find(|host| host.log() == log), next_name());
+            revival.poll(
+                cx,
+                log,
+                replicas.values().find(|replica| replica.log() == log),
+                next_name(),
+            );
         }
     }
 

@@ -4,7 +4,7 @@
 //! Invariant (P3): a range that every replica would cut alike is recorded as any leader would
 //! record it. What comes after the last such cut is recorded only by the `Revive` itself.
 
-use weir_catalog::{Command, Salvage as FinalSeals, UnarchivedTopics};
+use weir_catalog::{Command, FinalSeals, UnarchivedTopics};
 use weir_index::{Attempt, BucketError, FinishedRun, Seal, Upload};
 use weir_shard::{Certainty, Checkpoint, RangeEnd, Salvage, Salvaged};
 use weir_types::{Incarnation, LogId, LogIndex, Moment, ShardId};
@@ -13,9 +13,9 @@ use super::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
 use crate::BucketStanding;
 use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
-use crate::host::Host;
 use crate::interface::job::{ReadBackError, Transfer, Work};
-use crate::lead::sealing::range_name;
+use crate::shard_leader::sealing::range_name;
+use crate::shard_replica::ShardReplica;
 
 /// No leader's term comes near this, so no leader's upload has the name of a survivor's.
 const SURVIVORS_ATTEMPT: u64 = 1 << 63;
@@ -63,7 +63,13 @@ impl ShardRevival {
     }
 
     /// `name` is one that this broker has never used, nor any other.
-    pub fn poll(&mut self, cx: &mut Context, log: LogId, host: Option<&Host>, name: u64) {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        log: LogId,
+        replica: Option<&ShardReplica>,
+        name: u64,
+    ) {
         let LogId::Shard(id, incarnation) = log else { return };
         let recorded = cx.catalog.recorded_end(id);
         // A lost leader's seal may arrive at any time. It replaces what has been uploaded for the
@@ -87,13 +93,13 @@ impl ShardRevival {
         self.step = match std::mem::take(&mut self.step) {
             // The entries after the damage can be kept, once that has been downloaded.
             Step::Begin
-                if host.is_some_and(|it| it.checkpoint_in_the_bucket(cx.catalog).is_some()) =>
+                if replica.is_some_and(|it| it.checkpoint_in_the_bucket(cx.catalog).is_some()) =>
             {
                 self.failure = Some(WAITS_FOR_A_CHECKPOINT.into());
                 Step::Begin
             }
             Step::Begin => {
-                let rest = host.and_then(|host| rest_of(cx, host));
+                let rest = replica.and_then(|replica| rest_of(cx, replica));
                 self.known = rest.as_ref().map_or(recorded, |rest| rest.committed.max(recorded));
                 rest.map_or(Step::Revive, Step::Read)
             }
@@ -180,7 +186,7 @@ impl ShardRevival {
 
     fn revive(&mut self, cx: &mut Context, shard: ShardId, incarnation: Incarnation) {
         let brokers = cx.catalog.brokers().keys().copied();
-        let is_fit = |&it: &_| cx.directory.is_ready(it) && !cx.catalog.is_draining(it);
+        let is_fit = |&it: &_| cx.peer_table.is_ready(it) && !cx.catalog.is_draining(it);
         let (among, salvage) = (brokers.filter(is_fit).collect(), Box::new(self.seals.clone()));
         let log = LogId::Shard(shard, incarnation);
         self.propose(cx, log, Command::Revive { shard, incarnation, among, salvage });
@@ -213,18 +219,18 @@ impl Rest {
 }
 
 /// A replica hears of a commit after it has the entry, so others may know of more than it does.
-fn rest_of(cx: &Context, host: &Host) -> Option<Rest> {
-    let (log, replica) = (host.log(), &host.replica);
-    let (checkpoint, own) = (replica.checkpoint()?, replica.remains());
+fn rest_of(cx: &Context, replica: &ShardReplica) -> Option<Rest> {
+    let (log, raft) = (replica.log(), &replica.raft);
+    let (checkpoint, own) = (raft.checkpoint()?, raft.remains());
     let last = own.last?;
-    let holdings = cx.directory.brokers.values().filter_map(|report| report.holdings.get(&log));
-    let recorded = cx.catalog.history().last_recorded(host.id);
+    let holdings = cx.peer_table.brokers.values().filter_map(|report| report.holdings.get(&log));
+    let recorded = cx.catalog.history().last_recorded(replica.id);
     let commits = holdings.map(|it| it.remains.committed).chain(recorded);
-    let held = commits.filter(|&it| replica.holds(it)).map(|it| it.index);
+    let held = commits.filter(|&it| raft.holds(it)).map(|it| it.index);
 
     // A log that ends in a leader's term, or a later one, agrees with all that the leader had
     // committed (Raft §5.4).
-    let report = cx.directory.logs.get(&log).filter(|report| report.term <= last.term);
+    let report = cx.peer_table.logs.get(&log).filter(|report| report.term <= last.term);
     let proven = held.chain(report.map(|report| report.applied));
     let committed = proven.fold(own.committed.index, Ord::max).min(last.index);
     let before = Checkpoint::encoded(checkpoint.state.clone());

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_catalog::{BrokerInfo, Catalog, Command, Founding, Rejection, SlotNumber};
+use weir_catalog::{ArchiveSegmentNumber, BrokerInfo, Catalog, Command, Founding, Rejection};
 use weir_group::{Commit, Committed, GroupReply, GroupRequest};
 use weir_index::{Faults, MemoryBucket};
 use weir_node::*;
@@ -179,16 +179,16 @@ impl Broker {
     /// Like `run`, with a keeper that archives at once.
     pub async fn run_and_archive(&mut self) {
         self.has_archived = true;
-        let mut slot = SlotNumber(0);
+        let mut segment = ArchiveSegmentNumber(0);
         for _ in 0..100 {
             let through = self.view.as_ref().unwrap().catalog.version();
-            self.tell(Request::Catalog(Command::Archived { slot, through }));
+            self.tell(Request::Catalog(Command::Archived { segment, through }));
             for _ in 0..10 {
                 self.turn().await;
             }
             let reply = self.replies.remove(&Ticket(1));
-            if let Some(Reply::Catalog(Ok(Err(Rejection::WrongSlot { next })))) = reply {
-                slot = next;
+            if let Some(Reply::Catalog(Ok(Err(Rejection::WrongSegment { next })))) = reply {
+                segment = next;
             }
         }
     }
@@ -196,9 +196,9 @@ impl Broker {
     async fn archive(&mut self) {
         self.has_archived = true;
         let through = self.view.as_ref().unwrap().catalog.version();
-        let archived = |slot| Request::Catalog(Command::Archived { slot, through });
-        let reply = self.ask(archived(SlotNumber(0))).await;
-        if let Reply::Catalog(Ok(Err(Rejection::WrongSlot { next }))) = reply {
+        let archived = |segment| Request::Catalog(Command::Archived { segment, through });
+        let reply = self.ask(archived(ArchiveSegmentNumber(0))).await;
+        if let Reply::Catalog(Ok(Err(Rejection::WrongSegment { next }))) = reply {
             self.ask(archived(next)).await;
         }
     }

@@ -39,7 +39,7 @@ async fn a_flood_of_producers_pushes_out_only_the_oldest_and_only_beyond_the_bou
 }
 
 #[tokio::test]
-async fn a_few_producers_in_thousands_of_partitions_do_not_fill_the_log_with_forgetting() {
+async fn a_few_producers_in_thousands_of_partitions_do_not_fill_the_log_with_evictions() {
     let mut broker = Broker::found().await;
     broker.create("parcels", 2_600).await;
     broker.jobs_hang = true;

@@ -25,7 +25,7 @@ async fn a_range_that_is_being_uploaded_is_served_without_reading_the_log() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_commit_enters_the_log_after_the_brief_that_names_its_topic() {
+async fn a_commit_enters_the_log_after_the_assignment_that_names_its_topic() {
     let mut broker = Broker::found().await;
     let new = PartitionId::new(TopicId(1), 0);
     // The catalog applies the creation in the very turn in which the commit arrives.

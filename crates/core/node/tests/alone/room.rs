@@ -12,7 +12,7 @@ use crate::broker::*;
 const WIDE: TopicId = TopicId(1);
 
 /// The bucket is down, and each brief takes between 5% and 6% of the shard's quota.
-async fn with_large_briefs_and_no_bucket() -> Broker {
+async fn with_large_assignments_and_no_bucket() -> Broker {
     let mut broker = Broker::found().await;
     broker.create("wide", 10_000).await;
     broker.held_uploads = Some(VecDeque::new());
@@ -37,7 +37,7 @@ async fn assert_that_it_drains(mut broker: Broker) {
 
 #[tokio::test(start_paused = true)]
 async fn topics_that_are_created_while_the_bucket_is_down_do_not_fill_the_log_for_good() {
-    let mut broker = with_large_briefs_and_no_bucket().await;
+    let mut broker = with_large_assignments_and_no_bucket().await;
     for topic in 0..20 {
         broker.create(&format!("more-{topic}"), 1).await;
     }
@@ -47,8 +47,8 @@ async fn topics_that_are_created_while_the_bucket_is_down_do_not_fill_the_log_fo
 }
 
 #[tokio::test(start_paused = true)]
-async fn briefs_that_free_less_than_they_take_do_not_fill_the_log_for_good() {
-    let mut broker = with_large_briefs_and_no_bucket().await;
+async fn assignments_that_free_less_than_they_take_do_not_fill_the_log_for_good() {
+    let mut broker = with_large_assignments_and_no_bucket().await;
     // Each new leader cuts a small range.
     for boot_id in 3..8 {
         broker.produce().await.unwrap();
@@ -62,7 +62,7 @@ async fn briefs_that_free_less_than_they_take_do_not_fill_the_log_for_good() {
 
 #[tokio::test(start_paused = true)]
 async fn one_large_commit_does_not_fill_the_log_for_good() {
-    let mut broker = with_large_briefs_and_no_bucket().await;
+    let mut broker = with_large_assignments_and_no_bucket().await;
     fill_with_records(&mut broker).await;
     let partitions: Vec<_> = (0..12).map(|index| PartitionId::new(WIDE, index)).collect();
     broker.commit(&partitions, 4000).await;
@@ -71,7 +71,7 @@ async fn one_large_commit_does_not_fill_the_log_for_good() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_brief_that_does_not_fit_in_the_log_stops_nothing_else() {
+async fn an_assignment_that_does_not_fit_in_the_log_stops_nothing_else() {
     let mut broker = Broker::found().await;
     for topic in 0..16 {
         broker.create(&format!("wide-{topic}"), 10_000).await;

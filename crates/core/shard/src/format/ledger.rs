@@ -1,9 +1,9 @@
 //! The format of a checkpoint. Every one is taken at a cut, so it holds nothing of an open range.
 
-use weir_catalog::{MoveId, Tenure, pack_unarchived_topics, unpack_unarchived_topics};
+use weir_catalog::{MoveId, PlacementEpoch, pack_unarchived_topics, unpack_unarchived_topics};
 use weir_proto::records::Unit;
 use weir_proto::shard as proto;
-use weir_proto::shard::departure::Stage;
+use weir_proto::shard::outgoing_move::Stage;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{PartitionId, TopicId};
@@ -13,7 +13,7 @@ use crate::ledger::Ledger;
 use crate::ledger::allowance::Allowance;
 use crate::ledger::partition::{Partition, Span};
 use crate::ledger::producers::Uptime;
-use crate::{Departure, Departures, Rows};
+use crate::{MoveStage, OutgoingMoves, Rows};
 
 impl Format for Ledger {
     type Proto = proto::Ledger;
@@ -24,7 +24,7 @@ impl Format for Ledger {
             writable,
             groups,
             producer_rows: _,
-            departures,
+            outgoing_moves,
             topics,
             unarchived,
             partitions,
@@ -40,7 +40,7 @@ impl Format for Ledger {
             topics: topics.to_proto(),
             unarchived_topics: pack_unarchived_topics(unarchived),
             partitions: partitions.into_iter().map(pack_partition).collect(),
-            departures: departures.0.iter().map(pack_departure).collect(),
+            outgoing_moves: outgoing_moves.0.iter().map(pack_outgoing_move).collect(),
             groups: Some(groups.to_proto()),
             uptime_millis: u64::from(uptime.0) * 1000 + u64::from(*odd_millis),
             allowance: Some(allowance.to_proto()),
@@ -55,7 +55,7 @@ impl Format for Ledger {
             writable: proto.is_writable,
             groups: required(proto.groups)?,
             producer_rows: Rows::default(),
-            departures: Departures(unpack_map(proto.departures, unpack_departure)?),
+            outgoing_moves: OutgoingMoves(unpack_map(proto.outgoing_moves, unpack_outgoing_move)?),
             topics,
             unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
             partitions: unpack_map(proto.partitions, unpack_partition)?,
@@ -79,12 +79,13 @@ fn unpack_map<P, K: Ord, V, M: FromIterator<(K, V)>>(
 }
 
 fn pack_partition((id, partition): (&PartitionId, &Partition)) -> proto::Partition {
-    let Partition { start, open, producers, tenure, bytes_taken: _ } = partition;
+    let Partition { start, open, producers, placement_epoch, bytes_taken: _ } = partition;
     proto::Partition {
         id: Some(id.to_proto()),
         log_start_offset: start.to_proto(),
         log_end_offset: open.end.to_proto(),
-        placement_epoch: (*tenure != Tenure::default()).then(|| tenure.to_proto()),
+        placement_epoch: (*placement_epoch != PlacementEpoch::default())
+            .then(|| placement_epoch.to_proto()),
         producers: Some(producers.to_proto()),
     }
 }
@@ -94,29 +95,29 @@ fn unpack_partition(proto: proto::Partition) -> Decoded<(PartitionId, Partition)
         start: live(proto.log_start_offset)?,
         open: Span::empty(live(proto.log_end_offset)?),
         producers: required(proto.producers)?,
-        tenure: proto.placement_epoch.map_or(Ok(Tenure::default()), live)?,
+        placement_epoch: proto.placement_epoch.map_or(Ok(PlacementEpoch::default()), live)?,
         bytes_taken: 0,
     };
     Ok((required(proto.id)?, partition))
 }
 
-fn pack_departure(
-    (partition, (id, stage)): (&PartitionId, &(MoveId, Departure)),
-) -> proto::Departure {
+fn pack_outgoing_move(
+    (partition, (id, stage)): (&PartitionId, &(MoveId, MoveStage)),
+) -> proto::OutgoingMove {
     let stage = match stage {
-        Departure::Open => Stage::Open(Unit {}),
-        Departure::Frozen(cut) => Stage::FrozenAtIndex(cut.to_proto()),
-        Departure::Final => Stage::Sealed(Unit {}),
+        MoveStage::Open => Stage::Open(Unit {}),
+        MoveStage::Frozen(cut) => Stage::FrozenAtIndex(cut.to_proto()),
+        MoveStage::Final => Stage::Sealed(Unit {}),
     };
     let partition = Some(partition.to_proto());
-    proto::Departure { partition, move_id: id.to_proto(), stage: Some(stage) }
+    proto::OutgoingMove { partition, move_id: id.to_proto(), stage: Some(stage) }
 }
 
-fn unpack_departure(proto: proto::Departure) -> Decoded<(PartitionId, (MoveId, Departure))> {
+fn unpack_outgoing_move(proto: proto::OutgoingMove) -> Decoded<(PartitionId, (MoveId, MoveStage))> {
     let stage = match proto.stage.ok_or(Malformed)? {
-        Stage::Open(Unit {}) => Departure::Open,
-        Stage::FrozenAtIndex(cut) => Departure::Frozen(live(cut)?),
-        Stage::Sealed(Unit {}) => Departure::Final,
+        Stage::Open(Unit {}) => MoveStage::Open,
+        Stage::FrozenAtIndex(cut) => MoveStage::Frozen(live(cut)?),
+        Stage::Sealed(Unit {}) => MoveStage::Final,
     };
     Ok((required(proto.partition)?, (live(proto.move_id)?, stage)))
 }

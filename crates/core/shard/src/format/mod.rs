@@ -20,15 +20,15 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
 use crate::ledger::eviction::NO_LIMIT;
-use crate::{Command, Rows};
+use crate::{Rows, ShardCommand};
 
-impl Format for Command {
+impl Format for ShardCommand {
     type Proto = proto::Command;
 
     fn to_proto(&self) -> Self::Proto {
         let kind = match self {
             Self::Cut { age } => Kind::Cut(Cut { age_micros: age.to_proto() }),
-            Self::Adopt(brief) => Kind::Adopt(brief.to_proto()),
+            Self::Adopt(assignment) => Kind::Adopt(assignment.to_proto()),
             Self::Group(change) => Kind::GroupChange(change.to_proto()),
             Self::Freeze => Kind::Freeze(Unit {}),
             Self::Thaw => Kind::Thaw(Unit {}),
@@ -43,7 +43,7 @@ impl Format for Command {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         Ok(match proto.kind.ok_or(Malformed)? {
             Kind::Cut(Cut { age_micros }) => Self::Cut { age: live(age_micros)? },
-            Kind::Adopt(brief) => Self::Adopt(live(brief)?),
+            Kind::Adopt(assignment) => Self::Adopt(live(assignment)?),
             Kind::GroupChange(change) => Self::Group(live(change)?),
             Kind::Freeze(Unit {}) => Self::Freeze,
             Kind::Thaw(Unit {}) => Self::Thaw,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::prelude::*;
-use weir_catalog::{Brief, MoveId, PartitionBrief, Passage, Tenure};
+use weir_catalog::{MoveId, MoveRole, PartitionAssignment, PlacementEpoch, ShardAssignment};
 use weir_group::GroupChange;
 use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::*;
@@ -17,34 +17,34 @@ use crate::command::BATCHES;
 use crate::ledger::Ledger;
 use crate::ledger::producers::Producers;
 use crate::packing::Packer;
-use crate::{Shard, Verdict};
+use crate::{AppendOutcome, Shard};
 
 fn partition(index: u32) -> PartitionId {
     PartitionId::new(TopicId(7), index)
 }
 
 /// Partition 0 has moved here, and so many of the other three are leaving.
-fn adopt(version: u64, sealed: u64, leaving: u32) -> Command {
+fn adopt(version: u64, sealed: u64, leaving: u32) -> ShardCommand {
     let shift = live(-2).unwrap();
-    let arrived = Tenure { moves: 2, from: Offset(900), shift };
+    let arrived = PlacementEpoch { moves: 2, from: Offset(900), shift };
     let told = |index| {
-        let tenure = if index == 0 { arrived } else { Tenure::default() };
-        PartitionBrief {
+        let placement_epoch = if index == 0 { arrived } else { PlacementEpoch::default() };
+        PartitionAssignment {
             id: partition(index),
-            start: Offset(tenure.from.0 / 2),
+            start: Offset(placement_epoch.from.0 / 2),
             floor: Offset(0),
-            tenure,
+            placement_epoch,
         }
     };
-    let leaves = |index| (partition(index), Passage::Leaving(MoveId(CatalogVersion(30))));
-    Command::Adopt(Brief {
+    let leaves = |index| (partition(index), MoveRole::Leaving(MoveId(CatalogVersion(30))));
+    ShardCommand::Adopt(ShardAssignment {
         version: CatalogVersion(version),
         incarnation: Incarnation(1),
         sealed: LogIndex(sealed),
         writable: true,
         topics: vec![TopicId(3), TopicId(7)],
         partitions: (0..4).map(told).collect(),
-        passages: (1..=leaving).map(leaves).collect(),
+        move_roles: (1..=leaving).map(leaves).collect(),
         unarchived: [(TopicId(5), None)].into(),
     })
 }
@@ -61,28 +61,31 @@ fn batches(index: u32, batches: &[(u64, i16, i32, i64)]) -> Bytes {
     packer.finish().into()
 }
 
-fn cut(millis: u64) -> Command {
-    Command::Cut { age: Duration::from_millis(millis) }
+fn cut(millis: u64) -> ShardCommand {
+    ShardCommand::Cut { age: Duration::from_millis(millis) }
 }
 
-fn evict(known: usize, temporary: usize) -> Command {
+fn evict(known: usize, temporary: usize) -> ShardCommand {
     let all = Rows { known: NO_LIMIT, temporary: NO_LIMIT };
-    Command::EvictProducers(vec![(partition(0), Rows { known, temporary }), (partition(1), all)])
+    ShardCommand::EvictProducers(vec![
+        (partition(0), Rows { known, temporary }),
+        (partition(1), all),
+    ])
 }
 
-fn tick() -> Command {
-    Command::Group(GroupChange::Tick(Duration::from_secs(600)))
+fn tick() -> ShardCommand {
+    ShardCommand::Group(GroupChange::Tick(Duration::from_secs(600)))
 }
 
 fn empty_shard() -> Shard {
     Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap()
 }
 
-fn apply(shard: &mut Shard, index: u64, data: Bytes) -> Vec<Verdict> {
+fn apply(shard: &mut Shard, index: u64, data: Bytes) -> Vec<AppendOutcome> {
     let position = Position { term: Term(1), index: LogIndex(index) };
-    let (entry, mut verdicts) = (Entry { position, kind: EntryKind::Command, data }, Vec::new());
-    shard.apply(&entry, |_, _, verdict| verdicts.push(verdict)).unwrap();
-    verdicts
+    let (entry, mut outcomes) = (Entry { position, kind: EntryKind::Command, data }, Vec::new());
+    shard.apply(&entry, |_, _, outcome| outcomes.push(outcome)).unwrap();
+    outcomes
 }
 
 fn shard() -> Shard {
@@ -91,14 +94,14 @@ fn shard() -> Shard {
         adopt(40, 0, 1).encode(),
         batches(0, &[(5, 0, 0, 1), (1 << 40, 1, 0, 3)]),
         batches(0, &Vec::from_iter(steady(9).chain(steady(8)))),
-        Command::Freeze.encode(),
+        ShardCommand::Freeze.encode(),
         cut(61_250).encode(),
         adopt(41, 4, 2).encode(),
         Bytes::new(),
         batches(0, &[(9, 3, 12, 1), (1 << 40, 1, 3, 1)]),
         evict(3, 9).encode(),
         tick().encode(),
-        Command::Freeze.encode(),
+        ShardCommand::Freeze.encode(),
         adopt(42, 4, 3).encode(),
     ];
     let mut shard = empty_shard();
@@ -129,12 +132,12 @@ fn entries_and_checkpoints_are_read_as_they_were_written() {
         ("cut", cut(61_250)),
         ("adopt", adopt(40, 4, 3)),
         ("group", tick()),
-        ("freeze", Command::Freeze),
-        ("thaw", Command::Thaw),
+        ("freeze", ShardCommand::Freeze),
+        ("thaw", ShardCommand::Thaw),
         ("evict-producers", evict(3, 0)),
     ];
     let commands = commands.map(|(name, command)| {
-        let read: Command = format::decode(&format::encode(&command)).unwrap();
+        let read: ShardCommand = format::decode(&format::encode(&command)).unwrap();
         assert_eq!(format!("{read:?}"), format!("{command:?}"));
         (name, command.encode())
     });

@@ -4,8 +4,8 @@
 //! read-back days later, gives each batch the same offset.
 
 pub(crate) mod allowance;
-pub(crate) mod departures;
 pub(crate) mod eviction;
+pub(crate) mod outgoing_moves;
 pub(crate) mod partition;
 pub(crate) mod producers;
 
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use weir_catalog::{Brief, Tenure, UnarchivedTopics};
+use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::Groups;
 use weir_types::{
     CatalogVersion, LogIndex, Offset, PartitionId, Stripped, TopicId, UNSEALED_OFFSET_LIMIT, format,
@@ -23,8 +23,8 @@ use self::allowance::Allowance;
 use self::eviction::Rows;
 use self::partition::{Partition, Span};
 pub(crate) use self::producers::precedes;
-use self::producers::{Admission, Uptime};
-use crate::{Appended, Bounds, Departures, Refusal, Verdict};
+use self::producers::{SequenceCheck, Uptime};
+use crate::{AppendOutcome, Appended, Bounds, OutgoingMoves, Refusal};
 
 /// A range counts for no more uptime than this, so that no one pause makes a shard forget.
 const LONGEST_AGE: Duration = Duration::from_secs(3600);
@@ -41,7 +41,7 @@ pub(crate) struct Ledger {
     pub groups: Groups,
     /// Summed over the partitions.
     pub producer_rows: Rows,
-    pub departures: Departures,
+    pub outgoing_moves: OutgoingMoves,
     /// The whole cluster's, sorted.
     pub topics: Vec<TopicId>,
     /// As of the last brief.
@@ -81,16 +81,16 @@ impl Ledger {
     }
 
     #[inline]
-    pub fn append(&mut self, id: PartitionId, batch: &Stripped) -> Verdict {
+    pub fn append(&mut self, id: PartitionId, batch: &Stripped) -> AppendOutcome {
         let Some(partition) = self.partitions.get_mut(&id) else {
             // If its topic is alive, it has moved away or is about to arrive.
             let is_alive = self.topics.binary_search(&id.topic).is_ok();
             let refusal = if is_alive { Refusal::NotLeader } else { Refusal::UnknownPartition };
-            return Verdict::Refused(refusal);
+            return AppendOutcome::Refused(refusal);
         };
         let (start, base) = (partition.start, partition.open.end);
         let count = batch.record_count();
-        let unjudged = if self.departures.is_frozen(id) {
+        let unjudged = if self.outgoing_moves.is_frozen(id) {
             Some(Refusal::NotLeader)
         } else if !self.writable {
             Some(Refusal::ReadOnly)
@@ -102,20 +102,22 @@ impl Ledger {
             if let Some(sequence) = batch.sequence() {
                 partition.producers.passed_over(sequence.producer, rows);
             }
-            return Verdict::Refused(refusal);
+            return AppendOutcome::Refused(refusal);
         }
         if let Some(sequence) = batch.sequence() {
             match partition.producers.admit(sequence, count, base, self.uptime, rows) {
-                Admission::New => {}
-                Admission::Duplicate(base) => return Verdict::Duplicate(Appended { base, start }),
-                Admission::Refused(refusal) => return Verdict::Refused(refusal),
+                SequenceCheck::New => {}
+                SequenceCheck::Duplicate(base) => {
+                    return AppendOutcome::Duplicate(Appended { base, start });
+                }
+                SequenceCheck::Refused(refusal) => return AppendOutcome::Refused(refusal),
             }
         }
         partition.open.end = base + count.into();
         partition.open.newest = partition.open.newest.max(batch.header.max_timestamp);
         self.allowance.take(count);
         partition.bytes_taken += batch.size() as u64;
-        Verdict::Appended(Appended { base, start }, partition.tenure.shift)
+        AppendOutcome::Appended(Appended { base, start }, partition.placement_epoch.shift)
     }
 
     pub fn leader_changed(&mut self) {
@@ -129,8 +131,8 @@ impl Ledger {
         self.partitions.iter().map(|(&id, partition)| (id, partition.bytes_taken))
     }
 
-    pub fn tenure(&self, id: PartitionId) -> Option<Tenure> {
-        self.partitions.get(&id).map(|partition| partition.tenure)
+    pub fn placement_epoch(&self, id: PartitionId) -> Option<PlacementEpoch> {
+        self.partitions.get(&id).map(|partition| partition.placement_epoch)
     }
 
     pub fn can_move(&self, id: PartitionId) -> bool {
@@ -147,9 +149,9 @@ impl Ledger {
     }
 
     pub fn freeze(&mut self, cut: LogIndex) {
-        let mut departures = std::mem::take(&mut self.departures);
-        departures.freeze(cut, |id| self.can_move(id));
-        self.departures = departures;
+        let mut outgoing_moves = std::mem::take(&mut self.outgoing_moves);
+        outgoing_moves.freeze(cut, |id| self.can_move(id));
+        self.outgoing_moves = outgoing_moves;
     }
 
     /// Ends the open range at `index`, and says what it holds.
@@ -187,17 +189,17 @@ impl Ledger {
     }
 
     /// Ignores an older brief than the last, which a leader whose catalog lags may propose.
-    pub fn adopt(&mut self, brief: Brief) {
-        if brief.version <= self.adopted {
+    pub fn adopt(&mut self, assignment: ShardAssignment) {
+        if assignment.version <= self.adopted {
             return;
         }
-        self.adopted = brief.version;
-        self.writable = brief.writable;
-        self.allowance.sealed(brief.sealed);
-        self.departures.adopt(&brief.passages, brief.sealed);
-        self.adopt_partitions(&brief);
-        self.adopt_topics(brief.topics);
-        self.unarchived = brief.unarchived;
+        self.adopted = assignment.version;
+        self.writable = assignment.writable;
+        self.allowance.sealed(assignment.sealed);
+        self.outgoing_moves.adopt(&assignment.move_roles, assignment.sealed);
+        self.adopt_partitions(&assignment);
+        self.adopt_topics(assignment.topics);
+        self.unarchived = assignment.unarchived;
     }
 
     /// Each partition's records from that offset on are put after a hole. One that is not here has
@@ -223,14 +225,16 @@ impl Ledger {
         self.topics = topics;
     }
 
-    fn adopt_partitions(&mut self, brief: &Brief) {
+    fn adopt_partitions(&mut self, assignment: &ShardAssignment) {
         // One with another tenure has left and come back, between two briefs or two checkpoints.
         self.partitions.retain(|id, partition| {
-            let told = brief.partitions.binary_search_by_key(id, |told| told.id);
-            told.is_ok_and(|at| brief.partitions[at].tenure == partition.tenure)
+            let told = assignment.partitions.binary_search_by_key(id, |told| told.id);
+            told.is_ok_and(|at| {
+                assignment.partitions[at].placement_epoch == partition.placement_epoch
+            })
         });
-        for told in &brief.partitions {
-            let new = || Partition::new(told, brief.passages.get(&told.id), self.uptime);
+        for told in &assignment.partitions {
+            let new = || Partition::new(told, assignment.move_roles.get(&told.id), self.uptime);
             let partition = self.partitions.entry(told.id).or_insert_with(new);
             // A hole: a log that was lost may have used the offsets up to the floor.
             if told.floor > partition.open.end {

@@ -1,19 +1,19 @@
-use weir_catalog::{PartitionBrief, Passage};
+use weir_catalog::{MoveRole, PartitionAssignment};
 use weir_group::{Committed, GroupChange};
 use weir_types::{BatchBuilder, ProducerId, Sequence, Timestamp, UNSEALED_OFFSET_LIMIT};
 
 use super::*;
 
-fn brief(version: u64, topics: &[u32]) -> Brief {
+fn assignment(version: u64, topics: &[u32]) -> ShardAssignment {
     let topics = topics.iter().copied().map(TopicId).collect();
-    Brief { version: CatalogVersion(version), topics, ..Brief::default() }
+    ShardAssignment { version: CatalogVersion(version), topics, ..ShardAssignment::default() }
 }
 
 #[test]
-fn a_late_brief_forgets_the_offsets_of_a_deleted_topic_but_not_those_of_a_newer_one() {
+fn a_late_assignment_forgets_the_offsets_of_a_deleted_topic_but_not_those_of_a_newer_one() {
     let [old, new] = [0, 1].map(|topic| PartitionId::new(TopicId(topic), 0));
     let mut ledger = Ledger::default();
-    ledger.adopt(brief(1, &[0]));
+    ledger.adopt(assignment(1, &[0]));
     // The topic is deleted and created again. A commit reaches the log before either brief.
     let offsets = [old, new].map(|partition| (partition, Committed::default())).into();
     ledger.groups.apply(&GroupChange::Commit {
@@ -23,20 +23,20 @@ fn a_late_brief_forgets_the_offsets_of_a_deleted_topic_but_not_those_of_a_newer_
         offsets,
     });
 
-    ledger.adopt(brief(2, &[]));
+    ledger.adopt(assignment(2, &[]));
     assert!(ledger.groups.offsets("g").map(|(partition, _)| partition).eq([new]));
-    ledger.adopt(brief(3, &[1]));
-    ledger.adopt(brief(4, &[]));
+    ledger.adopt(assignment(3, &[1]));
+    ledger.adopt(assignment(4, &[]));
     assert_eq!(ledger.groups.offsets("g").count(), 0);
 }
 
 const SCANS: PartitionId = PartitionId { topic: TopicId(0), index: 0 };
 
 fn with_scans() -> Ledger {
-    let (start, floor, tenure) = Default::default();
-    let partitions = vec![PartitionBrief { id: SCANS, start, floor, tenure }];
+    let (start, floor, placement_epoch) = Default::default();
+    let partitions = vec![PartitionAssignment { id: SCANS, start, floor, placement_epoch }];
     let mut ledger = Ledger::default();
-    ledger.adopt(Brief { writable: true, partitions, ..brief(1, &[0]) });
+    ledger.adopt(ShardAssignment { writable: true, partitions, ..assignment(1, &[0]) });
     ledger
 }
 
@@ -47,7 +47,7 @@ fn read_back(ledger: &Ledger) -> Ledger {
 fn takes(ledger: &mut Ledger, producer: u64, first: i32) -> bool {
     let sequence = Sequence { producer: ProducerId(producer), epoch: 0, first };
     let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
-    matches!(ledger.append(SCANS, &batch.strip()), Verdict::Appended(..))
+    matches!(ledger.append(SCANS, &batch.strip()), AppendOutcome::Appended(..))
 }
 
 #[test]
@@ -86,13 +86,14 @@ fn a_producer_is_forgotten_after_a_day_of_silence_and_no_sooner() {
 fn a_disaster_forgets_the_producers_of_a_partition_that_no_checkpoint_knew_of() {
     let (id, start) = (PartitionId::new(TopicId(0), 0), Offset(0));
     let floor = Offset(UNSEALED_OFFSET_LIMIT);
-    let partitions = vec![PartitionBrief { id, start, floor, tenure: Tenure::default() }];
+    let partitions =
+        vec![PartitionAssignment { id, start, floor, placement_epoch: PlacementEpoch::default() }];
     let mut ledger = Ledger::default();
-    ledger.adopt(Brief { writable: true, partitions, ..brief(1, &[0]) });
+    ledger.adopt(ShardAssignment { writable: true, partitions, ..assignment(1, &[0]) });
 
     let sequence = Sequence { producer: ProducerId(7), epoch: 0, first: 5 };
     let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
-    let forgotten = Verdict::Refused(Refusal::UnknownProducer);
+    let forgotten = AppendOutcome::Refused(Refusal::UnknownProducer);
     assert_eq!(ledger.append(id, &batch.strip()), forgotten);
     assert_eq!(ledger.bounds(id), Some(Bounds { start, end: floor }));
 }
@@ -108,17 +109,22 @@ fn duplicate_of(ledger: &mut Ledger, first: i32) -> Option<Offset> {
     let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
     let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
     match ledger.append(SCANS, &batch.strip()) {
-        Verdict::Duplicate(at) => Some(at.base),
+        AppendOutcome::Duplicate(at) => Some(at.base),
         _ => None,
     }
 }
 
 fn moved(source: &Ledger, mut target: Ledger) -> Ledger {
     let (from, producers) = source.to_hand_over(SCANS).unwrap();
-    let tenure = Tenure { moves: 1, from, ..Tenure::default() };
-    let partitions = vec![PartitionBrief { id: SCANS, start: Offset(0), floor: Offset(0), tenure }];
-    let passages = [(SCANS, Passage::Arriving(producers))].into();
-    target.adopt(Brief { writable: true, partitions, passages, ..brief(1, &[0]) });
+    let placement_epoch = PlacementEpoch { moves: 1, from, ..PlacementEpoch::default() };
+    let partitions = vec![PartitionAssignment {
+        id: SCANS,
+        start: Offset(0),
+        floor: Offset(0),
+        placement_epoch,
+    }];
+    let move_roles = [(SCANS, MoveRole::Arriving(producers))].into();
+    target.adopt(ShardAssignment { writable: true, partitions, move_roles, ..assignment(1, &[0]) });
     target
 }
 

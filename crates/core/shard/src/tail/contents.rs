@@ -6,7 +6,7 @@ use weir_types::{PartitionId, Stripped, Term, TopicId};
 
 use super::run::Run;
 use super::stock::Stock;
-use crate::{Range, Verdict};
+use crate::{AppendOutcome, Range};
 
 #[derive(Default)]
 pub struct Contents {
@@ -18,8 +18,14 @@ pub struct Contents {
 impl Contents {
     /// Keeps the batch if it was appended, in an entry of `term`.
     #[inline]
-    pub(crate) fn keep(&mut self, id: PartitionId, batch: &Stripped, verdict: Verdict, term: Term) {
-        if let Verdict::Appended(appended, shift) = verdict {
+    pub(crate) fn keep(
+        &mut self,
+        id: PartitionId,
+        batch: &Stripped,
+        outcome: AppendOutcome,
+        term: Term,
+    ) {
+        if let AppendOutcome::Appended(appended, shift) = outcome {
             let run = self.runs.entry(id).or_default();
             run.append(batch, appended.base, shift.epoch(term), &mut self.stock);
             self.bytes += batch.size() as u64;

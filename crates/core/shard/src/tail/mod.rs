@@ -18,7 +18,7 @@ use weir_types::{
 };
 
 use self::run::{Run, Scraps};
-use crate::{Contents, ReadBack, Records, Shard, Slab, SlabOrder, Verdict};
+use crate::{AppendOutcome, Contents, ReadBack, Records, Shard, Slab, SlabOrder};
 
 /// A closed range is dropped once nobody has read it for this long. Until then, consumers that
 /// were a little behind at the cut need not go to the disk or the bucket.
@@ -75,8 +75,14 @@ impl Tail {
     }
 
     #[inline]
-    pub fn keep(&mut self, partition: PartitionId, batch: &Stripped, verdict: Verdict, term: Term) {
-        self.open.keep(partition, batch, verdict, term);
+    pub fn keep(
+        &mut self,
+        partition: PartitionId,
+        batch: &Stripped,
+        outcome: AppendOutcome,
+        term: Term,
+    ) {
+        self.open.keep(partition, batch, outcome, term);
     }
 
     pub fn cut(&mut self, now: Moment, shard: &Shard, to: LogIndex) {

@@ -35,7 +35,7 @@ impl ReadBack {
                 assert_eq!(entry.position.index, done.next(), "the log is read without gaps");
                 let term = entry.position.term;
                 shard
-                    .apply(&entry, |id, batch, verdict| contents.keep(id, batch, verdict, term))?;
+                    .apply(&entry, |id, batch, outcome| contents.keep(id, batch, outcome, term))?;
                 done = entry.position.index;
             }
         }

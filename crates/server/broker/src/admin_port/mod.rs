@@ -44,7 +44,7 @@ pub(crate) async fn serve(
     }
     let routes = routes.layer(from_fn_with_state(hosts.into(), hosts::check));
     let start = |stream| tokio::spawn(timeout(ALL_WITHIN, answer(stream, routes.clone())));
-    descriptors::accept_strangers(listener, start).await;
+    descriptors::accept_unauthenticated(listener, start).await;
 }
 
 async fn answer(stream: TcpStream, routes: Router) -> anyhow::Result<()> {

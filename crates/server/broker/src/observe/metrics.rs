@@ -40,24 +40,24 @@ fn health(out: &mut Exposition, view: &View, status: &Status) {
 }
 
 fn requests(out: &mut Exposition, own: &Reading) {
-    let meters = &own.totals.meters;
+    let metrics = &own.totals.metrics;
     let help =
         "From the arrival of an entry's oldest batch to its commit, for each of its batches.";
-    out.histogram("weir_ack_seconds", help, &meters.ack);
+    out.histogram("weir_ack_seconds", help, &metrics.ack);
     let help = "The part of an acknowledgement that is spent waiting for an entry.";
-    out.histogram("weir_ack_intake_seconds", help, &meters.intake);
+    out.histogram("weir_ack_intake_seconds", help, &metrics.intake);
     let help = "The part of an acknowledgement that is spent waiting for a majority's disks.";
-    out.histogram("weir_ack_commit_seconds", help, &meters.commit);
+    out.histogram("weir_ack_commit_seconds", help, &metrics.commit);
     let help = "From a replica's write until this broker's disk has it, for each write.";
-    out.histogram("weir_log_write_seconds", help, &meters.log_write);
+    out.histogram("weir_log_write_seconds", help, &metrics.log_write);
 
     out.family("weir_produced_bytes_total", "Batches committed by this broker as leader.")
-        .is(meters.produced_bytes);
+        .is(metrics.produced_bytes);
     out.family("weir_fetched_bytes_total", "Batches served, from the log or from the bucket.")
-        .by("source", [("tail", meters.tail_bytes), ("cold", own.totals.cold_bytes)]);
+        .by("source", [("tail", metrics.tail_bytes), ("cold", own.totals.cold_bytes)]);
     // Every reason is there from the start, or Prometheus would miss its first increase.
     let names = Refusal::OF_EACH_NAME.map(Refusal::name);
-    let refusals = names.map(|name| (name, meters.refusals.get(name).unwrap_or(&0)));
+    let refusals = names.map(|name| (name, metrics.refusals.get(name).unwrap_or(&0)));
     out.family("weir_refusals_total", "Batches, fetched partitions and other requests refused.")
         .by("reason", refusals);
 }
@@ -73,7 +73,7 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
     out.family("weir_shard_has_leader", "As this broker sees it.")
         .by("shard", all.iter().map(|(name, log)| (name, u8::from(log.leader.is_some()))));
     out.family("weir_elections_total", "Times that this broker came to lead a shard.")
-        .is(own.totals.meters.elections);
+        .is(own.totals.metrics.elections);
     out.family("weir_shard_term", "It rises with each election.")
         .by("shard", led().map(|(name, log)| (name, log.term)));
     let behind = |log: &LogStatus| log.replicas.len().saturating_sub(log.in_sync.len());
@@ -94,15 +94,15 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
     out.family("weir_log_used_bytes", "Segments that hold something live.")
         .is(parts.log.used_bytes());
     out.family("weir_log_capacity_bytes", "The setting log.capacity.").is(parts.log_capacity);
-    let meters = &own.totals.meters;
+    let metrics = &own.totals.metrics;
     out.family("weir_log_scrubbed_bytes_total", "Read from the disk in search of damage.")
-        .is(meters.scrubbed_bytes);
+        .is(metrics.scrubbed_bytes);
     out.family("weir_log_scrub_passes_total", "Times that every log here has been scrubbed.")
-        .is(meters.scrub_passes);
+        .is(metrics.scrub_passes);
     out.family("weir_log_damage_found_total", "Entries and checkpoints that could not be read.")
-        .is(meters.damage_found);
+        .is(metrics.damage_found);
     out.family("weir_log_damage_repaired_total", "Those of them that are repaired, or dropped.")
-        .is(meters.damage_repaired);
+        .is(metrics.damage_repaired);
     out.family("weir_log_attainable_bytes", "The same, or less if the disk has not got it.")
         .is(own.log_attainable);
     out.family("weir_disk_free_bytes", "On the file system of data_dir.").is(own.disk_free);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_access::Secret;
-use weir_node::{LogReport, Meters, Sample};
+use weir_node::{LogReport, NodeMetrics, Sample};
 use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 
 use super::Parts;
@@ -37,7 +37,8 @@ pub(super) struct Reading {
 pub(super) struct Totals {
     pub broker: BrokerId,
     pub uptime: f64,
-    pub meters: Meters,
+    #[serde(rename = "meters")]
+    pub metrics: NodeMetrics,
     pub cold_bytes: u64,
 }
 
@@ -60,7 +61,7 @@ impl Reading {
     pub fn of(
         parts: &Parts,
         uptime: Duration,
-        Sample { meters, space, led, ends }: Sample,
+        Sample { metrics, space, led, ends }: Sample,
     ) -> Self {
         let view = parts.node.view();
         let full_in = led.iter().filter_map(|shard| {
@@ -76,7 +77,7 @@ impl Reading {
         let uptime = uptime.as_secs_f64();
         let cold_bytes = parts.cold.stats().served_bytes;
         Self {
-            totals: Totals { broker: parts.node.me, uptime, meters, cold_bytes },
+            totals: Totals { broker: parts.node.me, uptime, metrics, cold_bytes },
             full_in: full_in.collect(),
             disk_free: space.disk_free,
             log_attainable: space.short_at.unwrap_or(parts.log_capacity),

@@ -18,7 +18,7 @@ use weir_access::Secret;
 use super::Socket;
 use super::encryption::Encryption;
 use super::greeting::{self, in_time};
-use crate::descriptors::accept_strangers;
+use crate::descriptors::accept_unauthenticated;
 use crate::socket::Tcp;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
@@ -61,14 +61,14 @@ impl Trust {
         answer: impl Fn(Socket) -> JoinHandle<T>,
     ) -> io::Result<()> {
         let Some(secured) = self.0.clone() else {
-            accept_strangers(listener, |stream| answer(plain(stream))).await;
+            accept_unauthenticated(listener, |stream| answer(plain(stream))).await;
             return Ok(());
         };
         let (listener, (proved, mut peers)) = (listener.into_std()?, mpsc::channel(16));
         secured.handshakes.clone().spawn(async move {
             let listener = TcpListener::from_std(listener).expect("this thread has a reactor");
             let start = |stream| tokio::spawn(secured.clone().pass_on(stream, proved.clone()));
-            accept_strangers(listener, start).await;
+            accept_unauthenticated(listener, start).await;
         });
         while let Some(socket) = peers.recv().await {
             answer(socket);

@@ -18,10 +18,12 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::StrBytes;
 use tokio::time::Instant;
-use weir_access::{Acl, Change, Filter, Kind, Naming, Operation, Pattern, Permission};
+use weir_access::{
+    AccessChange, Acl, Filter, Naming, Operation, Pattern, Permission, ResourceKind,
+};
 use weir_catalog::{Command, Outcome};
 
-use super::{Failure, LONGEST_WAIT, each, secured, submit, verdict};
+use super::{Failure, LONGEST_WAIT, code_and_message, each, secured, submit};
 use crate::Backend;
 use crate::call::{Call, mismatched, text};
 use crate::codes::Code;
@@ -37,8 +39,8 @@ struct Numbers<T: 'static> {
 const ANY: i8 = 1;
 const COVERING: i8 = 2;
 
-const KINDS: Numbers<Kind> = Numbers {
-    known: &[(2, Kind::Topic), (3, Kind::Group), (4, Kind::Cluster)],
+const KINDS: Numbers<ResourceKind> = Numbers {
+    known: &[(2, ResourceKind::Topic), (3, ResourceKind::Group), (4, ResourceKind::Cluster)],
     otherwise: "Weir has ACLs on topics, groups and the cluster only",
 };
 const PATTERNS: Numbers<Pattern> = Numbers {
@@ -75,10 +77,10 @@ pub async fn create<B: Backend>(
     let deadline = Instant::now() + LONGEST_WAIT;
     let create_one = async |creation| {
         secured(call, Operation::Alter)?;
-        submit(call, Command::Access(Change::AddAcl(acl(creation)?)), deadline).await
+        submit(call, Command::Access(AccessChange::AddAcl(acl(creation)?)), deadline).await
     };
     let results = request.creations.into_iter().map(async |creation| {
-        let (code, message) = verdict(&create_one(creation).await);
+        let (code, message) = code_and_message(&create_one(creation).await);
         AclCreationResult::default().with_error_code(code).with_error_message(message)
     });
     CreateAclsResponse::default().with_results(each(results).await)
@@ -91,14 +93,16 @@ pub async fn delete<B: Backend>(
     let deadline = Instant::now() + LONGEST_WAIT;
     let delete_some = async |asked| {
         secured(call, Operation::Alter)?;
-        match submit(call, Command::Access(Change::RemoveAcls(filter(asked)?)), deadline).await? {
+        match submit(call, Command::Access(AccessChange::RemoveAcls(filter(asked)?)), deadline)
+            .await?
+        {
             Outcome::AccessChanged(removed) => Ok(removed.iter().map(in_numbers).collect()),
             other => mismatched(other),
         }
     };
     let results = request.filters.into_iter().map(async |asked| {
         let removed = delete_some(asked).await;
-        let (code, message) = verdict(&removed);
+        let (code, message) = code_and_message(&removed);
         DeleteAclsFilterResult::default()
             .with_error_code(code)
             .with_error_message(message)
@@ -121,7 +125,7 @@ pub async fn describe<B: Backend>(
         .with_permission_type(request.permission_type);
     let view = call.view();
     let filter = secured(call, Operation::Describe).and(filter(asked));
-    let (code, message) = verdict(&filter);
+    let (code, message) = code_and_message(&filter);
     let mut acls: Vec<_> = match &filter {
         Ok(filter) => view.catalog.access().acls(filter).collect(),
         Err(_) => Vec::new(),
@@ -151,7 +155,7 @@ pub async fn describe<B: Backend>(
 
 fn acl(asked: AclCreation) -> Result<Acl, Failure> {
     let kind = KINDS.value(asked.resource_type)?;
-    if kind == Kind::Cluster && asked.resource_name.as_str() != CLUSTER_NAME {
+    if kind == ResourceKind::Cluster && asked.resource_name.as_str() != CLUSTER_NAME {
         return Err(invalid(format!("the cluster's name in an ACL is {CLUSTER_NAME}")));
     }
     Ok(Acl {

@@ -15,7 +15,7 @@ use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Rejection, Setting, SettingKind, TopicSettings};
 use weir_types::ClusterVersion;
 
-use super::{Failure, USUAL_WAIT, authorize, each, submit, verdict};
+use super::{Failure, USUAL_WAIT, authorize, code_and_message, each, submit};
 use crate::Backend;
 use crate::call::{Call, distinct, text};
 use crate::codes::{self, Code};
@@ -40,7 +40,7 @@ pub async fn describe<B: Backend>(
     let resources = distinct(request.resources, |r| (r.resource_type, r.resource_name.clone()));
     let results = resources.into_iter().map(|resource| {
         let described = describe_one(call, &resource, request.include_documentation);
-        let (code, message) = verdict(&described);
+        let (code, message) = code_and_message(&described);
         let mut configs = described.unwrap_or_default();
         let keys = resource.configuration_keys.unwrap_or_default();
         configs.retain(|config| keys.is_empty() || keys.contains(&config.name));
@@ -156,7 +156,7 @@ pub async fn alter<B: Backend>(
             )),
         });
         let altered = how.apply(call, resource.resource_type, &resource.resource_name, changes);
-        let (code, message) = verdict(&altered.await);
+        let (code, message) = code_and_message(&altered.await);
         incremental_alter_configs_response::AlterConfigsResourceResponse::default()
             .with_resource_type(resource.resource_type)
             .with_resource_name(resource.resource_name)
@@ -177,7 +177,7 @@ pub async fn replace<B: Backend>(
             Ok((config.name.to_string(), config.value.as_ref().map(StrBytes::to_string)))
         });
         let altered = how.apply(call, resource.resource_type, &resource.resource_name, changes);
-        let (code, message) = verdict(&altered.await);
+        let (code, message) = code_and_message(&altered.await);
         alter_configs_response::AlterConfigsResourceResponse::default()
             .with_resource_type(resource.resource_type)
             .with_resource_name(resource.resource_name)

@@ -69,7 +69,7 @@ fn secured<'a, B: Backend>(
 }
 
 /// The error code and message of a result.
-fn verdict<T>(result: &Result<T, Failure>) -> (i16, Option<StrBytes>) {
+fn code_and_message<T>(result: &Result<T, Failure>) -> (i16, Option<StrBytes>) {
     match result {
         Ok(_) => (0, None),
         Err(failure) => (failure.code.code(), Some(text(&failure.message))),

@@ -20,7 +20,7 @@ use weir_catalog::{Command, Outcome, TopicSettings};
 use weir_types::ClusterVersion;
 
 use super::configs::{source, value_of};
-use super::{Failure, authorize, deadline, each, submit, verdict};
+use super::{Failure, authorize, code_and_message, deadline, each, submit};
 use crate::Backend;
 use crate::call::{Call, distinct, text};
 use crate::codes::Code;
@@ -38,7 +38,7 @@ pub async fn create<B: Backend>(
             1 => create_one(call, &topic, request.validate_only, deadline).await,
             _ => Err(Failure::new(Code::InvalidRequest, "the request names this topic twice")),
         };
-        let (code, message) = verdict(&created);
+        let (code, message) = code_and_message(&created);
         created
             .unwrap_or_default()
             .with_name(topic.name)
@@ -113,7 +113,7 @@ pub async fn grow<B: Backend>(
         submit(call, Command::GrowTopic { name, partitions, validate_only }, deadline).await
     };
     let results = request.topics.into_iter().map(async |topic| {
-        let (code, message) = verdict(&grow_one(&topic).await);
+        let (code, message) = code_and_message(&grow_one(&topic).await);
         CreatePartitionsTopicResult::default()
             .with_name(topic.name)
             .with_error_code(code)
@@ -131,7 +131,8 @@ pub async fn delete<B: Backend>(
     let early = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
     let asked = early.chain(request.topics.into_iter().map(|topic| (topic.name, topic.topic_id)));
     let results = distinct(asked.collect(), Clone::clone).into_iter().map(async |(name, id)| {
-        let (code, message) = verdict(&delete_one(call, name.as_ref(), id, deadline).await);
+        let (code, message) =
+            code_and_message(&delete_one(call, name.as_ref(), id, deadline).await);
         DeletableTopicResult::default()
             .with_name(name)
             .with_topic_id(id)

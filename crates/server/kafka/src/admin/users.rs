@@ -13,10 +13,10 @@ use kafka_protocol::messages::{
     DescribeUserScramCredentialsResponse,
 };
 use tokio::time::Instant;
-use weir_access::{Change, Mechanism, Operation, User, Verifier};
+use weir_access::{AccessChange, Mechanism, Operation, User, Verifier};
 use weir_catalog::Command;
 
-use super::{Failure, LONGEST_WAIT, each, secured, submit, verdict};
+use super::{Failure, LONGEST_WAIT, code_and_message, each, secured, submit};
 use crate::Backend;
 use crate::call::{Call, text};
 use crate::codes::Code;
@@ -40,7 +40,8 @@ pub async fn alter<B: Backend>(
     }
     let deadline = Instant::now() + LONGEST_WAIT;
     let results = users.into_iter().map(async |(user, alterations)| {
-        let (code, message) = verdict(&alter_one(call, &user, alterations, deadline).await);
+        let (code, message) =
+            code_and_message(&alter_one(call, &user, alterations, deadline).await);
         AlterUserScramCredentialsResult::default()
             .with_user(user)
             .with_error_code(code)
@@ -67,7 +68,7 @@ async fn alter_one<B: Backend>(
             return Err(Failure::new(Code::DuplicateResource, "alter each password only once"));
         }
     }
-    let change = Change::Passwords { user: user.to_owned(), credentials };
+    let change = AccessChange::Passwords { user: user.to_owned(), credentials };
     submit(call, Command::Access(change), deadline).await.map(drop)
 }
 
@@ -95,7 +96,7 @@ pub async fn describe<B: Backend>(
         true => access.users().map(|(name, user)| described(name, Some(user))).collect(),
         false => asked.iter().map(|user| described(&user.name, access.user(&user.name))).collect(),
     });
-    let (code, message) = verdict(&results);
+    let (code, message) = code_and_message(&results);
     DescribeUserScramCredentialsResponse::default()
         .with_error_code(code)
         .with_error_message(message)
@@ -108,7 +109,7 @@ fn described(name: &str, user: Option<&User>) -> DescribeUserScramCredentialsRes
         Some(CredentialInfo::default().with_mechanism(*number).with_iterations(iterations))
     });
     let unknown = || Failure::new(Code::ResourceNotFound, "there is no such user");
-    let (code, message) = verdict(&user.ok_or_else(unknown));
+    let (code, message) = code_and_message(&user.ok_or_else(unknown));
     DescribeUserScramCredentialsResult::default()
         .with_user(text(name))
         .with_error_code(code)
@@ -121,7 +122,7 @@ pub async fn describe_quotas<B: Backend>(
     call: &Call<'_, B>,
     _: DescribeClientQuotasRequest,
 ) -> DescribeClientQuotasResponse {
-    let (code, message) = verdict(&secured(call, Operation::DescribeConfigs));
+    let (code, message) = code_and_message(&secured(call, Operation::DescribeConfigs));
     DescribeClientQuotasResponse::default()
         .with_error_code(code)
         .with_error_message(message)

@@ -25,21 +25,21 @@ const LEAST_RESPONSE: usize = 64 << 10;
 const LARGEST_FORWARDED_RESPONSE: usize = 4 << 20;
 
 pub struct Budget {
-    room: Room,
+    room: Headroom,
     overdrawn: Cell<bool>,
     waiting: RefCell<BTreeMap<ConnectionId, Waker>>,
 }
 
 /// What is left of a budget. Other threads may look, and only its own changes it.
 #[derive(Clone)]
-pub struct Room {
+pub struct Headroom {
     limit: usize,
     /// Beyond the allowances.
     used: Arc<AtomicUsize>,
     largest_response: usize,
 }
 
-impl Room {
+impl Headroom {
     /// The most that one response should take now. Responses shrink long before the budget is full,
     /// so that hungry readers leave about half of it to producers.
     pub fn for_response(&self) -> usize {
@@ -58,11 +58,11 @@ impl Room {
 
 impl Budget {
     pub fn new(limit: usize) -> Self {
-        let room = Room { limit, used: Arc::default(), largest_response: usize::MAX };
+        let room = Headroom { limit, used: Arc::default(), largest_response: usize::MAX };
         Self { room, overdrawn: Cell::new(false), waiting: RefCell::default() }
     }
 
-    pub fn room(&self) -> &Room {
+    pub fn room(&self) -> &Headroom {
         &self.room
     }
 

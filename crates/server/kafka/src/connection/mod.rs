@@ -6,11 +6,11 @@
 //!
 //! Invariant: responses leave in the order of their requests.
 
+mod admission;
 mod arrival;
 mod budget;
 mod inbox;
-mod outbox;
-mod turnstile;
+mod response_queue;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -22,10 +22,10 @@ use futures::FutureExt;
 use kafka_protocol::messages::ApiKey;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use admission::AdmissionControl;
 pub use arrival::Arrival;
-pub use budget::{Budget, Room};
+pub use budget::{Budget, Headroom};
 pub use inbox::ReadBuffer;
-pub use turnstile::Turnstile;
 
 use crate::api::Api;
 use crate::call::{Call, Client};
@@ -33,10 +33,10 @@ use crate::dispatch::{Running, dispatch};
 use crate::frame::Frame;
 use crate::produce::{Checking, Producing};
 use crate::{Backend, Closed, Wire};
+use admission::AdmissionPermit;
 use budget::Share;
 use inbox::Inbox;
-use outbox::Outbox;
-use turnstile::Entrant;
+use response_queue::ResponseQueue;
 
 /// How long a connection may keep the thread before the others get a turn.
 const TURN: Duration = Duration::from_micros(300);
@@ -57,7 +57,7 @@ enum Pause {
     HungUp,
 }
 
-/// Requests pass through the fields from `inbox` to `outbox` in that order.
+/// Requests pass through the fields from `inbox` to `response_queue` in that order.
 struct Connection<'a, B: Backend, S> {
     wire: &'a Wire<B>,
     client: &'a Client,
@@ -66,14 +66,14 @@ struct Connection<'a, B: Backend, S> {
     inbox: Inbox,
     /// A produce that takes more than one turn to validate, or waits at the turnstile. Nothing overtakes it.
     checking: Option<Box<Checking>>,
-    entrant: Entrant<'a>,
+    permit: AdmissionPermit<'a>,
     /// Each with what it counts toward `queued_bytes`.
     queue: VecDeque<(Queued<'a, B>, usize)>,
     queued_bytes: usize,
     queued_others: usize,
     /// Its last request was a produce.
     is_producing: bool,
-    outbox: Outbox,
+    response_queue: ResponseQueue,
     /// It has not produced here, so this thread remembers nothing of it.
     may_move: bool,
 }
@@ -94,12 +94,12 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             share: wire.budget.share(client.connection, wire.config.patience),
             inbox,
             checking: None,
-            entrant: wire.config.turnstile.entrant(client.connection),
+            permit: wire.config.admission.permit(client.connection),
             queue: VecDeque::new(),
             queued_bytes: 0,
             queued_others: 0,
             is_producing: false,
-            outbox: Outbox::default(),
+            response_queue: ResponseQueue::default(),
             may_move,
         }
     }
@@ -126,8 +126,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
             let mut busy = self.accept(cx, &turn_is_over)?;
             busy |= self.answer(cx, &turn_is_over)?;
-            busy |= self.entrant.poll(cx, self.queued_bytes);
-            busy |= self.outbox.send(cx, Pin::new(&mut self.stream))?;
+            busy |= self.permit.poll(cx, self.queued_bytes);
+            busy |= self.response_queue.send(cx, Pin::new(&mut self.stream))?;
             match self.receive(cx)? {
                 Poll::Ready(0) => return Poll::Ready(Ok(Pause::HungUp)),
                 Poll::Ready(_) => busy = true,
@@ -144,7 +144,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         let in_flight = self.in_flight();
         self.share.hold(self.inbox.bytes(), in_flight);
         // A request that is full of bombs holds its memory for minutes, and that is its client's doing.
-        let waits_for_client = !self.outbox.is_empty()
+        let waits_for_client = !self.response_queue.is_empty()
             || (self.inbox.is_partial() && in_flight == 0)
             || self.checking.as_ref().is_some_and(|checking| checking.waits());
         self.share.poll_patience(cx, waits_for_client).map(|()| Err(Closed::Stalled))
@@ -157,7 +157,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         turn_is_over: &impl Fn() -> bool,
     ) -> Result<bool, Closed> {
         let mut busy = false;
-        if !self.entrant.waits()
+        if !self.permit.waits()
             && let Some(checking) = self.checking.take_if(|it| it.poll_ready(cx).is_ready())
         {
             self.check(*checking, turn_is_over);
@@ -199,7 +199,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
         let backend = &self.wire.backend;
         if checking.advance(self.wire, self.client, turn_is_over)
-            && self.entrant.admits(self.queued_bytes, checking.bytes())
+            && self.permit.admits(self.queued_bytes, checking.bytes())
         {
             let bytes = checking.bytes();
             self.enqueue(Queued::Produce(checking.submit(backend)), bytes);
@@ -220,17 +220,17 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         turn_is_over: &impl Fn() -> bool,
     ) -> Result<bool, Closed> {
         let mut busy = false;
-        while self.outbox.bytes() < UNSENT_LIMIT
+        while self.response_queue.bytes() < UNSENT_LIMIT
             && let Some((request, bytes)) = self.queue.front_mut()
         {
             let answered = match request {
                 Queued::Produce(produce) => {
-                    produce.poll(cx, self.wire, self.client, self.outbox.open())?
+                    produce.poll(cx, self.wire, self.client, self.response_queue.open())?
                 }
                 Queued::Other(..) if busy && turn_is_over() => break,
                 Queued::Other(api, running) => running.poll_unpin(cx)?.map(|response| {
                     self.queued_others -= 1;
-                    self.outbox.push(response, *api == Api::Fetch);
+                    self.response_queue.push(response, *api == Api::Fetch);
                 }),
             };
             if answered.is_pending() {
@@ -272,6 +272,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     fn in_flight(&self) -> usize {
         let checking = self.checking.as_ref().map_or(0, |checking| checking.bytes());
-        checking + self.queued_bytes + self.outbox.bytes()
+        checking + self.queued_bytes + self.response_queue.bytes()
     }
 }

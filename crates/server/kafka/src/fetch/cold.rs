@@ -11,7 +11,7 @@ use weir_types::Limit;
 use super::{Limits, Part, Served, take_warm, warm};
 use crate::Backend;
 use crate::call::Call;
-use crate::connection::Room;
+use crate::connection::Headroom;
 
 /// Takes the cold reads that are ready. If that leaves the client with nothing, waits for
 /// whichever comes first: one of them, news of a warm partition, or the deadline.
@@ -82,7 +82,7 @@ struct Portions<'a> {
     /// The place of the first part that has records.
     first_served: Option<usize>,
     /// Asked again each time: hundreds of readers may have begun to wait while it was still empty.
-    room: &'a Room,
+    room: &'a Headroom,
 }
 
 impl Portions<'_> {

@@ -10,7 +10,7 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::StrBytes;
 use weir_access::{Operation, Resource};
-use weir_group::{Description, GroupReply, GroupRequest, Listing, limits};
+use weir_group::{Description, GroupListing, GroupReply, GroupRequest, limits};
 use weir_types::ShardId;
 
 use super::{ResponseSize, ask, each_group, make_room};
@@ -56,9 +56,13 @@ pub async fn list<B: Backend>(
 }
 
 /// The shard's groups that this client may know of, a page at a time.
-async fn list_shard<B: Backend>(call: &Call<'_, B>, shard: ShardId) -> Result<Vec<Listing>, Code> {
+async fn list_shard<B: Backend>(
+    call: &Call<'_, B>,
+    shard: ShardId,
+) -> Result<Vec<GroupListing>, Code> {
     let may_see_all = call.may(Operation::Describe, Resource::Cluster).is_ok();
-    let may_see = |it: &Listing| call.may(Operation::Describe, Resource::Group(&it.group)).is_ok();
+    let may_see =
+        |it: &GroupListing| call.may(Operation::Describe, Resource::Group(&it.group)).is_ok();
     let (mut listings, mut after) = (Vec::new(), None);
     loop {
         let Ok(GroupReply::Listed(mut page)) =

@@ -43,7 +43,7 @@ pub fn validate_here(
     };
     match Batch::validate_within(effort, bytes, rules, wall) {
         Err(BadBatch::InflatesTooFar) => None,
-        verdict => Some(verdict),
+        validity => Some(validity),
     }
 }
 

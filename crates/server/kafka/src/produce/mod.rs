@@ -72,7 +72,7 @@ struct Part {
     topic: Range<usize>,
     index: i32,
     batch: Range<usize>,
-    verdict: Result<TimestampType, Unfit>,
+    validity: Result<TimestampType, Unfit>,
 }
 
 /// Why a batch was not passed on to the node.
@@ -105,8 +105,8 @@ impl Checking {
             for _ in 0..count {
                 let (index, batch) = (body.i32()?, body.blob()?.unwrap_or_default());
                 body.end_struct()?;
-                let verdict = Err(Unfit::UnknownPartition);
-                parts.push(Part { topic: topic.clone(), index, batch, verdict });
+                let validity = Err(Unfit::UnknownPartition);
+                parts.push(Part { topic: topic.clone(), index, batch, validity });
             }
             body.end_struct()?;
         }
@@ -134,7 +134,7 @@ impl Checking {
             if place > first && turn_is_over() {
                 return false;
             }
-            self.request.parts[place].verdict = self.check(place, wire, client, &view);
+            self.request.parts[place].validity = self.check(place, wire, client, &view);
             self.checked += 1;
             if self.waits() {
                 return false;
@@ -153,7 +153,7 @@ impl Checking {
         if let Some((partition, validating)) = &mut self.elsewhere {
             match ready!(validating.poll_unpin(cx)) {
                 Ok(batch) => self.valid.push((*partition, batch)),
-                Err(bad) => self.request.parts[self.checked - 1].verdict = Err(Unfit::Batch(bad)),
+                Err(bad) => self.request.parts[self.checked - 1].validity = Err(Unfit::Batch(bad)),
             }
             self.elsewhere = None;
         }
@@ -188,8 +188,8 @@ impl Checking {
             Some(batch) => self.valid.push((partition, batch.map_err(Unfit::Batch)?)),
             None => {
                 let fairness = wire.config.fairness.clone();
-                let verdict = validate_elsewhere(fairness, client.user(), bytes(), rules, wall);
-                self.elsewhere = Some((partition, verdict));
+                let validity = validate_elsewhere(fairness, client.user(), bytes(), rules, wall);
+                self.elsewhere = Some((partition, validity));
             }
         }
         Ok(topic.settings.timestamp_type)

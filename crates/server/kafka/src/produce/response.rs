@@ -93,7 +93,7 @@ impl Produce {
         part: &Part,
         results: &mut impl Iterator<Item = Result<Appended, Refusal>>,
     ) -> Outcome {
-        let timestamp_type = match part.verdict {
+        let timestamp_type = match part.validity {
             Ok(timestamp_type) => timestamp_type,
             Err(unfit) => return Outcome::unfit(unfit),
         };

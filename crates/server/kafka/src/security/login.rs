@@ -14,7 +14,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::Decodable;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
-use weir_access::{Denied, Hello, Identity, Mechanism, Verifier};
+use weir_access::{Denied, Hello, Mechanism, Principal, Verifier};
 use weir_node::View;
 
 use super::{Pass, Security};
@@ -70,7 +70,7 @@ struct Login<'a, V, S> {
 }
 
 impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
-    async fn run(&mut self) -> Result<Identity, Closed> {
+    async fn run(&mut self) -> Result<Principal, Closed> {
         let method = self.handshake().await?;
         let token = self.receive_token().await?;
         let outcome = match method {
@@ -116,7 +116,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         &mut self,
         mechanism: Mechanism,
         token: &[u8],
-    ) -> Result<Result<(Identity, String), Denied>, Closed> {
+    ) -> Result<Result<(Principal, String), Denied>, Closed> {
         let Ok(hello) = Hello::parse(token) else { return Ok(Err(Denied)) };
         let (identity, verifier) = self.claim(&hello.user, &[mechanism]);
         let challenged = hello.challenge(verifier, &format!("{:032x}", rand::random::<u128>()));
@@ -124,7 +124,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         Ok(challenged.finish(&self.receive_token().await?).map(|proof| (identity, proof)))
     }
 
-    async fn plain(&mut self, token: &[u8]) -> Result<Identity, Denied> {
+    async fn plain(&mut self, token: &[u8]) -> Result<Principal, Denied> {
         let fields: Vec<_> = str::from_utf8(token).map_err(|_| Denied)?.splitn(3, '\0').collect();
         let [acting_as, user, password] = fields[..] else { return Err(Denied) };
         if !["", user].contains(&acting_as) {
@@ -134,7 +134,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         self.security.check(verifier, password.into()).await.map(|()| identity)
     }
 
-    fn claim(&self, user: &str, mechanisms: &[Mechanism]) -> (Identity, Verifier) {
+    fn claim(&self, user: &str, mechanisms: &[Mechanism]) -> (Principal, Verifier) {
         self.security.gate.claim((self.view)().catalog.access(), user, mechanisms)
     }
 

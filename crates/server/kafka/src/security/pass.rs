@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 
 use rustc_hash::FxHashMap;
-use weir_access::{Identity, Operation, Operations, Resource};
+use weir_access::{Operation, Operations, Principal, Resource};
 use weir_catalog::Catalog;
 use weir_types::TopicId;
 
@@ -18,7 +18,7 @@ const TOPICS_REMEMBERED: usize = 1024;
 
 #[derive(Clone)]
 pub struct Pass {
-    identity: Identity,
+    identity: Principal,
     host: IpAddr,
     /// The version of the ACLs at which the two fields below hold.
     as_of: Cell<Option<u64>>,
@@ -27,7 +27,7 @@ pub struct Pass {
 }
 
 impl Pass {
-    pub(super) fn new(identity: Identity, host: IpAddr) -> Self {
+    pub(super) fn new(identity: Principal, host: IpAddr) -> Self {
         Self {
             identity,
             host,

@@ -209,9 +209,10 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
             let members = vec![DescribedMember { instance, ..Default::default() }];
             GroupReply::Described(Description { members, ..Default::default() })
         }
-        GroupRequest::List { .. } => {
-            GroupReply::Listed(vec![Listing { state: GroupState::Stable, ..Default::default() }])
-        }
+        GroupRequest::List { .. } => GroupReply::Listed(vec![GroupListing {
+            state: GroupState::Stable,
+            ..Default::default()
+        }]),
     }
 }
 

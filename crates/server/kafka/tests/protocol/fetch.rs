@@ -22,10 +22,10 @@ fn partitions(response: &FetchResponse) -> Vec<&PartitionData> {
 
 /// The index, error code, high watermark and records of each partition.
 fn said(response: &FetchResponse) -> Vec<(i32, i16, i64, Bytes)> {
-    let brief = |p: &PartitionData| {
+    let assignment = |p: &PartitionData| {
         (p.partition_index, p.error_code, p.high_watermark, p.records.clone().unwrap())
     };
-    partitions(response).into_iter().map(brief).collect()
+    partitions(response).into_iter().map(assignment).collect()
 }
 
 /// Answers for the node, and returns the index and offset of each partition that it was asked for.
@@ -257,8 +257,8 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
     client.receive::<FetchResponse>().await;
 
     let archive =
-        |slot| fake.apply(Command::Archived { slot, through: fake.view().catalog.version() });
-    if let Err(Rejection::WrongSlot { next }) = archive(Default::default()) {
+        |segment| fake.apply(Command::Archived { segment, through: fake.view().catalog.version() });
+    if let Err(Rejection::WrongSegment { next }) = archive(Default::default()) {
         archive(next).unwrap();
     }
     client.send(&request, 12).await;

@@ -3,6 +3,7 @@
 //! Time is paused, so a test that would hang instead jumps to its timeout and fails.
 
 mod admin;
+mod admission;
 mod bad_input;
 mod client;
 mod fake;
@@ -13,5 +14,4 @@ mod memory;
 mod offsets;
 mod produce;
 mod security;
-mod turnstile;
 mod versions;

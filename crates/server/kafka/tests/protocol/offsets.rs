@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
-use weir_catalog::{Command, SlotNumber};
+use weir_catalog::{ArchiveSegmentNumber, Command};
 use weir_kafka::Backend;
 use weir_node::{Found, Lookup, Reply, Request};
 use weir_types::{
@@ -99,7 +99,7 @@ async fn a_search_by_time_does_not_wait_for_a_hole_to_be_sealed() {
     })
     .unwrap();
     let through = fake.view().catalog.version();
-    fake.apply(Command::Archived { slot: SlotNumber::FIRST, through }).unwrap();
+    fake.apply(Command::Archived { segment: ArchiveSegmentNumber::FIRST, through }).unwrap();
     // As the cold reader does when it is asked for more than the history holds.
     fake.cold_search.set(None);
 

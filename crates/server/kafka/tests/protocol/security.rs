@@ -4,7 +4,9 @@ use bytes::{Buf, Bytes};
 use kafka_protocol::messages::*;
 use tokio::runtime::Handle;
 use weir_access::Operation::{self, *};
-use weir_access::{Acl, Change, Gate, Kind, Mechanism, Pattern, Permission, Secret, Verifier};
+use weir_access::{
+    AccessChange, Acl, Gate, Mechanism, Pattern, Permission, ResourceKind, Secret, Verifier,
+};
 use weir_catalog::Command;
 use weir_kafka::{Closed, Security, Wire, WireConfig};
 
@@ -22,16 +24,17 @@ fn set_password(fake: &Fake, user: &str, password: Option<&str>) {
         password.map(|p| Verifier::of_password(Mechanism::Sha256, p.as_bytes(), b"s", 1));
     let credential = verifier.map(|verifier| gate().credential(user, verifier, [0; 12]));
     let credentials = [(Mechanism::Sha256, credential)].into();
-    fake.apply(Command::Access(Change::Passwords { user: user.into(), credentials })).unwrap();
+    fake.apply(Command::Access(AccessChange::Passwords { user: user.into(), credentials }))
+        .unwrap();
 }
 
-fn add(fake: &Fake, permission: Permission, (kind, operation): (Kind, Operation)) {
+fn add(fake: &Fake, permission: Permission, (kind, operation): (ResourceKind, Operation)) {
     let (pattern, name, user) = (Pattern::Literal, "*".into(), "van".into());
     let acl = Acl { kind, pattern, name, user, host: None, operation, permission };
-    fake.apply(Command::Access(Change::AddAcl(acl))).unwrap();
+    fake.apply(Command::Access(AccessChange::AddAcl(acl))).unwrap();
 }
 
-fn stranger(fake: &Fake, has_tls: bool) -> Client {
+fn unauthenticated(fake: &Fake, has_tls: bool) -> Client {
     let security = Some(Arc::new(Security::new(gate(), has_tls, Handle::current())));
     Client::on(&Wire::new(fake.clone(), WireConfig { security, ..WireConfig::default() }))
 }
@@ -42,7 +45,7 @@ fn plain() -> SaslHandshakeRequest {
 
 async fn logged_in(fake: &Fake, user: &str) -> Client {
     set_password(fake, user, Some("pencil"));
-    let mut client = stranger(fake, true);
+    let mut client = unauthenticated(fake, true);
     client.call(&plain(), 1).await;
     let token = format!("\0{user}\0pencil").into();
     let request = SaslAuthenticateRequest::default().with_auth_bytes(token);
@@ -79,7 +82,7 @@ async fn every_request() -> Vec<(ApiKey, Vec<u8>)> {
         frames.into_iter().map(|frame| ((&frame[4..]).get_i16().try_into().unwrap(), frame));
     let mut requests: Vec<(ApiKey, Vec<u8>)> = keyed.collect();
 
-    let offered = stranger(&Fake::new(), true).call(&ApiVersionsRequest::default(), 3).await;
+    let offered = unauthenticated(&Fake::new(), true).call(&ApiVersionsRequest::default(), 3).await;
     let untried = offered.api_keys.iter().map(|api| api.api_key.try_into().unwrap());
     let untried: Vec<ApiKey> = untried.filter(|&api| requests.iter().all(|r| r.0 != api)).collect();
     assert_eq!(untried, [ApiKey::SaslHandshake, ApiKey::SaslAuthenticate]);
@@ -88,9 +91,9 @@ async fn every_request() -> Vec<(ApiKey, Vec<u8>)> {
 }
 
 /// Kafka's table of what each request takes.
-fn needs(api: ApiKey) -> Vec<(Kind, Operation)> {
+fn needs(api: ApiKey) -> Vec<(ResourceKind, Operation)> {
     use ApiKey as Api;
-    use Kind::{Cluster, Group, Topic};
+    use ResourceKind::{Cluster, Group, Topic};
     match api {
         Api::Produce | Api::InitProducerId => vec![(Topic, Write)],
         Api::Fetch => vec![(Topic, Read)],
@@ -121,7 +124,7 @@ async fn no_request_is_served_before_a_login() {
     for (api, frame) in every_request().await {
         for has_shaken_hands in [false, true] {
             let fake = Fake::by_hand();
-            let mut client = stranger(&fake, true);
+            let mut client = unauthenticated(&fake, true);
             if has_shaken_hands {
                 client.call(&plain(), 1).await;
             }
@@ -147,7 +150,7 @@ async fn no_request_without_an_acl_reaches_the_node() {
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn each_request_takes_the_acls_that_it_takes_in_kafka() {
     for (api, frame) in every_request().await {
-        let answer = async |user, acls: &[(Permission, (Kind, Operation))]| {
+        let answer = async |user, acls: &[(Permission, (ResourceKind, Operation))]| {
             let fake = Fake::new();
             acls.iter().for_each(|&(permission, what)| add(&fake, permission, what));
             response(&mut logged_in(&fake, user).await, &frame).await
@@ -174,7 +177,7 @@ async fn a_change_of_access_holds_for_connections_that_are_open() {
     let (fake, request) = (Fake::new(), produce(&[("scans", 0, batch(5))]));
     let mut client = logged_in(&fake, "van").await;
     for (permission, code) in [(Permission::Allow, 0), (Permission::Deny, 29)] {
-        add(&fake, permission, (Kind::Topic, Write));
+        add(&fake, permission, (ResourceKind::Topic, Write));
         let produced = client.call(&request, 9).await;
         assert_eq!(produced.responses[0].partition_responses[0].error_code, code);
     }
@@ -185,19 +188,19 @@ async fn a_change_of_access_holds_for_connections_that_are_open() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn a_stranger_gets_a_small_frame_and_a_deadline() {
-    let mut client = stranger(&Fake::new(), true);
+async fn an_unauthenticated_client_gets_a_small_frame_and_a_deadline() {
+    let mut client = unauthenticated(&Fake::new(), true);
     client.write(&5000_u32.to_be_bytes()).await;
     assert!(matches!(client.closed().await, Closed::ImpossibleSize { size: 5000 }));
 
-    let mut client = stranger(&Fake::new(), true);
+    let mut client = unauthenticated(&Fake::new(), true);
     client.call(&ApiVersionsRequest::default(), 3).await;
     assert!(matches!(client.closed().await, Closed::LoginFailed("it took too long")));
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn plain_is_refused_without_tls() {
-    let refusal = stranger(&Fake::new(), false).call(&plain(), 1).await;
+    let refusal = unauthenticated(&Fake::new(), false).call(&plain(), 1).await;
     assert_eq!((refusal.error_code, refusal.mechanisms.len()), (33, 2));
 }
 
@@ -208,7 +211,7 @@ async fn after_the_oldest_handshake_tokens_travel_bare() {
     for (token, is_right) in
         [("\0van\0pencil", true), ("\0van\0pen", false), ("boss\0van\0pencil", false)]
     {
-        let mut client = stranger(&fake, true);
+        let mut client = unauthenticated(&fake, true);
         client.call(&plain(), 0).await;
         client.write(&sized(token.as_bytes())).await;
         assert_eq!(client.read_frame().await.is_ok(), is_right);

@@ -9,9 +9,9 @@ use super::Schedule;
 use crate::ConsumerId;
 use crate::budget::Reservation;
 use crate::cache::{BlockId, weight};
+use crate::coalesced_get::{CoalescedGet, GetLimits};
 use crate::consumer::{CursorKey, Rank};
 use crate::cursor::Need;
-use crate::haul::{Haul, HaulLimits};
 
 /// A GET that may start now.
 pub(crate) struct Grant {
@@ -35,12 +35,12 @@ impl Schedule {
                 self.claim_for(id, &[key]);
                 continue;
             }
-            let limits = HaulLimits { any: self.config.joined_bytes(), reading_ahead: ahead_room };
-            let haul = Haul::around(consumer, key, extent, &self.cache, limits);
-            let reservation = self.cache.reserve(weight(&haul.extents))?;
-            let block = self.cache.expect(haul.extents.clone());
-            self.claim_for(id, &haul.claimants);
-            return Some(Grant { block, extents: haul.extents, reservation });
+            let limits = GetLimits { any: self.config.joined_bytes(), reading_ahead: ahead_room };
+            let get = CoalescedGet::around(consumer, key, extent, &self.cache, limits);
+            let reservation = self.cache.reserve(weight(&get.extents))?;
+            let block = self.cache.expect(get.extents.clone());
+            self.claim_for(id, &get.claimants);
+            return Some(Grant { block, extents: get.extents, reservation });
         }
     }
 

@@ -22,10 +22,10 @@ pub fn start(_: u64) -> Box<dyn Target> {
         let keys = bucket.keys().into_iter().filter(|key| key.starts_with(prefix));
         keys.filter_map(|key| Some((key.clone(), bucket.peek(&key)?))).collect()
     };
-    let (slots, snapshots) = (named("archive/slots"), named("archive/snapshots"));
+    let (segments, snapshots) = (named("archive/slots"), named("archive/snapshots"));
     let newest = snapshots.last().expect("the keeper has taken a snapshot");
     let number = |key: &str| key[key.len() - 20..].to_owned();
-    let later = slots.iter().filter(|(key, _)| number(key) >= number(&newest.0));
+    let later = segments.iter().filter(|(key, _)| number(key) >= number(&newest.0));
     let late = [newest].into_iter().chain(later).cloned().collect();
     Box::new(Archive { stages: [runtime.block_on(young(past)), late], runtime })
 }

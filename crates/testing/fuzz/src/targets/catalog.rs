@@ -37,7 +37,7 @@ impl Target for Catalogs {
         for command in [command].into_iter().chain(later).chain([revive]) {
             let _ = catalog.apply(command);
         }
-        for partition in catalog.brief(SHARD).partitions {
+        for partition in catalog.assignment(SHARD).partitions {
             catalog.past_holes(partition.id, Offset(0));
         }
         let _ = (catalog.voters(), catalog.shard_of_group("g"));

@@ -147,7 +147,7 @@ async fn read_all(bucket: &MemoryBucket, history: &History, key: ObjectKey) -> b
         let _ = sweep(bucket, history, SHARD, &|_| Some(Offset(3)), 4).await;
         let below = ObjectKey { kind: Kind::Data(0), ..key };
         let _ = Judge::new(bucket, history, key.range.cluster, Generation(0))
-            .verdict(&below, Incarnation(0))
+            .status(&below, Incarnation(0))
             .await;
     }
     let start = Offset(if matches!(key.kind, Kind::Index(_)) { 6 } else { 8 });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_group::{Committed, GroupChange};
-use weir_shard::{Command, Shard};
+use weir_shard::{Shard, ShardCommand};
 use weir_types::*;
 use weir_wal::{Entry, EntryKind};
 
@@ -18,17 +18,18 @@ struct Shards {
 
 pub fn start(_: u64) -> Box<dyn Target> {
     let sealed = crate::runtime().block_on(Sealed::new());
-    let adopt =
-        |catalog: &weir_catalog::Catalog| Command::Adopt(catalog.brief(SHARD)).encode().to_vec();
+    let adopt = |catalog: &weir_catalog::Catalog| {
+        ShardCommand::Adopt(catalog.assignment(SHARD)).encode().to_vec()
+    };
     let produce = |first| {
-        let (mut intake, now) = (weir_shard::Intake::default(), weir_types::Moment::START);
-        let queued = intake.push(now, PartitionId::default(), batch(Compression::None, first), ());
-        let packed = queued.ok().and_then(|()| intake.pack(now, 0.0, 1 << 30, |_| Some(1 << 30)));
+        let (mut queue, now) = (weir_shard::ProposalQueue::default(), weir_types::Moment::START);
+        let queued = queue.push(now, PartitionId::default(), batch(Compression::None, first), ());
+        let packed = queued.ok().and_then(|()| queue.pack(now, 0.0, 1 << 30, |_| Some(1 << 30)));
         packed.expect("an empty log has room").data.to_vec()
     };
     let committed = Committed { offset: Offset(1), leader_epoch: Some(1), metadata: "m".into() };
     let (group, offsets) = (|| "g".to_owned(), vec![(SCANS, committed)]);
-    let change = |change| Command::Group(change).encode().to_vec();
+    let change = |change| ShardCommand::Group(change).encode().to_vec();
     let entries = vec![
         adopt(&sealed.past[4].0),
         produce(0),
@@ -38,12 +39,12 @@ pub fn start(_: u64) -> Box<dyn Target> {
             from_member: true,
             offsets,
         }),
-        change(GroupChange::Roster {
+        change(GroupChange::GroupMetadata {
             group: group(),
             charge: Default::default(),
-            roster: Default::default(),
+            group_metadata: Default::default(),
         }),
-        Command::Cut { age: Duration::from_secs(1) }.encode().to_vec(),
+        ShardCommand::Cut { age: Duration::from_secs(1) }.encode().to_vec(),
         produce(2),
         change(GroupChange::DeleteOffsets { group: group(), partitions: vec![SCANS] }),
         adopt(
@@ -51,12 +52,12 @@ pub fn start(_: u64) -> Box<dyn Target> {
                 .past
                 .iter()
                 .map(|(catalog, _)| catalog)
-                .rfind(|c| !c.brief(SHARD).passages.is_empty())
+                .rfind(|c| !c.assignment(SHARD).move_roles.is_empty())
                 .expect("one has moved"),
         ),
-        Command::Freeze.encode().to_vec(),
-        Command::Thaw.encode().to_vec(),
-        Command::EvictProducers(vec![(SCANS, weir_shard::Rows { known: 1, temporary: 0 })])
+        ShardCommand::Freeze.encode().to_vec(),
+        ShardCommand::Thaw.encode().to_vec(),
+        ShardCommand::EvictProducers(vec![(SCANS, weir_shard::Rows { known: 1, temporary: 0 })])
             .encode()
             .to_vec(),
         change(GroupChange::Tick(Duration::from_secs(1))),

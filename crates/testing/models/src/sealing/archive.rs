@@ -1,6 +1,6 @@
 //! The bucket, and how a catalog is read back from it.
 
-pub const MOST_SLOTS: usize = 10;
+pub const MOST_SEGMENTS: usize = 10;
 
 /// The cluster that was founded, or the one that is restored from its bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,7 +43,7 @@ pub struct Version {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Slot {
+pub enum ArchiveSegment {
     Commands { after: u8, through: Version },
     Claim,
 }
@@ -51,9 +51,9 @@ pub enum Slot {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Bucket {
     pub objects: Objects,
-    pub slots: [Option<Slot>; MOST_SLOTS],
+    pub segments: [Option<ArchiveSegment>; MOST_SEGMENTS],
     /// By the slot at which replay goes on.
-    pub snapshots: [Option<Version>; MOST_SLOTS],
+    pub snapshots: [Option<Version>; MOST_SEGMENTS],
 }
 
 /// A replay of the archive that has got as far as slot `next`.
@@ -65,11 +65,11 @@ pub struct Replay {
 
 impl Replay {
     /// `None` if the slot does not follow from the ones before it.
-    pub fn then(self, slot: Slot) -> Option<Self> {
-        let version = match slot {
-            Slot::Claim => self.version,
-            Slot::Commands { after, .. } if after > self.version.commands => return None,
-            Slot::Commands { through, .. } => through.max(self.version),
+    pub fn then(self, segment: ArchiveSegment) -> Option<Self> {
+        let version = match segment {
+            ArchiveSegment::Claim => self.version,
+            ArchiveSegment::Commands { after, .. } if after > self.version.commands => return None,
+            ArchiveSegment::Commands { through, .. } => through.max(self.version),
         };
         Some(Self { next: self.next + 1, version })
     }
@@ -78,16 +78,18 @@ impl Replay {
 impl Bucket {
     /// Newest first.
     pub fn snapshot_numbers(&self) -> impl Iterator<Item = u8> {
-        (0..MOST_SLOTS as u8).rev().filter(|&number| self.snapshots[usize::from(number)].is_some())
+        (0..MOST_SEGMENTS as u8)
+            .rev()
+            .filter(|&number| self.snapshots[usize::from(number)].is_some())
     }
 
-    pub fn slot(&self, number: u8) -> Option<Slot> {
-        self.slots[usize::from(number)]
+    pub fn segment(&self, number: u8) -> Option<ArchiveSegment> {
+        self.segments[usize::from(number)]
     }
 
     /// Creates the slot unless it is taken, and says what it holds then.
-    pub fn fill(&mut self, number: u8, slot: Slot) -> Slot {
-        *self.slots[usize::from(number)].get_or_insert(slot)
+    pub fn fill(&mut self, number: u8, segment: ArchiveSegment) -> ArchiveSegment {
+        *self.segments[usize::from(number)].get_or_insert(segment)
     }
 
     pub fn begin_replay(&self) -> Replay {
@@ -99,8 +101,8 @@ impl Bucket {
     /// What a restore would find if nothing else moved. `None` if it would meet a gap.
     pub fn replay(&self) -> Option<Version> {
         let mut replay = self.begin_replay();
-        while (replay.next..MOST_SLOTS as u8).any(|number| self.slot(number).is_some()) {
-            replay = replay.then(self.slot(replay.next)?)?;
+        while (replay.next..MOST_SEGMENTS as u8).any(|number| self.segment(number).is_some()) {
+            replay = replay.then(self.segment(replay.next)?)?;
         }
         Some(replay.version)
     }

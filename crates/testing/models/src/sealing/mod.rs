@@ -10,7 +10,7 @@ mod world;
 
 use stateright::{Model, Property};
 
-use archive::{Generation, Object, Slot, Version};
+use archive::{ArchiveSegment, Generation, Object, Version};
 use world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,9 +26,9 @@ pub enum Rule {
     /// Slots are create-only.
     CreateOnly,
     /// A keeper whose slot was taken goes on from what that holds.
-    ReadTheSlot,
+    ReadTheSegment,
     /// `Archived` is believed only of the next slot.
-    NextSlotOnly,
+    NextSegmentOnly,
     /// A generation prunes only the slots after its claim.
     KeepTheClaim,
     /// A restore checks that its claim did not land in a slot that had been pruned.
@@ -42,8 +42,8 @@ impl Rule {
         Self::DeleteAfterArchive,
         Self::SpareThePending,
         Self::CreateOnly,
-        Self::ReadTheSlot,
-        Self::NextSlotOnly,
+        Self::ReadTheSegment,
+        Self::NextSegmentOnly,
         Self::KeepTheClaim,
         Self::CheckTheClaim,
     ];
@@ -62,11 +62,11 @@ pub struct Sealing {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Deed {
-    Fill { by: Generation, number: u8, slot: Slot },
+    Fill { by: Generation, number: u8, segment: ArchiveSegment },
     Report { number: u8, through: Version },
     Snapshot { number: u8, version: Version },
     DeleteSnapshot(u8),
-    DeleteSlot(u8),
+    DeleteSegment(u8),
     Delete(Object),
 }
 

@@ -1,6 +1,8 @@
 //! One shard, its catalog and the bucket, and the same again after a restore.
 
-use super::archive::{Bucket, Generation, MOST_SLOTS, Object, Objects, Replay, Slot, Version};
+use super::archive::{
+    ArchiveSegment, Bucket, Generation, MOST_SEGMENTS, Object, Objects, Replay, Version,
+};
 use super::{Deed, Rule, Sealing, Step};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -19,9 +21,9 @@ pub struct World {
 struct Catalog {
     commands: Vec<Command>,
     archived: u8,
-    next_slot: u8,
+    next_segment: u8,
     /// The first that it may prune.
-    own_slots: u8,
+    own_segments: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -99,7 +101,7 @@ impl World {
     pub(super) fn has_done_all(&self, model: &Sealing) -> bool {
         let newest = &self.catalogs[self.catalogs.len() - 1];
         usize::from(newest.archived) == model.commands
-            && self.bucket.slot(0).is_none()
+            && self.bucket.segment(0).is_none()
             && (self.restore == Restore::Done) == model.restores
     }
 
@@ -133,20 +135,24 @@ impl World {
     /// What a keeper that sees the catalog as it is now may set out to do.
     fn decisions(&self, model: &Sealing, generation: Generation, decide: &mut dyn FnMut(Deed)) {
         let catalog = &self.catalogs[generation as usize];
-        let (number, after) = (catalog.next_slot, catalog.archived);
+        let (number, after) = (catalog.next_segment, catalog.archived);
         let version = Version { generation, commands: catalog.commands.len() as u8 };
-        if after < version.commands && usize::from(number) + 1 < MOST_SLOTS {
-            let slot = Slot::Commands { after, through: version };
-            decide(Deed::Fill { by: generation, number, slot });
+        if after < version.commands && usize::from(number) + 1 < MOST_SEGMENTS {
+            let segment = ArchiveSegment::Commands { after, through: version };
+            decide(Deed::Fill { by: generation, number, segment });
         }
         if number > 0 && self.bucket.snapshots[usize::from(number)].is_none() {
             decide(Deed::Snapshot { number, version: Version { generation, commands: after } });
         }
 
         let mut older = self.bucket.snapshot_numbers().filter(|&n| n <= number).skip(1);
-        let first = if model.keeps(Rule::KeepTheClaim) { catalog.own_slots } else { 0 };
-        let covered = (first..older.next().unwrap_or(0)).filter(|&n| self.bucket.slot(n).is_some());
-        covered.map(Deed::DeleteSlot).chain(older.map(Deed::DeleteSnapshot)).for_each(&mut *decide);
+        let first = if model.keeps(Rule::KeepTheClaim) { catalog.own_segments } else { 0 };
+        let covered =
+            (first..older.next().unwrap_or(0)).filter(|&n| self.bucket.segment(n).is_some());
+        covered
+            .map(Deed::DeleteSegment)
+            .chain(older.map(Deed::DeleteSnapshot))
+            .for_each(&mut *decide);
 
         let proof = catalog.seen(model.keeps(Rule::DeleteAfterArchive));
         for object in objects(model).filter(|&object| self.bucket.objects.has(object)) {
@@ -190,13 +196,13 @@ impl World {
 
     fn carry_out(&mut self, model: &Sealing, deed: Deed) {
         match deed {
-            Deed::Fill { by, number, slot } => {
+            Deed::Fill { by, number, segment } => {
                 if !model.keeps(Rule::CreateOnly) {
-                    self.bucket.slots[usize::from(number)] = None;
+                    self.bucket.segments[usize::from(number)] = None;
                 }
-                let held = self.bucket.fill(number, slot);
-                let believed = if model.keeps(Rule::ReadTheSlot) { held } else { slot };
-                if let Slot::Commands { through, .. } = believed
+                let held = self.bucket.fill(number, segment);
+                let believed = if model.keeps(Rule::ReadTheSegment) { held } else { segment };
+                if let ArchiveSegment::Commands { through, .. } = believed
                     && through.generation == by
                 {
                     self.begin(Deed::Report { number, through });
@@ -204,15 +210,15 @@ impl World {
             }
             Deed::Report { number, through } => {
                 let catalog = &mut self.catalogs[through.generation as usize];
-                if number == catalog.next_slot || !model.keeps(Rule::NextSlotOnly) {
-                    (catalog.next_slot, catalog.archived) = (number + 1, through.commands);
+                if number == catalog.next_segment || !model.keeps(Rule::NextSegmentOnly) {
+                    (catalog.next_segment, catalog.archived) = (number + 1, through.commands);
                 }
             }
             Deed::Snapshot { number, version } => {
                 self.bucket.snapshots[usize::from(number)].get_or_insert(version);
             }
             Deed::DeleteSnapshot(number) => self.bucket.snapshots[usize::from(number)] = None,
-            Deed::DeleteSlot(number) => self.bucket.slots[usize::from(number)] = None,
+            Deed::DeleteSegment(number) => self.bucket.segments[usize::from(number)] = None,
             Deed::Delete(object) => self.bucket.objects.set(object, false),
         }
     }
@@ -224,18 +230,20 @@ impl World {
             Restore::Unstarted => {
                 Restore::Reading { replay: self.bucket.begin_replay(), snapshot: newest }
             }
-            Restore::Reading { replay, snapshot } => match self.bucket.slot(replay.next) {
-                Some(slot) => Restore::Reading { replay: replay.then(slot)?, snapshot },
+            Restore::Reading { replay, snapshot } => match self.bucket.segment(replay.next) {
+                Some(segment) => Restore::Reading { replay: replay.then(segment)?, snapshot },
                 None if snapshot != newest => Restore::Unstarted,
                 None => Restore::Claiming { replay, first_tried: replay.next },
             },
-            Restore::Claiming { replay, .. } if usize::from(replay.next) + 2 >= MOST_SLOTS => None?,
+            Restore::Claiming { replay, .. } if usize::from(replay.next) + 2 >= MOST_SEGMENTS => {
+                None?
+            }
             Restore::Claiming { replay, first_tried } => {
-                let held = self.bucket.fill(replay.next, Slot::Claim);
+                let held = self.bucket.fill(replay.next, ArchiveSegment::Claim);
                 let replay = replay.then(held)?;
                 match held {
-                    Slot::Claim => Restore::Checking { replay, first_tried },
-                    Slot::Commands { .. } => Restore::Claiming { replay, first_tried },
+                    ArchiveSegment::Claim => Restore::Checking { replay, first_tried },
+                    ArchiveSegment::Commands { .. } => Restore::Claiming { replay, first_tried },
                 }
             }
             Restore::Checking { first_tried, .. }
@@ -248,8 +256,8 @@ impl World {
                 self.catalogs.push(Catalog {
                     commands,
                     archived,
-                    next_slot: next,
-                    own_slots: next,
+                    next_segment: next,
+                    own_segments: next,
                 });
                 Restore::Done
             }

@@ -69,7 +69,7 @@ pub async fn command(
 ) -> Option<Result<Outcome, Rejection>> {
     let broker = any_broker(world, cluster)?;
     world.note(format_args!("{} is asked {command:?}", broker.id));
-    match patiently(broker.desk.ask(Request::Catalog(command))).await? {
+    match patiently(broker.node_client.ask(Request::Catalog(command))).await? {
         Reply::Catalog(outcome) => outcome.ok(),
         other => panic!("a command got {other:?}"),
     }
@@ -101,7 +101,7 @@ impl Passing {
         if let Some((old, era)) = self.deleted.take_if(|_| self.id.is_some())
             && era == world.oracle.borrow().era()
         {
-            world.counts.borrow_mut().namesakes += 1;
+            world.counts.borrow_mut().recreated_topics += 1;
             spawn_local(write_to_replaced(world.clone(), old, era));
         }
     }

@@ -57,7 +57,7 @@ pub async fn look_up(world: &Rc<World>, partition: PartitionId, lookup: Lookup) 
     let watch_groups = watch_groups(world, &broker, expected);
     world.note(format_args!("{} is asked for {lookup:?} of {expected:?}", broker.id));
     let (world, reply) =
-        (world.clone(), broker.desk.ask(Request::Lookup(vec![(partition, lookup)])));
+        (world.clone(), broker.node_client.ask(Request::Lookup(vec![(partition, lookup)])));
     patiently(async move {
         let reply = reply.await?;
         let Reply::Found(found) = reply else { panic!("a lookup got {reply:?}") };
@@ -70,7 +70,7 @@ pub async fn look_up(world: &Rc<World>, partition: PartitionId, lookup: Lookup) 
             world.oracle.borrow_mut().records.sealed(expected, found.sealed_end);
         }
 
-        let catalog = broker.desk.view().catalog.clone();
+        let catalog = broker.node_client.view().catalog.clone();
         let (history, sealed) = (catalog.history().clone(), found.start..found.sealed_end);
         let record = match lookup {
             Lookup::Bounds => return Some(found),
@@ -99,18 +99,20 @@ fn watch_groups(
     Expected { partition, era, .. }: Expected,
 ) -> impl FnOnce(&Found) + use<> {
     let (world, broker) = (world.clone(), broker.clone());
-    let before = broker.desk.view().catalog.clone();
+    let before = broker.node_client.view().catalog.clone();
     let neighbours = groups()
         .filter(|group| before.shard_of_group(group) == before.shard_of(partition))
         // A stale catalog may not know that the group's name was passed on.
         .filter(|group| world.oracle.borrow().offsets.is_only_on(group, before.shard_of(partition)))
         .map(|group| (group, world.oracle.borrow().offsets.floors(group)));
-    let (neighbours, tenure) = (Vec::from_iter(neighbours), before.tenure(partition));
+    let (neighbours, placement_epoch) =
+        (Vec::from_iter(neighbours), before.placement_epoch(partition));
     move |found| {
         let mut oracle = world.oracle.borrow_mut();
-        let is_same = era == oracle.era() && tenure == broker.desk.view().catalog.tenure(partition);
-        let Some(tenure) = tenure.filter(|_| is_same) else { return };
-        let stay = Stay(partition, tenure.moves);
+        let is_same = era == oracle.era()
+            && placement_epoch == broker.node_client.view().catalog.placement_epoch(partition);
+        let Some(placement_epoch) = placement_epoch.filter(|_| is_same) else { return };
+        let stay = Stay(partition, placement_epoch.moves);
         if found.sealed_end > found.start {
             oracle.offsets.sealed(stay, found.sealed_end);
         }
@@ -157,7 +159,7 @@ impl Reader {
     async fn fetch(&mut self, first: PartitionId) -> Option<()> {
         let (world, dice) = (&self.world, &self.world.dice);
         let broker = leader_of(world, &world.cluster(), first)?;
-        let view = broker.desk.view();
+        let view = broker.node_client.view();
         let is_led =
             |id| view.catalog.shard_of(id).and_then(|shard| view.leader(shard)).map(|l| l.broker);
         let (mut partitions, mut expectations) = (Vec::new(), Vec::new());
@@ -180,7 +182,7 @@ impl Reader {
             keeps_up: dice.pick(&[false, true]),
         };
         world.note(format_args!("{} is asked {fetch:?}", broker.id));
-        let reply = broker.desk.ask(Request::Fetch(fetch.clone()));
+        let reply = broker.node_client.ask(Request::Fetch(fetch.clone()));
 
         let (world, consumer) = (world.clone(), self.id);
         let places = patiently(async move {
@@ -224,7 +226,7 @@ async fn take(
             pieces.into_vec()
         }
         Records::Cold => {
-            let history = broker.desk.view().catalog.history().clone();
+            let history = broker.node_client.view().catalog.history().clone();
             let read = broker.cold.read(history, consumer, partition, offset, max_bytes).await;
             world.counts.borrow_mut().cold_reads += u64::from(read.is_ok());
             read.inspect_err(|why| world.note(format_args!("a cold read fails: {why}"))).ok()?
@@ -240,7 +242,7 @@ fn take_bounds(
     expected: Expected,
     bounds: std::ops::Range<Offset>,
 ) {
-    let (records, view) = (&mut world.oracle.borrow_mut().records, broker.desk.view());
+    let (records, view) = (&mut world.oracle.borrow_mut().records, broker.node_client.view());
     let settings = view.catalog.topic_by_id(expected.partition.topic).map(|topic| &topic.settings);
     if let Some(settings) = settings.filter(|settings| settings.retention_bytes.is_none()) {
         records.check_start(expected.partition, bounds.start, settings.retention, world.wall());

@@ -36,8 +36,8 @@ pub async fn run(world: Rc<World>, group: &'static str) {
                 0 | 1 => commit(&world, group, Some(caller.clone())).await,
                 2 | 3 => fetch_offsets(&world, group).await,
                 _ => {
-                    let beat = Heartbeat { group: group.into(), caller: caller.clone() };
-                    ask(&world, group, GroupRequest::Heartbeat(beat)).await
+                    let heartbeat = Heartbeat { group: group.into(), caller: caller.clone() };
+                    ask(&world, group, GroupRequest::Heartbeat(heartbeat)).await
                 }
             };
             if matches!(reply, Some(GroupReply::Refused(_))) {
@@ -132,7 +132,7 @@ async fn commit(
     caller: Option<Caller>,
 ) -> Option<GroupReply> {
     let broker = coordinator(world, group)?;
-    let catalog = broker.desk.view().catalog.clone();
+    let catalog = broker.node_client.view().catalog.clone();
     let partitions = catalog.topics().filter(|topic| is_kept(topic)).flat_map(|t| t.partitions());
     let partition = world.dice.shuffled(partitions).pop()?;
     let reached = world.oracle.borrow().records.reached(partition);
@@ -219,7 +219,9 @@ fn send(
     request: GroupRequest,
 ) -> Option<impl Future<Output = Option<GroupReply>> + use<>> {
     world.note(format_args!("{} is asked {request:?}", to.id));
-    let reply = to.desk.ask(Request::Group(to.desk.view().catalog.shard_of_group(group)?, request));
+    let reply = to
+        .node_client
+        .ask(Request::Group(to.node_client.view().catalog.shard_of_group(group)?, request));
     Some(async {
         match reply.await? {
             Reply::Group(reply) => reply.ok(),

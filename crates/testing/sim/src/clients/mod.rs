@@ -77,7 +77,7 @@ fn leader(
     shard: impl Fn(&Catalog) -> Option<ShardId>,
 ) -> Option<Rc<Process>> {
     let asked = any_broker(world, cluster)?;
-    let view = asked.desk.view();
+    let view = asked.node_client.view();
     match view.leader(shard(&view.catalog)?).filter(|_| world.dice.chance(0.95)) {
         Some(leader) => cluster.serving().find(|process| process.id == leader.broker),
         None => Some(asked),
@@ -90,7 +90,7 @@ fn leader_of(world: &World, cluster: &Cluster, partition: PartitionId) -> Option
 
 /// Between one and `most`, if there are any.
 fn some_partitions(world: &World, cluster: &Cluster, most: usize) -> Option<Vec<PartitionId>> {
-    let view = any_broker(world, cluster)?.desk.view();
+    let view = any_broker(world, cluster)?.node_client.view();
     let mut all = world.dice.shuffled(view.catalog.topics().flat_map(|topic| topic.partitions()));
     all.truncate(world.dice.within(1..=most));
     (!all.is_empty()).then_some(all)

@@ -48,7 +48,7 @@ pub async fn write_one(world: &Rc<World>, partition: PartitionId) -> bool {
 pub async fn write_to_replaced(world: Rc<World>, topic: TopicId, era: Era) {
     let mut requests = Vec::new();
     for broker in world.cluster().serving() {
-        let view = broker.desk.view();
+        let view = broker.node_client.view();
         let Some(topic) = view.catalog.topic_by_id(topic) else { continue };
         let batches = topic.partitions().map(|to| compose(&world, to, None, 1));
         requests.push(send(&world, &broker, batches.collect(), Some(era)));
@@ -120,7 +120,7 @@ async fn session(world: &Rc<World>) -> Option<()> {
 }
 
 pub(super) async fn producer_id(world: &Rc<World>, cluster: &Cluster) -> Option<ProducerId> {
-    let reply = patiently(any_broker(world, cluster)?.desk.ask(Request::ProducerId)).await?;
+    let reply = patiently(any_broker(world, cluster)?.node_client.ask(Request::ProducerId)).await?;
     let Reply::ProducerId(id) = reply else { panic!("a request for an id got {reply:?}") };
     let id = id.ok()?;
     world.oracle.borrow_mut().records.producers.issued(id);
@@ -157,7 +157,7 @@ pub(super) fn request(
 ) -> impl Future<Output = Option<Results>> + use<> {
     world.note(format_args!("{} is sent {ids:?}", to.id));
     let batches = ids.iter().map(|&id| world.oracle.borrow_mut().records.attempt(id)).collect();
-    let (world, reply) = (world.clone(), to.desk.ask(Request::Produce(batches)));
+    let (world, reply) = (world.clone(), to.node_client.ask(Request::Produce(batches)));
     async move {
         let reply = reply.await?;
         let Reply::Produced(results) = reply else { panic!("a produce got {reply:?}") };

@@ -154,7 +154,7 @@ impl Producer {
             return None;
         }
         let news = any_broker(&self.world, &cluster).and_then(|asked| {
-            let view = asked.desk.view();
+            let view = asked.node_client.view();
             let leader = view.leader(view.catalog.shard_of(self.partition)?)?;
             Some((view.epoch(self.partition)?, leader.broker))
         });

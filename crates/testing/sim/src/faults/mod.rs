@@ -279,7 +279,7 @@ impl Strike<'_> {
     fn leave(self) {
         let Some(process) = self.machine.process() else { return };
         process.is_leaving.set(true);
-        process.desk.tell(Event::Leave);
+        process.node_client.tell(Event::Leave);
         let wait = self.world.dice.millis_of_any_scale(500);
         self.kill_after(wait);
     }

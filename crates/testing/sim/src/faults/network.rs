@@ -53,8 +53,8 @@ impl Strike<'_> {
     pub(super) fn reset_sockets(self) {
         let peers = self.cluster.processes().filter(|peer| peer.id != self.machine.id);
         for peer in peers.filter(|_| self.world.dice.chance(0.7)) {
-            peer.desk.tell(Event::PeerClosed(self.machine.id));
-            peer.desk.tell(Event::PeerUp(self.machine.id));
+            peer.node_client.tell(Event::PeerClosed(self.machine.id));
+            peer.node_client.tell(Event::PeerUp(self.machine.id));
         }
     }
 }

@@ -67,7 +67,7 @@ pub(crate) struct Producers {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Admission {
+pub(crate) enum SequenceCheck {
     New,
     Duplicate(Offset),
     Refused(Refusal),
@@ -84,22 +84,28 @@ impl Producers {
         base: Offset,
         now: Uptime,
         rows: &mut Rows,
-    ) -> Admission {
+    ) -> SequenceCheck {
         if let Some(producer) = Arc::make_mut(&mut self.known).get_mut(&batch.producer)
             && (producer.epoch, producer.next) == (batch.epoch, batch.first)
             && Some(producer.base) >= self.leader_began
         {
             producer.remember(count, base, now);
-            return Admission::New;
+            return SequenceCheck::New;
         }
         *rows -= self.rows();
-        let admission = self.admit_rarer(batch, count, base, now);
+        let check = self.admit_rarer(batch, count, base, now);
         *rows += self.rows();
-        admission
+        check
     }
 
     /// Every batch but one that continues what its producer has written under the present leader.
-    fn admit_rarer(&mut self, batch: Sequence, count: u32, base: Offset, now: Uptime) -> Admission {
+    fn admit_rarer(
+        &mut self,
+        batch: Sequence,
+        count: u32,
+        base: Offset,
+        now: Uptime,
+    ) -> SequenceCheck {
         let id = batch.producer;
         if let Some(producer) = Arc::make_mut(&mut self.known).get_mut(&id)
             && (producer.epoch, producer.next) == (batch.epoch, batch.first)
@@ -107,12 +113,12 @@ impl Producers {
             self.earlier.keep(id, producer, now);
             self.gaps.remove(id);
             producer.remember(count, base, now);
-            return Admission::New;
+            return SequenceCheck::New;
         }
         let known = self.known.get(&id);
         let first_copy = known.and_then(|producer| producer.find(batch, count));
         if let Some(first_copy) = first_copy.or_else(|| self.earlier.find(batch, count)) {
-            return Admission::Duplicate(first_copy);
+            return SequenceCheck::Duplicate(first_copy);
         }
         let refusal = match known {
             Some(producer) if producer.epoch > batch.epoch => Some(Refusal::StaleProducerEpoch),
@@ -129,11 +135,11 @@ impl Producers {
             None => (!self.is_oldest(batch, base, now)).then_some(Refusal::UnknownProducer),
         };
         if let Some(refusal) = refusal {
-            return Admission::Refused(refusal);
+            return SequenceCheck::Refused(refusal);
         }
         self.gaps.remove(id);
         Arc::make_mut(&mut self.known).insert(id, Producer::new(batch, count, base, now));
-        Admission::New
+        SequenceCheck::New
     }
 
     /// Whether a producer that is not known has shown that it will send nothing before this batch.

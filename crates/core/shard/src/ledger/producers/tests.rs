@@ -1,10 +1,10 @@
-use super::Admission::{Duplicate, New, Refused};
+use super::SequenceCheck::{Duplicate, New, Refused};
 use super::*;
 
-const UNKNOWN: Admission = Refused(Refusal::UnknownProducer);
-const OVERTAKING: Admission = Refused(Refusal::Overtaking);
-const OUT_OF_ORDER: Admission = Refused(Refusal::OutOfOrder);
-const STALE: Admission = Refused(Refusal::StaleSequence);
+const UNKNOWN: SequenceCheck = Refused(Refusal::UnknownProducer);
+const OVERTAKING: SequenceCheck = Refused(Refusal::Overtaking);
+const OUT_OF_ORDER: SequenceCheck = Refused(Refusal::OutOfOrder);
+const STALE: SequenceCheck = Refused(Refusal::StaleSequence);
 
 /// A partition, and the producer that is writing to it.
 #[derive(Default)]
@@ -17,17 +17,17 @@ struct Partition {
 }
 
 impl Partition {
-    fn send(&mut self, first: i32, count: u32) -> Admission {
+    fn send(&mut self, first: i32, count: u32) -> SequenceCheck {
         let batch = Sequence { producer: ProducerId(self.id), epoch: self.epoch, first };
         let mut rows = self.producers.rows();
-        let admission = self.producers.admit(batch, count, self.end, self.now, &mut rows);
+        let check = self.producers.admit(batch, count, self.end, self.now, &mut rows);
         assert_eq!(rows, self.producers.rows());
-        self.end = self.end + if admission == New { count.into() } else { 0 };
-        admission
+        self.end = self.end + if check == New { count.into() } else { 0 };
+        check
     }
 
     /// Sends batches of one record.
-    fn hears<const N: usize>(&mut self, firsts: [i32; N]) -> [Admission; N] {
+    fn hears<const N: usize>(&mut self, firsts: [i32; N]) -> [SequenceCheck; N] {
         firsts.map(|first| self.send(first, 1))
     }
 

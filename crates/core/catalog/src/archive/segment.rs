@@ -1,0 +1,111 @@
+//! What one slot of the archive holds.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use weir_types::{BootId, BrokerId, CatalogVersion, Generation};
+
+use crate::backlog::Applied;
+use crate::catalog::ArchiveEnd;
+use crate::{Catalog, Founding};
+
+/// A slot's limits keep its PUT short, and bound the work of the `Archived` that follows it.
+const MAX_COMMANDS: usize = 1024;
+const MAX_BYTES: usize = 2 << 20;
+
+/// A place in the archive's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ArchiveSegmentNumber(pub u64);
+
+impl ArchiveSegmentNumber {
+    pub const FIRST: Self = Self(0);
+
+    #[must_use]
+    pub const fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    pub fn previous(self) -> Option<Self> {
+        self.0.checked_sub(1).map(Self)
+    }
+}
+
+impl fmt::Display for ArchiveSegmentNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct ArchiveSegment {
+    /// It names the cluster. Every slot has it, so that the first can be lost.
+    pub founding: Founding,
+    pub generation: Generation,
+    pub number: ArchiveSegmentNumber,
+    /// Where the slot before ended.
+    pub after: CatalogVersion,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Body {
+    Founding,
+    Commands(Vec<Applied>),
+    /// `by` tells a restore that lost its reply whether the claim is its own or a rival's.
+    Claim {
+        brokers: u16,
+        by: BootId,
+    },
+    /// Begins the catalog's next incarnation, with voters from among the brokers that are `up`.
+    Revival {
+        up: BTreeSet<BrokerId>,
+        by: BootId,
+    },
+}
+
+impl ArchiveSegment {
+    /// The version up to which this slot makes the catalog archived.
+    pub fn through(&self) -> CatalogVersion {
+        match &self.body {
+            Body::Commands(commands) => commands.last().map_or(self.after, |last| last.version),
+            Body::Founding | Body::Claim { .. } | Body::Revival { .. } => self.after,
+        }
+    }
+}
+
+impl Catalog {
+    /// What should go into the archive next, if anything.
+    pub(crate) fn segment_to_write(&self) -> Option<ArchiveSegment> {
+        self.unarchived_beyond(self.archive).map(|body| self.next_segment(body))
+    }
+
+    /// What this catalog has for the next slot of an archive that ends at `end`.
+    pub(crate) fn unarchived_beyond(&self, end: ArchiveEnd) -> Option<Body> {
+        if end.next_segment == ArchiveSegmentNumber::FIRST {
+            return Some(Body::Founding);
+        }
+        let unarchived = self.backlog.iter().skip_while(|applied| applied.version <= end.through);
+        let (mut commands, mut bytes) = (Vec::new(), 0);
+        for applied in unarchived.take(MAX_COMMANDS) {
+            if bytes >= MAX_BYTES {
+                break;
+            }
+            bytes += applied.command.len();
+            commands.push(applied.clone());
+        }
+        (!commands.is_empty()).then_some(Body::Commands(commands))
+    }
+
+    pub(crate) fn first_segment(&self) -> ArchiveSegment {
+        Self::found(self.first_founding).next_segment(Body::Founding)
+    }
+
+    pub(crate) fn next_segment(&self, body: Body) -> ArchiveSegment {
+        let generation = match body {
+            Body::Claim { .. } => self.generation.next(),
+            Body::Founding | Body::Commands(_) | Body::Revival { .. } => self.generation,
+        };
+        let (number, after) = (self.archive.next_segment, self.archive.through);
+        ArchiveSegment { founding: self.first_founding, generation, number, after, body }
+    }
+}

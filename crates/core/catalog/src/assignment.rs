@@ -1,0 +1,123 @@
+//! All that a shard needs from the catalog.
+//!
+//! Local copies of the catalog lag, each by its own amount, so a shard's state machine never looks
+//! at one. Its leader copies the brief into the shard's log whenever it changes (I1).
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use weir_types::{CatalogVersion, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId};
+
+use crate::{Catalog, Move, MoveId, PlacementEpoch, UnarchivedTopics};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ShardAssignment {
+    /// When it last changed.
+    pub version: CatalogVersion,
+    /// A brief holds for this incarnation alone. A shard that was seeded from a checkpoint finds
+    /// its predecessor's brief there, and must take no records until it has one of its own.
+    pub incarnation: Incarnation,
+    /// How far the shard's log is recorded and archived.
+    pub sealed: LogIndex,
+    pub writable: bool,
+    /// Every live topic, sorted: a shard's groups commit offsets for partitions of any shard.
+    pub topics: Vec<TopicId>,
+    /// This shard's partitions, sorted.
+    pub partitions: Vec<PartitionAssignment>,
+    /// Those of them that are moving.
+    pub move_roles: BTreeMap<PartitionId, MoveRole>,
+    /// What the shard would have to give back if the catalog were lost now. Nearly always empty.
+    pub unarchived: UnarchivedTopics,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum MoveRole {
+    Leaving(MoveId),
+    /// With the producers that the source knew.
+    Arriving(Bytes),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PartitionAssignment {
+    pub id: PartitionId,
+    /// The log start.
+    pub start: Offset,
+    /// The next offset is at least this: the end of the last archived hole.
+    pub floor: Offset,
+    pub placement_epoch: PlacementEpoch,
+}
+
+impl Catalog {
+    pub fn assignment(&self, shard: ShardId) -> ShardAssignment {
+        let archived = self.archive.through;
+        let progress = self.progress(shard);
+        ShardAssignment {
+            version: self.assignment_version(shard),
+            incarnation: progress.incarnation,
+            sealed: progress.sealed,
+            writable: self.is_writable() && progress.began <= archived,
+            topics: self.topics.ids().to_vec(),
+            partitions: self.partition_assignments(shard),
+            move_roles: self.move_roles(shard),
+            unarchived: self.unarchived_topics(),
+        }
+    }
+
+    /// How far the log of this incarnation is recorded and archived, as its brief would say.
+    pub fn sealed_through(&self, shard: ShardId, incarnation: Incarnation) -> Option<LogIndex> {
+        let progress = self.progress(shard);
+        (progress.incarnation == incarnation).then_some(progress.sealed)
+    }
+
+    /// When that shard's brief last changed, without building it.
+    pub fn assignment_version(&self, shard: ShardId) -> CatalogVersion {
+        self.progress(shard).assignment_version.max(self.assignments_version)
+    }
+
+    /// Notes that this shard's brief has changed, so that its leader copies it again.
+    pub(crate) fn rebrief(&mut self, shard: ShardId, version: CatalogVersion) {
+        if let Some(progress) = self.progress_mut(shard) {
+            progress.assignment_version = version;
+        }
+    }
+
+    fn partition_assignments(&self, shard: ShardId) -> Vec<PartitionAssignment> {
+        let mut assignments = Vec::new();
+        for topic in self.topics() {
+            for (id, (&on, &placement_epoch)) in
+                topic.partitions().zip(topic.shards.iter().zip(&topic.placement_epochs))
+            {
+                let (on, placement_epoch) =
+                    self.unarchived_hand_over(id).unwrap_or((on, placement_epoch));
+                if on != shard {
+                    continue;
+                }
+                let numbering = &topic.numberings[id.index as usize];
+                assignments.push(PartitionAssignment {
+                    id,
+                    start: numbering.start,
+                    floor: numbering.floor(self.archive.through),
+                    placement_epoch,
+                });
+            }
+        }
+        assignments
+    }
+
+    /// The source hears of a move once it is archived, and the target once its hand-over is.
+    fn move_roles(&self, shard: ShardId) -> BTreeMap<PartitionId, MoveRole> {
+        let mut move_roles = BTreeMap::new();
+        for (&partition, Move { id, from, to, producers, .. }) in self.moves.iter() {
+            let is_archived = id.0 <= self.archive.through;
+            let role =
+                match producers.as_ref().filter(|_| self.unarchived_hand_over(partition).is_none())
+                {
+                    None if *from == shard && is_archived => MoveRole::Leaving(*id),
+                    Some(producers) if *to == shard => MoveRole::Arriving(producers.clone()),
+                    _ => continue,
+                };
+            move_roles.insert(partition, role);
+        }
+        move_roles
+    }
+}

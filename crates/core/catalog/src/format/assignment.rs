@@ -1,0 +1,129 @@
+//! What a shard is told.
+
+use weir_index::{pack_partitions, rows_in, unpack_partitions};
+use weir_proto::catalog as proto;
+use weir_proto::catalog::shard_assignment;
+use weir_proto::catalog::shard_assignment::move_role::Role;
+use weir_types::format::Undecodable::Malformed;
+use weir_types::format::{Decoded, Format, live, required};
+use weir_types::{PartitionId, TopicId};
+
+use super::topics::{pack_placement_epochs, unpack_placement_epochs};
+use super::{require, rows};
+use crate::{MoveRole, PartitionAssignment, ShardAssignment, TopicOutline, UnarchivedTopics};
+
+impl Format for ShardAssignment {
+    type Proto = proto::ShardAssignment;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self {
+            version,
+            incarnation,
+            sealed,
+            writable,
+            topics,
+            partitions,
+            move_roles,
+            unarchived,
+        } = self;
+        let (log_start_offset, floor_offset) = (partitions.iter())
+            .map(|PartitionAssignment { id: _, start, floor, placement_epoch: _ }| {
+                (start.0, floor.0)
+            })
+            .unzip();
+        proto::ShardAssignment {
+            version: version.to_proto(),
+            incarnation: incarnation.to_proto(),
+            sealed_index: sealed.to_proto(),
+            is_writable: *writable,
+            topics: topics.to_proto(),
+            partitions: Some(pack_partitions(partitions.iter().map(|it| it.id))),
+            log_start_offset,
+            floor_offset,
+            placement_epochs: pack_placement_epochs(
+                partitions.iter().map(|it| &it.placement_epoch),
+            ),
+            moves: move_roles.iter().map(pack_move_role).collect(),
+            unarchived_topics: pack_unarchived_topics(unarchived),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let ids = unpack_partitions(proto.partitions)?;
+        let (starts, floors) = (proto.log_start_offset, proto.floor_offset);
+        let placement_epochs = unpack_placement_epochs(proto.placement_epochs, ids.len())?;
+        require(ids.is_sorted_by(|a, b| a < b) && proto.topics.is_sorted_by(|a, b| a < b))?;
+        let partitions = rows_in(&[ids.len(), starts.len(), floors.len()])?.map(|at| {
+            let (start, floor) = (live(starts[at])?, live(floors[at])?);
+            Ok(PartitionAssignment {
+                id: ids[at],
+                start,
+                floor,
+                placement_epoch: placement_epochs[at],
+            })
+        });
+        Ok(Self {
+            version: live(proto.version)?,
+            incarnation: live(proto.incarnation)?,
+            sealed: live(proto.sealed_index)?,
+            writable: proto.is_writable,
+            topics: live(proto.topics)?,
+            partitions: partitions.collect::<Decoded<_>>()?,
+            move_roles: proto.moves.into_iter().map(unpack_move_role).collect::<Decoded<_>>()?,
+            unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
+        })
+    }
+}
+
+fn pack_move_role((partition, role): (&PartitionId, &MoveRole)) -> shard_assignment::MoveRole {
+    let role = match role {
+        MoveRole::Leaving(id) => Role::Leaving(id.to_proto()),
+        MoveRole::Arriving(producers) => Role::Arriving(producers.clone()),
+    };
+    shard_assignment::MoveRole { partition: Some(partition.to_proto()), role: Some(role) }
+}
+
+fn unpack_move_role(proto: shard_assignment::MoveRole) -> Decoded<(PartitionId, MoveRole)> {
+    let role = match proto.role.ok_or(Malformed)? {
+        Role::Leaving(id) => MoveRole::Leaving(live(id)?),
+        Role::Arriving(producers) => MoveRole::Arriving(producers),
+    };
+    Ok((required(proto.partition)?, role))
+}
+
+pub fn pack_unarchived_topics(topics: &UnarchivedTopics) -> Vec<proto::UnarchivedTopic> {
+    topics.iter().map(pack_unarchived_topic).collect()
+}
+
+pub fn unpack_unarchived_topics(proto: Vec<proto::UnarchivedTopic>) -> Decoded<UnarchivedTopics> {
+    proto.into_iter().map(unpack_unarchived_topic).collect()
+}
+
+pub(super) fn pack_unarchived_topic(
+    (id, outline): (&TopicId, &Option<TopicOutline>),
+) -> proto::UnarchivedTopic {
+    proto::UnarchivedTopic { id: id.to_proto(), outline: outline.to_proto() }
+}
+
+pub(super) fn unpack_unarchived_topic(
+    proto: proto::UnarchivedTopic,
+) -> Decoded<(TopicId, Option<TopicOutline>)> {
+    Ok((live(proto.id)?, live(proto.outline)?))
+}
+
+impl Format for TopicOutline {
+    type Proto = proto::TopicOutline;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { name, settings, partitions } = self;
+        let (shard, first_offset) =
+            partitions.iter().map(|(shard, first)| (shard.to_proto(), first.to_proto())).unzip();
+        let settings = Some(settings.to_proto());
+        proto::TopicOutline { name: name.clone(), settings, shard, first_offset }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let partitions = rows(live(proto.shard)?, live(proto.first_offset)?)?;
+        Ok(Self { name: proto.name, settings: required(proto.settings)?, partitions })
+    }
+}

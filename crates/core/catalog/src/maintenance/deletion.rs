@@ -1,0 +1,102 @@
+//! Deletes the objects in which every extent has been released, by a log start or a topic's end.
+//!
+//! Invariant (I8): the proof comes from an archived catalog. The catalog forgets an object only
+//! after it is deleted, so the list of what to delete needs no storage of its own, and a keeper that
+//! is dropped halfway leaves its successor the same proof.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
+use weir_index::{KEYS_PER_DELETE, ObjectKey, retry, sweep};
+use weir_types::ShardId;
+
+use super::{Maintenance, Trouble};
+use crate::{Catalog, Command};
+
+const INDEX_READS_PER_STEP: usize = 16;
+
+pub(super) async fn run(maintenance: &Maintenance<'_>) {
+    // Until the catalog moves on from this version, a sweep would find nothing.
+    let mut swept = None;
+    loop {
+        let mut result = Ok(());
+        let version = maintenance.broker.catalog().version();
+        if swept != Some(version) {
+            match sweep_all(maintenance).await {
+                Ok(all_heard) => swept = all_heard.then_some(version),
+                Err(trouble) => result = Err(trouble),
+            }
+        }
+        maintenance.rest("deletion", result, maintenance.config.chore_interval).await;
+    }
+}
+
+/// Goes round the shards a step at a time, so that neither a long nor a failing one starves the
+/// rest. Returns whether the catalog heard of every step.
+async fn sweep_all(maintenance: &Maintenance<'_>) -> Result<bool, Trouble> {
+    let mut shards: Vec<_> = maintenance.broker.catalog().history().shards().collect();
+    let (mut all_heard, mut last_trouble) = (true, None);
+    while !shards.is_empty() {
+        let _turn = maintenance.deleting.lock().await;
+        let catalog = maintenance.archived_catalog().await;
+        for shard in std::mem::take(&mut shards) {
+            match step(maintenance, &catalog, shard).await {
+                Ok(Step::Finished) => {}
+                Ok(Step::More) => shards.push(shard),
+                Ok(Step::Unheard) => all_heard = false,
+                Err(trouble) => last_trouble = Some(trouble),
+            }
+        }
+    }
+    last_trouble.map_or(Ok(all_heard), Err)
+}
+
+enum Step {
+    Finished,
+    More,
+    /// The objects are gone, but the catalog may not have heard so.
+    Unheard,
+}
+
+async fn step(
+    maintenance: &Maintenance<'_>,
+    archived: &Catalog,
+    shard: ShardId,
+) -> Result<Step, Trouble> {
+    let starts = |partition| archived.start(partition);
+    let found = sweep(maintenance.bucket, archived.history(), shard, &starts, INDEX_READS_PER_STEP);
+    let Some(found) = found.await? else { return Ok(Step::Finished) };
+    maintenance.delete(archived, &found.doomed).await?;
+    Ok(match maintenance.broker.propose(Command::Swept(found.swept)).await {
+        Some(Ok(_)) if found.more => Step::More,
+        Some(Ok(_)) => Step::Finished,
+        Some(Err(_)) | None => Step::Unheard,
+    })
+}
+
+impl Maintenance<'_> {
+    /// Deletes each batch before it begins the next, at the configured rate.
+    pub(super) async fn delete(
+        &self,
+        archived: &Catalog,
+        batches: &[Vec<ObjectKey>],
+    ) -> Result<(), Trouble> {
+        if batches.iter().all(Vec::is_empty) {
+            return Ok(());
+        }
+        self.check_standing().await?;
+        let per_second = self.config.deletes_per_second.max(1);
+        // A request holds no more than a second's worth.
+        let per_request = KEYS_PER_DELETE.min(per_second as usize);
+        for keys in batches.iter().flat_map(|batch| batch.chunks(per_request)) {
+            let keys = keys.iter().filter(|key| !archived.is_seed(key));
+            let keys: Vec<_> = keys.map(ToString::to_string).collect();
+            if !keys.is_empty() {
+                let next_at = Instant::now() + Duration::from_secs(keys.len() as u64) / per_second;
+                retry(|| self.bucket.delete(&keys)).await?;
+                sleep_until(next_at).await;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,32 @@
+//! What the keeper needs from the broker that it runs in.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use weir_index::{DownloadedFront, Front};
+use weir_types::{CatalogVersion, Timestamp};
+
+use crate::{Catalog, Command, Outcome, Rejection};
+
+#[async_trait]
+pub trait LocalBroker: Send + Sync {
+    /// The catalog as this broker has applied it. It may be behind, but holds only what committed.
+    fn catalog(&self) -> Arc<Catalog>;
+
+    /// Returns once `catalog()` has a version above `since`.
+    async fn changed(&self, since: CatalogVersion);
+
+    /// Returns in bounded time, and with an answer only once `catalog()` shows the command.
+    /// `None`: its fate is unknown.
+    async fn propose(&self, command: Command) -> Option<Result<Outcome, Rejection>>;
+
+    /// A broker does this on another thread, since archiving shares the keeper's task.
+    async fn open(&self, front: DownloadedFront) -> Front {
+        front.open()
+    }
+
+    fn wall(&self) -> Timestamp;
+
+    /// Raises the chore's alarm, or with `None` clears it.
+    fn alarm(&self, task: &'static str, trouble: Option<String>);
+}

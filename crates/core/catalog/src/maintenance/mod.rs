@@ -1,0 +1,149 @@
+//! The keeper: the work on the bucket that the catalog's leader does for the whole cluster.
+//!
+//! It archives the catalog, and runs chores beside that. Each waits only for its own requests, so
+//! a chore that is slow or failing raises its alarm and holds up no archiving.
+//!
+//! Invariant: a keeper keeps nothing that matters. It may be dropped at any await, and a deposed one
+//! may run beside its successor for any length of time: each acts only on what has committed, and
+//! what it learns counts only once the catalog has accepted it.
+
+mod archiving;
+mod deletion;
+mod folding;
+mod local_broker;
+mod orphans;
+mod retention;
+mod snapshots;
+mod standing;
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+use weir_index::{Bucket, FANOUT};
+use weir_types::Generation;
+
+pub use local_broker::LocalBroker;
+
+use crate::archive::Archive;
+use crate::{ArchiveError, Catalog};
+
+#[derive(Clone, Debug)]
+pub struct MaintenanceConfig {
+    /// How often folds, retention, deletion and snapshots look for work.
+    pub chore_interval: Duration,
+    /// The wait between two listings of the whole bucket for orphans.
+    pub orphan_interval: Duration,
+    /// The wait after each step of that listing, which is about 16,000 keys.
+    pub orphan_page_pause: Duration,
+    pub deletes_per_second: u32,
+    pub segments_per_snapshot: u64,
+    /// How many roots of the index are folded into one.
+    pub fanout: usize,
+    /// Names the objects that folds write. Draw it at random for each call of [`maintain`].
+    pub seed: u64,
+}
+
+impl Default for MaintenanceConfig {
+    fn default() -> Self {
+        Self {
+            chore_interval: Duration::from_secs(10),
+            orphan_interval: Duration::from_secs(60),
+            orphan_page_pause: Duration::from_secs(1),
+            deletes_per_second: 1000,
+            segments_per_snapshot: 512,
+            fanout: FANOUT,
+            seed: 0,
+        }
+    }
+}
+
+/// Runs on the catalog's leader, which drops it when it no longer leads. It never returns.
+pub async fn maintain(
+    bucket: Arc<dyn Bucket>,
+    broker: Arc<dyn LocalBroker>,
+    config: MaintenanceConfig,
+) {
+    let maintenance =
+        Maintenance { bucket: &*bucket, broker: &*broker, config, deleting: Mutex::new(()) };
+    let by = tokio::select! {
+        biased;
+        by = maintenance.fenced() => by,
+        () = maintenance.work() => unreachable!("archiving never ends"),
+    };
+    broker.alarm(archiving::TASK, Some(ArchiveError::Fenced { by }.to_string()));
+    std::future::pending().await
+}
+
+/// Why a chore could not finish. It is shown to the operator, and the chore tries again.
+type Trouble = Box<dyn Error + Send + Sync>;
+
+struct Maintenance<'a> {
+    bucket: &'a dyn Bucket,
+    broker: &'a dyn LocalBroker,
+    config: MaintenanceConfig,
+    /// The search for orphans reads index objects that deletion removes, so the two take turns.
+    deleting: Mutex<()>,
+}
+
+impl Maintenance<'_> {
+    async fn work(&self) {
+        archiving::wait_for_usable_bucket(self).await;
+        futures::join!(
+            archiving::run(self),
+            archiving::keep_first_segment(self),
+            self.tidy(),
+            folding::run(self),
+        );
+    }
+
+    /// The chores that delete. A restored cluster's operator may still want what they would take:
+    /// records that are about to expire, or uploads that the lost cluster never archived.
+    async fn tidy(&self) {
+        while let catalog = self.broker.catalog()
+            && !catalog.is_writable()
+        {
+            self.broker.changed(catalog.version()).await;
+        }
+        futures::join!(
+            snapshots::run(self),
+            retention::run(self),
+            deletion::run(self),
+            orphans::run(self),
+        );
+    }
+
+    async fn fenced(&self) -> Generation {
+        loop {
+            let catalog = self.broker.catalog();
+            match catalog.fenced_by() {
+                Some(by) => return by,
+                None => self.broker.changed(catalog.version()).await,
+            }
+        }
+    }
+
+    /// The catalog as it is now, returned once all of it is in the archive. Whatever it proves, a
+    /// restored cluster would prove too (I8).
+    async fn archived_catalog(&self) -> Arc<Catalog> {
+        let wanted = self.broker.catalog();
+        let mut current = wanted.clone();
+        while wanted.backlog.newest().is_some_and(|newest| newest > current.archive.through) {
+            self.broker.changed(current.version()).await;
+            current = self.broker.catalog();
+        }
+        wanted
+    }
+
+    /// Raises or clears a chore's alarm, and waits until its next turn.
+    async fn rest(&self, task: &'static str, result: Result<(), Trouble>, wait: Duration) {
+        self.broker.alarm(task, result.err().map(|trouble| trouble.to_string()));
+        sleep(wait).await;
+    }
+
+    fn archive(&self) -> Archive<'_> {
+        Archive(self.bucket)
+    }
+}

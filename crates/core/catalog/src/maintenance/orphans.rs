@@ -1,0 +1,73 @@
+//! Deletes the objects that were uploaded and can never be recorded.
+//!
+//! A listing only suggests where to look: each key is judged against an archived catalog (I8), and
+//! one that cannot be judged is left alone. The listing repeats for ever, because a PUT can land
+//! at any time after it was given up. A pass over petabytes takes hours, so the catalog keeps its
+//! position, and neither an outage nor a change of leader sends it back to the start.
+
+use std::time::Duration;
+
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep};
+use weir_index::{LISTING_PAGE, Listed, Listing, ObjectKey, ObjectStatus};
+
+use super::{Maintenance, Trouble};
+use crate::Command;
+
+/// Each time costs a slot of the archive.
+const SAVE_POSITION_EVERY: Duration = Duration::from_secs(10);
+
+pub(super) async fn run(maintenance: &Maintenance<'_>) {
+    // A change of leader is what makes orphans, but their ranges are not yet sealed again.
+    sleep(maintenance.config.orphan_interval).await;
+    loop {
+        let result = search(maintenance).await;
+        maintenance.rest("orphans", result, maintenance.config.orphan_interval).await;
+    }
+}
+
+async fn search(maintenance: &Maintenance<'_>) -> Result<(), Trouble> {
+    let saved = || maintenance.broker.catalog().orphan_search.clone();
+    let mut listing = Listing::new(maintenance.bucket, saved());
+    let (mut result, mut saved_at) = (Ok(()), Instant::now());
+    loop {
+        match listing.next().await {
+            Ok(listed) => result = result.and(clear(maintenance, &listed).await),
+            Err(error) => {
+                maintenance
+                    .rest("orphans", Err(error.into()), maintenance.config.orphan_interval)
+                    .await;
+                continue;
+            }
+        }
+        // A pass takes hours, and the alarm must neither wait nor last for that long.
+        maintenance.broker.alarm("orphans", result.as_ref().err().map(Trouble::to_string));
+        let position = listing.position().cloned();
+        let is_over = position.is_none();
+        if position != saved() && (is_over || saved_at.elapsed() >= SAVE_POSITION_EVERY) {
+            maintenance.broker.propose(Command::SearchedForOrphans { position }).await;
+            saved_at = Instant::now();
+        }
+        if is_over {
+            return result;
+        }
+        sleep(maintenance.config.orphan_page_pause).await;
+    }
+}
+
+async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), Trouble> {
+    let _turn = maintenance.deleting.lock().await;
+    let archived = maintenance.archived_catalog().await;
+    let (mut judge, mut orphans) = (archived.judge(maintenance.bucket), Vec::new());
+    for page in listed.chunks(LISTING_PAGE) {
+        for key in page.iter().filter_map(|listed| ObjectKey::parse(&listed.key)) {
+            let incarnation = archived.progress(key.range.shard).incarnation;
+            if matches!(judge.status(&key, incarnation).await?, ObjectStatus::Orphan) {
+                orphans.push(key);
+            }
+        }
+        // A page takes milliseconds, and the thread is shared.
+        yield_now().await;
+    }
+    maintenance.delete(&archived, &[orphans]).await
+}

@@ -1,0 +1,237 @@
+//! Raises log starts past what a topic's retention no longer keeps. It deletes nothing itself.
+//!
+//! Finding a partition's oldest extent takes index reads, too many to repeat for every partition
+//! on every turn. So each look is remembered, and made again only when its answer can have changed.
+//! Finding the oldest record in that extent means reading it, and for that partitions take turns.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tokio::time::Instant;
+use weir_index::{Front, Keep, ReadFailure, Uncached};
+use weir_types::{Offset, PartitionId, Timestamp};
+
+use super::{Maintenance, Trouble};
+use crate::{Catalog, Command};
+
+const PARALLEL_READS: usize = 16;
+const STARTS_PER_COMMAND: usize = 256;
+/// A partition whose records expire all the time is trimmed this many times in each period of
+/// retention: every two hours if that is 90 days, and on every turn if it is an hour.
+const TRIMS_PER_RETENTION: u32 = 1000;
+/// With short retention every start is inside an extent on every turn, and reading them all would
+/// download as much as is uploaded.
+const EXTENT_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+/// What a smaller extent counts as, so that there are at most 32 GETs a second.
+const LEAST_EXTENT_BYTES: u64 = 256 << 10;
+/// A timestamp is put down to a wrong clock once it is further ahead than Kafka allows by default.
+const CLOCKS_DIFFER_BY: Duration = Duration::from_secs(3600);
+
+pub(super) async fn run(maintenance: &Maintenance<'_>) {
+    let mut trimmer = Trimmer { maintenance, looks: BTreeMap::new(), last_read: None };
+    loop {
+        let result = trimmer.trim().await;
+        maintenance.rest("retention", result, maintenance.config.chore_interval).await;
+    }
+}
+
+struct Trimmer<'a> {
+    maintenance: &'a Maintenance<'a>,
+    looks: BTreeMap<PartitionId, Look>,
+    /// The next turn's reading of extents begins after this partition.
+    last_read: Option<PartitionId>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Retention {
+    age: Option<Duration>,
+    bytes: Option<u64>,
+}
+
+/// A partition that is to be looked at.
+struct Due {
+    partition: PartitionId,
+    retention: Retention,
+    start: Offset,
+    sealed_end: Offset,
+}
+
+/// Where a partition should start, and what that was worked out from.
+struct Look {
+    at: Instant,
+    retention: Retention,
+    sealed_end: Offset,
+    front: Front,
+}
+
+impl Trimmer<'_> {
+    async fn trim(&mut self) -> Result<(), Trouble> {
+        let catalog = self.maintenance.broker.catalog();
+        // The starts differ after DeleteRecords, or if the command to raise one was lost.
+        self.looks.retain(|&partition, look| {
+            catalog.start(partition) == Some(look.front.start)
+                && Retention::of(&catalog, partition) == Some(look.retention)
+        });
+        let looked = self.look_at_what_is_due(&catalog).await;
+        let read = self.read_some_extents().await;
+        self.raise_starts().await;
+        looked.and(read)?;
+        self.held_up(&catalog).map_or(Ok(()), |trouble| Err(trouble.into()))
+    }
+
+    /// Retention removes only from the front, so it cannot pass a record from the future. That also
+    /// keeps the records of every partition that shares an object with those behind it.
+    fn held_up(&self, catalog: &Catalog) -> Option<String> {
+        let wall = self.maintenance.broker.wall();
+        let mut held_up = self.looks.iter().filter_map(|(partition, look)| {
+            let time = look.retention.age.and(look.front.oldest)?;
+            let topic = &catalog.topic_by_id(partition.topic)?.name;
+            (time - CLOCKS_DIFFER_BY > wall).then_some((
+                topic,
+                partition.index,
+                look.front.start,
+                time,
+            ))
+        });
+        let (topic, index, offset, time) = held_up.next()?;
+        let hours = time.0.abs_diff(wall.0) / 3_600_000;
+        let others = match held_up.count() {
+            0 => String::new(),
+            count => format!(" (partitions held up likewise: {count})"),
+        };
+        Some(format!(
+            "partition {index} of {topic} expires nothing from offset {offset} on, as that record is \
+             dated {hours} hours ahead{others}; copy it if you need it, delete it with \
+             kafka-delete-records.sh and the offset {}, and check the topic's \
+             message.timestamp.after.max.ms",
+            offset.next()
+        ))
+    }
+
+    /// The first step: moves starts past whole extents, by the index alone.
+    async fn look_at_what_is_due(&mut self, catalog: &Catalog) -> Result<(), ReadFailure> {
+        let (index, wall) = (&Uncached(self.maintenance.bucket), self.maintenance.broker.wall());
+        let look = |Due { partition, retention, start, sealed_end }| async move {
+            let keep = Keep { since: retention.age.map(|age| wall - age), bytes: retention.bytes };
+            let front = catalog.history().front(index, partition, start, keep).await?;
+            Ok((partition, Look { at: Instant::now(), retention, sealed_end, front }))
+        };
+        let due = self.due(catalog, wall);
+        let mut looks = stream::iter(due).map(look).buffer_unordered(PARALLEL_READS);
+        let mut result = Ok(());
+        while let Some(found) = looks.next().await {
+            match found {
+                Ok((partition, look)) => {
+                    self.looks.insert(partition, look);
+                }
+                Err(failure) => result = result.and(Err(failure)),
+            }
+        }
+        result
+    }
+
+    fn due(&self, catalog: &Catalog, wall: Timestamp) -> Vec<Due> {
+        let mut due = Vec::new();
+        for partition in catalog.topics().flat_map(|topic| topic.partitions()) {
+            let Some(retention) = Retention::of(catalog, partition) else { continue };
+            let Some(start) = catalog.start(partition) else { continue };
+            let sealed_end = catalog.history().sealed_end(partition);
+            let may_move = match self.looks.get(&partition) {
+                Some(last) => last.is_stale(sealed_end, wall),
+                None => retention.age.is_some() || retention.bytes.is_some(),
+            };
+            if start < sealed_end && may_move {
+                due.push(Due { partition, retention, start, sealed_end });
+            }
+        }
+        due
+    }
+
+    /// The second step: moves some of the starts to the very record, by reading their extents.
+    async fn read_some_extents(&mut self) -> Result<(), ReadFailure> {
+        let maintenance = self.maintenance;
+        let read = |(partition, front): (PartitionId, Front)| async move {
+            match front.download(maintenance.bucket).await {
+                Ok(front) => (partition, Ok(maintenance.broker.open(front).await)),
+                Err(failure) => (partition, Err(failure)),
+            }
+        };
+        let mut found = stream::iter(self.next_to_read()).map(read).buffered(PARALLEL_READS);
+        let mut result = Ok(());
+        while let Some((partition, front)) = found.next().await {
+            self.last_read = Some(partition);
+            match front {
+                Ok(front) => {
+                    self.looks.entry(partition).and_modify(|look| look.front = front);
+                }
+                Err(failure) => result = result.and(Err(failure)),
+            }
+        }
+        result
+    }
+
+    /// As many of the starts that are not yet exact as one turn can afford, and at least one.
+    fn next_to_read(&self) -> Vec<(PartitionId, Front)> {
+        let mut waiting = Vec::from_iter(self.looks.iter().map(|(&id, look)| (id, look.front)));
+        waiting.retain(|(_, front)| front.unread_bytes().is_some());
+        let served = waiting.partition_point(|&(partition, _)| Some(partition) <= self.last_read);
+        waiting.rotate_left(served);
+
+        let mut allowance =
+            EXTENT_BYTES_PER_SECOND * self.maintenance.config.chore_interval.as_secs_f64();
+        let affordable = waiting.iter().take_while(|(_, front)| {
+            allowance -= front.unread_bytes().unwrap_or(0).max(LEAST_EXTENT_BYTES) as f64;
+            allowance >= 0.0
+        });
+        let affordable = affordable.count().max(1);
+        waiting.truncate(affordable);
+        waiting
+    }
+
+    async fn raise_starts(&self) {
+        let mut looks = self.looks.iter();
+        loop {
+            // Reading and proposing take time, in which the operator may have made retention longer.
+            let (catalog, mut starts) = (self.maintenance.broker.catalog(), Vec::new());
+            while starts.len() < STARTS_PER_COMMAND
+                && let Some((&partition, look)) = looks.next()
+            {
+                if Retention::of(&catalog, partition) == Some(look.retention)
+                    && catalog.start(partition) < Some(look.front.start)
+                {
+                    starts.push((partition, look.front.start));
+                }
+            }
+            if starts.is_empty() {
+                return;
+            }
+            self.maintenance.broker.propose(Command::RaiseStart(starts)).await;
+        }
+    }
+}
+
+impl Retention {
+    /// `None` if the topic is gone.
+    fn of(catalog: &Catalog, partition: PartitionId) -> Option<Self> {
+        let settings = &catalog.topic_by_id(partition.topic)?.settings;
+        Some(Self { age: settings.retention, bytes: settings.retention_bytes })
+    }
+}
+
+impl Look {
+    /// Whether another look could give a later start.
+    fn is_stale(&self, sealed_end: Offset, wall: Timestamp) -> bool {
+        let has_grown = self.sealed_end != sealed_end;
+        let by_time = |age: Duration| match self.front.oldest {
+            Some(oldest) => oldest < wall - age && self.has_rested(age),
+            None if self.front.unread_bytes().is_some() => self.has_rested(age),
+            None => true,
+        };
+        (self.retention.bytes.is_some() && has_grown) || self.retention.age.is_some_and(by_time)
+    }
+
+    fn has_rested(&self, age: Duration) -> bool {
+        self.at.elapsed() >= age / TRIMS_PER_RETENTION
+    }
+}

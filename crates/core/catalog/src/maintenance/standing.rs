@@ -1,0 +1,70 @@
+//! Whether this catalog is the one that the bucket's archive belongs to.
+//!
+//! It may not be: the bucket may be another cluster's, or empty; a restore may have taken it over;
+//! or every broker may have come back from an old disk. Such a catalog writes and deletes nothing.
+
+use super::Maintenance;
+use crate::archive::{ArchiveSegment, Body};
+use crate::{ArchiveError, Catalog, Command, check_holds_archive};
+
+impl Maintenance<'_> {
+    pub(super) async fn check_standing(&self) -> Result<(), ArchiveError> {
+        let (archive, catalog) = (self.archive(), self.broker.catalog());
+        let next = catalog.archive.next_segment;
+        check_holds_archive(self.bucket, &catalog).await?;
+        if let Some(ahead) = archive.segment(next).await? {
+            self.check_owner(&catalog, &ahead).await?;
+            if ahead.through() > self.broker.catalog().version() {
+                return Err(ArchiveError::Overtaken { segment: next });
+            }
+        }
+        archive.check_never_pruned(next).await?;
+        // Without it, going on would leave a gap in the archive.
+        if let Some(last) = next.previous() {
+            archive.existing_segment(last).await?;
+        }
+        Ok(())
+    }
+
+    /// Checks that a slot holds the start of what `catalog` would have put there.
+    pub(super) async fn check_own(
+        &self,
+        catalog: &Catalog,
+        held: &ArchiveSegment,
+    ) -> Result<(), ArchiveError> {
+        self.check_owner(catalog, held).await?;
+        let is_own = match &held.body {
+            Body::Founding => held.founding == catalog.first_founding,
+            Body::Commands(commands) => {
+                commands.iter().eq(catalog.backlog.iter().take(commands.len()))
+            }
+            Body::Claim { .. } | Body::Revival { .. } => false,
+        };
+        if is_own && held.after == catalog.archive.through {
+            Ok(())
+        } else {
+            Err(ArchiveError::Overtaken { segment: held.number })
+        }
+    }
+
+    async fn check_owner(
+        &self,
+        catalog: &Catalog,
+        segment: &ArchiveSegment,
+    ) -> Result<(), ArchiveError> {
+        if segment.founding.cluster != catalog.cluster() {
+            return Err(ArchiveError::Foreign { found: segment.founding.cluster });
+        }
+        if segment.generation > catalog.generation() {
+            // If this is lost, the claim is found again: it is never pruned.
+            self.broker.propose(Command::Fence { by: segment.generation }).await;
+            return Err(ArchiveError::Fenced { by: segment.generation });
+        }
+        if matches!(segment.body, Body::Revival { .. }) && segment.number > catalog.archive.claim {
+            // The broker may have begun to follow the revived catalog since this keeper looked.
+            self.broker.propose(Command::Supersede { incarnation: catalog.incarnation }).await;
+            return Err(ArchiveError::Superseded);
+        }
+        Ok(())
+    }
+}

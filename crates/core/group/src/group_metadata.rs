@@ -1,0 +1,148 @@
+//! Who was in a group, and what each was assigned, when it was last stable.
+//!
+//! Invariant: no member learns its assignment before the roster that holds it is in the log. So a
+//! new coordinator knows everyone who can own a partition, and need not rebalance to find out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_types::format;
+
+use crate::topic_id_fence::TopicIdFence;
+use crate::{GroupGeneration, Protocol, subscription};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct GroupMetadata {
+    pub(crate) agreement: Agreement,
+    pub(crate) members: BTreeMap<String, Arc<Profile>>,
+    /// In the members' order.
+    pub(crate) fences: Vec<TopicIdFence>,
+}
+
+/// A roster with its encoding. Every cut puts all rosters in a checkpoint, and few have changed since
+/// the last, so each is encoded once and from then on only copied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct StoredMetadata {
+    pub group_metadata: Arc<GroupMetadata>,
+    pub encoded: Bytes,
+}
+
+/// What all members of one generation agree on.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Agreement {
+    pub generation: GroupGeneration,
+    pub protocol_type: String,
+    pub protocol: String,
+    pub leader: String,
+}
+
+/// The part of a member that outlives a coordinator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Profile {
+    pub instance: Option<String>,
+    pub client_id: String,
+    pub client_host: String,
+    pub session_timeout: Duration,
+    pub rebalance_timeout: Duration,
+    pub protocols: Vec<Protocol>,
+    pub assignment: Bytes,
+}
+
+impl GroupMetadata {
+    /// At least the bytes that it takes in a checkpoint, and the same on every replica.
+    pub(crate) fn weight(&self) -> usize {
+        let members = self.members.iter().map(|(id, profile)| id.len() + profile.weight());
+        self.agreement.weight() + members.sum::<usize>()
+    }
+}
+
+impl From<Arc<GroupMetadata>> for StoredMetadata {
+    fn from(group_metadata: Arc<GroupMetadata>) -> Self {
+        Self { encoded: format::encode(&group_metadata), group_metadata }
+    }
+}
+
+impl Default for StoredMetadata {
+    fn default() -> Self {
+        Arc::<GroupMetadata>::default().into()
+    }
+}
+
+impl Agreement {
+    pub fn weight(&self) -> usize {
+        self.protocol_type.len() + self.protocol.len() + self.leader.len()
+    }
+}
+
+impl Profile {
+    pub fn weight(&self) -> usize {
+        let protocols =
+            self.protocols.iter().map(|p| 64 + p.name.len() + subscription::weight(&p.metadata));
+        256 + self.instance.as_ref().map_or(0, String::len)
+            + self.client_id.len()
+            + self.client_host.len()
+            + subscription::weight(&self.assignment)
+            + protocols.sum::<usize>()
+    }
+
+    /// Most preferred first.
+    pub fn protocol_names(&self) -> impl Iterator<Item = &String> {
+        self.protocols.iter().map(|protocol| &protocol.name)
+    }
+
+    pub fn metadata(&self, protocol: &str) -> Option<&Bytes> {
+        self.protocols.iter().find(|p| p.name == protocol).map(|p| &p.metadata)
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use weir_types::{Moment, TopicId};
+
+    use super::*;
+    use crate::Groups;
+    use crate::groups::Group;
+    use crate::membership::GroupMembership;
+
+    pub fn group_metadata() -> Arc<GroupMetadata> {
+        let profile = Profile {
+            instance: None,
+            client_id: "biller".into(),
+            client_host: "/10.0.0.1".into(),
+            session_timeout: Duration::from_secs(45),
+            rebalance_timeout: Duration::from_secs(300),
+            protocols: vec![Protocol { name: "range".into(), metadata: "scans".into() }],
+            assignment: "scans/0".into(),
+        };
+        let fixed = Profile { instance: Some("depot".into()), ..profile.clone() };
+        Arc::new(GroupMetadata {
+            agreement: Agreement {
+                generation: GroupGeneration(4),
+                protocol_type: "consumer".into(),
+                protocol: "range".into(),
+                leader: "m".into(),
+            },
+            members: [("m".into(), profile.into()), ("n".into(), fixed.into())].into(),
+            fences: vec![TopicIdFence::NONE, TopicIdFence(Some(TopicId(8)))],
+        })
+    }
+
+    #[test]
+    fn a_checkpoint_copies_group_metadata_without_walking_it() {
+        let hollow = StoredMetadata { group_metadata: Arc::default(), ..group_metadata().into() };
+        let mut groups = Groups::default();
+        groups.insert("billing", Group { stored: hollow, ..Group::default() });
+        let read: Groups = format::decode(&format::encode(&groups)).unwrap();
+        assert_eq!(read.group_metadata("billing"), Some(&*group_metadata()));
+    }
+
+    #[test]
+    fn a_new_coordinator_copies_no_profile() {
+        let group_metadata = group_metadata();
+        let membership =
+            GroupMembership::new("billing".into(), "".into(), &group_metadata, Moment::START);
+        assert!(Arc::ptr_eq(&membership.members["m"].profile, &group_metadata.members["m"]));
+    }
+}

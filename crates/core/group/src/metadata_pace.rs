@@ -1,0 +1,28 @@
+//! Paces the rosters that are larger than what their members have sent.
+//!
+//! In a rebalance every member sends its part of the roster. But a static member's return, of a
+//! hundred bytes, saves all of it, and so does a rebalance that static members sit out. Such a roster
+//! waits for its owner's turn, and whatever else changes meanwhile is saved with it.
+//!
+//! Invariant: beyond what its clients send, a user makes a shard log 4 MB of rosters a second at most.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_types::Moment;
+
+const TIME_FOR_A_BYTE: Duration = Duration::from_nanos(250);
+
+/// When each owner's next turn begins, if that is still to come.
+#[derive(Default)]
+pub(crate) struct MetadataPace(BTreeMap<Arc<str>, Moment>);
+
+impl MetadataPace {
+    /// When the owner may log so many bytes.
+    pub fn book(&mut self, now: Moment, owner: &Arc<str>, bytes: usize) -> Moment {
+        self.0.retain(|_, next_turn| *next_turn > now);
+        let next_turn = self.0.entry(owner.clone()).or_insert(now);
+        std::mem::replace(next_turn, *next_turn + TIME_FOR_A_BYTE * bytes as u32)
+    }
+}

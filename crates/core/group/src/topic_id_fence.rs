@@ -1,0 +1,49 @@
+//! Tells a member's offsets in a topic from those in an earlier topic of the same name.
+//!
+//! Consumers know topics by name, and keep their positions when one is deleted and created again.
+//! Stored for the new topic, such a position would stay (P7), and the group would skip up to it.
+//!
+//! Invariant: a member has no position that it reached in the namesake of a topic that is within its
+//! horizon.
+
+use weir_types::{Offset, PartitionId, TopicId};
+
+use crate::subscription;
+
+/// The topics, as this broker's catalog has them. If that lags, fewer are within a horizon.
+pub trait KnownTopics {
+    fn named(&self, name: &str) -> Option<TopicId>;
+
+    /// No topic has had this id, or a higher one.
+    fn next_id(&self) -> TopicId;
+
+    /// The partition's log start. It never falls.
+    fn start(&self, partition: PartitionId) -> Option<Offset>;
+}
+
+/// The first topic that did not yet exist when a member was given its partitions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct TopicIdFence(pub Option<TopicId>);
+
+impl TopicIdFence {
+    /// For a member that has no assignment, or none that a coordinator can read: all is within it.
+    pub const NONE: Self = Self(None);
+
+    pub fn excludes(self, topic: TopicId) -> bool {
+        self.0.is_some_and(|first_unknown| topic >= first_unknown)
+    }
+
+    /// The horizon of a consumer that goes from one assignment to the next.
+    ///
+    /// A cooperative one keeps its positions through a rebalance, and commits those that it gives
+    /// up afterwards. So its horizon never passes a topic that has taken a name which it held.
+    pub fn after(self, held: &[u8], assigned: &[u8], topics: &dyn KnownTopics) -> Self {
+        let held = subscription::assigned_topics(held);
+        let is_replaced = |name: &&str| topics.named(name).is_some_and(|it| self.excludes(it));
+        if held.iter().flatten().any(is_replaced) {
+            return self;
+        }
+        let is_readable = held.is_some() || subscription::assigned_topics(assigned).is_some();
+        Self(is_readable.then(|| topics.next_id()))
+    }
+}

@@ -1,0 +1,116 @@
+//! A topic is deleted and created again under a member that has a position in it.
+
+use weir_group::GroupRefusal::*;
+use weir_group::*;
+use weir_types::PartitionId;
+
+use crate::stage::*;
+
+/// The group's only member joins, and assigns itself the first partition of each topic.
+fn take(stage: &mut Stage, join: Join, topics: &[&str]) -> Caller {
+    let mut assignment = vec![0, 0, 0, 0, 0, topics.len() as u8];
+    for topic in topics {
+        assignment
+            .extend([&[0, topic.len() as u8], topic.as_bytes(), &[0, 0, 0, 1], &[0; 4]].concat());
+    }
+    let instance = join.instance.clone();
+    let ticket = stage.send(GroupRequest::Join(join));
+    stage.wait(LULL);
+    let caller = Caller { instance, ..caller(&stage.joined(ticket)) };
+    let assignments = vec![(caller.member.clone(), assignment.into())];
+    let sync = SyncGroup {
+        group: GROUP.into(),
+        caller: caller.clone(),
+        assignments,
+        ..SyncGroup::default()
+    };
+    assert!(matches!(stage.ask(GroupRequest::Sync(sync)), GroupReply::Synced(_)));
+    caller
+}
+
+#[track_caller]
+fn check_it_starts_over(stage: &mut Stage, member: &Caller, recreated: PartitionId) {
+    let reply = stage.ask(commit(Some(member), &[(recreated, 900), (ROUTES, 7)]));
+    assert_eq!(reply, GroupReply::Each(vec![Err(UnknownMember), Ok(())]));
+    assert_eq!((stage.committed(recreated), stage.committed(ROUTES)), (Some(0), Some(7)));
+    assert_eq!(stage.heartbeat(member), refused(UnknownMember));
+
+    let back = take(stage, Join { instance: member.instance.clone(), ..newcomer() }, &["scans"]);
+    for (offset, result) in [(5, Ok(())), (3, Err(Backward))] {
+        assert_eq!(
+            stage.ask(commit(Some(&back), &[(recreated, offset)])),
+            GroupReply::Each(vec![result])
+        );
+    }
+    assert_eq!(stage.committed(recreated), Some(5));
+}
+
+#[test]
+fn a_recreated_topic_never_gets_the_old_offset_and_the_member_starts_over() {
+    for join in [newcomer(), instance("till")] {
+        let mut stage = Stage::new();
+        let member = take(&mut stage, join, &["scans", "routes"]);
+        let recreated = stage.topics.create("scans");
+        check_it_starts_over(&mut stage, &member, recreated);
+    }
+}
+
+#[test]
+fn a_new_coordinator_knows_which_topics_are_newer_than_an_assignment() {
+    let mut stage = Stage::new();
+    let member = take(&mut stage, newcomer(), &["scans", "routes"]);
+    let recreated = stage.topics.create("scans");
+    stage.fail_over();
+    assert_eq!(stage.ask(commit(Some(&member), &[(ROUTES, 1)])), accepted());
+    check_it_starts_over(&mut stage, &member, recreated);
+}
+
+#[test]
+fn a_position_that_is_kept_through_a_rebalance_or_given_up_in_it_stays_in_doubt() {
+    for kept in [&["scans", "routes"][..], &["routes"]] {
+        let mut stage = Stage::new();
+        let member = take(&mut stage, newcomer(), &["scans", "routes"]);
+        let recreated = stage.topics.create("scans");
+        let member = take(&mut stage, again(&member), kept);
+        check_it_starts_over(&mut stage, &member, recreated);
+    }
+}
+
+#[test]
+fn a_member_commits_for_a_new_topic_that_a_rebalance_has_given_it() {
+    let mut stage = Stage::new();
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    let returns = stage.topics.create("returns");
+    let member = take(&mut stage, again(&member), &["scans", "returns"]);
+    assert_eq!(stage.ask(commit(Some(&member), &[(returns, 4)])), accepted());
+    assert_eq!(stage.committed(returns), Some(4));
+}
+
+#[test]
+fn a_commit_in_doubt_does_not_move_the_new_topics_offset_backward() {
+    let mut stage = Stage::new();
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    let recreated = stage.topics.create("scans");
+    let offsets = vec![(recreated, at(12))];
+    stage.groups.apply(&GroupChange::Commit {
+        group: GROUP.into(),
+        charge: Charge::default(),
+        from_member: true,
+        offsets,
+    });
+    stage.ask(commit(Some(&member), &[(recreated, 900)]));
+    assert_eq!(stage.committed(recreated), Some(12));
+}
+
+#[test]
+fn an_expelled_member_cannot_commit_as_an_outsider_while_its_session_would_have_lasted() {
+    let mut stage = Stage::new();
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    let recreated = stage.topics.create("scans");
+    stage.ask(commit(Some(&member), &[(recreated, 900)]));
+    let reply = stage.ask(commit(None, &[(recreated, 900), (ROUTES, 7)]));
+    assert_eq!(reply, GroupReply::Each(vec![Err(UnknownMember), Ok(())]));
+    assert_eq!(stage.committed(recreated), Some(0));
+    stage.wait(SESSION);
+    assert_eq!(stage.ask(commit(None, &[(recreated, 4)])), accepted());
+}

@@ -1,0 +1,102 @@
+//! What a node counts as it works. Nothing that it decides depends on any of it.
+//!
+//! Invariant: no batch that is accepted is counted or timed by itself. Times are taken once for an
+//! entry, from the `now` that the node was given anyway, and weighted by the entry's batches.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_types::Moment;
+
+use crate::Refusal;
+
+/// Totals since the process started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeMetrics {
+    /// From the arrival of an entry's oldest batch until the entry was proposed.
+    pub intake: Histogram,
+    /// From an entry's proposal until a majority had it on disk.
+    pub commit: Histogram,
+    /// The two together.
+    pub ack: Histogram,
+    /// From a replica's asking for a write until it was durable here. One count for each write.
+    pub log_write: Histogram,
+    /// The committed entries of batches that this broker proposed.
+    pub produced_bytes: u64,
+    pub tail_bytes: u64,
+    /// The terms in which this broker came to lead a shard.
+    pub elections: u64,
+    /// What the scrubber has read from the disk.
+    pub scrubbed_bytes: u64,
+    pub scrub_passes: u64,
+    /// Entries and checkpoints in this broker's log.
+    pub damage_found: u64,
+    pub damage_repaired: u64,
+    /// By [`Refusal::name`]: batches, partitions of a fetch, and requests of other kinds.
+    pub refusals: BTreeMap<Cow<'static, str>, u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Histogram {
+    /// One for each of `BOUNDS_US`, and a last one for all that took longer.
+    pub counts: [u64; Histogram::BOUNDS_US.len() + 1],
+    pub seconds: f64,
+}
+
+/// When an entry of batches was proposed, and since when its oldest batch had waited.
+#[derive(Clone, Copy)]
+pub(crate) struct Proposed {
+    pub since: Moment,
+    pub at: Moment,
+}
+
+impl NodeMetrics {
+    pub(crate) fn committed(&mut self, now: Moment, entry: Proposed, batches: usize, bytes: u64) {
+        self.intake.record(entry.at - entry.since, batches as u64);
+        self.commit.record(now - entry.at, batches as u64);
+        self.ack.record(now - entry.since, batches as u64);
+        self.produced_bytes += bytes;
+    }
+
+    #[cold]
+    pub(crate) fn refused(&mut self, refusal: Refusal) {
+        *self.refusals.entry(refusal.name().into()).or_default() += 1;
+    }
+}
+
+impl Histogram {
+    /// Closest together below 20 ms, the target for an acknowledgement.
+    pub const BOUNDS_US: [u64; 23] = [
+        100, 250, 500, 750, 1_000, 1_500, 2_000, 3_000, 4_000, 5_000, 7_500, 10_000, 15_000,
+        20_000, 30_000, 50_000, 75_000, 100_000, 250_000, 500_000, 1_000_000, 2_500_000, 5_000_000,
+    ];
+
+    pub(crate) fn record(&mut self, took: Duration, weight: u64) {
+        let place = Self::BOUNDS_US.partition_point(|&bound| Duration::from_micros(bound) < took);
+        self.counts[place] += weight;
+        self.seconds += took.as_secs_f64() * weight as f64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_counts_once_for_each_of_its_batches_in_every_stage() {
+        let at = |us| Moment::START + Duration::from_micros(us);
+        let mut metrics = NodeMetrics::default();
+        metrics.committed(at(1_100), Proposed { since: at(0), at: at(100) }, 40, 9_000);
+
+        let at_most = |histogram: &Histogram| {
+            Histogram::BOUNDS_US[histogram.counts.iter().position(|&count| count == 40).unwrap()]
+        };
+        assert_eq!(
+            [&metrics.intake, &metrics.commit, &metrics.ack].map(at_most),
+            [100, 1_000, 1_500]
+        );
+        assert!((metrics.ack.seconds - 0.044).abs() < 1e-9);
+    }
+}

@@ -1,0 +1,118 @@
+//! Who is up and who leads what, as heard from the brokers themselves.
+//!
+//! Invariant (I3): this needs no catalog. Every broker tells every other what it leads, so clients
+//! find a new leader while the catalog is down. A term that was heard of is never unheard.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use weir_types::{BrokerId, Incarnation, LogId, Moment};
+
+use crate::{BrokerReport, BucketStanding, Leader, LogReport};
+
+pub(crate) const BROKER_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
+const DOWN_AFTER: Duration = Duration::from_millis(1500);
+/// As long as Kafka takes to fence a dead broker, which is what clients are used to.
+const LINGERS_FOR: Duration = Duration::from_secs(9);
+
+#[derive(Clone, Debug)]
+pub(crate) struct BrokerHeartbeat {
+    pub broker: BrokerReport,
+    /// Of the catalog's log.
+    pub incarnation: Incarnation,
+    pub leading: BTreeMap<LogId, LogReport>,
+    /// The voters that its mute replicas have yet to hear from.
+    pub awaited: Vec<(LogId, BrokerId)>,
+}
+
+#[derive(Default)]
+pub(crate) struct PeerTable {
+    pub logs: BTreeMap<LogId, LogReport>,
+    /// Those that are up.
+    pub brokers: BTreeMap<BrokerId, BrokerReport>,
+    /// See [`View::lingering`](crate::View::lingering).
+    pub lingering: BTreeSet<BrokerId>,
+    /// Something changed, so a new view should be published at once.
+    pub has_news: bool,
+    last_heard: BTreeMap<BrokerId, Moment>,
+    awaited_by: BTreeMap<BrokerId, Vec<(LogId, BrokerId)>>,
+}
+
+impl PeerTable {
+    pub fn hear(&mut self, now: Moment, from: BrokerId, heartbeat: BrokerHeartbeat) {
+        self.last_heard.insert(from, now);
+        self.awaited_by.insert(from, heartbeat.awaited);
+        self.lingering.remove(&from);
+        self.has_news |= self.brokers.insert(from, heartbeat.broker).is_none();
+        self.forget_leader(from, |log| !heartbeat.leading.contains_key(&log));
+        for (log, report) in heartbeat.leading {
+            let known = self.logs.entry(log).or_default();
+            if report.term >= known.term {
+                // A script may be waiting for "nothing is unsealed" before it destroys the disks.
+                let headline = |r: &LogReport| (r.leader, r.term, r.unsealed_bytes == 0);
+                self.has_news |= headline(known) != headline(&report);
+                *known = report;
+            }
+        }
+    }
+
+    pub fn socket_closed(&mut self, broker: BrokerId) {
+        if self.brokers.contains_key(&broker) {
+            self.lingering.insert(broker);
+        }
+        self.lose(broker);
+    }
+
+    fn lose(&mut self, broker: BrokerId) {
+        self.has_news |= self.brokers.remove(&broker).is_some();
+        self.awaited_by.remove(&broker);
+        self.forget_leader(broker, |_| true);
+        for report in self.logs.values_mut() {
+            report.in_sync.retain(|&voter| voter != broker);
+        }
+    }
+
+    pub fn lose_the_silent(&mut self, now: Moment) {
+        let is_silent = |broker: &BrokerId| now - self.last_heard[broker] >= DOWN_AFTER;
+        let silent: Vec<_> = self.brokers.keys().copied().filter(is_silent).collect();
+        for broker in silent {
+            self.lose(broker);
+        }
+
+        let before = self.lingering.len();
+        self.lingering.retain(|broker| now - self.last_heard[broker] < LINGERS_FOR);
+        self.has_news |= self.lingering.len() != before;
+    }
+
+    pub fn leader(&self, log: LogId) -> Option<Leader> {
+        let report = self.logs.get(&log)?;
+        Some(Leader { broker: report.leader?, term: report.term })
+    }
+
+    pub fn is_ready(&self, broker: BrokerId) -> bool {
+        self.brokers.get(&broker).is_some_and(|report| report.ready)
+    }
+
+    pub fn reaches_catalog(&self, broker: BrokerId) -> bool {
+        self.brokers.get(&broker).is_some_and(|report| report.reaches_catalog)
+    }
+
+    pub fn bucket_standing(&self, broker: BrokerId) -> BucketStanding {
+        self.brokers.get(&broker).map(|report| report.bucket.standing).unwrap_or_default()
+    }
+
+    pub fn is_awaited(&self, log: LogId, broker: BrokerId) -> bool {
+        self.awaited_by.values().any(|awaited| awaited.contains(&(log, broker)))
+    }
+
+    /// Forgets that the broker leads the logs that it `has_left`.
+    fn forget_leader(&mut self, broker: BrokerId, has_left: impl Fn(LogId) -> bool) {
+        for (&log, report) in &mut self.logs {
+            if report.leader == Some(broker) && has_left(log) {
+                report.leader = None;
+                report.in_sync.clear();
+                self.has_news = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! A batch's way out of a shard's log: its committed entry is applied, and its producer answered.
+//!
+//! Invariant (P1, P5): a batch is acknowledged, and becomes visible, in the one step that applies
+//! its committed entry.
+
+use weir_shard::{AppendOutcome, Applied, Shard};
+use weir_types::{PartitionId, Term};
+use weir_wal::{Entry, EntryKind};
+
+use super::ShardReplica;
+use crate::Refusal;
+use crate::context::Context;
+use crate::interface::job::Work;
+use crate::output::Committed;
+use crate::produces::ReplySlot;
+use crate::shard_leader::ShardLeader;
+
+impl ShardReplica {
+    pub(super) fn apply_committed(&mut self, cx: &mut Context) {
+        let log = self.log();
+        for committed in cx.out.poll_replica(cx.now, log, self.incarnation, &mut self.raft) {
+            match committed {
+                Committed::Apply(entry) => self.apply(cx, &entry),
+                Committed::Restore(checkpoint) => {
+                    self.step_down(cx);
+                    self.in_flight.lose_track(cx);
+                    self.shard = Shard::restore(checkpoint.position.index, checkpoint.state)
+                        .unwrap_or_else(|error| panic!("the checkpoint of {log} is {error}"));
+                }
+            }
+        }
+        // A peer had truncated its log there, so the range is sealed, though no brief says so yet.
+        if let Some(range) = self.raft.take_checkpoint_wanted().and_then(|to| self.shard.range(to))
+        {
+            self.raft.truncate(range.to, range.after.bytes());
+        }
+        if self.leader.as_ref().is_some_and(|leader| self.raft.leading() != Some(leader.term)) {
+            self.step_down(cx);
+        }
+    }
+
+    fn apply(&mut self, cx: &mut Context, entry: &Entry) {
+        let (log, position) = (self.log(), entry.position);
+        assert!(position.index > self.shard.last_cut(), "an entry is applied once");
+        if self.leader.as_ref().is_some_and(|leader| leader.term != position.term) {
+            self.step_down(cx);
+        }
+        let mut slots = self.in_flight.committed(cx, position).into_iter();
+        let is_own = slots.len() > 0;
+
+        let topics = self.shard.topic_count();
+        let applied = self.shard.apply(entry, |partition, batch, outcome| {
+            if let Some(leader) = &mut self.leader {
+                leader.tail.keep(partition, batch, outcome, position.term);
+                cx.reads.wake_watchers(partition);
+            }
+            if is_own {
+                let slot = slots.next().expect("an entry has one asker for each batch");
+                answer(cx, self.leader.as_mut(), slot, partition, outcome);
+            }
+        });
+        let applied =
+            applied.unwrap_or_else(|e| panic!("entry {} of {log} is {e}", position.index));
+        assert_eq!(slots.len(), 0, "an entry has one batch for each asker");
+        // A deleted topic's name is held back until the catalog's leader hears of this.
+        self.has_news |= self.leader.is_some() && self.shard.topic_count() < topics;
+
+        self.keep_checkpoints(cx, &applied);
+        let opens_a_term = entry.kind == EntryKind::Command && entry.data.is_empty();
+        if let Some(leader) = &mut self.leader {
+            leader.applied(cx.now, &self.shard, applied);
+        } else if opens_a_term && self.raft.leading() == Some(position.term) {
+            self.begin_leading(cx, position.term);
+        }
+    }
+
+    /// On every replica, a cut's checkpoint is encoded, and replaces its range once that is sealed.
+    pub(super) fn keep_checkpoints(&mut self, cx: &mut Context, applied: &Applied) {
+        let log = self.log();
+        match applied {
+            Applied::Cut(to) => {
+                let checkpoint = self.shard.range(*to).expect("it was just cut").after.clone();
+                cx.out.start(Work::EncodeCheckpoint { log, checkpoint });
+            }
+            Applied::Sealed(range) => {
+                self.raft.truncate(range.to, range.after.bytes());
+                self.has_news |= self.leader.is_some() && self.unsealed_bytes() == 0;
+            }
+            Applied::Group(_) | Applied::Evicted | Applied::Nothing => {}
+        }
+    }
+
+    /// Only now has this broker applied all that earlier leaders committed.
+    fn begin_leading(&mut self, cx: &mut Context, term: Term) {
+        tracing::info!(log = %self.log(), %term, "has applied its log, and serves clients");
+        cx.out.metrics.elections += 1;
+        self.proposal_queue.forget_refusals();
+        let leader =
+            self.leader.insert(ShardLeader::new(cx, self.id, self.incarnation, term, &self.shard));
+        leader.coordination.follow_quota(&self.raft);
+        self.has_news = true;
+    }
+}
+
+/// Tells a producer what became of its batch. There is no `leader` if this broker has been deposed
+/// since it proposed the batch.
+#[inline]
+fn answer(
+    cx: &mut Context,
+    leader: Option<&mut ShardLeader>,
+    slot: ReplySlot,
+    partition: PartitionId,
+    outcome: AppendOutcome,
+) {
+    match (outcome, leader) {
+        (AppendOutcome::Appended(at, _) | AppendOutcome::Duplicate(at), _) => {
+            cx.produces.settle(slot, Ok(at), cx.out)
+        }
+        // The ledger says this only of a partition that is moving.
+        (AppendOutcome::Refused(Refusal::NotLeader), Some(leader)) => {
+            leader.mover.hold(cx.now, partition, slot)
+        }
+        (AppendOutcome::Refused(refusal), _) => cx.produces.settle(slot, Err(refusal), cx.out),
+    }
+}

@@ -1,0 +1,109 @@
+//! Empties a log that can commit nothing, because a replica that its majority needs has no room.
+//!
+//! Invariant (I11): a shard with a majority and a bucket drains. Nothing on the way from a closed
+//! range to a truncated log needs another entry in that log:
+//!
+//! 1. The range's cut is committed, so any replica that has applied it may seal it. Usually the
+//!    shard's `ShardLeader` does. There is none until a leader has committed its first entry, and then a
+//!    replica that waits for room does it, here.
+//! 2. Each replica drops the range once its own copy of the catalog says that it is sealed.
+//! 3. One that never had the range gets the leader's checkpoint.
+
+use std::time::Duration;
+
+use weir_shard::{Applied, Tail};
+use weir_types::{Moment, Term};
+
+use super::ShardReplica;
+use crate::context::Context;
+use crate::interface::job::{ForLeader, Work};
+use crate::shard_leader::sealing::Sealing;
+
+/// Longer than an election, after which the new leader would upload the same ranges.
+const WAIT_FOR_A_LEADER: Duration = Duration::from_secs(2);
+
+pub(super) enum Draining {
+    NotNeeded,
+    NeededSince(Moment),
+    UnderWay(Box<Drain>),
+}
+
+pub(super) struct Drain {
+    /// Names its jobs and its objects, as a lead's term does. No election reaches it.
+    term: Term,
+    tail: Tail,
+    sealing: Sealing,
+}
+
+impl ShardReplica {
+    pub(super) fn drop_sealed_ranges(&mut self, cx: &mut Context) {
+        let Some(sealed) = cx.catalog.sealed_through(self.id, self.incarnation) else { return };
+        let released = self.shard.release(sealed);
+        if let Applied::Sealed(range) = &released {
+            if let Draining::UnderWay(drain) = &mut self.draining {
+                drain.sealing.sealer.sealed(range.to.index);
+            }
+            self.keep_checkpoints(cx, &released);
+            if let Some(leader) = &mut self.leader {
+                leader.applied(cx.now, &self.shard, released);
+            }
+        }
+    }
+
+    pub(super) fn seal_if_nobody_leads(&mut self, cx: &mut Context) {
+        let (log, shard) = (self.log(), &self.shard);
+        let is_needed = self.leader.is_none()
+            && (self.raft.is_full() || self.raft.leading().is_some())
+            && cx.peer_table.leader(log).is_none()
+            && cx
+                .catalog
+                .shards()
+                .get(&self.id)
+                .is_some_and(|it| it.incarnation == self.incarnation);
+        match &mut self.draining {
+            _ if !is_needed => self.draining = Draining::NotNeeded,
+            Draining::NotNeeded => self.draining = Draining::NeededSince(cx.now),
+            Draining::NeededSince(since) if cx.now - *since < WAIT_FOR_A_LEADER => {}
+            Draining::NeededSince(_) => {
+                tracing::warn!(%log, "the log waits for room, so this replica seals what it holds");
+                self.draining = Draining::UnderWay(Box::new(Drain::new(cx, shard)));
+            }
+            Draining::UnderWay(drain) => {
+                let Drain { term, tail, sealing } = &mut **drain;
+                sealing.upload_and_record(cx, self.id, self.incarnation, shard, tail);
+                if let Some(range) = tail.poll(cx.now, shard) {
+                    cx.out.start(Work::ReadBack { log, term: *term, range });
+                }
+            }
+        }
+    }
+}
+
+impl Drain {
+    fn new(cx: &Context, shard: &weir_shard::Shard) -> Self {
+        // An object's key has 32 bits for the term. Several replicas may drain at once, and one many
+        // times, so 31 of them are drawn from this life and moment.
+        let seed = cx.config.boot_id.0 ^ (cx.now - Moment::START).as_nanos() as u64;
+        let term = Term(1 << 31 | u64::from(weir_types::crc32c(&seed.to_le_bytes()) >> 1));
+        Self {
+            term,
+            tail: Tail::new(cx.config.seal.size / 2),
+            sealing: Sealing::new(cx, term, shard),
+        }
+    }
+}
+
+impl Draining {
+    pub fn finished(&mut self, now: Moment, term: Term, finished: ForLeader) {
+        match (self, finished) {
+            (Self::UnderWay(drain), _) if drain.term != term => {}
+            (Self::UnderWay(drain), ForLeader::ReadBack { to, contents }) => {
+                drain.tail.read_back(now, to, contents.ok());
+            }
+            (Self::UnderWay(drain), ForLeader::Uploaded { to, seal }) => {
+                drain.sealing.uploaded(now, to, seal);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! The batches that wait at a leader, and the decision to pack them into the next entry.
+//!
+//! Invariant (I11): batches never take the log beyond `Room::Records`, so there is always space
+//! for the entries that empty it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_types::{Batch, Moment, PartitionId};
+use weir_wal::footprint;
+
+use crate::Room;
+use crate::command::BATCHES;
+use crate::packing::Packer;
+use crate::refused::Refused;
+
+const QUEUE_BYTES: usize = 128 << 20;
+const ENTRY_BYTES: usize = 1 << 20;
+
+/// A log that is all sealed still holds a few small entries.
+const NEARLY_EMPTY: f64 = 0.03;
+/// Allowed for what an entry adds to its first batch: a tag, and the size of its table.
+const ENTRY_OVERHEAD: usize = 16;
+/// An entry of several batches takes at most this share of the room that is left.
+const SHARE_OF_ROOM: f64 = 1.0 / 16.0;
+
+/// A slowed producer may use up the room that is left at a rate that would take this long. The
+/// log then settles where that rate equals the rate of sealing.
+const SLOW_OVER: Duration = Duration::from_secs(1);
+
+/// `T` says whom to answer.
+pub struct ProposalQueue<T> {
+    queue: VecDeque<Waiting<T>>,
+    bytes: usize,
+    slowed_until: Moment,
+    refused: Refused,
+}
+
+struct Waiting<T> {
+    partition: PartitionId,
+    batch: Batch,
+    slot: T,
+    since: Moment,
+}
+
+impl<T> Waiting<T> {
+    fn size(&self) -> usize {
+        self.batch.bytes().len()
+    }
+}
+
+/// One entry, and who asked for each of its batches.
+pub struct Packed<T> {
+    pub data: Bytes,
+    /// If there are none, the entry is not worth proposing.
+    pub slots: Vec<T>,
+    /// Their batches were left out, because each follows one that was refused.
+    pub behind_refusals: Vec<T>,
+    /// When the oldest of the batches arrived.
+    pub since: Moment,
+}
+
+impl<T> Default for ProposalQueue<T> {
+    fn default() -> Self {
+        let refused = Refused::default();
+        Self { queue: VecDeque::new(), bytes: 0, slowed_until: Moment::START, refused }
+    }
+}
+
+impl<T> ProposalQueue<T> {
+    /// Gives the asker back if the queue is full.
+    #[inline]
+    pub fn push(&mut self, now: Moment, to: PartitionId, batch: Batch, slot: T) -> Result<(), T> {
+        if self.bytes + batch.bytes().len() > QUEUE_BYTES {
+            self.refused.add(now, to, &batch);
+            return Err(slot);
+        }
+        self.bytes += batch.bytes().len();
+        self.queue.push_back(Waiting { partition: to, batch, slot, since: now });
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// Waiting longer would not make the next entry any larger.
+    pub fn fills_an_entry(&self) -> bool {
+        self.bytes >= ENTRY_BYTES
+    }
+
+    pub fn slowed_until(&self) -> Moment {
+        self.slowed_until
+    }
+
+    /// Packs the oldest batches into one entry, as far as the log's quota allows.
+    ///
+    /// `disk_room` gives the largest footprint that the disk takes now, unless that is less than the
+    /// one that it is asked about.
+    pub fn pack(
+        &mut self,
+        now: Moment,
+        fullness: f64,
+        quota: u64,
+        disk_room: impl FnOnce(u64) -> Option<u64>,
+    ) -> Option<Packed<T>> {
+        let room = Room::Records.left(fullness) * quota as f64;
+        let oldest = self.queue.front()?;
+        let (first_size, since) = (oldest.size(), oldest.since);
+        if now < self.slowed_until || footprint(first_size + ENTRY_OVERHEAD) as f64 > room {
+            return None;
+        }
+        let fits = disk_room(footprint(first_size + ENTRY_OVERHEAD))? - footprint(ENTRY_OVERHEAD);
+        let most =
+            ENTRY_BYTES.min((room * SHARE_OF_ROOM).min(fits as f64) as usize).max(first_size);
+        let mut packer = Packer::new(BATCHES, most.min(self.bytes));
+        let mut slots = Vec::with_capacity(self.queue.len().min(most / first_size));
+        let (mut size, mut behind_refusals) = (0, Vec::new());
+        while let Some(next) = self.queue.pop_front_if(|next| size + next.size() <= most) {
+            size += next.size();
+            if self.refused.holds_back(next.since, next.partition, &next.batch) {
+                behind_refusals.push(next.slot);
+            } else {
+                packer.push(next.partition, &next.batch);
+                slots.push(next.slot);
+            }
+        }
+        self.bytes -= size;
+        let data = packer.finish();
+        if fullness > Room::SLOW_FROM {
+            self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
+        }
+        Some(Packed { data: data.into(), slots, behind_refusals, since })
+    }
+
+    /// Gives up on the oldest batch if no amount of sealing would make room for it.
+    pub fn drop_too_large(&mut self, quota: u64) -> Option<T> {
+        Some(self.pop_too_large(quota)?.slot)
+    }
+
+    /// Likewise, for a quota that is only small for now. Its producer will send it again.
+    pub fn refuse_too_large(&mut self, now: Moment, quota: u64) -> Option<T> {
+        let refused = self.pop_too_large(quota)?;
+        self.refused.add(now, refused.partition, &refused.batch);
+        Some(refused.slot)
+    }
+
+    fn pop_too_large(&mut self, quota: u64) -> Option<Waiting<T>> {
+        let most = Room::Records.left(NEARLY_EMPTY) * quota as f64;
+        let oldest = self.queue.pop_front_if(|oldest| footprint(oldest.size()) as f64 > most)?;
+        self.bytes -= oldest.size();
+        Some(oldest)
+    }
+
+    /// Gives up on the batches that have waited for `patience` or longer.
+    pub fn expire(&mut self, now: Moment, patience: Duration) -> impl Iterator<Item = T> {
+        std::iter::from_fn(move || {
+            let expired = self.queue.pop_front_if(|waiting| now - waiting.since >= patience)?;
+            self.bytes -= expired.size();
+            self.refused.add(now, expired.partition, &expired.batch);
+            Some(expired.slot)
+        })
+    }
+
+    /// This broker has begun to lead. What it refused before may since have gone to another leader.
+    pub fn forget_refusals(&mut self) {
+        self.refused.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_types::{BatchBuilder, ProducerId, Sequence, Timestamp};
+
+    use super::*;
+
+    const QUOTA: u64 = 100_000_000;
+
+    /// Offers 50 MB/s for a minute while `sealed_per_ms` bytes leave the log, and returns the
+    /// final fullness and the bytes taken in the last second.
+    fn offer(sealed_per_ms: u64) -> (f64, u64) {
+        let batch = BatchBuilder::default().record(Timestamp(0), &[0; 50_000]).build();
+        let (mut queue, mut used, mut last_second) = (ProposalQueue::default(), 0u64, 0);
+        for ms in 0..60_000 {
+            let now = Moment::START + Duration::from_millis(ms);
+            queue.push(now, PartitionId::default(), batch.clone(), ()).unwrap();
+            queue.expire(now, Duration::from_millis(100)).for_each(drop);
+            while let Some(entry) =
+                queue.pack(now, used as f64 / QUOTA as f64, QUOTA, |_| Some(QUOTA))
+            {
+                used += footprint(entry.data.len());
+                last_second += if ms >= 59_000 { entry.data.len() as u64 } else { 0 };
+            }
+            used = used.saturating_sub(sealed_per_ms);
+        }
+        (used as f64 / QUOTA as f64, last_second)
+    }
+
+    #[test]
+    fn a_batch_is_not_proposed_just_behind_one_of_its_producers_that_was_refused() {
+        let at = |seconds| Moment::START + Duration::from_secs(seconds);
+        let push = |queue: &mut ProposalQueue<_>, seconds, id, first| {
+            let sequence = Sequence { producer: ProducerId(id), epoch: 0, first };
+            let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(0), b"");
+            queue.push(at(seconds), PartitionId::default(), batch.build(), (id, first)).unwrap();
+        };
+        let mut queue = ProposalQueue::default();
+        for (seconds, id, first) in [(0, 7, 0), (0, 8, 0), (1, 7, 1), (1, 7, 2), (1, 9, 1)] {
+            push(&mut queue, seconds, id, first);
+        }
+        assert!(queue.expire(at(3), Duration::from_secs(3)).eq([(7, 0), (8, 0)]));
+        // One producer goes back to its refused batch, and the other gives its own up.
+        for (seconds, id, first) in [(4, 7, 0), (4, 7, 1), (9, 8, 1)] {
+            push(&mut queue, seconds, id, first);
+        }
+        let packed = queue.pack(at(9), 0.0, QUOTA, |_| Some(QUOTA)).unwrap();
+        assert_eq!(packed.behind_refusals, [(7, 1), (7, 2)]);
+        assert_eq!(packed.slots, [(9, 1), (7, 0), (7, 1), (8, 1)]);
+    }
+
+    #[test]
+    fn producers_are_slowed_to_the_rate_of_sealing() {
+        let (fullness, rate) = offer(5_000);
+        assert!((Room::SLOW_FROM..0.88).contains(&fullness), "{fullness}");
+        assert!((4_500_000..5_500_000).contains(&rate), "{rate}");
+    }
+
+    #[test]
+    fn records_never_take_the_last_slice_of_the_log() {
+        let (fullness, rate) = offer(0);
+        assert!((0.87..=0.88).contains(&fullness), "{fullness}");
+        assert_eq!(rate, 0);
+    }
+}

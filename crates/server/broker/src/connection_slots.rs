@@ -1,0 +1,200 @@
+//! A limit on connections, at which a newcomer takes the place of the one that has been idle longest.
+//!
+//! Stock clients open several connections for each that they use. If newcomers were turned away, the
+//! idle ones would keep out those with records to send. But a user who has over half of the seats
+//! gives up its own first. Otherwise it could keep them all busy, and so put everybody else out.
+//!
+//! Invariant: a connection's own thread takes no lock here. It only notes when it last heard anything.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock, Mutex, Weak};
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::{Instant, timeout};
+use weir_kafka::ConnectionId;
+
+pub(crate) struct ConnectionSlots {
+    pub limit: usize,
+    /// Nobody is put out who has been idle for less. The newcomer waits instead.
+    grace: Duration,
+    free: Arc<Semaphore>,
+    occupants: Mutex<Occupants>,
+    evictions: AtomicU64,
+}
+
+#[derive(Default)]
+struct Occupants {
+    /// By when each was last heard, as far as anybody has looked. Some have ended.
+    by_idleness: BTreeMap<(Duration, ConnectionId), Occupant>,
+    users: HashMap<String, Weak<User>>,
+    /// The last to have had over half of the seats.
+    largest_user: Weak<User>,
+}
+
+/// Each of a user's seats holds a reference to it, and that counts them.
+struct User;
+
+struct Occupant {
+    user: Weak<User>,
+    last_heard: LastHeard,
+    /// Dropping this ends the connection.
+    stay: oneshot::Sender<()>,
+}
+
+/// Counts toward the limit until it is dropped.
+pub(crate) struct ConnectionSlot {
+    pub last_heard: LastHeard,
+    evicted: oneshot::Receiver<()>,
+    _user: Arc<User>,
+    _permit: OwnedSemaphorePermit,
+}
+
+/// In microseconds of [`uptime`].
+#[derive(Clone, Default)]
+pub(crate) struct LastHeard(Arc<AtomicU64>);
+
+impl ConnectionSlots {
+    pub fn new(limit: usize, grace: Duration) -> Self {
+        let free = Arc::new(Semaphore::new(limit));
+        Self { limit, grace, free, occupants: Mutex::default(), evictions: AtomicU64::new(0) }
+    }
+
+    pub fn evictions(&self) -> u64 {
+        self.evictions.load(Relaxed)
+    }
+
+    pub async fn take(&self, id: ConnectionId, user: String) -> ConnectionSlot {
+        let permit = self.permit().await;
+        let ((stay, evicted), last_heard) = (oneshot::channel(), LastHeard::default());
+        last_heard.is_now();
+        let mut occupants = self.occupants.lock().expect("nothing panics while it is locked");
+        let Occupants { by_idleness, users, largest_user } = &mut *occupants;
+        if by_idleness.len().max(users.len()) > 2 * (self.limit - self.free.available_permits()) {
+            by_idleness.retain(|_, occupant| !occupant.stay.is_closed());
+            users.retain(|_, user| user.strong_count() > 0);
+        }
+        let known = users.entry(user).or_default();
+        let user = known.upgrade().unwrap_or_else(|| Arc::new(User));
+        *known = Arc::downgrade(&user);
+        if self.is_over_half(known) {
+            *largest_user = known.clone();
+        }
+        let occupant = Occupant { user: known.clone(), last_heard: last_heard.clone(), stay };
+        by_idleness.insert((last_heard.get(), id), occupant);
+        ConnectionSlot { last_heard, evicted, _user: user, _permit: permit }
+    }
+
+    fn is_over_half(&self, user: &Weak<User>) -> bool {
+        user.strong_count() > self.limit / 2
+    }
+
+    async fn permit(&self) -> OwnedSemaphorePermit {
+        if let Ok(permit) = self.free.clone().try_acquire_owned() {
+            return permit;
+        }
+        let mut freed = std::pin::pin!(self.free.clone().acquire_owned());
+        loop {
+            // A seat that is freed may go to another newcomer, so this never waits for good.
+            let wait = self.evict_the_idlest().err().unwrap_or(Duration::from_secs(1));
+            if let Ok(permit) = timeout(wait, &mut freed).await {
+                return permit.expect("it is never closed");
+            }
+        }
+    }
+
+    /// Fails with how much of its grace that one has left.
+    fn evict_the_idlest(&self) -> Result<(), Duration> {
+        let mut occupants = self.occupants.lock().expect("nothing panics while it is locked");
+        let Occupants { by_idleness, largest_user, .. } = &mut *occupants;
+        let only_of = Some(&*largest_user).filter(|user| self.is_over_half(user));
+        let may_go = |occupant: &Occupant| only_of.is_none_or(|user| user.ptr_eq(&occupant.user));
+        let (began, mut from) = (uptime(), (Duration::ZERO, ConnectionId(0)));
+        while let Some((&next, _)) = by_idleness.range(from..).find(|(_, it)| may_go(it)) {
+            let ((filed_at, id), occupant) = by_idleness.remove_entry(&next).expect("it was found");
+            from = next;
+            let heard = occupant.last_heard.get();
+            let idle = began.saturating_sub(heard);
+            if occupant.stay.is_closed() {
+                continue;
+            }
+            // Without the second condition, connections that are all busy could keep this going.
+            if heard > filed_at && filed_at < began {
+                by_idleness.insert((heard, id), occupant);
+            } else if idle < self.grace {
+                by_idleness.insert((heard, id), occupant);
+                return Err(self.grace - idle);
+            } else {
+                self.evictions.fetch_add(1, Relaxed);
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ConnectionSlot {
+    /// `None` if the seat is given to another first. The connection must then be closed.
+    pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = &mut self.evicted => None,
+            outcome = work => Some(outcome),
+        }
+    }
+}
+
+impl LastHeard {
+    pub fn is_now(&self) {
+        self.0.store(uptime().as_micros() as u64, Relaxed);
+    }
+
+    fn get(&self) -> Duration {
+        Duration::from_micros(self.0.load(Relaxed))
+    }
+}
+
+fn uptime() -> Duration {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START.elapsed()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_newcomer_takes_the_slot_of_the_idlest_and_not_of_the_oldest() {
+        let slots = ConnectionSlots::new(3, Duration::ZERO);
+        let mut connections = Vec::new();
+        for id in 0..3 {
+            let mut slot = slots.take(ConnectionId(id), id.to_string()).await;
+            let last_heard = slot.last_heard.clone();
+            connections.push((
+                last_heard,
+                tokio::spawn(async move { slot.during(pending::<()>()).await }),
+            ));
+        }
+        sleep(Duration::from_millis(2)).await;
+        connections[0].0.is_now();
+        let _newcomer = slots.take(ConnectionId(3), "new".into()).await;
+        let has_ended = connections.iter().map(|(_, task)| task.is_finished());
+        assert!(has_ended.eq([false, true, false]));
+    }
+
+    #[tokio::test]
+    async fn connections_that_come_and_go_leave_nothing_behind() {
+        let slots = ConnectionSlots::new(1000, Duration::ZERO);
+        for id in 0..10_000 {
+            slots.take(ConnectionId(id), id.to_string()).await;
+        }
+        let Occupants { by_idleness, users, .. } = &*slots.occupants.lock().unwrap();
+        assert!(by_idleness.len() < 10 && users.len() < 10 && slots.evictions() == 0);
+    }
+}

@@ -1,0 +1,86 @@
+//! Runs the catalog's keeper for as long as this broker leads the catalog, with the right bucket.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
+use async_trait::async_trait;
+use tokio::runtime::Handle;
+use weir_catalog::{
+    Catalog, Command, LocalBroker, MaintenanceConfig, Outcome, Rejection, maintain,
+};
+use weir_index::{Bucket, DownloadedFront, Front};
+use weir_node::{Event, Reply, Request, View};
+use weir_types::{CatalogVersion, Timestamp};
+
+use crate::clock;
+use crate::node_thread::NodeHandle;
+
+pub(crate) async fn run(
+    node: NodeHandle,
+    bucket: Arc<dyn Bucket>,
+    config: MaintenanceConfig,
+    inflating: Handle,
+) {
+    let leads = |view: &View| view.runs_maintenance(node.me);
+    loop {
+        node.wait_for(leads).await;
+        let broker = Arc::new(ThisBroker {
+            node: node.clone(),
+            inflating: inflating.clone().into(),
+            raised: Mutex::default(),
+        });
+        let config = MaintenanceConfig { seed: rand::random(), ..config.clone() };
+        tokio::select! {
+            () = maintain(bucket.clone(), broker, config) => {}
+            _ = node.wait_for(|view| !leads(view)) => {}
+        }
+    }
+}
+
+struct ThisBroker {
+    node: NodeHandle,
+    /// Locked for each batch, so that only one is in memory.
+    inflating: tokio::sync::Mutex<Handle>,
+    raised: Mutex<BTreeSet<&'static str>>,
+}
+
+#[async_trait]
+impl LocalBroker for ThisBroker {
+    fn catalog(&self) -> Arc<Catalog> {
+        self.node.view().catalog.clone()
+    }
+
+    async fn changed(&self, since: CatalogVersion) {
+        self.node.wait_for(|view| view.catalog.version() != since).await;
+    }
+
+    async fn propose(&self, command: Command) -> Option<Result<Outcome, Rejection>> {
+        match self.node.ask(Request::Catalog(command)).await {
+            Reply::Catalog(outcome) => outcome.ok(),
+            _ => unreachable!("a reply matches its request"),
+        }
+    }
+
+    async fn open(&self, front: DownloadedFront) -> Front {
+        let inflating = self.inflating.lock().await;
+        inflating.spawn_blocking(|| front.open()).await.expect("no batch makes a decoder panic")
+    }
+
+    fn wall(&self) -> Timestamp {
+        clock::wall()
+    }
+
+    fn alarm(&self, task: &'static str, trouble: Option<String>) {
+        self.raised.lock().expect("a panic ends the process").insert(task);
+        self.node.tell(Event::Alarm(task, trouble));
+    }
+}
+
+/// The chores are the next leader's now, and so are their alarms.
+impl Drop for ThisBroker {
+    fn drop(&mut self) {
+        for task in std::mem::take(self.raised.get_mut().expect("a panic ends the process")) {
+            self.node.tell(Event::Alarm(task, None));
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Keeps a busy client thread from being woken for each request.
+//!
+//! Waking a sleeping thread costs more than serving a small produce, and whoever sent the packet
+//! pays for it too. So a busy thread takes a short nap, which nothing interrupts, before it looks at
+//! its sockets again, and then finds dozens of requests. Network cards do the same with their
+//! interrupts. A quiet thread never naps, so a lone producer does not wait.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+/// A nap must gather this many requests, on average, to be worth its delay.
+const WORTHWHILE: f32 = 1.0;
+/// The rate of requests is averaged over about this many naps.
+const AVERAGED_OVER: f32 = 16.0;
+
+thread_local! {
+    static REQUESTS: Cell<f32> = const { Cell::new(0.0) };
+    static WOKE_AT: Cell<Instant> = Cell::new(Instant::now());
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct PollCoalescing(pub Duration);
+
+pub(crate) fn count_request() {
+    REQUESTS.set(REQUESTS.get() + 1.0);
+}
+
+impl PollCoalescing {
+    /// Call when the thread has nothing left to do, before it waits for its sockets.
+    pub fn sleep(self) {
+        if REQUESTS.get() >= WORTHWHILE * AVERAGED_OVER {
+            std::thread::sleep(self.0.saturating_sub(WOKE_AT.get().elapsed()));
+        }
+    }
+
+    /// Call when that wait ends.
+    pub fn wake(self) {
+        let now = Instant::now();
+        let sleeps =
+            (now - WOKE_AT.replace(now)).div_duration_f32(self.0.max(Duration::from_nanos(1)));
+        REQUESTS.set(REQUESTS.get() / (1.0 + sleeps / AVERAGED_OVER));
+    }
+}

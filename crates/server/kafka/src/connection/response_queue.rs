@@ -1,0 +1,151 @@
+//! Responses on their way to the socket. All that are ready leave in one write.
+//!
+//! Invariant (I5): a client that is slow to read keeps alive only the bytes that it is counted for.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use futures::FutureExt;
+use smallvec::SmallVec;
+use tokio::io::AsyncWrite;
+use tokio::time::{Sleep, sleep};
+
+use crate::call::Response;
+
+/// The most memory that an idle connection keeps for its next response.
+const KEPT_BYTES: usize = 1 << 10;
+
+/// The most pieces in one vectored write.
+const PIECES: usize = 256;
+
+/// A piece may be a slice of something far larger, such as a slab of the tail, so that a megabyte of
+/// response can keep a whole range in memory. Pieces that wait this long are copied.
+const LONGEST_LOAN: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct ResponseQueue {
+    pieces: VecDeque<Bytes>,
+    piece_bytes: usize,
+    /// Follows the pieces. Responses to produces are written straight into it.
+    open: Vec<u8>,
+    /// The stream may be holding bytes back, as TLS does.
+    unflushed: bool,
+    loan: Loan,
+}
+
+/// Whether the pieces may be slices of another's memory.
+#[derive(Default)]
+enum Loan {
+    #[default]
+    None,
+    Fresh,
+    /// The stream has made them wait.
+    Until(Pin<Box<Sleep>>),
+}
+
+impl ResponseQueue {
+    pub fn bytes(&self) -> usize {
+        self.piece_bytes + self.open.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes() == 0
+    }
+
+    pub fn open(&mut self) -> &mut Vec<u8> {
+        &mut self.open
+    }
+
+    /// Only a response with records `borrows` memory.
+    pub fn push(&mut self, response: Response, borrows: bool) {
+        self.close_open();
+        self.piece_bytes += response.iter().map(Bytes::len).sum::<usize>();
+        self.pieces.extend(response.into_iter().filter(|piece| !piece.is_empty()));
+        if borrows && let Loan::None = self.loan {
+            self.loan = Loan::Fresh;
+        }
+    }
+
+    /// Writes once. True if the stream took anything.
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        mut stream: Pin<&mut impl AsyncWrite>,
+    ) -> io::Result<bool> {
+        let mut sent = false;
+        if !self.is_empty()
+            && let Poll::Ready(count) = self.write(cx, stream.as_mut())?
+        {
+            if count == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            self.forget(count);
+            sent = true;
+            self.unflushed = true;
+        }
+        if self.unflushed && self.is_empty() {
+            self.unflushed = stream.poll_flush(cx)?.is_pending();
+        }
+        if self.pieces.is_empty() {
+            self.loan = Loan::None;
+        } else if !sent {
+            self.end_a_long_loan(cx);
+        }
+        Ok(sent)
+    }
+
+    fn end_a_long_loan(&mut self, cx: &mut Context) {
+        if let Loan::Fresh = self.loan {
+            self.loan = Loan::Until(Box::pin(sleep(LONGEST_LOAN)));
+        }
+        if let Loan::Until(end) = &mut self.loan
+            && end.poll_unpin(cx).is_ready()
+        {
+            self.pieces.iter_mut().for_each(|piece| *piece = Bytes::copy_from_slice(piece));
+            self.loan = Loan::None;
+        }
+    }
+
+    fn write(
+        &mut self,
+        cx: &mut Context,
+        stream: Pin<&mut impl AsyncWrite>,
+    ) -> Poll<io::Result<usize>> {
+        if self.pieces.is_empty() {
+            return stream.poll_write(cx, &self.open);
+        }
+        self.close_open();
+        let pieces = self.pieces.iter().take(PIECES).map(|piece| IoSlice::new(piece));
+        stream.poll_write_vectored(cx, &pieces.collect::<SmallVec<[_; 16]>>())
+    }
+
+    /// Drops the first `count` bytes, which the stream has taken.
+    fn forget(&mut self, mut count: usize) {
+        if self.pieces.is_empty() && count == self.open.len() {
+            self.open.clear();
+            self.open.shrink_to(KEPT_BYTES);
+            return;
+        }
+        self.close_open();
+        self.piece_bytes -= count;
+        while let Some(piece) = self.pieces.pop_front_if(|piece| piece.len() <= count) {
+            count -= piece.len();
+        }
+        match self.pieces.front_mut() {
+            Some(piece) => piece.advance(count),
+            None => self.pieces.shrink_to(8),
+        }
+    }
+
+    /// Makes a piece of what is in `open`, so that others can follow it.
+    fn close_open(&mut self) {
+        if !self.open.is_empty() {
+            self.piece_bytes += self.open.len();
+            self.pieces.push_back(std::mem::take(&mut self.open).into());
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Runs the catalog's keeper for as long as a process leads the catalog.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tokio::time::Instant;
+use weir_catalog::{
+    Catalog, Command, LocalBroker, MaintenanceConfig, Outcome, Rejection, maintain,
+};
+use weir_node::{Event, Reply, Request, View};
+use weir_types::{CatalogVersion, Timestamp};
+
+use crate::machine::Machine;
+use crate::node_client::NodeClient;
+use crate::world::{World, wall};
+
+pub async fn run(world: Rc<World>, machine: Rc<Machine>, node_client: Arc<NodeClient>) {
+    let leads = |view: &View| view.runs_maintenance(machine.id);
+    loop {
+        node_client.wait_for(leads).await;
+        let config = MaintenanceConfig {
+            chore_interval: world.dice.millis(200..=1000),
+            orphan_interval: world.dice.millis(500..=2000),
+            orphan_page_pause: Duration::from_millis(20),
+            segments_per_snapshot: world.dice.within(2..=30),
+            fanout: world.plan.fanout,
+            seed: world.dice.number(),
+            ..MaintenanceConfig::default()
+        };
+        let broker = Arc::new(ThisBroker {
+            node_client: node_client.clone(),
+            began: world.began,
+            wall_skew_ms: machine.wall_skew_ms.clone(),
+            raised: Mutex::default(),
+        });
+        tokio::select! {
+            biased;
+            () = node_client.wait_for(|view| !leads(view)) => {}
+            () = maintain(machine.bucket(&world), broker.clone(), config) => {}
+        }
+        for &task in broker.raised.lock().unwrap().iter() {
+            node_client.tell(Event::Alarm(task, None));
+        }
+    }
+}
+
+struct ThisBroker {
+    node_client: Arc<NodeClient>,
+    began: Instant,
+    wall_skew_ms: Arc<AtomicI64>,
+    raised: Mutex<BTreeSet<&'static str>>,
+}
+
+#[async_trait]
+impl LocalBroker for ThisBroker {
+    fn catalog(&self) -> Arc<Catalog> {
+        self.node_client.view().catalog.clone()
+    }
+
+    async fn changed(&self, since: CatalogVersion) {
+        self.node_client.wait_for(|view| view.catalog.version() != since).await;
+    }
+
+    async fn propose(&self, command: Command) -> Option<Result<Outcome, Rejection>> {
+        match self.node_client.ask(Request::Catalog(command)).await? {
+            Reply::Catalog(outcome) => outcome.ok(),
+            other => panic!("a command got {other:?}"),
+        }
+    }
+
+    fn wall(&self) -> Timestamp {
+        Timestamp(wall(self.began).0 + self.wall_skew_ms.load(Ordering::Relaxed))
+    }
+
+    fn alarm(&self, task: &'static str, trouble: Option<String>) {
+        self.raised.lock().unwrap().insert(task);
+        self.node_client.tell(Event::Alarm(task, trouble));
+    }
+}
