@@ -96,3 +96,34 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [The load generator](load-generator.md): two million checked records a second.
 - [The local bucket](local-bucket.md): fast, and polite to the logs.
 - [Wandering threads](wandering-threads.md): why the disk delays threads that never touch it.
+
+## Old words for Raft and the disk
+
+The earlier entries use words that the code has since dropped for those of Raft, etcd and Kafka.
+
+| then | now |
+|---|---|
+| canvass | vote request |
+| choice | vote response |
+| trial ballot | pre-vote |
+| loyalty | leader stickiness |
+| to stand | to campaign; the message is TimeoutNow |
+| hand-over of a lead | leadership transfer |
+| heir | transferee |
+| confirmation | ReadIndex |
+| install | InstallSnapshot |
+| parcel | snapshot |
+| a follower's window | inflights |
+| the library | raft-rs |
+| `Local` | `RaftCore` |
+| life | boot, boot id |
+| petition | membership query |
+| ruling | `NotAVoter` |
+| ask | recovery request |
+| testimony | recovery response |
+| census | recovery responses |
+| strand | stream |
+| stretch | live range |
+| atlas | segment map |
+| landmark | sparse index entry |
+| head | replica metadata |

@@ -74,7 +74,7 @@ def make(folder):
         topic.commit("auditors", 9)
         account |= {"all": pairs(), "next_serial": next(topic.serials)}
         version = cluster.status()["cluster_version"]
-        # A leader that hands over makes a cut, so the one that stops must lead no shard.
+        # A leader that transfers leadership makes a cut, so the one that stops must lead no shard.
         leaders = {shard["leader"] for shard in cluster.status()["shards"]}
         next(it for it in cluster.brokers if it.id not in leaders).kill(signal.SIGTERM)
         cluster.bucket.kill()

@@ -88,7 +88,7 @@ impl Proofs {
         }
     }
 
-    /// Whether this life is the only one ever to have claimed the proof. It may ask again.
+    /// Whether this boot is the only one ever to have claimed the proof. It may ask again.
     pub(crate) async fn claim(
         &self,
         bucket: &dyn Bucket,

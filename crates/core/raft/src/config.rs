@@ -76,7 +76,7 @@ pub(crate) struct NodeOrders {
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     pub heartbeat: Duration,
-    /// A follower stands once its leader has been silent for a time between these two.
+    /// A follower campaigns once its leader has been silent for a time between these two.
     pub election_min: Duration,
     pub election_max: Duration,
     /// A disk that takes this long over one write has stalled.
@@ -121,7 +121,7 @@ const MIB: u64 = 1 << 20;
 
 /// What may wait for a follower's disk before it drops appends.
 pub(crate) const FOLLOWER_BACKLOG_BYTES: u64 = 64 * MIB;
-/// What may wait for a leader's disk. It has normally handed over long before.
+/// What may wait for a leader's disk. It has normally transferred leadership long before.
 pub(crate) const LEADER_BACKLOG_BYTES: u64 = 256 * MIB;
 
 impl ReplicaConfig {

@@ -19,7 +19,8 @@ pub(crate) fn on_heartbeat(
     heartbeat: HeartbeatRequest,
 ) -> bool {
     let HeartbeatRequest { term, commit, round, .. } = heartbeat;
-    // A leader names only what this life has acknowledged (I12). If that is gone, so is the promise.
+    // A leader names only what this boot has acknowledged (I12). If that is gone, so is the
+    // promise.
     assert!(
         term < raft.term() || commit <= raft.store().last.index,
         "broker {from} says that this replica acknowledged entry {commit}, which it does not hold"
@@ -47,7 +48,7 @@ pub(crate) fn on_append(raft: &mut RaftCore, from: BrokerId, append: AppendReque
     follows(raft, from, term)
 }
 
-/// Not left to the library, which refuses a checkpoint from before its receiver was a member, and
+/// Not left to raft-rs, which refuses a checkpoint from before its receiver was a member, and
 /// frees no room with one that the log has already passed. It is told only who leads.
 pub(crate) fn on_install_snapshot(
     raft: &mut RaftCore,
@@ -86,7 +87,7 @@ fn report(raft: &RaftCore) -> FollowerReport {
     }
 }
 
-/// No leader sends such an append, and the library would panic on it.
+/// No leader sends such an append, and raft-rs would panic on it.
 fn is_impossible(raft: &RaftCore, term: Term, after: Position) -> bool {
     let committed = raft.store().committed();
     let denies_a_commit =

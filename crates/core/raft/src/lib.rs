@@ -1,21 +1,24 @@
 //! One member of one Raft log, with rejoining. Events go in and effects come out: there is no I/O,
 //! clock or randomness here, so the same inputs always give the same outputs.
 //!
-//! raft-rs, which the comments call "the library", decides terms, votes, log matching and
-//! commitment, and sees only positions. The rest is here, in three layers. Calls only go down.
+//! raft-rs decides terms, votes, log matching and commitment, and sees only positions. The rest is
+//! here, in three layers. Calls only go down.
 //!
 //! ```text
 //! replica     holds one role at a time, and takes each event to the part that it is for
 //!    │
-//!    ├─ leader       proposals, replication, hand-over and changes of membership
+//!    ├─ leader       proposals, replication, leadership transfer and changes of membership
 //!    ├─ following    what is done with a leader's messages
 //!    ├─ snapshot     downloads a large checkpoint, for whichever part is to have it
-//!    ├─ election     when to stand, and when to vote
+//!    ├─ election     when to campaign, and when to vote
 //!    ├─ repair       how damaged entries are fetched again from any peer (I14)
 //!    └─ rejoin       how a mute replica earns its voice (I12)
 //!         │
-//! local       what every role works with: the log, its disk, the library and the way to the peers
+//! raft_core   what every role works with: the log, its disk, raft-rs and the way to the peers
 //! ```
+//!
+//! "Raft" in a citation is the extended paper (Ongaro and Ousterhout, 2014), and "thesis" is
+//! Ongaro's.
 //!
 //! Each part keeps its own state to itself, and no role calls another. An entry goes from `leader`
 //! into `raft_core`, through `leader/replication` to a peer's `following`, and out as an

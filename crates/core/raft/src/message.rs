@@ -12,7 +12,7 @@ use crate::rejoin::RecoveryResponse;
 #[derive(Clone, Debug)]
 pub struct Message {
     pub(crate) sender: BootId,
-    /// Only a challenge goes to whichever life is there.
+    /// Only a challenge goes to whichever boot is there.
     pub(crate) receiver: Option<BootId>,
     pub(crate) credentials: Credentials,
     pub(crate) body: Rpc,
@@ -37,15 +37,16 @@ pub enum Lane {
     Bulk,
 }
 
+/// What a message says. `replica.proto` has nearly the same names.
 #[derive(Clone, Debug)]
 pub(crate) enum Rpc {
-    /// Which life are you?
+    /// Which boot are you?
     Challenge(Challenge),
     ChallengeResponse(Challenge),
 
     VoteRequest(VoteRequest),
     VoteResponse(VoteResponse),
-    /// The leader hands over: stand at once.
+    /// The leader transfers its leadership: campaign at once (thesis §3.10).
     TimeoutNow {
         term: Term,
     },
@@ -114,11 +115,11 @@ pub(crate) enum NoCopy {
     MaybeLost,
 }
 
-/// How many lives of the challenged peer the challenger has adopted so far.
+/// How many boots of the challenged peer the challenger has adopted so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Challenge(pub u64);
 
-/// A candidate's request for a vote.
+/// RequestVote (Raft §5.2).
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct VoteRequest {
     pub term: Term,
@@ -126,7 +127,7 @@ pub(crate) struct VoteRequest {
     pub last: Position,
 }
 
-/// The answer to a canvass.
+/// The answer to a `VoteRequest`.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct VoteResponse {
     pub term: Term,
@@ -136,13 +137,14 @@ pub(crate) struct VoteResponse {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Campaign {
-    /// A pre-vote, which changes nothing.
+    /// It changes nothing, not even a term (thesis §9.6).
     PreVote,
     Election,
     /// Called by the leader itself, so nobody waits for that leader to fall silent.
     Transfer,
 }
 
+/// AppendEntries (Raft §5.3).
 #[derive(Clone, Debug)]
 pub(crate) struct AppendRequest {
     pub term: Term,
@@ -199,11 +201,11 @@ pub(crate) struct FollowerReport {
     pub avoids_leading: bool,
     /// As after a restart. If it were elected now, it could serve nobody until it had finished.
     pub is_applying_from_disk: bool,
-    /// It has damage to repair, and will not stand before it has.
+    /// It has damage to repair, and will not campaign before it has.
     pub is_damaged: bool,
 }
 
-/// Names one round of asking within one life. Answers are addressed to the life, so together the
+/// Names one round of asking within one boot. Answers are addressed to the boot, so together the
 /// two are never used twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Nonce(pub u64);
@@ -244,7 +246,7 @@ pub(crate) struct Snapshot {
     pub state: Bytes,
 }
 
-/// Names a state that is too large for one message, within the life of the replica that has it.
+/// Names a state that is too large for one message, within the boot of the replica that has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Offer {
     pub number: u64,

@@ -1,4 +1,4 @@
-//! All the chance that a replica needs, which follows from its life and so replays from a seed.
+//! All the chance that a replica needs, which follows from its boot id and so replays from a seed.
 
 use std::time::Duration;
 

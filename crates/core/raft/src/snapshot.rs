@@ -5,7 +5,7 @@
 //! one part after another, each when its disk has kept up. Then the message is handled as if it had
 //! just arrived whole, so leaders, rejoins and repairs need know nothing of this.
 //!
-//! Invariant: all the parts are of one offer, from one life of one peer.
+//! Invariant: all the parts are of one offer, from one boot of one peer.
 
 use bytes::Bytes;
 use weir_types::{BrokerId, Moment};
@@ -92,7 +92,7 @@ impl Snapshots {
         self.0.as_ref().is_some_and(|download| download.from == peer)
     }
 
-    /// Its offers ended with its last life.
+    /// Its offers ended with its last boot.
     pub fn on_new_boot(&mut self, peer: BrokerId) {
         self.0.take_if(|download| download.from == peer);
     }

@@ -239,7 +239,7 @@ impl<'a> Broker<'a> {
         background.spawn(watch_cold_reads(self.node.clone(), self.cold.clone(), self.config.seal));
     }
 
-    /// Returns once the broker has been told to stop, and has handed over.
+    /// Returns once the broker has been told to stop, and has transferred leadership.
     async fn serve_clients(
         &self,
         kafka: TcpSocket,

@@ -1,5 +1,5 @@
-//! How a broker stops when it is told to: it hands over what it leads, and leaves proof that its disk
-//! is current, so that after a reboot it needs only a majority.
+//! How a broker stops when it is told to: it transfers its leaderships, and leaves proof that its
+//! disk is current, so that after a reboot it needs only a majority.
 //!
 //! Invariant: no step waits without a limit, and one that is given up leaves things as a crash would.
 
@@ -18,7 +18,8 @@ use weir_wal::{CleanStop, Log};
 use crate::node_thread::{Input, NodeHandle};
 
 const TRANSFER_WITHIN: Duration = Duration::from_secs(1);
-/// After handing over, so that clients are told where to go instead of finding a closed socket.
+/// After transferring leadership, so that clients are told where to go instead of finding a closed
+/// socket.
 const REDIRECT_FOR: Duration = Duration::from_millis(300);
 /// With the next, this stays under the ten seconds that Docker allows.
 const PUBLISH_WITHIN: Duration = Duration::from_secs(5);

@@ -1,11 +1,12 @@
-//! The one log on disk that all of a broker's replicas share, under a single fsync.
+//! The write-ahead log (WAL): the one log on disk that all of a broker's replicas share, under a
+//! single fsync.
 //!
-//! - A replica's entries, and its checkpoint, are **strands**: bytes that are only ever added to
-//!   and dropped from. An offset in a strand is never used twice, so a copy is as good as the
+//! - A replica's entries, and its checkpoint, are **streams**: bytes that are only ever added to
+//!   and dropped from. An offset in a stream is never used twice, so a copy is as good as the
 //!   original and the order in which copies are found does not matter.
-//! - A **write** is some **frames**, each some bytes of one strand, and then a **manifest**. That
-//!   has a **head** for every replica: its vote, and the **stretches** of strands that make up its
-//!   log.
+//! - A **write** is some **frames**, each some bytes of one stream, and then a **manifest**. That
+//!   has the **metadata** of every replica: its vote, and the **live ranges** of streams that make
+//!   up its log.
 //! - Writes fill **segments**: files of one size, which are used again once nothing in them is
 //!   live.
 //!
@@ -17,12 +18,12 @@
 //!
 //! | module | its job |
 //! |---|---|
-//! | `log` | what each change does to a replica's head and strands, and keeping room for the next |
+//! | `log` | what each change does to a replica's metadata and streams, and keeping room for the next |
 //! | `recovery` | works out at start what the disk holds |
-//! | `writer` | turns bytes of strands into durable writes, and advances the `mark` |
+//! | `writer` | turns bytes of streams into durable writes, and advances the `mark` |
 //! | `scrub` | looks for `damage` before a reader meets it |
 //! | `reader` | reads entries back, from any thread |
-//! | `volume`, `segment_map` | the bytes of a strand, and where each live one is |
+//! | `volume`, `segment_map` | the bytes of a stream, and where each live one is |
 //! | `format`, `space` | how things lie on disk, and how much of it the log owns |
 //! | `disk` | the disk, real or simulated |
 

@@ -9,7 +9,7 @@ use crate::format::manifest::LiveRange;
 use crate::volume::Volume;
 use crate::{Entry, ReadError, footprint};
 
-/// A busy strand lies in small fragments among the others'. To read this much of theirs takes less
+/// A busy stream lies in small fragments among the others'. To read this much of theirs takes less
 /// time than to ask a busy disk again, which made a replica read no faster than its log grew.
 const WIDEST_GAP: u32 = 384 << 10;
 
@@ -67,7 +67,7 @@ impl LogReader {
         (self.volume.segment_map().segment_count() * self.volume.segment_size()) as u64
     }
 
-    /// A read keeps to one strand, so that it cannot join entries from before and after an
+    /// A read keeps to one stream, so that it cannot join entries from before and after an
     /// overwrite.
     fn route(&self, log: LogId, from: LogIndex, through: LogIndex) -> Option<ReadRoute> {
         let segment_map = self.volume.segment_map();
@@ -112,8 +112,8 @@ impl LogReader {
         Ok(())
     }
 
-    /// The offset of an entry in its stretch. If damage hides it: the offsets among which it lies,
-    /// unless not even those could be read.
+    /// The offset of an entry in its live range. If damage hides it: the offsets among which it
+    /// lies, unless not even those could be read.
     pub(crate) fn locate(
         &self,
         live_range: &LiveRange,

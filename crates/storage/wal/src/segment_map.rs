@@ -15,14 +15,14 @@ use crate::format::entry::SparseIndexEntry;
 use crate::format::frame::{Frame, HEADER, SegmentId, StreamId};
 use crate::format::manifest::ReplicaMetadata;
 
-/// A fragment takes about 55 bytes. Beyond this many, a strand gets about one for each MiB of the
+/// A fragment takes about 55 bytes. Beyond this many, a stream gets about one for each MiB of the
 /// log.
 const MANY_FRAGMENTS: usize = 750_000;
 /// Reading over a gap this small is cheaper than a second read.
 const SMALL_GAP: u32 = 8 << 10;
 /// Until there are many, no fragment grows over more of its segment than this.
 const SMALL_SPAN: u32 = 256 << 10;
-/// A strand that is sparser than this is read a fragment at a time, to spare the disk.
+/// A stream that is sparser than this is read a fragment at a time, to spare the disk.
 const MOST_READ_PER_BYTE: usize = 4;
 
 #[derive(Default)]
@@ -44,7 +44,7 @@ pub struct Segment {
     pub reuses: u64,
     /// How many of its bytes are live.
     pub live: u64,
-    /// For each strand, a range that covers all that was written here.
+    /// For each stream, a range that covers all that was written here.
     pub contents: BTreeMap<StreamId, Range<u64>>,
 }
 
@@ -55,7 +55,7 @@ struct Stream {
     sparse_index: VecDeque<SparseIndexEntry>,
 }
 
-/// Consecutive bytes of a strand: those of one frame, or of several that lie close together.
+/// Consecutive bytes of a stream: those of one frame, or of several that lie close together.
 #[derive(Clone, Copy, Debug)]
 pub struct Fragment {
     pub segment: SegmentId,
@@ -88,7 +88,7 @@ impl Fragment {
         Some((start, Self { skipped: self.skipped + (start - offset) as u32, len, ..self }))
     }
 
-    /// Grows to cover the fragment that follows it in the strand, if that lies close enough on
+    /// Grows to cover the fragment that follows it in the stream, if that lies close enough on
     /// disk.
     fn absorb(&mut self, next: Self, crowded: bool) -> bool {
         let Some(gap) = next.at.checked_sub(self.at + self.span) else { return false };
@@ -192,7 +192,7 @@ impl SegmentMap {
         *cover = cover.start.min(start)..cover.end.max(end);
     }
 
-    /// Lets go of all of a strand that lies outside `kept`.
+    /// Lets go of all of a stream that lies outside `kept`.
     pub fn keep_only(&mut self, id: StreamId, kept: Range<u64>) {
         self.forget(id, 0..kept.start);
         self.forget(id, kept.end..u64::MAX);
@@ -207,7 +207,7 @@ impl SegmentMap {
         }
     }
 
-    /// Cuts the range out of the strand's fragments.
+    /// Cuts the range out of the stream's fragments.
     fn forget(&mut self, id: StreamId, range: Range<u64>) {
         let Some(Stream { fragments, .. }) = self.streams.get_mut(&id) else { return };
         while let Some((&offset, &fragment)) = fragments.range(..range.end).next_back()
@@ -229,7 +229,7 @@ impl SegmentMap {
         }
     }
 
-    /// The fragments of a strand in order, cut to `range`.
+    /// The fragments of a stream in order, cut to `range`.
     pub fn fragments(
         &self,
         id: StreamId,
@@ -280,14 +280,14 @@ impl SegmentMap {
         }
     }
 
-    /// The last landmark at or before an entry.
+    /// The last sparse index entry at or before an entry.
     pub fn index_entry_before(&self, id: StreamId, index: LogIndex) -> Option<SparseIndexEntry> {
         let sparse_index = &self.streams.get(&id)?.sparse_index;
         let after = sparse_index.partition_point(|index_entry| index_entry.index <= index);
         sparse_index.get(after.checked_sub(1)?).copied()
     }
 
-    /// The first landmark after an entry.
+    /// The first sparse index entry after an entry.
     pub fn index_entry_after(&self, id: StreamId, index: LogIndex) -> Option<SparseIndexEntry> {
         let sparse_index = &self.streams.get(&id)?.sparse_index;
         sparse_index
@@ -322,7 +322,7 @@ mod tests {
         let streams = (1..=STREAMS).map(|count| StreamId { start: 1, count });
         streams.clone().for_each(|stream| segment_map.add_stream(stream, 0..u64::MAX));
         let mut offset = 0;
-        // 4 GiB here. By then the atlas is crowded, and the rest of 64 GiB is in proportion.
+        // 4 GiB here. By then the segment map is crowded, and the rest of 64 GiB is in proportion.
         let mut counts = Vec::new();
         for segment in (0..64).map(SegmentId) {
             segment_map.add_segment(None);

@@ -166,7 +166,7 @@ pub fn segment_limit(capacity: u64, segment_size: u32) -> Result<usize, LogError
     Ok(((capacity / u64::from(segment_size)).min(MOST_SEGMENTS) - 1) as usize)
 }
 
-/// How many bytes of entries lie between two that the atlas can find without reading.
+/// How many bytes of entries lie between two that the segment map can find without reading.
 pub fn index_interval(segment_size: usize) -> u64 {
     (segment_size as u64 / 256).clamp(128, 128 << 10)
 }

@@ -1,7 +1,8 @@
-//! The segments as every thread sees them: their size, their atlas, and the bytes of their strands.
+//! The segments as every thread sees them: their size, their segment map, and the bytes of their
+//! streams.
 //!
-//! The atlas is locked to look a fragment up, never to read it. So a segment may be written over
-//! during a read, which then starts again.
+//! The segment map is locked to look a fragment up, never to read it. So a segment may be written
+//! over during a read, which then starts again.
 
 use std::io;
 use std::ops::Range;
@@ -16,7 +17,7 @@ use crate::format::identity::DiskIdentity;
 use crate::segment_map::{Fragment, Segment, SegmentMap};
 use crate::{DiskFile, space};
 
-/// A handle: its clones share one atlas.
+/// A handle: its clones share one segment map.
 #[derive(Clone)]
 pub struct Volume {
     pub identity: DiskIdentity,
@@ -49,7 +50,7 @@ impl Volume {
         space::index_interval(self.segment_size())
     }
 
-    /// Some unchecked bytes of a strand, about `wanted` or fewer, and all from one fragment. `None`
+    /// Some unchecked bytes of a stream, about `wanted` or fewer, and all from one fragment. `None`
     /// if it has none at `from`.
     pub fn read(&self, id: StreamId, from: u64, wanted: usize) -> io::Result<Option<Bytes>> {
         self.read_across(id, from, wanted, 0)
@@ -139,7 +140,7 @@ impl Volume {
         }
     }
 
-    /// Reads all that lies from the first fragment to the last, and picks out the strand's bytes.
+    /// Reads all that lies from the first fragment to the last, and picks out the stream's bytes.
     fn gather(
         &self,
         file: &dyn DiskFile,

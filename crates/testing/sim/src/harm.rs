@@ -13,7 +13,7 @@ use crate::cluster::Cluster;
 use crate::faults::Strike;
 use crate::machine::Machine;
 
-/// By then, what leaders say of a broker is about its present life.
+/// By then, what leaders say of a broker is about its present boot.
 const REPORTS_ARE_FRESH_AFTER: Duration = Duration::from_millis(700);
 
 /// The one broker whose disk may have lost something.

@@ -22,7 +22,7 @@ use crate::world::World;
 use crate::{Fault, audit, faults, reshaping, storm, wrong_bucket};
 
 pub const FOR_GOOD: Duration = Duration::from_secs(24 * 3600);
-/// By then every broker has been heard in its present life, so "in sync" is no old news.
+/// By then every broker has been heard in its present boot, so "in sync" is no old news.
 const SETTLES_IN_MS: u64 = 1000;
 /// Longer than a stand-in leads before it hands back, so that a slow flap is no rest.
 const LEADERS_REST_FOR: Duration = Duration::from_secs(5);

@@ -1,7 +1,7 @@
 //! The network between one cluster's brokers.
 //!
-//! It is as dumb as the node allows: it drops, delays, repeats and reorders, and will hand a message
-//! to a later life of its receiver.
+//! It is as dumb as the node allows: it drops, delays, repeats and reorders, and will hand a
+//! message to a later boot of its receiver.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! One life of a broker: what its threads do, as tasks that are paused and ended together.
+//! One boot of a broker: what its threads do, as tasks that are paused and ended together.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

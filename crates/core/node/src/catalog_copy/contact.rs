@@ -1,8 +1,9 @@
 //! Whether this broker is in touch with the catalog.
 //!
-//! One bad link, or a stalled disk, can cut a broker off from the catalog while it still reaches its
-//! shards' majorities. It would go on leading them, but could seal nothing and would learn of no new
-//! topic. So a broker that is out of touch hands its shards to one that is not.
+//! One bad link, or a stalled disk, can cut a broker off from the catalog while it still reaches
+//! its shards' majorities. It would go on leading them, but could seal nothing and would learn of
+//! no new topic. So a broker that is out of touch transfers the leadership of its shards to one
+//! that is not.
 
 use std::time::Duration;
 

@@ -213,7 +213,7 @@ impl CatalogCopy {
         self.decoding.decoded(at, catalog);
     }
 
-    /// In this life, the copy has had all that some leader had committed (P9).
+    /// In this boot, the copy has had all that some leader had committed (P9).
     pub fn caught_up(&self) -> bool {
         self.replica.caught_up() && !self.decoding.is_under_way()
     }

@@ -1,4 +1,4 @@
-//! Hands out producer ids from blocks that the catalog has reserved for this life of the broker.
+//! Hands out producer ids from blocks that the catalog has reserved for this boot of the broker.
 //!
 //! The next block is reserved well ahead, so producers can start while the catalog is down.
 

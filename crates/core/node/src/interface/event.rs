@@ -27,6 +27,6 @@ pub enum Event {
     /// The operator gives up the log's other replicas. It is to go on from what this broker has of
     /// it, and from the bucket.
     Revive(LogId),
-    /// The process is about to stop, and should first hand over whatever it leads.
+    /// The process is about to stop, and should first transfer every leadership that it has.
     Leave,
 }

@@ -1,4 +1,5 @@
-//! What a node does unasked: it registers, follows the catalog's placement, plans and hands over.
+//! What a node does unasked: it registers, follows the catalog's placement, plans and transfers
+//! leadership.
 
 use std::time::Duration;
 

@@ -55,7 +55,7 @@ pub struct Node {
     out: Output,
     peers: BTreeSet<BrokerId>,
     alarms: BTreeMap<&'static str, String>,
-    /// The catalog's copy has been up to date in this life, so clients may be answered (P9).
+    /// The catalog's copy has been up to date in this boot, so clients may be answered (P9).
     caught_up: bool,
     /// Another disk has taken this one's place, and the catalog's copy has not caught up since.
     superseded: bool,

@@ -34,7 +34,7 @@ impl Node {
             let mut last = self.readiness.get(&log).copied().unwrap_or(first);
             if let Some(report) = self.peer_table.logs.get(&log).filter(|it| it.leader.is_some()) {
                 last.led_at = now;
-                // The leader's word alone may be about this broker's last life.
+                // The leader's word alone may be about this broker's last boot.
                 let follows = |it: &Replica| it.caught_up() && it.leader() == report.leader;
                 if report.in_sync.contains(&me) && replica.is_some_and(follows) {
                     last.in_sync_at = Some(now);

@@ -2,7 +2,7 @@
 //!
 //! Invariant (P9): a replica starts with an empty log and a vote only if the catalog has just
 //! granted this very process that shard's seed, which it does once. Any other empty replica may
-//! have voted in a life that its disk has forgotten, so it starts mute and rejoins.
+//! have voted in a boot that its disk has forgotten, so it starts mute and rejoins.
 
 pub(crate) mod seeds;
 mod tombstones;
@@ -89,13 +89,13 @@ impl ReplicaManager {
     }
 
     /// A broker that will not answer clients must not keep a shard from them. The preferred leader
-    /// comes first, since any other would soon have to hand over again.
+    /// comes first, since any other would soon have to transfer leadership again.
     pub fn transfer_all_leadership(&mut self, cx: &Context, why: TransferReason) {
         for replica in self.replicas.values_mut().filter(|replica| replica.raft.takes_proposals()) {
             if let Some(preferred) = ready_preferred_leader(cx, replica) {
                 replica.raft.transfer_leadership(Some(preferred), why);
             }
-            // This does nothing if the hand-over above has begun.
+            // This does nothing if the leadership transfer above has begun.
             replica.raft.transfer_leadership(None, why);
         }
     }

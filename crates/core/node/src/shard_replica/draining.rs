@@ -81,8 +81,8 @@ impl ShardReplica {
 
 impl Drain {
     fn new(cx: &Context, shard: &weir_shard::Shard) -> Self {
-        // An object's key has 32 bits for the term. Several replicas may drain at once, and one many
-        // times, so 31 of them are drawn from this life and moment.
+        // An object's key has 32 bits for the term. Several replicas may drain at once, and one
+        // many times, so 31 of them are drawn from this boot and moment.
         let seed = cx.config.boot_id.0 ^ (cx.now - Moment::START).as_nanos() as u64;
         let term = Term(1 << 31 | u64::from(weir_types::crc32c(&seed.to_le_bytes()) >> 1));
         Self {

@@ -1,9 +1,10 @@
-//! Standing for election, and voting.
+//! Campaigning and voting (Raft §5.2).
 //!
-//! A replica that has heard from its leader lately ignores candidates (it is *loyal*), and every
-//! election starts with a trial ballot, so one member's bad link cannot depose a healthy leader.
+//! Elections use pre-vote and leader stickiness (thesis §9.6, §4.2.3): a replica that has heard
+//! from its leader lately ignores candidates. So one member's bad link cannot depose a healthy
+//! leader.
 //!
-//! Invariant (I12): only a replica whose disk is current stands or votes.
+//! Invariant (I12): only a replica whose disk is current campaigns or votes.
 
 mod timer;
 
@@ -29,7 +30,7 @@ impl Election {
         Self { timer: Timer::new(config, now), greet_at: now }
     }
 
-    /// Voters get to know each other's lives ahead of need, so that no election waits for that.
+    /// Voters get to know each other's boot ids ahead of need, so that no election waits for that.
     pub fn greet_voters(&mut self, raft: &mut RaftCore) {
         if raft.now >= self.greet_at && raft.is_voter() {
             for voter in raft.store().voters().clone() {
@@ -46,7 +47,7 @@ impl Election {
         raft.now >= self.timer.due() || (raft.store().voters().len() == 1 && may_campaign(raft))
     }
 
-    /// Gives up on the leader. Returns whether this replica could stand in its place.
+    /// Gives up on the leader. Returns whether this replica could campaign in its place.
     pub fn time_out(&mut self, raft: &mut RaftCore) -> bool {
         let why = match (self.timer.suspected(), raft.raft_rs.leader()) {
             (Some(leader), Some(_)) => CampaignReason::SocketClosed(leader),
@@ -54,7 +55,8 @@ impl Election {
             (_, None) => CampaignReason::NoLeader,
         };
         self.timer.restart(raft.now);
-        // If it never stood, a log would stay without a leader when no other is as long as its own.
+        // If it never campaigned, a log would stay without a leader when no other is as long as its
+        // own.
         let lets_others_lead = raft.orders.avoids_leading
             && raft.store().voters().len() > 1
             && !self.timer.has_long_heard_no_leader(raft.now);
@@ -68,8 +70,8 @@ impl Election {
         campaigns
     }
 
-    /// If the peer leads, asks it for a sign of life and prepares to stand without one. Voters take
-    /// turns in the order of their ids, so that they do not split the vote.
+    /// If the peer leads, asks it for a sign of life and prepares to campaign without one. Voters
+    /// take turns in the order of their ids, so that they do not split the vote.
     pub fn suspect(&mut self, raft: &mut RaftCore, peer: BrokerId) {
         let me = raft.config.me;
         if raft.raft_rs.leader() != Some(peer) || peer == me || self.timer.has_suspicion() {
@@ -85,7 +87,7 @@ impl Election {
         raft.challenge(peer);
     }
 
-    /// The peer has a new life, so if it led, it no longer does.
+    /// The peer has a new boot id, so if it led, it no longer does.
     pub fn on_restart_of(&mut self, raft: &mut RaftCore, peer: BrokerId) {
         if raft.raft_rs.leader() == Some(peer) {
             self.suspect(raft, peer);
@@ -94,13 +96,14 @@ impl Election {
         }
     }
 
-    /// A peer has just become reachable, and may have missed the canvass.
+    /// A peer has just become reachable, and may have missed the vote request.
     pub fn request_votes_again(&mut self, raft: &RaftCore) {
         if raft.raft_rs.is_pre_candidate() {
             self.timer.retry_if_eager(raft.now);
         }
     }
 
+    /// RequestVote (Raft §5.2), with pre-vote and leader stickiness (thesis §9.6, §4.2.3).
     pub fn on_vote_request(&mut self, raft: &mut RaftCore, from: BrokerId, request: VoteRequest) {
         let VoteRequest { term, campaign, last } = request;
         let has_live_leader =
@@ -126,7 +129,7 @@ impl Election {
             raft.tell(RaftEvent::Voted { candidate: from });
             self.timer.wait(raft.now);
         } else if may_win_pre_vote && from < raft.config.me {
-            // Of two that stand at once, the one with the higher id gives way.
+            // Of two that campaign at once, the one with the higher id gives way.
             let withdraws = raft.raft_rs.is_pre_candidate();
             if withdraws {
                 raft.raft_rs.step_down();
@@ -149,11 +152,12 @@ impl Election {
         raft.step(from, term, RaftInput::VoteResponse { campaign, granted });
         if was_pre_candidate && raft.raft_rs.is_candidate() {
             raft.tell(RaftEvent::Campaigning(CampaignReason::WonPreVote));
-            // A real ballot takes two fsyncs, and standing again would only void it.
+            // An election takes two fsyncs, and campaigning again would only void it.
             self.timer.wait(raft.now);
         }
     }
 
+    /// TimeoutNow (thesis §3.10): the leader has chosen this replica, so it skips the pre-vote.
     pub fn on_timeout_now(&mut self, raft: &mut RaftCore, from: BrokerId, term: Term) {
         if may_campaign(raft) && term == raft.term() {
             raft.step(from, term, RaftInput::TimeoutNow);
@@ -165,7 +169,7 @@ impl Election {
     }
 }
 
-/// For the broker's log. The library decides, and does not say why.
+/// For the broker's log. raft-rs decides, and does not say why.
 fn reason_to_refuse(
     raft: &RaftCore,
     candidate: BrokerId,
@@ -188,7 +192,7 @@ fn reason_to_refuse(
     }
 }
 
-/// The library insists that a new leader's log is durable, and its first entry needs room.
+/// raft-rs insists that a new leader's log is durable, and its first entry needs room.
 fn may_campaign(raft: &RaftCore) -> bool {
     raft.standing == Standing::Current
         && !raft.orders.is_leaving

@@ -1,8 +1,8 @@
-//! When to stand for election, and for how long to be loyal to a leader. No setting of it is
+//! The election timer: when to campaign, and for how long to stick to a leader. No setting of it is
 //! unsafe.
 //!
 //! Silence takes a whole timeout to mean anything. A closed socket is quicker news, but may be
-//! false: the leader is then *suspected*, and has a round trip in which to show that it lives.
+//! false: the leader is then *suspected*, and has a round trip in which to show that it is alive.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ pub(crate) struct Timer {
     timing: Timing,
     jitter: Jitter,
     campaign_at: Moment,
-    /// Until then it stands again after a few round trips instead of a whole timeout.
+    /// Until then it campaigns again after a few round trips instead of a whole timeout.
     eager_until: Moment,
     patient_until: Moment,
     heard_leader_at: Moment,
@@ -43,7 +43,7 @@ impl Timer {
         timer
     }
 
-    /// When to stand.
+    /// When to campaign.
     pub fn due(&self) -> Moment {
         self.campaign_at.max(self.patient_until)
     }
@@ -56,7 +56,7 @@ impl Timer {
         self.suspicion = None;
     }
 
-    /// Stands at once, and keeps trying for a while.
+    /// Campaigns at once, and keeps trying for a while.
     pub fn hasten(&mut self, now: Moment) {
         self.campaign_at = now;
         self.eager_until = now + self.timing.election_max;
@@ -78,7 +78,8 @@ impl Timer {
         }
     }
 
-    /// Leaves a rival the time for its trial. One that gave up its own stands again right after.
+    /// Leaves a rival the time for its pre-vote. One that gave up its own campaigns again right
+    /// after.
     pub(super) fn give_way(&mut self, now: Moment, has_withdrawn: bool) {
         let later = now + self.timing.round_trip() * 3;
         self.campaign_at = if has_withdrawn { later } else { self.campaign_at.max(later) };
@@ -97,8 +98,8 @@ impl Timer {
         self.patient_until = self.patient_until.max(moment);
     }
 
-    /// Our vote took this long to write, so the others' may take as long. Standing again before
-    /// they are heard would void the ballot, and under overload every later one too.
+    /// Our vote took this long to write, so the others' may take as long. Campaigning again before
+    /// they are heard would void the election, and under overload every later one too.
     pub fn allow_for_slow_disks(&mut self, now: Moment, vote_took: Duration) {
         self.be_patient_until(now + (vote_took * 2).min(self.timing.election_max * 4));
     }
@@ -111,7 +112,7 @@ impl Timer {
         self.suspicion.is_some()
     }
 
-    /// Prepares to stand, a round trip later for each of the voters that are to go first.
+    /// Prepares to campaign, a round trip later for each of the voters that are to go first.
     pub(super) fn suspect(&mut self, now: Moment, leader: BrokerId, turn: u32) {
         self.suspicion = Some(Suspicion { leader, since: now });
         self.campaign_at = now + self.timing.round_trip() * (2 + turn);
@@ -139,8 +140,8 @@ impl Timer {
     }
 
     pub(super) fn heard_leader_recently(&self, now: Moment) -> bool {
-        // A heartbeat shorter than the least timeout, or the first to stand would find the others
-        // still loyal.
+        // A heartbeat shorter than the least timeout, or the first to campaign would find the
+        // others still sticking to the leader.
         let sticky_for = self.timing.election_min.saturating_sub(self.timing.heartbeat);
         now - self.heard_leader_at < sticky_for
             && self.suspicion.is_none_or(|suspicion| self.is_fresh(suspicion, now))

@@ -65,7 +65,7 @@ impl Message {
     }
 }
 
-/// The library takes a message of term 0 for one of its own, and checks nothing about it.
+/// raft-rs takes a message of term 0 for one of its own, and checks nothing about it.
 fn term(proto: u64) -> Decoded<Term> {
     require((1..CEILING).contains(&proto))?;
     live(proto)

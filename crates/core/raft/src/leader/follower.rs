@@ -1,4 +1,4 @@
-//! What a leader knows of one life of one follower, beside the library's `Progress`.
+//! What a leader knows of one boot of one follower, beside the `Progress` of raft-rs.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use crate::message::FollowerReport;
 pub(super) struct Follower {
     /// What it said of itself in its last answer to a heartbeat.
     pub report: FollowerReport,
-    /// The latest round of confirmation that it has answered.
+    /// The latest round of ReadIndex that it has answered.
     pub round: ReadRound,
     /// The highest commit index that it has been sent.
     pub told_commit: LogIndex,

@@ -53,13 +53,13 @@ impl Followers {
         self.voters(raft).filter(|&(voter, _)| self.is_live(raft, voter))
     }
 
-    /// One whose broker is shutting down still votes, but it will not stand. And an operator who
+    /// One whose broker is shutting down still votes, but it will not campaign. And an operator who
     /// restarts the brokers in turn must not be told that it is still here.
     pub fn staying_voters(&self, raft: &RaftCore) -> impl Iterator<Item = (BrokerId, &Follower)> {
         self.voters(raft).filter(|(_, follower)| !follower.report.is_leaving)
     }
 
-    /// The voters that would stand if they were asked to.
+    /// The voters that would campaign if they were asked to.
     pub fn transferees(&self, raft: &RaftCore) -> impl Iterator<Item = (BrokerId, &Follower)> {
         let willing = self.staying_voters(raft).filter(|(_, it)| !it.report.avoids_leading);
         willing.filter(|&(voter, it)| !it.report.is_damaged && self.is_live(raft, voter))

@@ -1,4 +1,4 @@
-//! The entries that are on their way to one follower.
+//! Flow control, like etcd's `Inflights`: the entries that are on their way to one follower.
 //!
 //! Invariant: they are bounded in bytes (I5), and all on one lane, so none overtakes another. They
 //! are written off only on evidence of loss, never because they are slow: a slow link that is sent
@@ -70,7 +70,7 @@ impl Inflights {
         self.allow(bytes * CATCH_UP_FACTOR);
     }
 
-    /// Lifts a laggard's pace for as much as the window holds.
+    /// Lifts a laggard's pace for as much as may be in flight.
     pub fn hurry(&mut self) {
         self.allow(MAX_INFLIGHT_BYTES);
     }

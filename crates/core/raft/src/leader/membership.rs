@@ -1,4 +1,4 @@
-//! Changing who holds a log, one voter at a time.
+//! Changing who holds a log, one voter at a time (thesis §4.1).
 //!
 //! A membership is in force as soon as it is in a replica's log, so it depends on nothing but the
 //! log: not on a commit hint, which a restart may lose. That is safe because a leader proposes one
@@ -37,7 +37,7 @@ pub(super) fn next_step(raft: &RaftCore, replication: &Replication) -> Option<Me
             return Some(MembershipStep::TransferLeadership);
         }
         // Not straight to learner: it would be sent this entry, and if it then held the only copy
-        // it could neither stand nor vote for a shorter log.
+        // it could neither campaign nor vote for a shorter log.
         next.voters.remove(&removed);
     }
     (next != *present).then_some(MembershipStep::Propose { next, promoted })

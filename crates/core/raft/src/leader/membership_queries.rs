@@ -1,9 +1,9 @@
-//! Telling those who ask, and are no voters, that they are not.
+//! Membership queries: telling those who ask, and are no voters, that they are not.
 //!
 //! A removed replica is never sent the entry that removes it, so this is how it finds out. And a
 //! mute learner need then not wait for every voter.
 //!
-//! Invariant: a ruling comes from a leader that a quorum has confirmed since the petition arrived.
+//! Invariant: `NotAVoter` comes from a leader that a quorum has confirmed since the query arrived.
 
 use std::collections::BTreeMap;
 

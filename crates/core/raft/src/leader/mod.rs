@@ -41,7 +41,7 @@ pub(crate) struct LeaderState {
 }
 
 impl LeaderState {
-    /// The library has just won, and the term's first entry has been appended.
+    /// The election has just been won, and the term's first entry has been appended.
     pub fn new(raft: &mut RaftCore) -> Self {
         let (now, first) = (raft.now, raft.store().last.index);
         assert_eq!(raft.standing, Standing::Current, "only a disk that is current leads (I12)");
@@ -79,7 +79,8 @@ impl LeaderState {
         Ok(position)
     }
 
-    /// Returns whether there is such an heir. A hand-over that is under way goes on unchanged.
+    /// Returns whether there is such a transferee. A leadership transfer that is under way goes on
+    /// unchanged.
     pub fn transfer_leadership(
         &mut self,
         raft: &mut RaftCore,
@@ -174,7 +175,7 @@ impl LeaderState {
                     if (known.term, known.disk) != (raft.term(), disk) {
                         raft.register(promoted, known.next_in(raft.term(), disk));
                     }
-                    // The library would commit at once whatever it shares with the new voter.
+                    // raft-rs would commit at once whatever it shares with the new voter.
                     self.replication.start_over_with(raft, promoted);
                 }
                 // If this is refused, a later poll tries again.

@@ -38,7 +38,8 @@ pub(super) fn for_the_log(raft: &RaftCore, followers: &Followers) -> u64 {
 }
 
 /// The same, if the voters that are silent here count with what they last said. Another leader may
-/// hear them, and would hand the lead straight back if its own disk were much shorter than this.
+/// hear them, and would transfer leadership straight back if its own disk were much shorter than
+/// this.
 pub(super) fn with_every_voter(raft: &RaftCore, followers: &Followers) -> u64 {
     let (voters, own) = (raft.store().voters(), raft.store().space.quota.available);
     let all = || followers.voters(raft).map(|(_, it)| it.report.available);

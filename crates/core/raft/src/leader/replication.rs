@@ -1,6 +1,6 @@
-//! Keeping each follower's log up with the leader's.
+//! Keeping each follower's log up with the leader's (Raft §5.3).
 //!
-//! Invariant: what a follower acknowledged counts only while that life of it lasts (I12).
+//! Invariant: what a follower acknowledged counts only while that boot of it lasts (I12).
 
 use raft::ProgressState;
 use weir_types::{BrokerId, LogIndex, Position};
@@ -53,12 +53,12 @@ impl Replication {
         self.ship(raft);
     }
 
-    /// Sends every live follower as much as its window allows.
+    /// Sends every live follower as much as its inflights allow.
     pub(super) fn replicate(&mut self, raft: &mut RaftCore) {
         let last = raft.store().last.index;
         for peer in self.followers.ids() {
             while let Some(next) = self.next_to_send(raft, peer).filter(|&next| next <= last) {
-                // Those entries are gone, so the library will send the checkpoint.
+                // Those entries are gone, so raft-rs will send the checkpoint.
                 if next <= raft.store().base() {
                     self.offer(raft, peer, Vec::new());
                     break;
@@ -88,7 +88,7 @@ impl Replication {
         let next = LogIndex(progress.next_idx);
         let has_room = match progress.state {
             ProgressState::Replicate => inflights.has_room_on(self.lane_for(next)),
-            // The library would repeat its probe, entries and all, at every answer to a heartbeat.
+            // raft-rs would repeat its probe, entries and all, at every answer to a heartbeat.
             ProgressState::Probe | ProgressState::Snapshot => inflights.is_empty(),
         };
         let is_open = has_room && !progress.is_paused();
@@ -119,7 +119,7 @@ impl Replication {
         self.ship(raft);
     }
 
-    /// Sends what the library has decided to.
+    /// Sends what raft-rs has decided to.
     pub fn ship(&mut self, raft: &mut RaftCore) {
         while let Some((peer, shipment)) = raft.next_shipment() {
             match shipment {
@@ -239,7 +239,7 @@ impl Replication {
         }
     }
 
-    /// Its disk may hold less than its last life acknowledged.
+    /// Its disk may hold less than its last boot acknowledged.
     pub(super) fn on_new_boot(&mut self, raft: &mut RaftCore, peer: BrokerId) {
         if let Some(follower) = self.followers.get_mut(peer) {
             *follower = Follower::new(raft.now);
@@ -286,7 +286,7 @@ impl Replication {
     ) {
         let AppendRejected { after, hint, .. } = rejected;
         let start = raft.store().checkpoint.position;
-        // The library would search for such a term below index 0.
+        // raft-rs would search for such a term below index 0.
         if start.index == LogIndex(0) && hint.term < start.term {
             return;
         }

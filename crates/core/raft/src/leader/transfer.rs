@@ -1,7 +1,7 @@
-//! Giving the lead to another voter: when, to whom, and how.
+//! Leadership transfer (thesis §3.10): when, to whom, and how.
 //!
-//! The leader takes no more proposals, and tells its heir to stand as soon as that holds every
-//! entry. If the heir has not won within a timeout, the leader carries on.
+//! The leader takes no more proposals, and sends the transferee TimeoutNow as soon as that holds
+//! every entry. If the transferee has not won within a timeout, the leader carries on.
 
 use weir_types::{BrokerId, Moment};
 
@@ -17,7 +17,7 @@ pub(super) struct LeadershipTransfer {
 }
 
 impl LeadershipTransfer {
-    /// To that voter if it is an heir, or with `None` to the best one.
+    /// To that voter if it may be a transferee, or with `None` to the best one.
     pub fn to(raft: &RaftCore, followers: &Followers, to: Option<BrokerId>) -> Option<Self> {
         let transferees =
             followers.transferees(raft).filter(|&(voter, _)| to.is_none_or(|to| to == voter));
@@ -29,7 +29,7 @@ impl LeadershipTransfer {
         Some(Self { transferee, call_at: raft.now, deadline })
     }
 
-    /// Tells the heir to stand, if that is due. Returns whether it may yet do so.
+    /// Sends TimeoutNow, if that is due. Returns whether the transferee may yet campaign.
     pub fn run(&mut self, raft: &mut RaftCore, followers: &Followers) -> bool {
         let holds_all = raft.raft_rs.matched(self.transferee) == raft.store().last.index;
         if holds_all && raft.now >= self.call_at {
@@ -41,8 +41,8 @@ impl LeadershipTransfer {
     }
 }
 
-/// Whether a hand-over to this voter would be brief, and last: it could serve at once, it is no
-/// more than a moment behind, and its disk is not much slower or shorter than ours.
+/// Whether a leadership transfer to this voter would be brief, and last: it could serve at once, it
+/// is no more than a moment behind, and its disk is not much slower or shorter than ours.
 pub(super) fn is_fit(raft: &RaftCore, followers: &Followers, voter: BrokerId, now: Moment) -> bool {
     let timing = raft.config.timing;
     followers.transferees(raft).any(|(transferee, follower)| {
@@ -55,7 +55,7 @@ pub(super) fn is_fit(raft: &RaftCore, followers: &Followers, voter: BrokerId, no
     })
 }
 
-/// Whom to hand over to, if the leader's disk has stalled.
+/// The transferee, if the leader's disk has stalled.
 ///
 /// Only to a follower whose disk is quick. When all are slow, as under overload, moving gains
 /// nothing, and the new leader must read a range back through the same slow disk.
@@ -71,7 +71,7 @@ pub(super) fn transferee_if_stalled(raft: &RaftCore, followers: &Followers) -> O
     (matched > raft.writes.persisted()).then_some(transferee)
 }
 
-/// Whom to hand over to, if the leader's log is full.
+/// The transferee, if the leader's log is full.
 ///
 /// A follower with a small quota may fill up and then be elected. It could not propose the entry
 /// that frees it, but a voter with room can.
@@ -89,7 +89,7 @@ pub(super) fn transferee_if_full(raft: &RaftCore, followers: &Followers) -> Opti
     (unspent > scant * 2).then_some(transferee)
 }
 
-/// Whom to hand over to, if only the leader's own disk keeps the log small.
+/// The transferee, if only the leader's own disk keeps the log small.
 pub(super) fn transferee_if_short_of_disk(
     raft: &RaftCore,
     followers: &Followers,
@@ -103,8 +103,8 @@ pub(super) fn transferee_if_short_of_disk(
     Some(fit.map(|(transferee, it)| (it.report.available, transferee)).max()?.1)
 }
 
-/// Whether this voter might hand over again for a short disk. That the majority needs it here says
-/// nothing, as it may reach voters that this leader cannot.
+/// Whether this voter might transfer leadership again for a short disk. That the majority needs it
+/// here says nothing, as it may reach voters that this leader cannot.
 pub(super) fn has_a_shorter_disk(raft: &RaftCore, followers: &Followers, voter: BrokerId) -> bool {
     let configured = quota::smallest_configured(raft, followers, raft.store().voters());
     let own = raft.store().space.quota.available.min(configured);

@@ -1,9 +1,10 @@
-//! The first fence of I12: a replica hears only the latest life of each peer that it knows of, and only
-//! what was addressed to its own present life.
+//! The first fence of I12: a replica hears only the latest boot of each peer that it knows of, and
+//! only what was addressed to its own present boot.
 //!
-//! Lives are random, so two of them cannot be compared. A life is adopted only when it answers a
-//! challenge that was made after the previous one was adopted: it was alive later, so it is the
-//! later one. A delayed message can prompt a challenge, but never displace the living.
+//! A *boot* is one run of a replica, from its start to its end. Boot ids are random, so two of them
+//! cannot be compared. A boot is adopted only when it answers a challenge that was made after the
+//! previous one was adopted: it was alive later, so it is the later one. A delayed message can
+//! prompt a challenge, but never displace the living.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,16 +27,16 @@ struct PeerBoot {
     quiet_until: Moment,
 }
 
-/// What to say to the peer, and to which of its lives. A challenge goes to whichever is there.
+/// What to say to the peer, and to which of its boots. A challenge goes to whichever is there.
 type Letter = (Option<BootId>, Rpc);
 
 /// What gets through the fence.
 pub(crate) enum Heard {
-    /// The peer's adopted life said this to our present one.
+    /// The peer's adopted boot said this to our present one.
     Said(Rpc),
-    /// The adopted life has answered a challenge.
+    /// The adopted boot has answered a challenge.
     SignOfLife,
-    /// A life of the peer has been adopted, perhaps in place of an earlier one.
+    /// A boot of the peer has been adopted, perhaps in place of an earlier one.
     NewBoot { is_first: bool },
 }
 
@@ -83,7 +84,7 @@ impl Boots {
         }
     }
 
-    /// Challenges the peer, unless that has just been done. It learns of this life in passing.
+    /// Challenges the peer, unless that has just been done. It learns of this boot in passing.
     pub fn greet(&mut self, now: Moment, peer: BrokerId, out: &mut Vec<Letter>) {
         if now >= self.peers.entry(peer).or_default().quiet_until {
             out.push(self.challenge(now, peer));

@@ -20,7 +20,7 @@ pub(crate) struct Disks {
     own: OwnDisk,
     registry: Registry,
     digest: u64,
-    /// The digest of the registry that each peer last showed, and in which life.
+    /// The digest of the registry that each peer last showed, and in which boot.
     shown: BTreeMap<BrokerId, (BootId, u64)>,
 }
 
@@ -50,7 +50,7 @@ impl Disks {
         !self.is_registered() && self.registration(self.me) > self.own.since
     }
 
-    /// What a message to this life of the peer must carry.
+    /// What a message to this boot of the peer must carry.
     pub(super) fn credentials(&self, to: BrokerId, boot_id: Option<BootId>) -> Credentials {
         let has_it =
             boot_id.is_some_and(|boot_id| self.shown.get(&to) == Some(&(boot_id, self.digest)));

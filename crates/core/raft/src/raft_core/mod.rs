@@ -1,7 +1,7 @@
-//! What a replica has whatever its role: its log, its disk, the library, and the way to its peers.
+//! What a replica has whatever its role: its log, its disk, raft-rs, and the way to its peers.
 //! It knows nothing of roles, and every effect is made here.
 //!
-//! Invariant: the store, the library and the writes that were asked for tell of the same log. A
+//! Invariant: the store, raft-rs and the writes that were asked for tell of the same log. A
 //! role can look at each, but changes them only through `RaftCore`, which changes all three.
 
 mod boots;
@@ -69,7 +69,7 @@ pub(crate) struct RaftCore {
     pub disks: Disks,
     /// The proof that would show this disk current, until a rejoin has given the disk another id.
     pub clean_stop: Option<CleanStop>,
-    /// A voter has spoken to this life, and so has told it if its disk is superseded.
+    /// A voter has spoken to this boot, and so has told it if its disk is superseded.
     pub has_met_a_voter: bool,
 
     boots: Boots,
@@ -152,9 +152,9 @@ impl RaftCore {
     }
 }
 
-/// The library's decisions.
+/// The decisions of raft-rs.
 impl RaftCore {
-    /// Tells the library, and does what it decides: first the vote, then entries, then messages.
+    /// Tells raft-rs, and does what it decides: first the vote, then entries, then messages.
     pub fn step(&mut self, from: BrokerId, term: Term, input: RaftInput) {
         let (vote_before, leader_before) = (self.raft_rs.vote(), self.raft_rs.leader());
         let entries = self.raft_rs.step(from, term, input);
@@ -268,7 +268,7 @@ impl RaftCore {
         }
     }
 
-    /// Appends entries of which the library knows nothing. They are committed as far as `commit`.
+    /// Appends entries of which raft-rs knows nothing. They are committed as far as `commit`.
     pub fn append_copied(&mut self, entries: Vec<Entry>, commit: LogIndex) {
         self.append(entries);
         let store = self.raft_rs.store_mut();

@@ -94,8 +94,8 @@ impl RaftCore {
         self.write(Change::Identify(own));
     }
 
-    /// The handshake of lives speaks for nothing on the disk, so a slow disk does not delay it. But
-    /// a new id must be durable before anyone is told of it, or a crash would leave this disk
+    /// The handshake of boot ids speaks for nothing on the disk, so a slow disk does not delay it.
+    /// But a new id must be durable before anyone is told of it, or a crash would leave this disk
     /// superseded by itself.
     fn post(&mut self, to: BrokerId, letters: impl IntoIterator<Item = (Option<BootId>, Rpc)>) {
         for (receiver, body) in letters {

@@ -1,11 +1,11 @@
 //! The border with raft-rs.
 //!
-//! The library sees positions only: its entries carry no data, and it is never ticked, so its one
+//! raft-rs sees positions only: its entries carry no data, and it is never ticked, so its one
 //! random draw decides nothing. We drive `Raft` without `RawNode`, whose `Ready` would hold both
 //! heartbeat answers and committed entries back for the local disk.
 //!
-//! Invariant: between two calls of `RaftCore`, the library's log is exactly the `LogStore`, with nothing
-//! unstable. So whatever could change it is for `RaftCore` alone to call.
+//! Invariant: between two calls of `RaftCore`, the log of raft-rs is exactly the `LogStore`, with
+//! nothing unstable. So whatever could change it is for `RaftCore` alone to call.
 
 use bytes::Bytes;
 use raft::eraftpb::{self as pb, ConfChangeType};
@@ -16,7 +16,7 @@ use weir_wal::{Entry, EntryKind, Vote};
 use super::LogStore;
 use super::translation::{RaftInput, broker_of, id_of, stub};
 
-/// The window that matters is in bytes, and is kept in `leader/inflights`.
+/// The limit that matters is in bytes, and is kept in `leader/inflights`.
 const MAX_APPENDS_IN_FLIGHT: usize = 1024;
 
 pub(crate) struct RaftRs(Raft<LogStore>);
@@ -51,12 +51,12 @@ impl RaftRs {
         self.0.state == StateRole::Leader
     }
 
-    /// It stands in a trial ballot.
+    /// It asks for pre-votes.
     pub fn is_pre_candidate(&self) -> bool {
         self.0.state == StateRole::PreCandidate
     }
 
-    /// It stands in a real ballot.
+    /// It asks for votes.
     pub fn is_candidate(&self) -> bool {
         self.0.state == StateRole::Candidate
     }
@@ -69,7 +69,7 @@ impl RaftRs {
         self.0.leader_id = raft::INVALID_ID;
     }
 
-    /// Stops leading or standing, and follows nobody.
+    /// Stops leading or campaigning, and follows nobody.
     pub fn step_down(&mut self) {
         self.0.become_follower(self.0.term, raft::INVALID_ID);
     }
@@ -101,7 +101,7 @@ impl RaftRs {
         }
     }
 
-    /// A delayed mismatch can send the library back over what has been acknowledged since.
+    /// A delayed mismatch can send raft-rs back over what has been acknowledged since.
     pub fn skip_acknowledged(&mut self, peer: BrokerId) {
         if let Some(progress) = self.progress_mut(peer) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
@@ -124,11 +124,11 @@ impl RaftRs {
     pub(super) fn step(&mut self, from: BrokerId, term: Term, input: RaftInput) -> Vec<Entry> {
         let raft = &mut self.0;
         if let RaftInput::VoteRequest { has_live_leader, .. } = input {
-            // The library has no clock. It ignores a candidate if it is told that no time has
+            // raft-rs has no clock. It ignores a candidate if it is told that no time has
             // passed.
             raft.election_elapsed = if has_live_leader { 0 } else { raft.election_timeout() };
         }
-        // It looks for unapplied membership entries before it stands. It has none.
+        // It looks for unapplied membership entries before it campaigns. It has none.
         raft.raft_log.applied = raft.raft_log.committed;
         // Its only errors are for proposals, which do not come this way.
         let _ = raft.step(input.to_message(from, term));
@@ -179,7 +179,7 @@ impl RaftRs {
         std::mem::take(&mut self.0.msgs)
     }
 
-    /// After the store has changed other than by an append that the library accepted.
+    /// After the store has changed other than by an append that raft-rs accepted.
     pub(super) fn realign(&mut self, persisted: LogIndex) {
         let log = &mut self.0.raft_log;
         log.unstable.offset = log.store.last.index.0 + 1;
@@ -188,7 +188,7 @@ impl RaftRs {
         self.enforce_membership();
     }
 
-    /// Makes the last membership in the log the library's.
+    /// Gives raft-rs the last membership in the log.
     pub(super) fn enforce_membership(&mut self) {
         for (node_id, change_type) in self.changes_of_membership() {
             let single = pb::ConfChangeSingle { node_id, change_type, ..Default::default() };
@@ -198,7 +198,7 @@ impl RaftRs {
         }
     }
 
-    /// New voters come first, since the library takes one change at a time and refuses to be left
+    /// New voters come first, since raft-rs takes one change at a time and refuses to be left
     /// without any.
     fn changes_of_membership(&self) -> Vec<(u64, ConfChangeType)> {
         let in_force = self.store().membership();
@@ -228,8 +228,8 @@ impl Storage for LogStore {
         Ok(raft::RaftState::default())
     }
 
-    /// Entries are unavailable unless they are on offer, so the library sends only what we have
-    /// loaded and the window allows. It looks for membership entries here too, and finds none.
+    /// Entries are unavailable unless they are on offer, so raft-rs sends only what we have
+    /// loaded and the inflights allow. It looks for membership entries here too, and finds none.
     fn entries(
         &self,
         low: u64,

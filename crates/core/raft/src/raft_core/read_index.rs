@@ -1,5 +1,7 @@
-//! I4: a leader answers a read only after a quorum has confirmed it since it was asked, and it has
-//! applied all that it had been given by then.
+//! ReadIndex (thesis §6.4).
+//!
+//! Invariant (I4): a leader answers a read only after a quorum has confirmed it since it was asked,
+//! and it has applied all that it had been given by then.
 //!
 //! One round serves all who ask before it starts. Under load it is the next entry: a quorum that
 //! commits it has confirmed the leader. Otherwise it is a heartbeat, one at a time. Only a leader

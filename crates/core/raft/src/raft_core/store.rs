@@ -23,7 +23,7 @@ pub(crate) struct LogStore {
     memberships: Vec<(LogIndex, Membership)>,
     pub(super) cache: EntryCache,
     pub space: QuotaUse,
-    /// The last entry that the library may put in an append right now, if any.
+    /// The last entry that raft-rs may put in an append right now, if any.
     pub(super) on_offer: Option<LogIndex>,
 }
 

@@ -1,4 +1,4 @@
-//! Our words in the library's messages, and its messages in our words.
+//! Our words in the messages of raft-rs, and its messages in our words.
 
 use raft::eraftpb::{self as pb, MessageType};
 use weir_types::{BrokerId, LogIndex, Position, Term};
@@ -7,11 +7,11 @@ use weir_wal::Entry;
 use super::LogStore;
 use crate::message::{AppendRejected, Campaign, Piece, Rpc, VoteRequest, VoteResponse};
 
-/// What the library is told.
+/// What raft-rs is told.
 pub(crate) enum RaftInput {
-    /// From the replica itself: stand for election.
+    /// From the replica itself: campaign.
     TimedOut,
-    /// From its leader, who hands over.
+    /// From its leader, who transfers leadership.
     TimeoutNow,
     VoteRequest {
         campaign: Campaign,
@@ -39,7 +39,7 @@ pub(crate) enum RaftInput {
     },
 }
 
-/// What the library wants sent.
+/// What raft-rs wants sent.
 pub(super) enum RaftOutput {
     Message(Rpc),
     Shipment(Shipment),
@@ -137,7 +137,7 @@ impl RaftOutput {
             MessageType::MsgAppend => {
                 let entries = match message.entries.last() {
                     None => Vec::new(),
-                    // A new leader's first entry, which the library sends unasked.
+                    // A new leader's first entry, which raft-rs sends unasked.
                     Some(last) if offered.is_empty() => {
                         store.cache.piece(index.next(), LogIndex(last.index), u64::MAX)?
                     }
@@ -146,18 +146,18 @@ impl RaftOutput {
                 Self::Shipment(Shipment::Entries(Piece { after: position, entries }))
             }
             MessageType::MsgSnapshot => Self::Shipment(Shipment::Checkpoint),
-            // Heartbeats are answered in `following`, with more than the library would say.
+            // Heartbeats are answered in `following`, with more than raft-rs would say.
             _ => return None,
         })
     }
 }
 
-/// An entry as the library sees it.
+/// An entry as raft-rs sees it.
 pub(super) fn stub(position: Position) -> pb::Entry {
     pb::Entry { term: position.term.0, index: position.index.0, ..pb::Entry::default() }
 }
 
-/// The library reserves id 0.
+/// raft-rs reserves id 0.
 pub(super) fn id_of(broker: BrokerId) -> u64 {
     u64::from(broker.0) + 1
 }

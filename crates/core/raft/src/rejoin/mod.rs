@@ -1,9 +1,10 @@
 //! Coming back (I12): how a replica that cannot prove its disk current earns its voice.
 //!
-//! It asks every other voter twice. An answer to the first round shows that the voter has adopted
-//! this life, and so counts nothing that an earlier one said (the fence). Only answers to a round
-//! that began after all of those are sure to cover whatever an earlier life helped to commit. Then
-//! it copies the best log. A leader's ruling that it is no voter takes the place of the answers.
+//! It sends every other voter a `RecoveryRequest`, twice. An answer to the first round shows that
+//! the voter has adopted this boot, and so counts nothing that an earlier one said (the fence).
+//! Only answers to a round that began after all of those are sure to cover whatever an earlier boot
+//! helped to commit. Then it copies the best log. A leader's answer that it is no voter
+//! (`NotAVoter`) takes the place of the answers.
 //!
 //! A voter also registers a new id for its disk before the last round. Each voter stores that before
 //! it answers, which shuts out every other disk that this broker has had (`raft_core/disks.rs`).
@@ -33,7 +34,7 @@ use crate::raft_core::RaftCore;
 pub(crate) struct Rejoin {
     nonce: Nonce,
     responses: RecoveryResponses,
-    /// Who had answered this life before the present round began.
+    /// Who had answered this boot before the present round began.
     fenced: BTreeSet<BrokerId>,
     /// Who has sent this replica Raft messages, and so probably leads.
     overheard: BTreeSet<BrokerId>,
@@ -57,8 +58,8 @@ struct Conditions {
 }
 
 /// A replica that has rejoined may not vote until its log is committed this far. That holds back
-/// only one that started early on a ruling. It may once have been a voter, and a candidate with an
-/// outdated membership would still count it.
+/// only one that started early on `NotAVoter`. It may once have been a voter, and a candidate with
+/// an outdated membership would still count it.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Probation(pub LogIndex);
 
@@ -102,7 +103,7 @@ impl Rejoin {
         }
         if let Some(Conditions { copying, term, probation }) = &mut self.conditions {
             if copying.is_done(raft) {
-                // An earlier life may have voted in this term. A vote for itself rules out any
+                // An earlier boot may have voted in this term. A vote for itself rules out any
                 // other.
                 let term = recovery_response(raft).term.max(*term);
                 raft.resume_in(Vote { term, voted_for: Some(raft.config.me) });
@@ -115,8 +116,8 @@ impl Rejoin {
         }
         if raft.now >= self.next_wake() {
             self.ask_at = raft.now + raft.config.timing.heartbeat;
-            // Those who have answered are asked again: one may have become a leader that can give
-            // a ruling, or have learned that a silent voter was removed.
+            // Those who have answered are asked again: one may have become a leader that can answer
+            // `NotAVoter`, or have learned that a silent voter was removed.
             for peer in self.whom_to_ask(raft) {
                 raft.send(peer, Rpc::RecoveryRequest(self.nonce));
             }
@@ -219,7 +220,7 @@ impl Rejoin {
         self.whom_to_ask(raft).into_iter().filter(|&peer| !self.responses.has_answered(peer))
     }
 
-    /// All that a mute replica heeds, but for a ruling and what others want of it.
+    /// All that a mute replica heeds, but for `NotAVoter` and what others want of it.
     pub fn hear(&mut self, raft: &mut RaftCore, from: BrokerId, body: Rpc) {
         match body {
             Rpc::RecoveryResponse(nonce, answer) => self.on_answer(raft, from, nonce, answer),
@@ -265,7 +266,8 @@ impl Rejoin {
         }
     }
 
-    /// No leader promotes a life before it says that it may vote, so a ruling never goes stale.
+    /// No leader promotes a replica before its present boot says that it may vote, so `NotAVoter`
+    /// never goes stale.
     pub fn on_not_a_voter(&mut self, raft: &mut RaftCore, from: BrokerId, answer: NotAVoter) {
         if self.is_asking() {
             // Raft will bring the entries. It only needs some log to add them to.
@@ -334,8 +336,8 @@ pub(crate) fn answer(raft: &mut RaftCore, to: BrokerId, nonce: Nonce) {
     raft.send(to, Rpc::RecoveryResponse(nonce, recovery_response(raft)));
 }
 
-/// For a replica that is not mute, but may have been removed. It wants a ruling and not the
-/// answers.
+/// For a replica that is not mute, but may have been removed. It wants `NotAVoter` and not the
+/// recovery responses.
 pub(crate) fn query_membership(raft: &mut RaftCore) {
     for peer in &raft.orders.contacts | raft.store().voters() {
         if peer != raft.config.me {

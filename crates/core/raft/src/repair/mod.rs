@@ -2,7 +2,7 @@
 //! recovery (Alagappan et al., FAST '18), but between any two replicas, so it needs no leader.
 //!
 //! A damaged replica still knows its vote and the position of every entry. So it goes on voting and
-//! following, and only does not stand for election. Two entries with one position are the same
+//! following, and only does not campaign. Two entries with one position are the same
 //! entry (Raft §5.3), which is all the proof that a copy needs, whoever sends it.
 //!
 //! Invariant: a damaged entry is never skipped. It leaves the log only as any entry does, or if too
@@ -123,7 +123,7 @@ impl Repairer {
         }
     }
 
-    /// A request to a stranger was not sent, and one to an earlier life was lost.
+    /// A request to a stranger was not sent, and one to an earlier boot was lost.
     pub fn on_new_boot(&self, raft: &mut RaftCore, peer: BrokerId) {
         if let Some(search) = self.search.as_ref().filter(|search| search.awaits(peer)) {
             raft.send(peer, Rpc::RepairRequest(search.wanted));

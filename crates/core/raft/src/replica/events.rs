@@ -124,14 +124,15 @@ impl Replica {
 
     fn on_not_a_voter(&mut self, from: BrokerId, answer: NotAVoter) {
         let raft = &mut self.raft;
-        // One that stood for election as it was removed has a higher term than the leader for good.
+        // One that campaigned as it was removed has a higher term than the leader for good.
         // That it has not been taken back since shows in its log.
         let committed = Position { term: answer.term, index: answer.commit };
         if answer.term >= raft.term() || (!answer.is_learner && raft.store().last <= committed) {
             self.is_non_member = !answer.is_learner;
         }
         if !answer.is_learner {
-            // A leader rules on nobody before it has committed an entry of its own term.
+            // A leader tells nobody that it is no voter before it has committed an entry of its own
+            // term.
             raft.dismissed_at = raft.dismissed_at.max(committed);
         }
         if let Role::Mute(rejoin) = &mut self.role {

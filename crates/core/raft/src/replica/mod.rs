@@ -54,7 +54,7 @@ pub struct Replica {
 enum Role {
     Mute(Rejoin),
     OnProbation(Probation),
-    /// Or a candidate, which only the library tells apart.
+    /// Or a candidate, which only raft-rs tells apart.
     Follower,
     Leader(LeaderState),
 }
@@ -233,7 +233,7 @@ impl Replica {
         self.follow_raft_rs();
     }
 
-    /// After anything that the library may have heard of: it may have won or lost the lead, and as
+    /// After anything that raft-rs may have heard of: it may have won or lost the lead, and as
     /// leader it may have something to ship.
     fn follow_raft_rs(&mut self) {
         let raft = &mut self.raft;

@@ -12,7 +12,8 @@ use crate::{NotLeader, Quota, RaftEvent, ReadRound, TransferReason};
 impl Replica {
     /// Adds one entry. Its fate is known from the position that is later applied at its index.
     ///
-    /// Also refused during a hand-over, and rather than exceed the quota or swamp the disk.
+    /// Also refused during a leadership transfer, and rather than exceed the quota or swamp the
+    /// disk.
     pub fn propose(&mut self, data: Bytes) -> Result<Position, NotLeader> {
         let Role::Leader(leader) = &mut self.role else { return Err(NotLeader) };
         let position = leader.propose(&mut self.raft, EntryKind::Command, data)?;
@@ -20,6 +21,8 @@ impl Replica {
         Ok(position)
     }
 
+    /// ReadIndex (thesis §6.4).
+    ///
     /// Once `confirmed()` reaches the round returned, a quorum has confirmed this leader after this
     /// call, and every entry that it held at the call has been applied, one of its own term too.
     pub fn request_read_index(&mut self) -> ReadRound {
@@ -44,7 +47,7 @@ impl Replica {
         }
     }
 
-    /// Stands at once and keeps trying for a while: for the preferred leader of a new log.
+    /// Campaigns at once and keeps trying for a while: for the preferred leader of a new log.
     pub fn campaign(&mut self) {
         if self.leader().is_none() {
             self.election.timer.hasten(self.raft.now);
@@ -52,21 +55,21 @@ impl Replica {
         }
     }
 
-    /// Takes no more proposals, and has the voter stand as soon as it holds every entry. `None`
+    /// Takes no more proposals, and has the voter campaign as soon as it holds every entry. `None`
     /// picks the best one. Nothing happens if the voter is not live or is leaving, nor during
-    /// another hand-over.
+    /// another leadership transfer.
     pub fn transfer_leadership(&mut self, to: Option<BrokerId>, why: TransferReason) {
         if let Role::Leader(leader) = &mut self.role {
             self.is_stirred |= leader.transfer_leadership(&mut self.raft, to, why);
         }
     }
 
-    /// Its broker is shutting down: it goes on voting, but no longer stands.
+    /// Its broker is shutting down: it goes on voting, but no longer campaigns.
     pub fn leave(&mut self) {
         self.raft.orders.is_leaving = true;
     }
 
-    /// While this is set it stands only once the others have failed to, and is handed no lead.
+    /// While this is set it campaigns only once the others have failed to, and is no transferee.
     pub fn avoid_leading(&mut self, avoids: bool) {
         self.raft.orders.avoids_leading = avoids;
     }
@@ -111,7 +114,7 @@ impl Replica {
     }
 
     /// Whenever this replica leads, it steps toward `wanted`: it adds learners, promotes them as
-    /// they catch up, and only then removes voters. If it is to go itself, it hands over.
+    /// they catch up, and only then removes voters. If it is to go itself, it transfers leadership.
     pub fn set_wanted(&mut self, wanted: Membership) {
         self.is_stirred |= wanted != self.raft.orders.wanted;
         self.raft.orders.wanted = wanted;

@@ -19,7 +19,7 @@ impl Replica {
         self.as_leader().map(|_| self.term())
     }
 
-    /// It leads, is not handing over, and its disk is not swamped.
+    /// It leads, is not transferring leadership, and its disk is not swamped.
     pub fn takes_proposals(&self) -> bool {
         self.as_leader().is_some_and(|leader| leader.takes_proposals(&self.raft))
     }
@@ -33,7 +33,7 @@ impl Replica {
         self.as_leader().map_or(Vec::new(), |leader| leader.in_sync(&self.raft, now))
     }
 
-    /// On a leader, whether a hand-over to this voter would be brief, and last.
+    /// On a leader, whether a leadership transfer to this voter would be brief, and last.
     pub fn is_fit_to_lead(&self, voter: BrokerId, now: Moment) -> bool {
         self.as_leader().is_some_and(|leader| leader.is_fit_to_lead(&self.raft, voter, now))
     }
@@ -52,7 +52,7 @@ impl Replica {
         self.raft.applied_membership()
     }
 
-    /// In this life it has applied all that some leader had committed (P9), or its disk was
+    /// In this boot it has applied all that some leader had committed (P9), or its disk was
     /// current and it has applied as far as that knew to be committed.
     pub fn caught_up(&self) -> bool {
         self.goal.is_some_and(|goal| self.applied() >= goal) && !self.damage().checkpoint

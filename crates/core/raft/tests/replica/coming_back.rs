@@ -144,7 +144,7 @@ fn a_founder_that_expects_peers_does_not_lead_before_it_has_heard_them() {
 fn an_acknowledgement_from_an_earlier_boot_commits_nothing() {
     let mut cluster = Cluster::of_three();
     cluster.tapped = Some(Vec::new());
-    // So that what is delayed includes this life's answer to a challenge.
+    // So that what is delayed includes this boot's answer to a challenge.
     cluster.kill(B);
     cluster.start(B);
     cluster.run(20);
@@ -180,7 +180,7 @@ fn commit_between_two_answers(what_is_left: fn(&Disk) -> Disk) {
     cluster.run(20);
     let delayed = cluster.tapped.replace(Vec::new()).unwrap();
 
-    // C answers the forgetful B before x reaches it. A has not heard of B's new life, so it counts
+    // C answers the forgetful B before x reaches it. A has not heard of B's new boot, so it counts
     // the old one, commits, and dies before its own disk has x.
     cluster.restart_with(B, before_x);
     cluster.cuts.insert((B, A));
@@ -211,7 +211,7 @@ fn commit_between_two_answers(what_is_left: fn(&Disk) -> Disk) {
 #[test]
 fn a_rejoined_replica_counts_as_having_voted_in_the_highest_term() {
     let mut cluster = Cluster::of_three();
-    // C stands in a term that no log shows. For all B knows, it has voted in it.
+    // C campaigns in a term that no log shows. For all B knows, it has voted in it.
     cluster.cuts.extend([(C, A), (C, B)]);
     cluster.replica(A).transfer_leadership(Some(id(C)), Preferred);
     cluster.run(20);

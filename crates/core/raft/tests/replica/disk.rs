@@ -129,7 +129,7 @@ impl Disk {
             membership_entries: memberships.cloned().collect(),
             last: self.entries.last().map_or(checkpoint.position, |entry| entry.position),
             footprints: (self.entries.chunks(3))
-                .map(|stretch| (stretch[stretch.len() - 1].position.index, used(stretch)))
+                .map(|run| (run[run.len() - 1].position.index, used(run)))
                 .collect(),
             damage: self.damage.clone(),
             checkpoint,

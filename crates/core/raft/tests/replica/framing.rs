@@ -38,7 +38,7 @@ fn talkative(seed: u64, padding: u32) -> (Cluster, Vec<(usize, usize, Bytes)>) {
 fn mutate(rng: &mut StdRng, frame: &Bytes) -> Bytes {
     let mut frame = frame.to_vec();
     for _ in 0..rng.random_range(1..=3) {
-        // Mostly after the lives, or the fence would stop nearly everything.
+        // Mostly after the boot ids, or the fence would stop nearly everything.
         let start = if rng.random_ratio(1, 10) { 0 } else { (frame.len() - 1).min(24) };
         let at = rng.random_range(start..frame.len());
         frame[at] = if rng.random() { rng.random_range(0..8) } else { rng.random() };

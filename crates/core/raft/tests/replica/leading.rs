@@ -1,4 +1,5 @@
-//! Elections, hand-overs, confirmation (I4) and the cost of the busy path. Times are simulated.
+//! Elections, leadership transfers, ReadIndex (I4) and the cost of the busy path. Times are
+//! simulated.
 
 use weir_raft::Lane;
 use weir_raft::TransferReason::Preferred;
@@ -79,7 +80,10 @@ fn replicas_that_all_leave_do_not_pass_the_lead_around() {
         cluster.run(50);
     }
     assert_eq!(cluster.leaders(), before);
-    assert!(cluster.propose(A, 10).is_some(), "with no heir, it serves for as long as it can");
+    assert!(
+        cluster.propose(A, 10).is_some(),
+        "with no transferee, it serves for as long as it can"
+    );
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! A checkpoint on disk is a strand of one entry, which has its position and its state. It is
-//! written a little at a time, and counts for nothing until a head names it.
+//! A checkpoint on disk is a stream of one entry, which has its position and its state. It is
+//! written a little at a time, and counts for nothing until its replica's metadata names it.
 //!
 //! The entry's header is written last. It has the checksum of the state, and to work that out at
 //! once for a catalog of a gigabyte would hold up every acknowledgement.
@@ -27,7 +27,7 @@ impl PartialState {
         Self { position, stream, len: 0, checksum: Digest::new(CrcAlgorithm::Crc32Iscsi) }
     }
 
-    /// Returns the offset in the strand at which these bytes belong.
+    /// Returns the offset in the stream at which these bytes belong.
     pub fn extend(&mut self, bytes: &[u8]) -> u64 {
         let offset = entry::HEADER as u64 + self.len;
         self.len += bytes.len() as u64;
@@ -40,7 +40,7 @@ impl PartialState {
 pub struct PendingCheckpoint {
     pub log: LogId,
     pub position: Position,
-    /// Encoded, for the head.
+    /// Encoded, for the metadata.
     pub membership: Bytes,
     pub live_range: LiveRange,
     written: PartialState,

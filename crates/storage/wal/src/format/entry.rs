@@ -1,4 +1,4 @@
-//! How entries lie in a strand: a header, then the data.
+//! How entries lie in a stream: a header, then the data.
 //!
 //! The checksums are made once, when the entry is appended, and travel with it through every
 //! relocation. A header names its entry, and its own checksum covers a secret of this log. So the
@@ -52,7 +52,7 @@ pub fn header_of_state(
 }
 
 impl EntryHeader {
-    /// The secret, the strand and the whole index are not stored, but the checksum covers them.
+    /// The secret, the stream and the whole index are not stored, but the checksum covers them.
     fn encode(self, secret: u64, stream: StreamId) -> [u8; HEADER] {
         let Position { term, index } = self.position;
         let mut covered = [0; HEADER - 4 + 24];
@@ -81,14 +81,15 @@ impl EntryHeader {
     }
 }
 
-/// Where an entry begins in its strand. After a repair, some unused bytes may come first.
+/// Where an entry begins in its stream. A few are kept, as in Kafka's offset index. After a repair,
+/// some unused bytes may come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SparseIndexEntry {
     pub index: LogIndex,
     pub offset: u64,
 }
 
-/// What comes next in a strand.
+/// What comes next in a stream.
 pub enum ParserInput {
     Bytes(Bytes),
     /// So many bytes are on no segment.
@@ -107,8 +108,8 @@ pub struct DamagedRun {
     pub offsets: Range<u64>,
 }
 
-/// Turns a stretch's bytes back into entries, however they were cut up. It allocates only for bytes
-/// that it has been given.
+/// Turns a live range's bytes back into entries, however they were cut up. It allocates only for
+/// bytes that it has been given.
 pub struct Parser {
     secret: u64,
     live_range: LiveRange,

@@ -1,4 +1,4 @@
-//! How bytes lie in a segment: frames, each a header and some bytes of one strand.
+//! How bytes lie in a segment: frames, each a header and some bytes of one stream.
 //!
 //! A header's checksum covers its own place on disk and a secret of this log. So headers can be
 //! found again after damage by looking for them, and no record that a client sent passes for one.
@@ -34,7 +34,7 @@ impl SegmentId {
     }
 }
 
-/// Which start of the log made the strand, and how many that start had made by then. So it is never
+/// Which start of the log made the stream, and how many that start had made by then. So it is never
 /// used twice on one disk. Zero stands for the manifest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StreamId {
@@ -71,7 +71,7 @@ pub struct Frame {
     pub at: usize,
     pub write: WriteNumber,
     pub stream: StreamId,
-    /// Where its bytes belong in the strand. For a manifest: where in the segment its write began.
+    /// Where its bytes belong in the stream. For a manifest: where in the segment its write began.
     pub offset: u64,
     pub len: u32,
 }

@@ -1,5 +1,5 @@
 //! What ends every write: all that there is to know about the log, but for the bytes of its
-//! strands.
+//! streams.
 //!
 //! A broker holds a handful of replicas, so this is a few hundred bytes, and mostly takes the place
 //! of padding. In return no vote ever has to be looked for, kept alive or relocated.
@@ -64,7 +64,8 @@ pub struct ReplicaMetadata {
     pub base: Position,
     /// A replica may vote before it has a log. It is then not recovered.
     pub checkpoint: Option<LiveRange>,
-    /// The entries, in order and with no gap. Each start and each overwrite begins a new stretch.
+    /// The entries, in order and with no gap. Each start and each overwrite begins a new live
+    /// range.
     pub live_ranges: Vec<LiveRange>,
     pub outline: Outline,
     /// It outlasts a `Reset`, since the log that is copied next may begin before it.
@@ -90,7 +91,7 @@ impl ReplicaMetadata {
             && self.outline.position_at(position.index) == Some(position)
     }
 
-    /// The stretch that has this entry, if it comes after the checkpoint.
+    /// The live range that has this entry, if it comes after the checkpoint.
     pub fn live_range_of(&self, index: LogIndex) -> Option<&LiveRange> {
         self.live_ranges
             .iter()
@@ -105,13 +106,13 @@ impl ReplicaMetadata {
         }
     }
 
-    /// The checkpoint's stretch, and then the entries'.
+    /// The checkpoint's live range, and then the entries'.
     pub fn all_live_ranges(&self) -> impl Iterator<Item = &LiveRange> {
         self.checkpoint.iter().chain(&self.live_ranges)
     }
 }
 
-/// The live part of a strand. It may begin with a few entries that the checkpoint covers.
+/// The live part of a stream. It may begin with a few entries that the checkpoint covers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LiveRange {
     pub stream: StreamId,

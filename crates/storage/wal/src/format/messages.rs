@@ -1,7 +1,7 @@
 //! Converts the log's types to and from the messages of `log.proto`.
 //!
 //! Invariant: recovery goes by what a manifest says even where it finds no bytes, so one that is
-//! decoded makes sense: no arithmetic on it overflows, and no stretch has more entries than fit.
+//! decoded makes sense: no arithmetic on it overflows, and no live range has more entries than fit.
 
 use bytes::Bytes;
 use weir_proto::log as proto;

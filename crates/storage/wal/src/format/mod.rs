@@ -1,4 +1,4 @@
-//! How things lie on disk, from the inside out: an `entry` or a `checkpoint` in its strand, a
+//! How things lie on disk, from the inside out: an `entry` or a `checkpoint` in its stream, a
 //! `frame` in its segment, the `manifest` that ends each write, with an `outline` of each log, and
 //! the `identity` of the whole. `log.proto` describes every byte, and `messages` converts to it.
 

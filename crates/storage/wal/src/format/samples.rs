@@ -104,8 +104,8 @@ fn what_is_packed_by_hand_encodes_as_it_did() {
     check_sample_bytes("log/entry-header", &entry::header(IDENTITY.secret, STREAM, &entry));
 }
 
-/// The largest that a write can do, and the largest changes: a `Reset` that makes a head, and an
-/// append that begins a stretch and a term.
+/// The largest that a write can do, and the largest changes: a `Reset` that makes a replica's
+/// metadata, and an append that begins a live range and a term.
 #[test]
 fn no_change_adds_more_to_the_manifest_than_the_writer_allows_for() {
     let far = 1 << 61;

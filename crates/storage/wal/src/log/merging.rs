@@ -1,7 +1,7 @@
 //! Keeps the manifest small while a log is not truncated, as when the bucket is down.
 //!
-//! Each start and each overwrite begins a stretch, and every write lists them all. So two short ones
-//! in a row are copied into one.
+//! Each start and each overwrite begins a live range, and every write lists them all. So two short
+//! ones in a row are copied into one.
 //!
 //! Invariant: a merge changes no entry, and takes effect only once its copy has all been put.
 

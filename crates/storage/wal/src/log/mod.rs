@@ -1,4 +1,4 @@
-//! What each change does to a replica's head and strands.
+//! What each change does to a replica's metadata and streams.
 //!
 //! Invariant: after a crash the log holds the changes up to some point, which may lie inside an
 //! `Append`. Only a `Commit` or a `Truncate` may be lost from before that point.
@@ -47,10 +47,10 @@ pub struct Log {
     checkpoints: Vec<PendingCheckpoint>,
     /// What has come ahead of each replica's next checkpoint.
     parts: BTreeMap<LogId, PartialState>,
-    /// The strands that may be appended to. One from an earlier start may not: a torn write can
+    /// The streams that may be appended to. One from an earlier start may not: a torn write can
     /// have left other bytes under its next offsets.
     growing: BTreeMap<LogId, GrowingStream>,
-    /// The strands that a merge could not read, since the last `Repair`.
+    /// The streams that a merge could not read, since the last `Repair`.
     damaged: BTreeSet<StreamId>,
     /// The room that a `Reserve` has asked for.
     asked: u64,
@@ -344,7 +344,7 @@ impl Log {
         Ok(())
     }
 
-    /// The head of a replica that has a log, and not just a vote.
+    /// The metadata of a replica that has a log, and not just a vote.
     fn started_metadata(&self, log: LogId) -> Option<&ReplicaMetadata> {
         self.writer.replicas().get(&log).filter(|metadata| metadata.checkpoint.is_some())
     }

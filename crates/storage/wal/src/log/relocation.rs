@@ -36,7 +36,7 @@ struct Evacuation {
     segment: SegmentId,
     /// If this changes, the segment emptied by itself and has been written again.
     reuses: u64,
-    /// What has yet to be looked at of each strand.
+    /// What has yet to be looked at of each stream.
     left: BTreeMap<StreamId, Range<u64>>,
 }
 
@@ -163,7 +163,7 @@ impl Evacuation {
             };
             let read = writer.volume.read(stream, offset, STEP_BYTES);
             let bytes = read.map_err(|source| writer.io_error("read a segment", source))?;
-            let bytes = bytes.expect("only this thread changes the atlas");
+            let bytes = bytes.expect("only this thread changes the segment map");
             left.get_mut().start = offset + bytes.len() as u64;
             writer.put(stream, offset, &bytes)?;
             return Ok(Some(if fragment.several_frames {

@@ -1,7 +1,7 @@
-//! Puts good copies of damaged entries back, in the place that they had in their strand.
+//! Puts good copies of damaged entries back, in the place that they had in their stream.
 //!
-//! Invariant: a repair writes only over the entries that it is given, and changes no head. So the
-//! rest of the log stays, and a crash in the middle leaves no more damage than there was.
+//! Invariant: a repair writes only over the entries that it is given, and changes no metadata. So
+//! the rest of the log stays, and a crash in the middle leaves no more damage than there was.
 
 use weir_types::{LogId, LogIndex};
 

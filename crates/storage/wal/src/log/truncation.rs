@@ -158,7 +158,8 @@ impl Log {
         let old = metadata.checkpoint.replace(live_range);
         let dropped: Vec<_> = metadata.live_ranges.drain(..covered).chain(old).collect();
         if let Some(stream) = metadata.live_ranges.first().map(|first| first.stream) {
-            // Only at a landmark is it known, without a read, where an entry begins.
+            // Only at an entry of the sparse index is it known, without a read, where an entry
+            // begins.
             let index_entry =
                 self.writer.volume.segment_map().index_entry_before(stream, position.index.next());
             if let Some(SparseIndexEntry { index, offset }) = index_entry {

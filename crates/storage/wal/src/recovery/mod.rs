@@ -84,7 +84,8 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     Ok(Recovery { volume, resume, replicas })
 }
 
-/// Holds the newest write against the mark, and notes in each head what that shows (I12).
+/// Holds the newest write against the mark, and notes in each replica's metadata what that shows
+/// (I12).
 fn hold_against(
     mark: &Mark,
     newest: &mut NewestWrite,
@@ -108,7 +109,8 @@ fn hold_against(
     }
 }
 
-/// Gives the atlas a place for every segment up to the last. Returns those that are not short.
+/// Gives the segment map a place for every segment up to the last. Returns those that are not
+/// short.
 fn open_segments(
     disk: &dyn Disk,
     broker: BrokerId,
@@ -161,7 +163,7 @@ fn may_have_lost_writes(
         || unreadable >= 2
 }
 
-/// Fills the atlas, and checks every strand that the manifest names.
+/// Fills the segment map, and checks every stream that the manifest names.
 fn survey(
     volume: &Volume,
     written: &[WrittenSegment],

@@ -1,4 +1,4 @@
-//! Checks one stretch entry by entry at start, and gathers what its replica needs to know of it.
+//! Checks one live range entry by entry at start, and gathers what its replica needs to know of it.
 
 use std::io;
 
@@ -18,7 +18,7 @@ pub struct Survey {
     from: LogIndex,
     parser: Parser,
     takes_offers: bool,
-    /// The offset of the last landmark.
+    /// The offset of the last entry that went into the sparse index.
     last_indexed: u64,
     pub damage: Damage,
     pub footprints: Vec<(LogIndex, u64)>,
@@ -46,7 +46,7 @@ impl Survey {
         Self { keeps_data: true, ..Self::of_entries(volume, live_range, live_range.first) }
     }
 
-    /// Frames mostly come in the order of their strand, and then nothing has to be read twice.
+    /// Frames mostly come in the order of their stream, and then nothing has to be read twice.
     pub fn offer(&mut self, volume: &Volume, frame: &Frame, payload: &[u8]) {
         if !self.takes_offers || !frame.offsets().contains(&self.parser.fed()) {
             return;
@@ -68,7 +68,7 @@ impl Survey {
         }
     }
 
-    /// Reads what was not offered. The atlas must be complete.
+    /// Reads what was not offered. The segment map must be complete.
     pub fn finish(&mut self, volume: &Volume) -> io::Result<()> {
         // The part of an entry that was offered may have been repaired since.
         self.parser = Parser::new(volume.secret(), &self.live_range, self.parser.next(), self.from);

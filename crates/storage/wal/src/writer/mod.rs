@@ -1,8 +1,8 @@
-//! Turns bytes of strands into durable writes, one segment after another.
+//! Turns bytes of streams into durable writes, one segment after another.
 //!
 //! Invariants: a write begins only when the one before it is durable, and on a block of its own.
-//! The atlas lets go of bytes only when a manifest that does not need them is durable. A write can
-//! end anywhere, so the heads must make sense whenever bytes are put.
+//! The segment map lets go of bytes only when a manifest that does not need them is durable. A
+//! write can end anywhere, so the replicas' metadata must make sense whenever bytes are put.
 
 mod draft;
 mod segments;
@@ -48,12 +48,12 @@ pub struct SegmentWriter {
     is_measured: bool,
     /// Of the largest that was written.
     manifest_bytes: usize,
-    /// The heads differ from the disk in more than hints.
+    /// The replicas' metadata differs from the disk in more than hints.
     changed: bool,
     /// The last write only repeated the manifest before it.
     pub has_repeated: bool,
     draft: WriteDraft,
-    /// The part of each strand to keep, once the draft is durable.
+    /// The part of each stream to keep, once the draft is durable.
     trims: Vec<(StreamId, Range<u64>)>,
     number: WriteNumber,
     streams_made: u32,
@@ -121,12 +121,13 @@ impl SegmentWriter {
         &self.manifest.replicas
     }
 
-    /// Comes before each change to a head: keeps room for the manifest as the change will leave it.
+    /// Comes before each change to a replica's metadata: keeps room for the manifest as the change
+    /// will leave it.
     pub fn prepare(&mut self) -> Result<(), LogError> {
         self.prepare_for(0)
     }
 
-    /// Likewise, for a change that also puts this many bytes of a membership into the head.
+    /// Likewise, for a change that also puts this many bytes of a membership into the metadata.
     pub fn prepare_for(&mut self, membership: usize) -> Result<(), LogError> {
         let growth = MANIFEST_GROWTH + membership;
         self.measure_if_short_of(growth);
@@ -138,7 +139,7 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// For a change, which `prepare` must come before. Makes the head if there is none.
+    /// For a change, which `prepare` must come before. Makes the metadata if there is none.
     pub fn metadata(&mut self, log: LogId) -> &mut ReplicaMetadata {
         self.changed = true;
         self.manifest.replicas.entry(log).or_default()
@@ -177,7 +178,7 @@ impl SegmentWriter {
         stream
     }
 
-    /// The rest of the strand is let go of once the next write is durable.
+    /// The rest of the stream is let go of once the next write is durable.
     pub fn keep_only(&mut self, stream: StreamId, kept: Range<u64>) {
         self.changed = true;
         self.trims.push((stream, kept));

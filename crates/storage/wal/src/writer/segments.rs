@@ -1,6 +1,6 @@
 //! The writer's supply of segments: which one comes next, and when one is made or given up.
 //!
-//! Invariant: a segment is written over only when the atlas finds nothing live in it.
+//! Invariant: a segment is written over only when the segment map finds nothing live in it.
 
 use std::sync::Arc;
 

@@ -110,7 +110,7 @@ fn damaged_headers_hide_neither_the_entries_behind_them_nor_terms_and_membership
 #[test]
 fn a_repair_needs_no_copy_of_damaged_entries_that_the_checkpoint_covers() {
     let disk = MemoryDisk::new(0);
-    // In so large a log, no landmark lies among these entries.
+    // In so large a log, no sparse index entry lies among these entries.
     let reopen = || Log::open(Arc::new(disk.clone()), config(512 << 20)).unwrap();
     let (mut log, _) = reopen();
     seed(&mut log);
@@ -130,7 +130,7 @@ fn a_repair_needs_no_copy_of_damaged_entries_that_the_checkpoint_covers() {
 #[test]
 fn an_entry_is_repaired_though_the_one_before_it_is_still_damaged() {
     let disk = MemoryDisk::new(0);
-    // In so large a log, no landmark lies among these entries.
+    // In so large a log, no sparse index entry lies among these entries.
     let reopen = || Log::open(Arc::new(disk.clone()), config(512 << 20)).unwrap();
     let (mut log, _) = reopen();
     seed(&mut log);

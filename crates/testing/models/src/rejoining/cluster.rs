@@ -226,7 +226,7 @@ impl Cluster {
         Some(())
     }
 
-    /// `at` adopts the present life of a mute peer.
+    /// `at` adopts the present boot of a mute peer.
     fn meet(&mut self, model: &Rejoining, at: usize, peer: usize) {
         if let Some(known) = self.replicas[at].leadership().filter(|_| model.keeps(Rule::Fence)) {
             (known.matched[peer], known.may_vote) = (0, known.may_vote.without(peer));

@@ -24,11 +24,11 @@ pub enum Rule {
     Mute,
     /// Only answers to a round that began after every voter had answered count.
     SecondRound,
-    /// A leader that meets a new life forgets what the last one told it.
+    /// A leader that meets a new boot forgets what the last one told it.
     Fence,
     /// An answer waits for the disk, and so speaks of the whole log.
     WholeAnswer,
-    /// No answer to an earlier life or round is taken.
+    /// No answer to an earlier boot or round is taken.
     Nonce,
     /// A replica that has rejoined counts as having voted in the highest term.
     SpentVote,
