@@ -1,13 +1,11 @@
 //! What replicas say to each other. `format` turns it into bytes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_types::{BootId, LogIndex, Position, Term};
+use weir_types::{BootId, BrokerId, LogIndex, Position, Term};
 use weir_wal::{Checkpoint, DiskId, Entry, Membership, Registry};
-
-use crate::ReadRound;
-use crate::rejoin::RecoveryResponse;
 
 #[derive(Clone, Debug)]
 pub struct Message {
@@ -174,6 +172,10 @@ pub(crate) struct HeartbeatRequest {
     pub round: ReadRound,
 }
 
+/// Rounds only grow, and a confirmed round vouches for all before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReadRound(pub u64);
+
 /// The answer to a heartbeat.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct HeartbeatResponse {
@@ -209,6 +211,27 @@ pub(crate) struct FollowerReport {
 /// two are never used twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Nonce(pub u64);
+
+/// One replica's account of its disk.
+#[derive(Clone, Debug)]
+pub(crate) struct RecoveryResponse {
+    pub term: Term,
+    /// `None` if it has no log.
+    pub last: Option<Position>,
+    /// It knows of nothing that it has lost.
+    pub is_complete: bool,
+    /// The voters of its newest membership that is certainly committed, and of any later one.
+    pub settled: VoterSet,
+    pub pending: Option<VoterSet>,
+    /// A committed entry, which this replica was told of when it was dismissed.
+    pub dismissed_at: Position,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct VoterSet {
+    pub as_of: LogIndex,
+    pub voters: BTreeSet<BrokerId>,
+}
 
 /// A confirmed leader's word that the asker is no voter, and so need not wait for every voter.
 #[derive(Clone, Copy, Debug)]

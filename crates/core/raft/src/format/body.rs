@@ -11,9 +11,7 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
 use super::{CEILING, position, require, term};
-use crate::ReadRound;
 use crate::message::*;
-use crate::rejoin::{RecoveryResponse, VoterSet};
 
 impl Rpc {
     pub(super) fn to_proto(&self) -> Kind {

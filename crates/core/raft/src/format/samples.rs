@@ -7,7 +7,6 @@ use weir_types::{BootId, BrokerId, LogIndex, Position, Term};
 use weir_wal::{DiskId, Entry, EntryKind, Membership, Registration, Registry, Standing};
 
 use crate::message::*;
-use crate::rejoin::{RecoveryResponse, VoterSet};
 use crate::{DamagedPart, ReadRound, Remains, Trouble};
 
 fn at(term: u64, index: u64) -> Position {

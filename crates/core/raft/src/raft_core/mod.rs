@@ -33,7 +33,6 @@ use weir_wal::{
 };
 
 pub(crate) use self::boots::Heard;
-pub use self::read_index::ReadRound;
 pub(crate) use self::reads::ReadFor;
 pub(crate) use self::store::{Fit, LogStore, Promotion};
 pub(crate) use self::translation::{RaftInput, Shipment};
@@ -50,7 +49,7 @@ use self::writes::DiskWrites;
 use crate::config::NodeOrders;
 use crate::message::Rpc;
 use crate::raft_event::{StepDownReason, Told};
-use crate::{Effect, RaftEvent, ReplicaConfig, WriteId};
+use crate::{Effect, RaftEvent, ReadRound, ReplicaConfig, WriteId};
 
 pub(crate) struct RaftCore {
     pub config: ReplicaConfig,

@@ -11,9 +11,7 @@ use std::collections::VecDeque;
 
 use weir_types::LogIndex;
 
-/// Rounds only grow, and a confirmed round vouches for all before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ReadRound(pub u64);
+use crate::ReadRound;
 
 #[derive(Default)]
 pub(crate) struct ReadIndex {

@@ -7,8 +7,7 @@ use weir_types::BootId;
 
 use super::*;
 use crate::Timing;
-use crate::message::{Nonce, Rpc};
-use crate::rejoin::RecoveryResponse;
+use crate::message::{Nonce, RecoveryResponse, Rpc};
 
 const ME: BrokerId = BrokerId(0);
 const LEADER: BrokerId = BrokerId(1);

@@ -22,12 +22,11 @@ use weir_types::{BrokerId, LogIndex, Moment, Term};
 use weir_wal::{DiskId, Standing, Vote};
 
 pub(crate) use self::copiers::Copiers;
-pub(crate) use self::responses::{RecoveryResponse, VoterSet};
 
 use self::copying::Copying;
 use self::responses::RecoveryResponses;
 use crate::Trouble;
-use crate::message::{Nonce, NotAVoter, Rpc};
+use crate::message::{Nonce, NotAVoter, RecoveryResponse, Rpc};
 use crate::raft_core::RaftCore;
 
 #[derive(Default)]

@@ -6,30 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_types::{BrokerId, LogIndex, Position, Term};
+use weir_types::{BrokerId, Position, Term};
 
+use crate::message::{RecoveryResponse, VoterSet};
 use crate::raft_core::LogStore;
-
-/// One replica's account of its disk.
-#[derive(Clone, Debug)]
-pub(crate) struct RecoveryResponse {
-    pub term: Term,
-    /// `None` if it has no log.
-    pub last: Option<Position>,
-    /// It knows of nothing that it has lost.
-    pub is_complete: bool,
-    /// The voters of its newest membership that is certainly committed, and of any later one.
-    pub settled: VoterSet,
-    pub pending: Option<VoterSet>,
-    /// A committed entry, which this replica was told of when it was dismissed.
-    pub dismissed_at: Position,
-}
-
-#[derive(Clone, Debug, Default)]
-pub(crate) struct VoterSet {
-    pub as_of: LogIndex,
-    pub voters: BTreeSet<BrokerId>,
-}
 
 impl RecoveryResponse {
     pub fn of(store: &LogStore, term: Term, is_complete: bool, dismissed_at: Position) -> Self {
@@ -137,6 +117,8 @@ impl RecoveryResponses {
 
 #[cfg(test)]
 mod tests {
+    use weir_types::LogIndex;
+
     use super::*;
 
     #[test]
