@@ -25,7 +25,7 @@ pub(crate) struct Backlog {
 
 /// A command as the archive holds it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Applied {
+pub struct Applied {
     /// The catalog's version once it was applied.
     pub version: CatalogVersion,
     pub command: Bytes,

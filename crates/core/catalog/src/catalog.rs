@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_access::Access;
 use weir_group::Split;
-use weir_index::{Bucket, History, Judge};
+use weir_index::History;
 use weir_types::format::{self, Decoded};
 use weir_types::{
     BrokerId, CatalogVersion, ClusterId, ClusterVersion, Generation, Incarnation, LogIndex, Offset,
@@ -23,7 +23,7 @@ use crate::revival::Revival;
 use crate::roles::Roles;
 use crate::shards::Progress;
 use crate::topics::Topics;
-use crate::{ArchiveSegmentNumber, BrokerInfo, Move, RollCall, ShardInfo, Topic};
+use crate::{ArchiveSegmentNumber, BrokerInfo, Move, ShardInfo, Topic};
 
 #[derive(Clone, Debug)]
 pub struct Catalog {
@@ -86,7 +86,7 @@ pub(crate) enum Writes {
 
 /// How far the archive is known to go.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct ArchiveEnd {
+pub struct ArchiveEnd {
     pub next_segment: ArchiveSegmentNumber,
     pub through: CatalogVersion,
     /// The slot that began this generation, or this incarnation of the catalog.
@@ -219,10 +219,6 @@ impl Catalog {
         (0..).map(ShardId).zip(self.progress.iter().map(|progress| progress.recorded_until))
     }
 
-    pub fn roll_call(&self) -> RollCall {
-        RollCall(self.cluster(), self.generation)
-    }
-
     /// False from a restore until `Resume` is archived, and for good once fenced.
     pub fn is_writable(&self) -> bool {
         matches!(self.writes, Writes::Allowed(since) if since <= self.archive.through)
@@ -241,9 +237,23 @@ impl Catalog {
         self.backlog.newest().is_none()
     }
 
-    /// Its verdicts are proofs only if this catalog is archived.
-    pub(crate) fn judge<'a>(&'a self, bucket: &'a dyn Bucket) -> Judge<'a> {
-        Judge::new(bucket, &self.history, self.cluster(), self.generation)
+    /// The version of the newest command that waits to be archived.
+    pub fn newest_unarchived(&self) -> Option<CatalogVersion> {
+        self.backlog.newest()
+    }
+
+    pub fn archive_end(&self) -> ArchiveEnd {
+        self.archive
+    }
+
+    /// Where the search for orphans goes on. `None` between two passes.
+    pub fn orphan_search(&self) -> Option<&String> {
+        self.orphan_search.as_ref()
+    }
+
+    /// Also of a shard that is not placed yet.
+    pub fn shard_incarnation(&self, shard: ShardId) -> Incarnation {
+        self.progress(shard).incarnation
     }
 
     pub(crate) fn numbering(&self, partition: PartitionId) -> Option<&Numbering> {

@@ -13,6 +13,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_index::{HistoryRejection, Seal};
 use weir_types::{
@@ -27,6 +28,11 @@ use crate::numbering::Hole;
 use crate::shards::Progress;
 use crate::{Catalog, Outcome, Rejection, placement};
 
+/// How often a broker looks for the question by which a restore asks who is still running.
+pub const ANSWER_ROLL_CALL_EVERY: Duration = Duration::from_secs(4);
+/// How often it leaves the time in the bucket, for a restore that comes while it is down.
+pub const HEARTBEAT_EVERY: Duration = Duration::from_secs(60);
+
 /// The end of a surviving replica's log, after its last cut, as uploaded for a `Revive`. The lost
 /// replicas may have cut it elsewhere, so it is recorded only by the step that gives them up.
 #[derive(Clone, Debug, Default)]
@@ -40,7 +46,7 @@ pub struct FinalSeals {
 
 impl Catalog {
     /// Turns a wholly archived catalog into the next generation's, whose claim has the next slot.
-    pub(crate) fn begin_generation(&mut self, brokers: u16) {
+    pub fn begin_generation(&mut self, brokers: u16) {
         let (claim, version) = (self.archive.next_segment, self.archive.through.next());
         self.archive = ArchiveEnd { next_segment: claim.next(), through: version, claim };
         (self.version, self.assignments_version) = (version, version);

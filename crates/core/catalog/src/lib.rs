@@ -1,8 +1,7 @@
 //! The catalog: brokers, topics, placement and the roots of the index; and its archive.
 //!
-//! [`Catalog`] is a state machine with no I/O, which every broker applies from one Raft log. On that
-//! log's leader, [`maintain`] copies it into the bucket and does the bucket's housekeeping. With no
-//! broker at all, [`restore`] rebuilds it from there and [`verify`] audits what it names.
+//! [`Catalog`] is a state machine with no I/O, which every broker applies from one Raft log.
+//! `weir-archive` copies it into the bucket, and rebuilds it from there.
 //!
 //! Start with `command`, then `apply`, which hands each command to the module for its subject,
 //! with the version that it will give the catalog.
@@ -14,8 +13,8 @@
 //! | what is sealed | `history_commands` |
 //! | what a shard is told | `assignment` |
 //! | what is stored and sent | `format` |
-//! | the way to the bucket | `backlog`, `maintenance`, `archive` |
-//! | the way back | `restore`, `roll_call`, `heartbeat`, `disaster`, `survivor`, `revival`, `verify` |
+//! | the way to the bucket | `backlog`, `archive` |
+//! | the way back | `disaster`, `revival` |
 //!
 //! Invariant: whatever lets data be dropped, or an offset be skipped, waits for the archive.
 
@@ -32,42 +31,27 @@ mod deleted_names;
 mod disaster;
 mod format;
 mod group_splits;
-mod heartbeat;
 mod history_commands;
-mod maintenance;
 mod moves;
 mod numbering;
 mod placement;
-mod restore;
 mod revival;
 mod roles;
-mod roll_call;
 mod settings;
 mod shards;
-mod survivor;
 mod topic_commands;
 mod topics;
 mod upgrade;
-mod verify;
 
-pub use archive::{ArchiveError, ArchiveSegmentNumber, check_holds_archive};
+pub use archive::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, check_is_known};
 pub use assignment::{MoveRole, PartitionAssignment, ShardAssignment};
 pub use broker::{Address, BrokerInfo};
-pub use catalog::{Catalog, Founding};
+pub use catalog::{ArchiveEnd, Catalog, Founding};
 pub use command::{Command, Outcome, Rejection};
-pub use disaster::FinalSeals;
-pub use format::{pack_unarchived_topics, unpack_unarchived_topics};
-pub use heartbeat::{BucketHeartbeat, HEARTBEAT_EVERY, LATELY};
-pub use maintenance::{LocalBroker, MaintenanceConfig, maintain};
+pub use disaster::{ANSWER_ROLL_CALL_EVERY, FinalSeals, HEARTBEAT_EVERY};
+pub use format::{CatalogHeader, Notice, pack_unarchived_topics, unpack_unarchived_topics};
 pub use moves::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, PlacementEpoch};
-pub use restore::{
-    archived_catalog, check_not_lately_running, check_not_running, check_unused, claim_unused,
-    rehearse_restore, restore,
-};
 pub use revival::{TopicOutline, UnarchivedTopics};
-pub use roll_call::{ANSWER_ROLL_CALL_EVERY, ROLL_CALL_LASTS, RollCall};
 pub use settings::{BadSetting, Setting, SettingKind, TimestampType, TopicSettings};
 pub use shards::{Seed, ShardInfo};
-pub use survivor::revive;
 pub use topics::Topic;
-pub use verify::{Report, verify};

@@ -161,7 +161,7 @@ impl Catalog {
 
     /// Whether this is the checkpoint that a shard's present incarnation starts from. It is kept
     /// even once there is a newer one, because a slow broker may not have fetched it yet.
-    pub(crate) fn is_seed(&self, key: &ObjectKey) -> bool {
+    pub fn is_seed(&self, key: &ObjectKey) -> bool {
         let seed = self.shards.get(&key.range.shard).and_then(|info| info.seed.checkpoint);
         seed.is_some_and(|checkpoint| checkpoint.key == *key)
     }

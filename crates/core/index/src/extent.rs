@@ -1,4 +1,4 @@
-//! Extents, and reading them.
+//! Extents, and checking what was read of them.
 //!
 //! A batch's own checksum leaves out its base offset, length and leader epoch, and says nothing of
 //! its partition. An extent's covers every byte, and is kept in the index beside the partition and
@@ -9,8 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use weir_types::{BatchView, Offset, PartitionId, Timestamp};
 
-use crate::read::read_patiently;
-use crate::{Bucket, ObjectKey, Place, ReadFailure};
+use crate::{ObjectKey, Place, ReadFailure};
 
 /// Some of one partition's offsets, and where to go for them: to whole batches in a data object
 /// or, as a *pointer*, to a page of smaller extents in an index object.
@@ -51,13 +50,7 @@ impl Extent {
         }
     }
 
-    /// Fetches and checks its batches, with retries. Consumers are served by `weir-cold` instead.
-    pub async fn read(&self, bucket: &dyn Bucket) -> Result<Bytes, ReadFailure> {
-        let open = |fetched: Bytes| self.batches_in(&fetched, self.range().start);
-        read_patiently(bucket, self.object, Some(self.range()), open).await
-    }
-
-    pub(crate) fn is_pointer(&self) -> bool {
+    pub fn is_pointer(&self) -> bool {
         self.object.kind.level() > 0
     }
 }

@@ -9,10 +9,10 @@ use weir_types::format::encode_versioned;
 use weir_types::{Generation, ShardId};
 
 use crate::history::{Root, RootName};
-use crate::index::{IndexContents, StoredPage, live_children, point_at};
-use crate::object::{Draft, Parts};
+use crate::object::{Closed, Draft, Parts};
+use crate::page::{IndexContents, StoredPage, live_children, point_at};
 use crate::table::Table;
-use crate::{Attempt, Bucket, BucketError, Extent, History, Kind, ObjectKey, RangeName, retry};
+use crate::{Attempt, Extent, History, Kind, ObjectKey, RangeName};
 
 /// How many roots of one level are folded into one of the next.
 pub const FANOUT: usize = 64;
@@ -32,26 +32,26 @@ impl Fold {
     }
 }
 
-/// Uploads the shard's next index object, if some level has `fanout` roots.
-pub async fn fold(
-    bucket: &dyn Bucket,
+/// The shard's next index object, if some level has `fanout` roots. The fold may be recorded only
+/// once that object is in the bucket.
+pub fn next_fold(
     history: &History,
     shard: ShardId,
     fanout: usize,
     generation: Generation,
     attempt: Attempt,
-) -> Result<Option<Fold>, BucketError> {
-    let Some(inputs) = next_inputs(history.roots(shard), fanout.max(2)) else { return Ok(None) };
-    fold_roots(bucket, history, inputs, generation, attempt).await.map(Some)
+) -> Option<(Fold, Closed)> {
+    let inputs = next_inputs(history.roots(shard), fanout.max(2))?;
+    Some(fold_roots(history, inputs, generation, attempt))
 }
 
-pub(crate) async fn fold_roots(
-    bucket: &dyn Bucket,
+/// Likewise, of these roots, which must be neighbours of one level.
+pub fn fold_roots(
     history: &History,
     inputs: &[Root],
     generation: Generation,
     attempt: Attempt,
-) -> Result<Fold, BucketError> {
+) -> (Fold, Closed) {
     let (first, last) = (inputs[0].name, inputs[inputs.len() - 1].name);
     let range = RangeName { generation, from: first.range.from, ..last.range };
     let key = ObjectKey { range, attempt, kind: Kind::Index(first.level + 1) };
@@ -67,14 +67,14 @@ pub(crate) async fn fold_roots(
     let pages = pointers.iter().map(|pointer| pointer.place).collect();
     let contents = IndexContents { children: live_children(history, &below), pages };
     let closed = draft.close(Parts::Index(contents));
-    retry(|| closed.store(bucket)).await?;
 
     let table =
         Table::new(vec![closed.object], pointers).expect("each pointer is into this object");
-    Ok(Fold {
+    let fold = Fold {
         inputs: inputs.iter().map(|root| root.name).collect(),
         root: Root { name: key.into(), table: Arc::new(table) },
-    })
+    };
+    (fold, closed)
 }
 
 /// The oldest `fanout` roots in a row that share a level.

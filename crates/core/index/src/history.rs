@@ -15,7 +15,7 @@ use std::sync::Arc;
 use weir_types::{LogIndex, Offset, PartitionId, Position, ShardId, Term};
 
 use crate::table::Table;
-use crate::{Attempt, Extent, Fold, ObjectKey, ObjectRef, RangeName, Seal, Swept};
+use crate::{Attempt, Extent, Fold, ObjectKey, ObjectRef, RangeName, Seal};
 
 /// Older ones are forgotten, which leaves them to be found as orphans.
 const SUPERSEDED_CHECKPOINTS: usize = 256;
@@ -39,14 +39,14 @@ pub(crate) struct ShardHistory {
 
 /// One range and its extents (level 0), or one index object and a pointer for each partition.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Root {
+pub struct Root {
     pub name: RootName,
     pub table: Arc<Table>,
 }
 
 /// Two roots of a shard with the same name are the same root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct RootName {
+pub struct RootName {
     pub range: RangeName,
     pub level: u8,
     pub attempt: Attempt,
@@ -60,12 +60,26 @@ impl From<ObjectKey> for RootName {
 
 /// What one shard has sealed of one partition. A partition that has moved has one on each shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Holding {
+pub struct Holding {
     pub partition: PartitionId,
     pub shard: ShardId,
     /// Extents that end at or before this keep no object alive, and a sweep has seen to it.
     pub swept: Offset,
     pub end: Offset,
+}
+
+/// What the history may forget after a sweep.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Swept {
+    pub shard: ShardId,
+    /// How far each of these partitions has been swept.
+    pub reached: Vec<(PartitionId, Offset)>,
+    /// Partitions of deleted topics, sorted. Each is forgotten if it is swept to its end.
+    pub deleted: Vec<PartitionId>,
+    /// The roots in which nothing is left.
+    pub roots: Vec<RootName>,
+    /// The superseded checkpoints up to this cut are gone.
+    pub checkpoints_through: LogIndex,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -178,26 +192,26 @@ impl History {
         });
     }
 
-    pub(crate) fn roots(&self, shard: ShardId) -> &[Root] {
+    pub fn roots(&self, shard: ShardId) -> &[Root] {
         self.shards.get(&shard).map_or(&[], |shard| &shard.roots)
     }
 
-    pub(crate) fn superseded_checkpoints(&self, shard: ShardId) -> Vec<ObjectKey> {
+    pub fn superseded_checkpoints(&self, shard: ShardId) -> Vec<ObjectKey> {
         self.shards.get(&shard).map_or(Vec::new(), |shard| shard.superseded.clone().into())
     }
 
-    pub(crate) fn holdings_in(&self, shard: ShardId) -> impl Iterator<Item = &Holding> {
+    pub fn holdings_in(&self, shard: ShardId) -> impl Iterator<Item = &Holding> {
         self.holdings.iter().filter(move |holding| holding.shard == shard)
     }
 
-    pub(crate) fn holdings_of(&self, partition: PartitionId) -> &[Holding] {
+    pub fn holdings_of(&self, partition: PartitionId) -> &[Holding] {
         let rest = &self.holdings
             [self.holdings.partition_point(|holding| holding.partition < partition)..];
         &rest[..rest.iter().take_while(|holding| holding.partition == partition).count()]
     }
 
     /// Whether a sweep has been past the extent, or its whole topic has been forgotten.
-    pub(crate) fn is_swept(&self, extent: &Extent) -> bool {
+    pub fn is_swept(&self, extent: &Extent) -> bool {
         match find_holding(&self.holdings, extent.partition, extent.object.range.shard) {
             Ok(at) => extent.end <= self.holdings[at].swept,
             Err(_) => true,

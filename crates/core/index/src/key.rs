@@ -11,7 +11,7 @@ use weir_types::{ClusterId, Generation, Incarnation, LogIndex, ShardId, Term, cr
 pub const OBJECTS: &str = "objects/";
 /// They are spread over this many directories in it, each named by one hexadecimal digit. S3 limits
 /// requests per prefix, and a replay reads many neighbouring ranges at once.
-pub(crate) const SPREAD: u32 = 16;
+pub const SPREAD: u32 = 16;
 
 /// The entries `from + 1 ..= to` of a shard's log. A shard's indexes run on through new
 /// incarnations and generations.
@@ -46,7 +46,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub(crate) fn level(self) -> u8 {
+    pub fn level(self) -> u8 {
         match self {
             Self::Data(_) | Self::Checkpoint => 0,
             Self::Index(level) => level,
@@ -86,7 +86,7 @@ impl ObjectKey {
     }
 
     /// How the key of every object of the same upload begins.
-    pub(crate) fn upload_prefix(&self) -> String {
+    pub fn upload_prefix(&self) -> String {
         let RangeName { cluster, generation, shard, incarnation, from, to } = self.range;
         let (attempt, spread) = (self.attempt.0, crc32c(&self.attempt.0.to_le_bytes()) % SPREAD);
         let log = format_args!("c{cluster}-g{generation}-s{shard}-i{incarnation}");

@@ -60,7 +60,7 @@ enum Owner {
 /// Where each of a range's records goes.
 pub struct Layout {
     /// The runs of each object, split so that each becomes one extent.
-    pub(crate) objects: Vec<Vec<FinishedRun>>,
+    pub objects: Vec<Vec<FinishedRun>>,
 }
 
 impl Layout {

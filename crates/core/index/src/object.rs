@@ -17,9 +17,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use weir_types::format::{Decoded, decode_versioned, encode_versioned};
 use weir_types::{ClusterVersion, Medium, crc32c};
 
-use crate::index::IndexContents;
-use crate::read::read_patiently;
-use crate::{Bucket, BucketError, Extent, ObjectKey, ReadFailure, retry};
+use crate::{Extent, IndexContents, ObjectKey, ReadFailure};
 
 const MAGIC: &[u8; 4] = b"WEIR";
 const TRAILER_BYTES: u64 = 16;
@@ -33,18 +31,18 @@ pub struct Place {
 }
 
 impl Place {
-    pub(crate) fn range(self) -> Range<u64> {
+    pub fn range(self) -> Range<u64> {
         let position = u64::from(self.position);
         position..position + u64::from(self.length)
     }
 
-    pub(crate) fn holds(self, bytes: &[u8]) -> bool {
+    pub fn holds(self, bytes: &[u8]) -> bool {
         bytes.len() == self.length as usize && crc32c(bytes) == self.checksum
     }
 
     /// This place's bytes, unchecked, out of those fetched from `start` on. Empty if they are not
     /// all there.
-    pub(crate) fn slice(self, fetched: &Bytes, start: u64) -> Bytes {
+    pub fn slice(self, fetched: &Bytes, start: u64) -> Bytes {
         let Range { start: from, end } = self.range();
         if from < start || end - start > fetched.len() as u64 {
             return Bytes::new();
@@ -57,7 +55,7 @@ impl Place {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ObjectRef {
     pub key: ObjectKey,
-    pub(crate) contents: Place,
+    pub contents: Place,
 }
 
 /// An object's table of contents.
@@ -66,14 +64,14 @@ pub(crate) struct Contents {
     pub parts: Parts,
 }
 
-pub(crate) enum Parts {
+pub enum Parts {
     Data(Vec<Extent>),
     Checkpoint(Place),
     Index(IndexContents),
 }
 
 /// An object being put together. It holds its parts without copying them.
-pub(crate) struct Draft {
+pub struct Draft {
     key: ObjectKey,
     /// The version of the bucket's format in which it is written.
     pub format: u8,
@@ -115,39 +113,9 @@ impl Draft {
 }
 
 /// An object that is ready to be stored.
-pub(crate) struct Closed {
+pub struct Closed {
     pub object: ObjectRef,
-    pieces: Vec<Bytes>,
-}
-
-impl Closed {
-    /// One try. `AlreadyExists` means that the key holds something else.
-    pub async fn store(&self, bucket: &dyn Bucket) -> Result<(), BucketError> {
-        self.confirm(bucket, self.send(bucket).await).await
-    }
-
-    pub async fn send(&self, bucket: &dyn Bucket) -> Result<(), BucketError> {
-        bucket.create(&self.object.key.to_string(), self.pieces.clone()).await
-    }
-
-    /// Turns what became of [`send`](Self::send) into whether the bucket holds just these bytes.
-    pub async fn confirm(
-        &self,
-        bucket: &dyn Bucket,
-        sent: Result<(), BucketError>,
-    ) -> Result<(), BucketError> {
-        let (object, key) = (self.object, self.object.key.to_string());
-        match sent {
-            // Very likely our own write, whose reply was lost. But the log is truncated on the
-            // strength of this answer, so look.
-            Err(BucketError::AlreadyExists) => {
-                let trailer = object.contents.range().end..object.size();
-                let found = retry(|| bucket.get(&key, Some(trailer.clone()))).await?;
-                if found == object.trailer() { Ok(()) } else { Err(BucketError::AlreadyExists) }
-            }
-            outcome => outcome,
-        }
-    }
+    pub pieces: Vec<Bytes>,
 }
 
 impl ObjectRef {
@@ -155,7 +123,7 @@ impl ObjectRef {
         self.contents.range().end + TRAILER_BYTES
     }
 
-    fn trailer(&self) -> Bytes {
+    pub fn trailer(&self) -> Bytes {
         let mut trailer = Vec::new();
         trailer.put_u32_le(self.contents.position);
         trailer.put_u32_le(self.contents.length);
@@ -164,28 +132,15 @@ impl ObjectRef {
         trailer.into()
     }
 
-    /// Reads the contents alone.
-    pub(crate) async fn read_contents(&self, bucket: &dyn Bucket) -> Result<Parts, ReadFailure> {
-        let range = Some(self.contents.range());
-        read_patiently(bucket, self.key, range, |bytes| self.decode_contents(&bytes)).await
+    /// The table of contents, out of all of the object's bytes. The parts are not checked.
+    pub fn contents_in(&self, bytes: &Bytes) -> Result<Parts, ReadFailure> {
+        if bytes.len() as u64 != self.size() || !bytes.ends_with(&self.trailer()) {
+            return Err(ReadFailure::Corrupt(self.key));
+        }
+        self.decode_contents(&self.contents.slice(bytes, 0))
     }
 
-    /// Reads the whole object. `open` gets its checked contents, and must check the parts it uses.
-    pub(crate) async fn read_whole<T>(
-        &self,
-        bucket: &dyn Bucket,
-        open: impl Fn(Parts, &Bytes) -> Result<T, ReadFailure>,
-    ) -> Result<T, ReadFailure> {
-        read_patiently(bucket, self.key, None, |bytes| {
-            if bytes.len() as u64 != self.size() || !bytes.ends_with(&self.trailer()) {
-                return Err(ReadFailure::Corrupt(self.key));
-            }
-            open(self.decode_contents(&self.contents.slice(&bytes, 0))?, &bytes)
-        })
-        .await
-    }
-
-    fn decode_contents(&self, bytes: &[u8]) -> Result<Parts, ReadFailure> {
+    pub fn decode_contents(&self, bytes: &[u8]) -> Result<Parts, ReadFailure> {
         let Contents { key, parts } =
             decode_part(self.key, self.contents, bytes, decode_versioned)?;
         if key == self.key { Ok(parts) } else { Err(ReadFailure::Corrupt(self.key)) }

@@ -1,4 +1,4 @@
-//! Index objects: what one holds, and how it is read.
+//! Index objects: what one holds, and how it is checked.
 //!
 //! An index object has a page for each partition, which lists that partition's extents in the
 //! roots that it was made from. The level above it holds one pointer to each page.
@@ -7,47 +7,23 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use weir_types::Timestamp;
 use weir_types::format::decode_versioned;
 
 use crate::object::{Parts, decode_part};
-use crate::read::read_patiently;
 use crate::table::Table;
-use crate::{Bucket, Extent, History, ObjectKey, ObjectRef, Place, ReadFailure, read_once};
+use crate::{Extent, History, ObjectKey, ObjectRef, Place, ReadFailure};
 
 /// One partition's extents under a pointer, in the order of their offsets.
 pub type Page = Arc<[Extent]>;
-
-/// Where lookups get their pages. A page never changes, so it can be cached by its pointer.
-#[async_trait]
-pub trait IndexSource: Send + Sync {
-    async fn page(&self, pointer: &Extent) -> Result<Page, ReadFailure>;
-}
-
-/// Asks the bucket for every page, with retries.
-pub struct Uncached<'a>(pub &'a dyn Bucket);
-
-#[async_trait]
-impl IndexSource for Uncached<'_> {
-    async fn page(&self, pointer: &Extent) -> Result<Page, ReadFailure> {
-        let open = |bytes: Bytes| open_page(pointer, &bytes);
-        read_patiently(self.0, pointer.object, Some(pointer.range()), open).await
-    }
-}
-
-/// One ranged GET, tried once.
-pub async fn read_page(bucket: &dyn Bucket, pointer: &Extent) -> Result<Page, ReadFailure> {
-    open_page(pointer, &read_once(bucket, pointer.object, pointer.range()).await?)
-}
 
 /// A [`Page`] as a part of its object. It is read without the object's contents, so it has a version
 /// of its own.
 pub(crate) struct StoredPage(pub Vec<Extent>);
 
 /// The contents of an index object.
-pub(crate) struct IndexContents {
+pub struct IndexContents {
     /// The objects that its pages point into, oldest first.
     pub children: Vec<Child>,
     pub pages: Vec<Place>,
@@ -56,13 +32,13 @@ pub(crate) struct IndexContents {
 /// An object under an index object, and one of its extents. While that extent is live so is the
 /// object, which spares the search for orphans from reading the pages.
 #[derive(Clone, Copy)]
-pub(crate) struct Child {
+pub struct Child {
     pub object: ObjectRef,
     pub witness: Extent,
 }
 
 /// The table's objects that no sweep has finished with.
-pub(crate) fn live_children(history: &History, table: &Table) -> Vec<Child> {
+pub fn live_children(history: &History, table: &Table) -> Vec<Child> {
     let mut children = Vec::new();
     for (object, extents) in table.by_object() {
         if let Some(witness) = extents.into_iter().find(|extent| !history.is_swept(extent)) {
@@ -87,7 +63,8 @@ pub(crate) fn point_at(page: &[Extent], object: ObjectKey, place: Place) -> Exte
     }
 }
 
-fn open_page(pointer: &Extent, bytes: &[u8]) -> Result<Page, ReadFailure> {
+/// The page that `pointer` points at, out of the bytes at its place.
+pub fn open_page(pointer: &Extent, bytes: &[u8]) -> Result<Page, ReadFailure> {
     let page = decode_page(pointer.object, pointer.place, bytes)?;
     if point_at(&page, pointer.object, pointer.place) != *pointer {
         return Err(ReadFailure::Corrupt(pointer.object));
@@ -105,19 +82,13 @@ fn decode_page(key: ObjectKey, place: Place, bytes: &[u8]) -> Result<Vec<Extent>
     Ok(page)
 }
 
-/// Reads all the pages of an index object, with one GET.
-pub(crate) async fn read_index(
-    bucket: &dyn Bucket,
-    object: &ObjectRef,
-) -> Result<Table, ReadFailure> {
-    let open = |parts, bytes: &Bytes| {
-        let Parts::Index(contents) = parts else { return Err(ReadFailure::malformed(object.key)) };
-        let mut extents = Vec::new();
-        for place in contents.pages {
-            extents.extend(decode_page(object.key, place, &place.slice(bytes, 0))?);
-        }
-        Table::new(contents.children.iter().map(|child| child.object).collect(), extents)
-            .ok_or(ReadFailure::malformed(object.key))
-    };
-    object.read_whole(bucket, open).await
+/// All the pages of an index object, out of its contents and its bytes.
+pub fn open_index(key: ObjectKey, parts: Parts, bytes: &Bytes) -> Result<Table, ReadFailure> {
+    let Parts::Index(contents) = parts else { return Err(ReadFailure::malformed(key)) };
+    let mut extents = Vec::new();
+    for place in contents.pages {
+        extents.extend(decode_page(key, place, &place.slice(bytes, 0))?);
+    }
+    Table::new(contents.children.iter().map(|child| child.object).collect(), extents)
+        .ok_or(ReadFailure::malformed(key))
 }

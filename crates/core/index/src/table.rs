@@ -10,14 +10,14 @@ use weir_types::{Offset, PartitionId, Timestamp};
 use crate::{Extent, ObjectKey, ObjectRef, Place};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Table {
+pub struct Table {
     objects: Vec<ObjectRef>,
     rows: Vec<Row>,
 }
 
 /// An [`Extent`] at little more than half the size: rows are nearly all of the catalog's memory.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Row {
+pub struct Row {
     pub partition: PartitionId,
     pub base: Offset,
     pub records: u64,
@@ -76,7 +76,7 @@ impl Table {
         &self.objects
     }
 
-    pub fn rows(&self) -> &[Row] {
+    pub(crate) fn rows(&self) -> &[Row] {
         &self.rows
     }
 
@@ -99,7 +99,6 @@ impl Table {
         groups
     }
 
-    #[cfg(test)]
     pub fn heap_bytes(&self) -> usize {
         self.objects.capacity() * size_of::<ObjectRef>() + self.rows.capacity() * size_of::<Row>()
     }

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use weir_types::{BrokerId, ClusterVersion, LogIndex, Position, Term};
+use weir_types::{BootId, BrokerId, ClusterVersion, LogIndex, Position, Term};
 
-use crate::{CleanStop, Damage, OwnDisk, Registration, Registry};
+use crate::{Damage, OwnDisk, Registration, Registry, footprint};
 
 /// One change to one replica's log. Changes become durable in the order in which they were made.
 #[derive(Clone, Debug)]
@@ -52,7 +52,7 @@ pub enum Change {
 }
 
 impl Change {
-    pub(crate) fn is_hint(&self) -> bool {
+    pub fn is_hint(&self) -> bool {
         matches!(self, Self::Commit(_) | Self::Reserve(_) | Self::KeepRoom(_))
     }
 }
@@ -67,7 +67,7 @@ pub struct Entry {
 impl Entry {
     /// What it counts against its replica's quota.
     pub fn footprint(&self) -> u64 {
-        crate::footprint(self.data.len())
+        footprint(self.data.len())
     }
 }
 
@@ -144,4 +144,13 @@ pub enum Standing {
     /// The log is known to lack something, but not what: it has lost its last writes, is behind its
     /// mark, or was still being refilled. Mere `Damage` does not change a standing.
     Incomplete,
+}
+
+/// Names a proof, kept in the bucket, that takes the mark's place after a clean stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CleanStop {
+    /// Counts the broker's clean stops.
+    pub number: u64,
+    /// The process that stopped.
+    pub boot_id: BootId,
 }

@@ -64,6 +64,26 @@ impl Damage {
     }
 }
 
+/// What one step of the scrubber found.
+#[derive(Debug, Default)]
+pub struct Scrubbed {
+    pub damage: Damage,
+    /// Where the next step begins. `None` at the end of the log.
+    pub next: Option<LogIndex>,
+    /// The log's last entry.
+    pub last: LogIndex,
+    /// How much it read from the disk.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    #[error("the log does not hold that entry")]
+    Gone,
+    #[error("entries {first} to {last} are damaged on disk; the replica will repair them")]
+    Damaged { first: LogIndex, last: LogIndex },
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use weir_log::Standing;
 use weir_raft::Remains;
 use weir_types::{BrokerId, CatalogVersion, LogId};
-use weir_wal::Standing;
 
 use crate::View;
 

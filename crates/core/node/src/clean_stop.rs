@@ -5,18 +5,16 @@
 //! proof with a create-only PUT, so of all the copies of that disk only one ever can.
 //!
 //! Invariant: a disk that names a proof gets its voice back only by claiming it, or by a rejoin,
-//! whose new disk id shuts out whichever copy claims it later. The keys of the highest number are
-//! never deleted, so a claim whose key was deleted is given away by a higher one.
+//! whose new disk id shuts out whichever copy claims it later.
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use weir_catalog::Catalog;
-use weir_index::{Bucket, BucketError};
+use weir_index::BucketError;
+use weir_log::CleanStop;
 use weir_types::{BootId, BrokerId, ClusterId, Moment};
-use weir_wal::CleanStop;
 
-use crate::interface::job::Transfer;
+use crate::interface::job::BucketJob;
 use crate::output::Output;
 use crate::{BucketStanding, View};
 
@@ -27,9 +25,9 @@ const CLAIM_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Where one broker's proofs and claims are.
 #[derive(Clone)]
 pub struct Proofs {
-    prefix: String,
+    pub prefix: String,
     /// The bucket is known to be the cluster's, so old keys may be deleted from it.
-    may_delete: bool,
+    pub may_delete: bool,
 }
 
 /// Why a broker that is stopping does not try to leave a proof.
@@ -65,73 +63,6 @@ impl Proofs {
             _ => Ok(Self { may_delete: standing == BucketStanding::Confirmed, ..proofs }),
         }
     }
-
-    /// The proof means nothing until `Log::close` names it, so an attempt may be given up at any
-    /// point. It deletes the older ones, which leaves each broker four keys at most.
-    pub async fn publish(
-        &self,
-        bucket: &dyn Bucket,
-        boot_id: BootId,
-    ) -> Result<CleanStop, BucketError> {
-        let keys = self.list(bucket).await?;
-        let highest = keys.iter().map(|(number, _)| *number).max().unwrap_or(0);
-        let old = keys.into_iter().filter(|(number, _)| *number < highest);
-        let old: Vec<_> = old.map(|(_, key)| key).collect();
-        if self.may_delete && !old.is_empty() {
-            // They only take up room, and the next stop tries again.
-            let _ = bucket.delete(&old).await;
-        }
-        let stop = CleanStop { number: highest.saturating_add(1), boot_id };
-        match bucket.create(&self.proof(stop), vec![note(boot_id)]).await {
-            Ok(()) | Err(BucketError::AlreadyExists) => Ok(stop),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Whether this boot is the only one ever to have claimed the proof. It may ask again.
-    pub(crate) async fn claim(
-        &self,
-        bucket: &dyn Bucket,
-        stop: CleanStop,
-        boot_id: BootId,
-    ) -> Result<bool, BucketError> {
-        // In any other bucket than the one that has the proof, every claim would succeed.
-        if !self.list(bucket).await?.iter().any(|(_, key)| *key == self.proof(stop)) {
-            return Ok(false);
-        }
-        let key = format!("{}{:020}-taken", self.prefix, stop.number);
-        let is_ours = match bucket.create(&key, vec![note(boot_id)]).await {
-            Ok(()) => true,
-            Err(BucketError::AlreadyExists) => bucket.get(&key, None).await? == note(boot_id),
-            Err(error) => return Err(error),
-        };
-        Ok(is_ours && self.list(bucket).await?.iter().all(|(number, _)| *number <= stop.number))
-    }
-
-    fn proof(&self, CleanStop { number, boot_id }: CleanStop) -> String {
-        format!("{}{number:020}-stopped-{:016x}", self.prefix, boot_id.0)
-    }
-
-    /// Each key, with its number.
-    async fn list(&self, bucket: &dyn Bucket) -> Result<Vec<(u64, String)>, BucketError> {
-        let (mut keys, mut after) = (Vec::new(), None);
-        loop {
-            let page = bucket.list(&self.prefix, after.as_deref()).await?;
-            after = page.last().map(|listed| listed.key.clone());
-            let is_last = page.len() < weir_index::LISTING_PAGE;
-            keys.extend(page.into_iter().filter_map(|listed| {
-                let (number, _) = listed.key.strip_prefix(&self.prefix)?.split_once('-')?;
-                Some((number.parse().ok()?, listed.key))
-            }));
-            if is_last {
-                return Ok(keys);
-            }
-        }
-    }
-}
-
-fn note(boot_id: BootId) -> Bytes {
-    format!("{:016x}\n", boot_id.0).into()
 }
 
 /// The claim of the proof that the disk names. The replicas rejoin meanwhile, so a start does not
@@ -150,7 +81,7 @@ impl Claim {
     pub fn try_if_due(&mut self, now: Moment, proofs: Proofs, boot_id: BootId, out: &mut Output) {
         if now >= self.try_at {
             self.try_at = Moment::NEVER;
-            out.transfer(Transfer::ClaimCleanStop { proofs, stop: self.stop, boot_id });
+            out.transfer(BucketJob::ClaimCleanStop { proofs, stop: self.stop, boot_id });
         }
     }
 
@@ -161,53 +92,5 @@ impl Claim {
     pub fn trouble(&self) -> Option<String> {
         let why = self.failure.as_ref()?;
         Some(format!("clean stop: its proof is in the bucket, and cannot be claimed yet: {why}"))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use weir_index::MemoryBucket;
-
-    use super::*;
-
-    fn proofs() -> Proofs {
-        Proofs { prefix: "stops/1-0/7/".into(), may_delete: true }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn only_one_boot_ever_claims_a_proof_and_few_keys_are_left() {
-        let (bucket, proofs, mut stops) = (MemoryBucket::new(1), proofs(), Vec::new());
-        for boot_id in (1..10).map(BootId) {
-            let stop = proofs.publish(&bucket, boot_id).await.unwrap();
-            // The second time is a retry after a lost reply.
-            for _ in 0..2 {
-                assert_eq!(proofs.claim(&bucket, stop, BootId(boot_id.0 + 1)).await, Ok(true));
-            }
-            stops.push(stop);
-            for &stop in &stops {
-                assert_eq!(proofs.claim(&bucket, stop, BootId(99)).await, Ok(false));
-            }
-            assert!(bucket.keys().len() <= 4);
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_proof_that_lands_again_after_it_was_deleted_stays_spent() {
-        let (bucket, proofs) = (MemoryBucket::new(1), proofs());
-        let first = proofs.publish(&bucket, BootId(1)).await.unwrap();
-        assert_eq!(proofs.claim(&bucket, first, BootId(2)).await, Ok(true));
-        for boot_id in [BootId(2), BootId(3)] {
-            proofs.publish(&bucket, boot_id).await.unwrap();
-        }
-        bucket.create(&proofs.proof(first), vec![note(BootId(1))]).await.unwrap();
-        assert_eq!(proofs.claim(&bucket, first, BootId(99)).await, Ok(false));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn nothing_is_claimed_in_a_bucket_that_lacks_the_proof() {
-        let stop = proofs().publish(&MemoryBucket::new(1), BootId(1)).await.unwrap();
-        let another = MemoryBucket::new(2);
-        assert_eq!(proofs().claim(&another, stop, BootId(2)).await, Ok(false));
-        assert!(another.keys().is_empty());
     }
 }

@@ -1,7 +1,6 @@
 //! The rest of the node, as the code for one shard sees it.
 
 use weir_catalog::Catalog;
-use weir_index::UploadWindow;
 use weir_types::Moment;
 
 use crate::NodeConfig;
@@ -21,7 +20,6 @@ pub(crate) struct Context<'a> {
     pub quotas: &'a Quotas,
     pub peer_table: &'a PeerTable,
     pub bucket_check: &'a BucketCheck,
-    pub upload_window: &'a UploadWindow,
     pub proposals: &'a mut Proposals,
     pub produces: &'a mut Produces,
     pub reads: &'a mut Reads,

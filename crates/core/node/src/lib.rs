@@ -55,7 +55,7 @@ pub use catalog_copy::first_changes;
 pub use clean_stop::{NoProof, Proofs};
 pub use interface::config::NodeConfig;
 pub use interface::event::Event;
-pub use interface::job::{BlockingJob, BucketJob, Done};
+pub use interface::job::{self, BlockingJob, BucketJob, Done};
 pub use interface::message::PeerMessage;
 pub use interface::outbox::{Flush, FlushId, Outbox};
 pub use interface::request::{Fetch, FetchPartition, Fetched, Found, Lookup, Reply, Request};

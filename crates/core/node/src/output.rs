@@ -4,11 +4,10 @@
 
 use std::collections::VecDeque;
 
+use weir_log::{Change, Checkpoint, Entry};
 use weir_raft::{DamageNews, Effect, Replica, WriteId};
 use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, Ticket};
-use weir_wal::{Change, Checkpoint, Entry};
 
-use crate::interface::job::{Transfer, Work};
 use crate::interface::message::Body;
 use crate::{BlockingJob, BucketJob, Flush, FlushId, NodeMetrics, Outbox, PeerMessage, Reply};
 
@@ -53,12 +52,12 @@ impl Output {
         self.outbox.messages.push((to, PeerMessage { version: self.version, body }));
     }
 
-    pub fn start(&mut self, work: Work) {
-        self.outbox.blocking_jobs.push(BlockingJob(work));
+    pub fn start(&mut self, job: BlockingJob) {
+        self.outbox.blocking_jobs.push(job);
     }
 
-    pub fn transfer(&mut self, transfer: Transfer) {
-        self.outbox.bucket_jobs.push(BucketJob(transfer));
+    pub fn transfer(&mut self, job: BucketJob) {
+        self.outbox.bucket_jobs.push(job);
     }
 
     /// Passes on a replica's messages, writes and reads, and returns what it has committed.
@@ -82,7 +81,7 @@ impl Output {
                     self.unflushed.push_back(Unflushed { flush, log, write, asked: now });
                 }
                 Effect::Read { id, from, through, max_bytes } => {
-                    self.start(Work::Entries { log, id, from, through, max_bytes });
+                    self.start(BlockingJob::Entries { log, id, from, through, max_bytes });
                 }
                 Effect::Restore(checkpoint) => committed.push(Committed::Restore(checkpoint)),
                 Effect::Apply(entry) => committed.push(Committed::Apply(entry)),

@@ -14,10 +14,10 @@
 use std::collections::BTreeMap;
 
 use weir_catalog::Catalog;
+use weir_log::{Space, footprint, quota_pool};
 use weir_raft::{Quota, Replica, Usage};
 use weir_shard::SealRules;
 use weir_types::BrokerId;
-use weir_wal::{Space, footprint, quota_pool};
 
 use crate::replica_manager::ShardReplicas;
 

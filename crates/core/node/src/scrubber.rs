@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use weir_log::Scrubbed;
 use weir_types::{LogId, LogIndex, Moment};
-use weir_wal::Scrubbed;
 
-use crate::interface::job::Work;
+use crate::interface::job::BlockingJob;
 use crate::output::Output;
 
 /// A write that arrives during a step may wait behind it, so there are several in a second.
@@ -56,7 +56,7 @@ impl Scrubber {
         };
         self.due = Moment::NEVER;
         let bytes = (self.rate / STEPS_IN_A_SECOND).min(LARGEST_STEP) as usize;
-        out.start(Work::Scrub { log, from, bytes });
+        out.start(BlockingJob::Scrub { log, from, bytes });
     }
 
     pub fn finished(&mut self, now: Moment, log: LogId, step: &Scrubbed, out: &mut Output) {
@@ -90,8 +90,7 @@ mod tests {
         for step in 1..200 {
             let now = scrubber.due;
             scrubber.poll(now, logs.into_iter(), out);
-            let Some(Work::Scrub { log, from, .. }) = out.outbox.blocking_jobs.pop().map(|it| it.0)
-            else {
+            let Some(BlockingJob::Scrub { log, from, .. }) = out.outbox.blocking_jobs.pop() else {
                 continue;
             };
             begun.extend((from == LogIndex(0)).then_some(log));

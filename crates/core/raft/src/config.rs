@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use weir_log::Membership;
 use weir_types::{BootId, BrokerId, Moment};
-use weir_wal::Membership;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicaConfig {
@@ -16,7 +16,7 @@ pub struct ReplicaConfig {
     pub quota: u64,
 }
 
-/// How much a replica's entries may take, as `weir_wal::footprint` counts (I11).
+/// How much a replica's entries may take, as `weir_log::footprint` counts (I11).
 ///
 /// The first two are soft: a leader holds producers back by them, but a follower takes what it is
 /// sent. The others are hard, since the disk has no more.

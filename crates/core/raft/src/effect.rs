@@ -1,7 +1,7 @@
 //! What a replica asks of the node around it.
 
+use weir_log::{Change, Checkpoint, Entry};
 use weir_types::{BrokerId, LogIndex, Term};
-use weir_wal::{Change, Checkpoint, Entry};
 
 use crate::{Message, RaftEvent};
 

@@ -4,14 +4,13 @@
 //! Invariant: it takes no entry beyond its disk's room (I11) or backlog (I5). The leader sends
 //! those again.
 
+use weir_log::{Checkpoint, Entry, Standing};
 use weir_types::{BrokerId, LogIndex, Position, Term};
-use weir_wal::{Checkpoint, Entry, Standing};
 
-use crate::Quota;
-use crate::RaftEvent;
 use crate::config::FOLLOWER_BACKLOG_BYTES;
 use crate::message::{AppendRequest, FollowerReport, HeartbeatRequest, HeartbeatResponse, Rpc};
 use crate::raft_core::{Fit, RaftCore, RaftInput};
+use crate::{Quota, RaftEvent};
 
 pub(crate) fn on_heartbeat(
     raft: &mut RaftCore,

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use weir_log::{Checkpoint, DiskId, Entry, Membership, Registry};
 use weir_types::{BootId, BrokerId, LogIndex, Position, Term};
-use weir_wal::{Checkpoint, DiskId, Entry, Membership, Registry};
 
 #[derive(Clone, Debug)]
 pub struct Message {

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::fmt::{self, Display, Formatter};
 
+use weir_log::Membership;
 use weir_types::{BrokerId, LogIndex, Position, Term};
-use weir_wal::Membership;
 
 use crate::trouble::list;
 

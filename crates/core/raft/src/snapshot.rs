@@ -8,8 +8,8 @@
 //! Invariant: all the parts are of one offer, from one boot of one peer.
 
 use bytes::Bytes;
+use weir_log::Checkpoint;
 use weir_types::{BrokerId, Moment};
-use weir_wal::Checkpoint;
 
 use crate::message::{Offer, Rpc, Snapshot, SnapshotPart};
 use crate::raft_core::RaftCore;

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use weir_catalog::{PartitionAssignment, ShardAssignment};
+use weir_log::{Entry, EntryKind};
 use weir_shard::{AppendOutcome, ProposalQueue, Shard, ShardCommand};
 use weir_types::*;
-use weir_wal::{Entry, EntryKind};
 
 const PARTITIONS: u32 = 1300;
 

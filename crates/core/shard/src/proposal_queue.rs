@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use weir_log::footprint;
 use weir_types::{Batch, Moment, PartitionId};
-use weir_wal::footprint;
 
 use crate::Room;
 use crate::command::BATCHES;

@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 
 use weir_catalog::UnarchivedTopics;
+use weir_log::Entry;
 use weir_types::format::Undecodable;
 use weir_types::{LogIndex, Position, Term, UNSEALED_OFFSET_LIMIT};
-use weir_wal::Entry;
 
 use crate::{AppendOutcome, Appended, Applied, Checkpoint, Contents, Shard};
 

@@ -39,7 +39,7 @@ impl SealRules {
     /// rises by a third meanwhile.
     fn pace(self, bytes: u64, age: Duration) -> Pace {
         let at_slowest = Duration::from_secs_f64(bytes as f64 / SLOWEST_UPLOAD);
-        Pace::new(bytes, (age * 3 / 4).min(at_slowest).min(self.longest_pace()))
+        Pace { bytes, over: (age * 3 / 4).min(at_slowest).min(self.longest_pace()) }
     }
 }
 
@@ -57,8 +57,18 @@ pub struct Sealer {
     is_urgent: bool,
     /// How far each range has come, by the cut that ends it.
     stages: BTreeMap<LogIndex, Stage>,
-    /// The pace of the newest range's upload. Each earlier one has been hurried.
-    pace: Pace,
+    pacing: Pacing,
+    /// A cut has come while an upload was keeping to its pace.
+    must_hurry: bool,
+}
+
+/// Of the newest range's upload. Each earlier one has been hurried.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Pacing {
+    #[default]
+    None,
+    Planned(Pace),
+    Begun,
 }
 
 enum Stage {
@@ -68,7 +78,10 @@ enum Stage {
 }
 
 pub enum SealStep<'a> {
-    Upload(&'a Range, Vec<FinishedRun>, Pace),
+    /// Without a pace it goes as fast as it can.
+    Upload(&'a Range, Vec<FinishedRun>, Option<Pace>),
+    /// The rest of the upload that has a pace is to go at once.
+    Hurry,
     Record(Seal),
 }
 
@@ -83,7 +96,8 @@ impl Sealer {
             cut_at: BTreeMap::new(),
             is_urgent: false,
             stages: BTreeMap::new(),
-            pace: Pace::none(),
+            pacing: Pacing::None,
+            must_hurry: false,
         }
     }
 
@@ -123,12 +137,12 @@ impl Sealer {
     pub fn cut_applied(&mut self, now: Moment, shard: &Shard, to: LogIndex) {
         let since = self.dirty_since.take().unwrap_or(now);
         self.unsealed_since.insert(to, since);
-        self.pace.hurry();
+        self.must_hurry |= std::mem::take(&mut self.pacing) == Pacing::Begun;
         self.is_urgent = false;
         if let Some(proposed) = self.cut_proposed.take() {
             self.cut_at.insert(to, proposed);
             let bytes = shard.range(to).map_or(0, |range| range.record_bytes);
-            self.pace = self.rules.pace(bytes, now - since);
+            self.pacing = Pacing::Planned(self.rules.pace(bytes, now - since));
         }
     }
 
@@ -157,6 +171,9 @@ impl Sealer {
         recorded: LogIndex,
         retention_class: impl Fn(TopicId) -> u64,
     ) -> Option<SealStep<'a>> {
+        if std::mem::take(&mut self.must_hurry) {
+            return Some(SealStep::Hurry);
+        }
         let mut memory = 0;
         let unrecorded = shard.unsealed().iter().filter(|range| range.to.index > recorded);
         for range in unrecorded.take(UPLOADS_AT_ONCE) {
@@ -184,10 +201,17 @@ impl Sealer {
                 }
             };
             self.stages.insert(to, Stage::Uploading(runs.clone()));
-            let pace = if to == shard.last_cut() { self.pace.clone() } else { Pace::none() };
+            let pace = if to == shard.last_cut() { self.take_pace() } else { None };
             return Some(SealStep::Upload(range, runs, pace));
         }
         None
+    }
+
+    /// Only an upload's first run has one. A second is late already.
+    fn take_pace(&mut self) -> Option<Pace> {
+        let Pacing::Planned(pace) = self.pacing else { return None };
+        self.pacing = Pacing::Begun;
+        Some(pace)
     }
 
     /// `seal` is `None` if the upload failed.
@@ -203,8 +227,8 @@ impl Sealer {
 
 #[cfg(test)]
 mod tests {
+    use weir_log::{Entry, EntryKind};
     use weir_types::{Position, Term};
-    use weir_wal::{Entry, EntryKind};
 
     use super::*;
 
@@ -212,7 +236,7 @@ mod tests {
 
     fn seconds_to_upload(megabytes: u64, seconds_to_fill: u64) -> f64 {
         let pace = RULES.pace(megabytes * 1_000_000, Duration::from_secs(seconds_to_fill));
-        pace.time_left().as_secs_f64()
+        pace.over.as_secs_f64()
     }
 
     #[test]
@@ -238,9 +262,11 @@ mod tests {
     fn any_later_cut_hurries_an_upload() {
         let shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
         let mut sealer = Sealer::new(Moment::START, RULES, &shard);
-        let under_way = RULES.pace(256 << 20, Duration::from_secs(8));
-        sealer.pace = under_way.clone();
+        sealer.pacing = Pacing::Planned(RULES.pace(256 << 20, Duration::from_secs(8)));
+        assert!(sealer.take_pace().is_some());
         sealer.cut_applied(Moment::START, &shard, LogIndex(1));
-        assert_eq!(under_way.time_left(), Duration::ZERO);
+        let tail = &mut Tail::new(0);
+        let mut poll = || sealer.poll(Moment::START, &shard, tail, LogIndex(0), |_| 0);
+        assert!(matches!((poll(), poll()), (Some(SealStep::Hurry), None)));
     }
 }

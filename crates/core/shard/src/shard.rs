@@ -10,9 +10,9 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::{GroupOutcome, Groups};
+use weir_log::{Entry, EntryKind, footprint};
 use weir_types::format::Undecodable;
 use weir_types::{CatalogVersion, LogIndex, Offset, PartitionId, Position, Stripped, format};
-use weir_wal::{Entry, EntryKind, footprint};
 
 use crate::command::{self, Decoded};
 use crate::ledger::partition::Span;

@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use weir_catalog::{Catalog, Founding, claim_unused};
-use weir_index::{BucketConfig, S3Bucket};
+use weir_archive::claim_unused;
+use weir_bucket::{BucketConfig, S3Bucket};
+use weir_catalog::{Catalog, Founding};
+use weir_log::Recovered;
 use weir_types::{BootId, BrokerId, ClusterId, LogId};
-use weir_wal::{FileDisk, Log, LogConfig, Recovered};
+use weir_wal::{FileDisk, Log, LogConfig};
 
 use crate::{Settings, still_running};
 
@@ -49,7 +51,7 @@ pub async fn restore(settings: &Settings, brokers: u16, if_running: IfRunning) -
     if if_running != IfRunning::EndIt {
         still_running::check_none_is(settings, &bucket).await?;
     }
-    begin(settings, log, weir_catalog::restore(&bucket, brokers, BootId(rand::random())).await?)
+    begin(settings, log, weir_archive::restore(&bucket, brokers, BootId(rand::random())).await?)
 }
 
 /// Whether the broker's `data_dir` holds any replica. Files alone do not say so: a founding that was

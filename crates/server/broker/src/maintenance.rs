@@ -5,10 +5,9 @@ use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
 use tokio::runtime::Handle;
-use weir_catalog::{
-    Catalog, Command, LocalBroker, MaintenanceConfig, Outcome, Rejection, maintain,
-};
-use weir_index::{Bucket, DownloadedFront, Front};
+use weir_archive::{LocalBroker, MaintenanceConfig, maintain};
+use weir_bucket::{Bucket, DownloadedFront, Front};
+use weir_catalog::{Catalog, Command, Outcome, Rejection};
 use weir_node::{Event, Reply, Request, View};
 use weir_types::{CatalogVersion, Timestamp};
 

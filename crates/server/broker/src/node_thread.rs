@@ -6,7 +6,8 @@ use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
-use weir_index::Bucket;
+use weir_bucket::Bucket;
+use weir_jobs::{BucketJobs, run_blocking};
 use weir_node::{Event, Flush, Node, Outbox, Reply, Request, Sample, View};
 use weir_types::{BrokerId, Moment, Ticket};
 use weir_wal::LogReader;
@@ -75,6 +76,7 @@ pub(crate) struct NodeThread {
     handle: NodeHandle,
     outlets: Outlets,
     peers: Peers,
+    bucket_jobs: BucketJobs,
     /// Those who wait for the reply to an [`Input::Ask`].
     requesters: Slab<oneshot::Sender<Reply>>,
     /// Those of this turn, gathered so that each desk is posted to once.
@@ -84,7 +86,14 @@ pub(crate) struct NodeThread {
 impl NodeThread {
     pub fn new(handle: NodeHandle, outlets: Outlets, peers: Peers) -> Self {
         let replies_by_node_client = outlets.node_clients.iter().map(|_| Vec::new()).collect();
-        Self { handle, outlets, peers, requesters: Slab::new(), replies_by_node_client }
+        Self {
+            handle,
+            outlets,
+            peers,
+            bucket_jobs: BucketJobs::default(),
+            requesters: Slab::new(),
+            replies_by_node_client,
+        }
     }
 
     pub async fn run(mut self, mut node: Node, clock: Clock) {
@@ -163,9 +172,9 @@ impl NodeThread {
         }
         for job in outbox.blocking_jobs.drain(..) {
             let (node, reader) = (self.handle.clone(), reader.clone());
-            background.spawn_blocking(move || node.tell(Event::Done(job.run(&reader))));
+            background.spawn_blocking(move || node.tell(Event::Done(run_blocking(job, &reader))));
         }
-        for job in outbox.bucket_jobs.drain(..) {
+        for job in outbox.bucket_jobs.drain(..).filter_map(|job| self.bucket_jobs.admit(job)) {
             let (node, bucket, wall) = (self.handle.clone(), bucket.clone(), clock::wall());
             background.spawn(async move { node.tell(Event::Done(job.run(&*bucket, wall).await)) });
         }

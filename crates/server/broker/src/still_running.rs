@@ -13,10 +13,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
-use weir_catalog::{
-    ArchiveError, Catalog, archived_catalog, check_not_lately_running, check_not_running,
-};
-use weir_index::Bucket;
+use weir_archive::{archived_catalog, check_not_lately_running, check_not_running};
+use weir_bucket::Bucket;
+use weir_catalog::{ArchiveError, Catalog};
 
 use crate::{Settings, Status, clock, send_signed};
 

@@ -10,10 +10,12 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use weir_index::Bucket;
+use weir_bucket::Bucket;
+use weir_jobs::publish_proof;
+use weir_log::CleanStop;
 use weir_node::{Event, Proofs, View};
 use weir_types::BootId;
-use weir_wal::{CleanStop, Log};
+use weir_wal::Log;
 
 use crate::node_thread::{Input, NodeHandle};
 
@@ -67,12 +69,12 @@ async fn transfer_leadership(node: &NodeHandle) {
 async fn publish(node: &NodeHandle, bucket: &dyn Bucket, boot_id: BootId) -> Result<CleanStop> {
     let proofs = Proofs::for_stop(&node.view(), node.me)?;
     for _ in 1..TRIES {
-        if let Ok(stop) = proofs.publish(bucket, boot_id).await {
+        if let Ok(stop) = publish_proof(bucket, &proofs, boot_id).await {
             return Ok(stop);
         }
         sleep(REDIRECT_FOR / TRIES).await;
     }
-    Ok(proofs.publish(bucket, boot_id).await?)
+    Ok(publish_proof(bucket, &proofs, boot_id).await?)
 }
 
 /// The node must say nothing more, since a copy of the disk may speak for it from now on.

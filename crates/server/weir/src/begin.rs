@@ -7,9 +7,10 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde_json::json;
+use weir_archive::{ROLL_CALL_LASTS, rehearse_restore};
 use weir_broker::{IfRunning, Settings, still_running};
-use weir_catalog::{ArchiveError, Catalog, ROLL_CALL_LASTS, rehearse_restore};
-use weir_index::S3Bucket;
+use weir_bucket::S3Bucket;
+use weir_catalog::{ArchiveError, Catalog};
 use weir_types::{ShardId, Timestamp};
 
 use crate::config::ConfigArgs;

@@ -6,8 +6,8 @@ use anstream::println;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
-use weir_catalog::Report;
-use weir_index::S3Bucket;
+use weir_archive::Report;
+use weir_bucket::S3Bucket;
 use weir_local_s3::LocalS3;
 
 use crate::config::ConfigArgs;
@@ -32,7 +32,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let progress = ProgressBar::new_spinner();
     let show = |so_far: &Report| progress.set_message(format!("checked {}", totals(so_far)));
-    let report = weir_catalog::verify(&S3Bucket::new(&config)?, show).await;
+    let report = weir_archive::verify(&S3Bucket::new(&config)?, show).await;
     progress.finish_and_clear();
 
     if args.json {

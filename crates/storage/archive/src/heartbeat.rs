@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use weir_index::{Bucket, BucketError, retry};
+use weir_bucket::{Bucket, retry};
+use weir_index::BucketError;
 use weir_types::{BrokerId, ClusterId, Generation, Timestamp};
 
-pub const HEARTBEAT_EVERY: Duration = Duration::from_secs(60);
 /// Long enough for every machine to reboot.
 pub const LATELY: Duration = Duration::from_secs(15 * 60);
 

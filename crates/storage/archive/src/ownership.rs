@@ -4,17 +4,17 @@
 //! empty bucket, another cluster's, and an old copy. A copy that was made since the last slot looks
 //! like the original, and only the other brokers can tell the two apart.
 
-use weir_index::Bucket;
+use weir_bucket::Bucket;
+use weir_catalog::{ArchiveError, Catalog};
 
-use super::{Archive, ArchiveError};
-use crate::Catalog;
+use crate::store::Archive;
 
 /// Fails unless the bucket holds all that `catalog` knows to be archived. It may hold more.
 pub async fn check_holds_archive(
     bucket: &dyn Bucket,
     catalog: &Catalog,
 ) -> Result<(), ArchiveError> {
-    let (archive, last) = (Archive(bucket), catalog.archive.next_segment.previous());
+    let (archive, last) = (Archive(bucket), catalog.archive_end().next_segment.previous());
     let found = match archive.segment(last.unwrap_or_default()).await? {
         Some(segment) => segment,
         // A catalog that lags may name a slot that has been pruned since.

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use weir_index::{Bucket, OBJECTS, probe, retry};
+use weir_bucket::{Bucket, probe, retry};
+use weir_catalog::{ArchiveError, Body, Catalog};
+use weir_index::OBJECTS;
 use weir_types::{BootId, Timestamp};
 
-use crate::archive::{Archive, Body, catch_up, read_catalog, try_read_catalog};
-use crate::{ArchiveError, BucketHeartbeat, Catalog, RollCall};
+use crate::replay::{catch_up, read_catalog, try_read_catalog};
+use crate::store::Archive;
+use crate::{BucketHeartbeat, RollCall};
 
 /// Fails if a cluster has used the bucket, so that empty disks never found a new one over it.
 pub async fn check_unused(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
@@ -83,7 +86,7 @@ pub async fn restore(
 async fn try_restore(archive: Archive<'_>, body: &Body) -> Result<Catalog, ArchiveError> {
     let (mut catalog, _) = try_read_catalog(archive).await?;
     probe(archive.0).await?;
-    let first_tried = catalog.archive.next_segment;
+    let first_tried = catalog.archive_end().next_segment;
     let claimed = claim(archive, &mut catalog, body).await;
     // A claim in a slot that had been pruned fences nobody.
     archive.check_never_pruned(first_tried).await?;

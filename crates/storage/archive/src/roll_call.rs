@@ -8,12 +8,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use weir_index::{Bucket, BucketError, retry};
+use weir_bucket::{Bucket, retry};
+use weir_index::BucketError;
 use weir_types::{BrokerId, ClusterId, Generation};
 
-/// How often a broker looks for the question.
-pub const ANSWER_ROLL_CALL_EVERY: Duration = Duration::from_secs(4);
-/// Three looks, and time for a slow bucket to take an answer.
+/// Three of a broker's looks for the question, and time for a slow bucket to take an answer.
 pub const ROLL_CALL_LASTS: Duration = Duration::from_secs(15);
 const LOOK_FOR_ANSWERS_EVERY: Duration = Duration::from_millis(500);
 

@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use prost::Message;
-use weir_index::{Bucket, BucketError, KEYS_PER_DELETE, LISTING_PAGE, retry};
+use weir_bucket::{Bucket, KEYS_PER_DELETE, LISTING_PAGE, retry};
+use weir_catalog::{
+    ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, CatalogHeader, Notice,
+    check_is_known,
+};
+use weir_index::BucketError;
 use weir_types::format::{Format, decode_versioned, encode_versioned};
 use weir_types::{ClusterVersion, Medium, crc32c};
-
-use super::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber};
-use crate::Catalog;
-use crate::format::{CatalogHeader, Notice};
 
 const SEGMENTS: &str = "archive/slots/";
 const SNAPSHOTS: &str = "archive/snapshots/";
@@ -73,14 +74,14 @@ impl Archive<'_> {
 
     /// Every command that `catalog` has applied must be archived already.
     pub async fn write_snapshot(self, catalog: &Catalog) -> Result<(), ArchiveError> {
-        self.create_if_absent(&key(SNAPSHOTS, catalog.archive.next_segment), catalog).await
+        self.create_if_absent(&key(SNAPSHOTS, catalog.archive_end().next_segment), catalog).await
     }
 
     pub async fn snapshot(self, number: ArchiveSegmentNumber) -> Result<Catalog, ArchiveError> {
         let key = key(SNAPSHOTS, number);
         let Some(body) = self.read(&key).await? else { return Err(ArchiveError::Missing { key }) };
         let CatalogHeader(version) = decode(&key, &body)?;
-        super::check_is_known(version)?;
+        check_is_known(version)?;
         decode(&key, &body)
     }
 

@@ -6,11 +6,12 @@
 
 use std::collections::BTreeSet;
 
-use weir_index::Bucket;
+use weir_bucket::Bucket;
+use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Body, Catalog};
 use weir_types::{BootId, BrokerId};
 
-use crate::archive::{Archive, Body, catch_up, read_catalog};
-use crate::{ArchiveError, ArchiveSegmentNumber, Catalog};
+use crate::replay::{catch_up, read_catalog};
+use crate::store::Archive;
 
 /// A catalog that takes this many slots from under the revival has a majority, and is at work.
 const MOST_RACES_LOST: usize = 8;
@@ -27,17 +28,18 @@ pub async fn revive(
     let mut catalog = match read_catalog(archive).await {
         Ok((catalog, _)) => catalog,
         Err(ArchiveError::Empty)
-            if survivor.archive.next_segment == ArchiveSegmentNumber::FIRST =>
+            if survivor.archive_end().next_segment == ArchiveSegmentNumber::FIRST =>
         {
-            Catalog::found(survivor.founding)
+            Catalog::found(survivor.founding())
         }
         Err(error) => return Err(error),
     };
-    let (first_tried, claim) = (catalog.archive.next_segment, Body::Revival { up, by: boot_id });
+    let (first_tried, claim) =
+        (catalog.archive_end().next_segment, Body::Revival { up, by: boot_id });
     let mut races_lost = 0;
     loop {
         check_descent(survivor, &catalog)?;
-        let own = survivor.unarchived_beyond(catalog.archive);
+        let own = survivor.unarchived_beyond(catalog.archive_end());
         let body = own.filter(|own| follows_on(&catalog, own)).unwrap_or_else(|| claim.clone());
         let held = archive.fill(catalog.next_segment(body.clone())).await?;
         let is_won = held.body == body;
@@ -67,10 +69,10 @@ fn follows_on(archived: &Catalog, body: &Body) -> bool {
 fn check_descent(survivor: &Catalog, archived: &Catalog) -> Result<(), ArchiveError> {
     if archived.cluster() != survivor.cluster() {
         Err(ArchiveError::Foreign { found: archived.cluster() })
-    } else if archived.generation > survivor.generation {
-        Err(ArchiveError::Fenced { by: archived.generation })
-    } else if archived.archive.next_segment < survivor.archive.next_segment {
-        Err(ArchiveError::EndsEarly { at: archived.archive.next_segment })
+    } else if archived.generation() > survivor.generation() {
+        Err(ArchiveError::Fenced { by: archived.generation() })
+    } else if archived.archive_end().next_segment < survivor.archive_end().next_segment {
+        Err(ArchiveError::EndsEarly { at: archived.archive_end().next_segment })
     } else {
         Ok(())
     }

@@ -4,11 +4,13 @@
 //! Under a running cluster, it forgives what the cluster has let go of meanwhile.
 
 use serde::Serialize;
-use weir_index::{Audit, Bucket, Listing, ObjectKey, ObjectStatus, ReadFailure, audit};
+use weir_bucket::{Audit, Bucket, Judge, Listing, ObjectStatus, audit};
+use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Catalog};
+use weir_index::{ObjectKey, ReadFailure};
 use weir_types::{ClusterId, Generation};
 
-use crate::archive::{Archive, read_catalog};
-use crate::{ArchiveError, ArchiveSegmentNumber, Catalog};
+use crate::replay::read_catalog;
+use crate::store::Archive;
 
 /// Beyond this many, problems and orphans are counted and not named.
 const MAX_NAMED: usize = 1000;
@@ -103,7 +105,7 @@ async fn read_archive(archive: Archive<'_>, report: &mut Report) -> Result<Catal
     damage.iter().for_each(|error| report.note(error));
     // A replay may start after these, but neither is ever pruned, and the generation before is
     // fenced by the second.
-    for segment in [ArchiveSegmentNumber::FIRST, catalog.archive.claim] {
+    for segment in [ArchiveSegmentNumber::FIRST, catalog.archive_end().claim] {
         if let Err(error) = archive.existing_segment(segment).await {
             report.note(error);
         }
@@ -117,7 +119,7 @@ async fn find_orphans(
     report: &mut Report,
     progress: &mut impl FnMut(&Report),
 ) -> Result<(), ArchiveError> {
-    let mut judge = catalog.judge(bucket);
+    let mut judge = Judge::new(bucket, catalog.history(), catalog.cluster(), catalog.generation());
     let mut listing = Listing::new(bucket, None);
     loop {
         for listed in listing.next().await? {
@@ -125,7 +127,7 @@ async fn find_orphans(
             else {
                 continue;
             };
-            match judge.status(&key, catalog.progress(key.range.shard).incarnation).await {
+            match judge.status(&key, catalog.shard_incarnation(key.range.shard)).await {
                 Ok(ObjectStatus::Named | ObjectStatus::Foreign) => {}
                 Ok(ObjectStatus::Pending) => report.pending += 1,
                 Ok(ObjectStatus::Orphan) => {

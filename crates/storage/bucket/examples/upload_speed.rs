@@ -6,7 +6,8 @@ use std::error::Error;
 use std::time::Instant;
 
 use bytes::Bytes;
-use weir_index::{Attempt, BucketConfig, Chunk, FinishedRun, Layout, RangeName, S3Bucket, upload};
+use weir_bucket::{BucketConfig, S3Bucket, upload};
+use weir_index::{Attempt, Chunk, FinishedRun, Layout, RangeName};
 use weir_local_s3::{ACCESS_KEY, BUCKET, Faults, Latency, LocalS3, SECRET_KEY};
 use weir_types::*;
 

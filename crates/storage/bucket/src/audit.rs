@@ -8,15 +8,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use weir_index::{Extent, History, ObjectKey, ObjectRef, Parts, ReadFailure, Table};
 use weir_types::{Offset, PartitionId, Timestamp, batches};
 
-use crate::index::read_index;
-use crate::object::Parts;
+use crate::pages::read_index;
+use crate::read::read_whole;
 use crate::sweep::is_released;
-use crate::table::Table;
-use crate::{
-    Bucket, Extent, History, ObjectKey, ObjectRef, ReadFailure, Starts, download_checkpoint,
-};
+use crate::{Bucket, Starts, download_checkpoint};
 
 const PARALLEL_GETS: usize = 4;
 
@@ -202,7 +200,7 @@ async fn check_data(
         let is_true = |extent| parts.get(extent).is_some_and(|part| describes(extent, part));
         Ok(live.iter().find(|extent| !is_true(*extent)).copied())
     };
-    let outcome = match object.read_whole(bucket, open).await {
+    let outcome = match read_whole(bucket, &object, open).await {
         Ok(None) => Ok(()),
         Ok(Some(Extent { object, partition, base, .. })) => {
             Err(Problem::Mismatch { object, partition, base })

@@ -6,9 +6,10 @@
 //! Invariant: after either step, every record that is to be kept lies at or after the start.
 
 use bytes::Bytes;
+use weir_index::{Extent, History, ReadFailure};
 use weir_types::{Offset, PartitionId, Timestamp, batches};
 
-use crate::{Bucket, Extent, History, IndexSource, ReadFailure, SizedStart};
+use crate::{Bucket, IndexSource, SizedStart, find_time, read_extent, start_for_size};
 
 /// Records go from the front of a partition for as long as either rule lets them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,31 +38,29 @@ struct Edge {
     surplus: u64,
 }
 
-impl History {
-    /// The first step, which moves `start` past whole extents.
-    pub async fn front(
-        &self,
-        index: &dyn IndexSource,
-        partition: PartitionId,
-        start: Offset,
-        keep: Keep,
-    ) -> Result<Front, ReadFailure> {
-        let SizedStart { start, surplus } = match keep.bytes {
-            Some(bytes) => self.start_for_size(index, partition, start, bytes).await?,
-            None => SizedStart { start, surplus: 0 },
-        };
-        let since = keep.since.unwrap_or(Timestamp::MIN);
-        let Some(extent) = self.find_time(index, partition, start, since).await? else {
-            let start = start.max(self.sealed_end(partition));
-            return Ok(Front { start, oldest: None, edge: None });
-        };
-        // The rule of time may have moved the start on, past the extent in which the surplus lay.
-        let surplus = if extent.base <= start { surplus } else { 0 };
-        let oldest = (extent.base >= start).then_some(extent.first_timestamp);
-        let may_have_expired = oldest.unwrap_or(Timestamp::MIN) < since;
-        let edge = (may_have_expired || surplus > 0).then_some(Edge { extent, since, surplus });
-        Ok(Front { start: start.max(extent.base), oldest, edge })
-    }
+/// The first step, which moves `start` past whole extents.
+pub async fn find_front(
+    history: &History,
+    index: &dyn IndexSource,
+    partition: PartitionId,
+    start: Offset,
+    keep: Keep,
+) -> Result<Front, ReadFailure> {
+    let SizedStart { start, surplus } = match keep.bytes {
+        Some(bytes) => start_for_size(history, index, partition, start, bytes).await?,
+        None => SizedStart { start, surplus: 0 },
+    };
+    let since = keep.since.unwrap_or(Timestamp::MIN);
+    let Some(extent) = find_time(history, index, partition, start, since).await? else {
+        let start = start.max(history.sealed_end(partition));
+        return Ok(Front { start, oldest: None, edge: None });
+    };
+    // The rule of time may have moved the start on, past the extent in which the surplus lay.
+    let surplus = if extent.base <= start { surplus } else { 0 };
+    let oldest = (extent.base >= start).then_some(extent.first_timestamp);
+    let may_have_expired = oldest.unwrap_or(Timestamp::MIN) < since;
+    let edge = (may_have_expired || surplus > 0).then_some(Edge { extent, since, surplus });
+    Ok(Front { start: start.max(extent.base), oldest, edge })
 }
 
 impl Front {
@@ -78,7 +77,7 @@ impl Front {
     /// The second step's first half, for a caller that does the other on another thread.
     pub async fn download(self, bucket: &dyn Bucket) -> Result<DownloadedFront, ReadFailure> {
         let bytes = match self.edge {
-            Some(edge) => edge.extent.read(bucket).await?,
+            Some(edge) => read_extent(bucket, &edge.extent).await?,
             None => Bytes::new(),
         };
         Ok(DownloadedFront { front: self, bytes })

@@ -8,42 +8,33 @@
 //! PUT had failed does not show it. It counts as landed only once the bucket has vouched for its
 //! bytes, by accepting them or by giving back their checksum.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use crate::object::Closed;
-use crate::{Bucket, BucketError, Kind, ObjectKey, ObjectRef};
+use weir_index::{BucketError, Closed, Fate, ObjectKey, ObjectRef, Progress, UploadListing};
 
-#[derive(Debug, Default)]
+use crate::Bucket;
+use crate::store::{confirm, send};
+
+/// An upload's [`Progress`], while the PUTs of one run share it.
 pub(crate) struct Landings {
-    state: Mutex<State>,
+    state: Mutex<Progress>,
     /// The last listing. It is locked while the next is under way, so that others wait for that.
-    listing: tokio::sync::Mutex<Option<Listing>>,
-}
-
-#[derive(Debug, Default)]
-struct State {
-    /// An object is absent until a PUT of it has ended in some other way than a refusal.
-    fates: BTreeMap<Kind, Fate>,
-    ticks: Tick,
+    listing: tokio::sync::Mutex<Option<UploadListing>>,
 }
 
 /// Puts PUTs and listings in order.
 type Tick = u64;
 
-#[derive(Clone, Copy, Debug)]
-enum Fate {
-    UnknownSince(Tick),
-    Landed(ObjectRef),
-}
-
-#[derive(Debug)]
-struct Listing {
-    began: Tick,
-    keys: Result<BTreeSet<String>, BucketError>,
-}
-
 impl Landings {
+    pub fn new(mut progress: Progress) -> Self {
+        Self { listing: progress.last_listing.take().into(), state: progress.into() }
+    }
+
+    pub fn into_progress(self) -> Progress {
+        let progress = self.state.into_inner().unwrap_or_else(PoisonError::into_inner);
+        Progress { last_listing: self.listing.into_inner(), ..progress }
+    }
+
     pub fn has_landed(&self, object: ObjectRef) -> bool {
         matches!(self.fate(object.key), Some(Fate::Landed(landed)) if landed == object)
     }
@@ -57,12 +48,12 @@ impl Landings {
             None => false,
         };
         let sent =
-            if is_there { Err(BucketError::AlreadyExists) } else { closed.send(bucket).await };
+            if is_there { Err(BucketError::AlreadyExists) } else { send(bucket, closed).await };
         if matches!(sent, Err(BucketError::AlreadyExists | BucketError::Unavailable(_))) {
             let fate = Fate::UnknownSince(self.tick());
             self.state().fates.insert(key.kind, fate);
         }
-        closed.confirm(bucket, sent).await?;
+        confirm(bucket, closed, sent).await?;
         self.state().fates.insert(key.kind, Fate::Landed(closed.object));
         Ok(())
     }
@@ -76,14 +67,15 @@ impl Landings {
         let asked = self.tick();
         let mut last = self.listing.lock().await;
         // An error is shared too, or a hundred objects would each wait out a timeout in turn.
-        let is_of_use = |it: &Listing| it.began > if it.keys.is_ok() { failed } else { asked };
+        let is_of_use =
+            |it: &UploadListing| it.began > if it.keys.is_ok() { failed } else { asked };
         let listing = match last.take().filter(is_of_use) {
             Some(listing) => listing,
             None => {
                 let began = self.tick();
                 let listed = bucket.list(&key.upload_prefix(), None).await;
                 let keys = listed.map(|listed| listed.into_iter().map(|it| it.key).collect());
-                Listing { began, keys }
+                UploadListing { began, keys }
             }
         };
         let keys = last.insert(listing).keys.as_ref().map_err(Clone::clone)?;
@@ -100,7 +92,7 @@ impl Landings {
         state.ticks
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
+    fn state(&self) -> MutexGuard<'_, Progress> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -4,9 +4,9 @@
 //! whole index once for each directory. So the directories are listed side by side, and merged.
 
 use futures::future::try_join_all;
+use weir_index::{BucketError, OBJECTS, SPREAD};
 
-use crate::key::SPREAD;
-use crate::{Bucket, BucketError, LISTING_PAGE, Listed, OBJECTS, retry};
+use crate::{Bucket, LISTING_PAGE, Listed, retry};
 
 pub struct Listing<'a> {
     bucket: &'a dyn Bucket,

@@ -2,17 +2,15 @@
 //!
 //! That is billions of extents, so its depth and its width are built apart, both by the real
 //! `record` and `fold`, over seals that name no real data. To see the figures, run
-//! `cargo test -p weir-index --release ninety_days -- --nocapture`.
+//! `cargo test -p weir-bucket --release ninety_days -- --nocapture`.
 
 use std::sync::Arc;
 use std::time::Instant;
 
+use weir_index::*;
 use weir_types::format::{decode, encode};
 use weir_types::*;
 
-use crate::fold::fold_roots;
-use crate::history::{Holding, Root};
-use crate::table::Table;
 use crate::*;
 
 const RANGE_MILLIS: u64 = 8_900;
@@ -94,13 +92,13 @@ async fn any_offset_or_time_is_three_index_reads_away() {
     };
     for range in (0..RANGES).step_by(997).chain([RANGES - 1]) {
         let base = Offset(range * RECORDS_PER_RANGE);
-        assert_eq!(history.locate(&index, partition, base + 7).await.unwrap()[0].base, base);
+        assert_eq!(locate(&history, &index, partition, base + 7).await.unwrap()[0].base, base);
         count_reads();
-        let found = history.find_time(&index, partition, Offset(0), time_at(range)).await;
+        let found = find_time(&history, &index, partition, Offset(0), time_at(range)).await;
         assert_eq!(found.unwrap().unwrap().base, base);
         count_reads();
         let keep = (RANGES - range) * BYTES_PER_RANGE;
-        let found = history.start_for_size(&index, partition, Offset(0), keep).await;
+        let found = start_for_size(&history, &index, partition, Offset(0), keep).await;
         assert_eq!(found, Ok(SizedStart { start: base, surplus: 0 }));
         count_reads();
     }
@@ -116,15 +114,14 @@ async fn any_offset_or_time_is_three_index_reads_away() {
 async fn the_catalog_holds_it_in_under_100_mb() {
     let mut history = History::default();
     for shard in (0..10).map(ShardId) {
-        let bucket = MemoryBucket::new(0);
         for (level, roots) in [(3, 3), (2, FANOUT - 1), (1, FANOUT - 1), (0, FANOUT - 1)] {
             for _ in 0..roots {
                 let seal = next_seal(&history, shard, 400, (FANOUT as u64).pow(level));
                 history.record(seal, |_, end| Some(end)).unwrap();
                 for _ in 0..level {
                     let last = std::slice::from_ref(history.roots(shard).last().unwrap());
-                    let fold = fold_roots(&bucket, &history, last, NOW, Attempt(u64::MAX)).await;
-                    history.fold(fold.unwrap()).unwrap();
+                    let (fold, _) = fold_roots(&history, last, NOW, Attempt(u64::MAX));
+                    history.fold(fold).unwrap();
                 }
             }
         }

@@ -5,11 +5,12 @@
 
 use std::collections::VecDeque;
 
+use weir_index::{Child, History, ObjectKey, ObjectRef, Parts, ReadFailure, live_children};
 use weir_types::{ClusterId, Generation, Incarnation};
 
-use crate::index::{Child, live_children, read_index};
-use crate::object::Parts;
-use crate::{Bucket, History, ObjectKey, ObjectRef, ReadFailure};
+use crate::Bucket;
+use crate::pages::read_index;
+use crate::read::read_contents;
 
 /// Listings go through a shard's ranges in order, so a few paths down the index are enough. Each
 /// is about half a megabyte.
@@ -107,7 +108,7 @@ impl<'a> Judge<'a> {
         let known = self.remembered.iter().position(|(key, _)| *key == index.key);
         let mut children = match known.and_then(|at| self.remembered.remove(at)) {
             Some((_, children)) => children,
-            None => match index.read_contents(self.bucket).await? {
+            None => match read_contents(self.bucket, index).await? {
                 Parts::Index(contents) => contents.children,
                 _ => return Err(ReadFailure::malformed(index.key)),
             },

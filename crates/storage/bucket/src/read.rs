@@ -1,42 +1,14 @@
-//! Getting bytes of an object, and the ways in which that fails.
+//! Reads an object, or a part of one, and checks it.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use weir_types::format::Undecodable;
-use weir_types::{Offset, PartitionId};
+use weir_index::{Extent, ObjectKey, ObjectRef, Parts, ReadFailure};
 
-use crate::{Bucket, BucketError, ObjectKey, retry};
+use crate::{Bucket, retry};
 
 /// Bytes can be damaged on their way, so an object is called corrupt only after this many readings.
 const READINGS: usize = 4;
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ReadFailure {
-    #[error("{0} is missing from the bucket; put it back, and check the bucket's lifecycle rules")]
-    Missing(ObjectKey),
-    #[error("{0} failed its checksum; if this repeats, the object is damaged: run `weir verify`")]
-    Corrupt(ObjectKey),
-    #[error("{0} is {1}")]
-    Unreadable(ObjectKey, Undecodable),
-    #[error("could not read {0}: {1}")]
-    Bucket(ObjectKey, BucketError),
-    #[error("offset {1} of partition {0} has been released; the log now starts later")]
-    Released(PartitionId, Offset),
-}
-
-impl ReadFailure {
-    pub(crate) fn malformed(key: ObjectKey) -> Self {
-        Self::Unreadable(key, Undecodable::Malformed)
-    }
-
-    fn of(key: ObjectKey, error: BucketError) -> Self {
-        match error {
-            BucketError::NotFound => Self::Missing(key),
-            error => Self::Bucket(key, error),
-        }
-    }
-}
 
 /// One GET, for a caller that has its own rules for trying again. The bytes are not checked.
 pub async fn read_once(
@@ -45,6 +17,46 @@ pub async fn read_once(
     range: Range<u64>,
 ) -> Result<Bytes, ReadFailure> {
     bucket.get(&key.to_string(), Some(range)).await.map_err(|error| ReadFailure::of(key, error))
+}
+
+/// An extent's batches, with retries. Consumers are served by `weir-cold` instead.
+pub async fn read_extent(bucket: &dyn Bucket, extent: &Extent) -> Result<Bytes, ReadFailure> {
+    let open = |fetched: Bytes| extent.batches_in(&fetched, extent.range().start);
+    read_patiently(bucket, extent.object, Some(extent.range()), open).await
+}
+
+/// Reads back what an upload stored, for a log that starts anew from it.
+pub async fn download_checkpoint(
+    bucket: &dyn Bucket,
+    checkpoint: &ObjectRef,
+) -> Result<Bytes, ReadFailure> {
+    let open = |parts, object: &Bytes| {
+        let Parts::Checkpoint(place) = parts else {
+            return Err(ReadFailure::malformed(checkpoint.key));
+        };
+        let state = place.slice(object, 0);
+        if place.holds(&state) { Ok(state) } else { Err(ReadFailure::Corrupt(checkpoint.key)) }
+    };
+    read_whole(bucket, checkpoint, open).await
+}
+
+/// An object's table of contents alone.
+pub(crate) async fn read_contents(
+    bucket: &dyn Bucket,
+    object: &ObjectRef,
+) -> Result<Parts, ReadFailure> {
+    let range = Some(object.contents.range());
+    read_patiently(bucket, object.key, range, |bytes| object.decode_contents(&bytes)).await
+}
+
+/// `open` gets the object's checked contents, and must check the parts that it uses.
+pub(crate) async fn read_whole<T>(
+    bucket: &dyn Bucket,
+    object: &ObjectRef,
+    open: impl Fn(Parts, &Bytes) -> Result<T, ReadFailure>,
+) -> Result<T, ReadFailure> {
+    read_patiently(bucket, object.key, None, |bytes| open(object.contents_in(&bytes)?, &bytes))
+        .await
 }
 
 /// For work that no client waits for. It reads again if `open`, which checks the bytes, says so.

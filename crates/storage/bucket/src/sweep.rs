@@ -11,12 +11,11 @@
 
 use std::collections::BTreeMap;
 
+use weir_index::{Extent, History, ObjectKey, ReadFailure, Root, RootName, Swept, Table};
 use weir_types::{LogIndex, Offset, PartitionId, ShardId};
 
-use crate::history::{Root, RootName};
-use crate::index::read_index;
-use crate::table::Table;
-use crate::{Bucket, Extent, History, ObjectKey, ReadFailure};
+use crate::Bucket;
+use crate::pages::read_index;
 
 /// Each partition's log start, or `None` once its topic is deleted.
 pub type Starts<'a> = &'a (dyn Fn(PartitionId) -> Option<Offset> + Sync);
@@ -34,20 +33,6 @@ pub struct Sweep {
     pub swept: Swept,
     /// Whether the budget ran out before the work did.
     pub more: bool,
-}
-
-/// What the history may forget after a sweep.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Swept {
-    pub(crate) shard: ShardId,
-    /// How far each of these partitions has been swept.
-    pub(crate) reached: Vec<(PartitionId, Offset)>,
-    /// Partitions of deleted topics, sorted. Each is forgotten if it is swept to its end.
-    pub(crate) deleted: Vec<PartitionId>,
-    /// The roots in which nothing is left.
-    pub(crate) roots: Vec<RootName>,
-    /// The superseded checkpoints up to this cut are gone.
-    pub(crate) checkpoints_through: LogIndex,
 }
 
 /// One step of deletion for one shard, which opens at most `budget` index objects of the lowest

@@ -3,65 +3,26 @@
 //! Invariant: a [`Seal`] exists only once every object that it names is in the bucket. An object
 //! that has landed is not sent again.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, future, stream};
 use tokio::time::{Instant, sleep, sleep_until};
+use weir_index::{
+    Attempt, BucketError, Closed, Draft, Extent, FinishedRun, Kind, Layout, ObjectKey, ObjectRef,
+    Parts, RangeName, Seal, Table, Upload,
+};
 use weir_types::{BatchView, Term, Timestamp};
 
-use crate::bucket::{Backoff, Rank};
+use crate::client::{Backoff, Rank};
 use crate::landings::Landings;
-use crate::object::{Closed, Draft, Parts};
-use crate::table::Table;
-use crate::{
-    Attempt, Bucket, BucketError, Extent, FinishedRun, Kind, Layout, ObjectKey, ObjectRef,
-    RangeName, ReadFailure, UploadWindow,
-};
+use crate::{Bucket, UploadWindow};
 
 /// Enough for all of a range's objects at once. Each further wave would wait for its slowest PUT.
 const PARALLEL_PUTS: usize = 128;
 /// A run fails once an object has been refused for this long, so that its leader can say why, and
 /// so that one that has been deposed stops trying.
 const PATIENCE: Duration = Duration::from_secs(10);
-
-/// An uploaded range, for the catalog to record.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Seal {
-    pub range: RangeName,
-    /// Of the range's last entry.
-    pub last_term: Term,
-    pub checkpoint: ObjectRef,
-    /// All that the shard had acknowledged by this time is in this range or an earlier one. Only
-    /// the leader that proposed the cut knows it.
-    pub cut_at: Option<Timestamp>,
-    pub(crate) table: Arc<Table>,
-}
-
-impl Seal {
-    /// Sorted by partition and offset.
-    pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.table.extents()
-    }
-
-    /// The data objects.
-    pub fn objects(&self) -> &[ObjectRef] {
-        self.table.objects()
-    }
-}
-
-/// One attempt at one range. It can be run again after an error, and goes on where it was.
-/// Clones share their progress.
-#[derive(Clone, Debug)]
-pub struct Upload {
-    pub range: RangeName,
-    last_term: Term,
-    attempt: Attempt,
-    window: UploadWindow,
-    rank: Rank,
-    landings: Arc<Landings>,
-}
 
 /// An [`Upload`] that is run once, shares its window with no other, and comes from no log.
 pub async fn upload(
@@ -71,19 +32,37 @@ pub async fn upload(
     layout: Layout,
     checkpoint: Bytes,
 ) -> Result<Seal, BucketError> {
-    let upload = Upload::new(range, Term::default(), attempt, &UploadWindow::default());
-    upload.run(bucket, layout, checkpoint).await
+    let upload = &mut Upload::new(range, Term::default(), attempt);
+    run_upload(bucket, &UploadWindow::default(), upload, layout, checkpoint).await
 }
 
-impl Upload {
-    pub fn new(range: RangeName, last_term: Term, attempt: Attempt, window: &UploadWindow) -> Self {
-        let (window, rank) = (window.clone(), window.next_rank());
-        Self { range, last_term, attempt, window, rank, landings: Arc::default() }
-    }
+/// Every run should be given the same layout and checkpoint. After `AlreadyExists` a key holds
+/// something else, and only a new attempt can succeed.
+pub async fn run_upload(
+    bucket: &dyn Bucket,
+    window: &UploadWindow,
+    upload: &mut Upload,
+    layout: Layout,
+    checkpoint: Bytes,
+) -> Result<Seal, BucketError> {
+    window.enqueue(upload);
+    let rank = Rank(upload.rank.expect("it is in the queue"));
+    let landings = Landings::new(std::mem::take(&mut upload.progress));
+    let run = Run { upload, window, rank, landings };
+    let seal = run.put_all(bucket, layout, checkpoint).await;
+    upload.progress = run.landings.into_progress();
+    seal
+}
 
-    /// Every run should be given the same layout and checkpoint. After `AlreadyExists` a key holds
-    /// something else, and only a new attempt can succeed.
-    pub async fn run(
+struct Run<'a> {
+    upload: &'a Upload,
+    window: &'a UploadWindow,
+    rank: Rank,
+    landings: Landings,
+}
+
+impl Run<'_> {
+    async fn put_all(
         &self,
         bucket: &dyn Bucket,
         layout: Layout,
@@ -100,7 +79,7 @@ impl Upload {
         data.sort_by_key(|(object, _)| object.key);
         let (objects, extents): (Vec<_>, Vec<_>) = data.into_iter().unzip();
         let table = Table::new(objects, extents.concat()).expect("every chunk holds a record");
-        let Self { range, last_term, .. } = *self;
+        let Upload { range, last_term, .. } = *self.upload;
         Ok(Seal { range, last_term, checkpoint: checkpoint?, cut_at: None, table: table.into() })
     }
 
@@ -162,7 +141,7 @@ impl Upload {
     }
 
     fn key(&self, kind: Kind) -> ObjectKey {
-        ObjectKey { range: self.range, attempt: self.attempt, kind }
+        ObjectKey { range: self.upload.range, attempt: self.upload.attempt, kind }
     }
 }
 
@@ -176,19 +155,4 @@ fn push_extent(draft: &mut Draft, object: ObjectKey, run: FinishedRun) -> Extent
     let place = draft.push(chunks.into_iter().map(|chunk| chunk.bytes));
     let bytes = place.length.into();
     Extent { partition, base, end, first_timestamp, max_timestamp, bytes, object, place }
-}
-
-/// Reads back what an [`Upload`] stored, for a log that starts anew from it.
-pub async fn download_checkpoint(
-    bucket: &dyn Bucket,
-    checkpoint: &ObjectRef,
-) -> Result<Bytes, ReadFailure> {
-    let open = |parts, object: &Bytes| {
-        let Parts::Checkpoint(place) = parts else {
-            return Err(ReadFailure::malformed(checkpoint.key));
-        };
-        let state = place.slice(object, 0);
-        if place.holds(&state) { Ok(state) } else { Err(ReadFailure::Corrupt(checkpoint.key)) }
-    };
-    checkpoint.read_whole(bucket, open).await
 }

@@ -20,8 +20,9 @@ use rustix::time::{ClockId, clock_gettime};
 use sealed::{Sealed, partition};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, sleep, sleep_until};
+use weir_bucket::{BucketConfig, S3Bucket};
 use weir_cold::{ColdConfig, ColdReader, ConsumerId};
-use weir_index::{BucketConfig, FANOUT, History, S3Bucket};
+use weir_index::{FANOUT, History};
 use weir_local_s3::{ACCESS_KEY, BUCKET, Faults, Latency, LocalS3, SECRET_KEY};
 use weir_types::{Offset, PartitionId, batches};
 

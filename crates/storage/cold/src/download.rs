@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
-use weir_index::{BucketError, Extent, ObjectKey, ReadFailure, read_once};
+use weir_bucket::read_once;
+use weir_index::{BucketError, Extent, ObjectKey, ReadFailure};
 
 use crate::budget::Reservation;
 use crate::cache::Outcome;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
+use weir_bucket::locate;
 
 use crate::cache::weight;
 use crate::download::download;
@@ -75,6 +76,6 @@ async fn run_download(shared: Arc<Shared>, grant: Grant) {
 }
 
 async fn run_lookup(shared: Arc<Shared>, lookup: Lookup) {
-    let found = lookup.history.locate(&shared.pages, lookup.partition, lookup.from).await;
+    let found = locate(&lookup.history, &shared.pages, lookup.partition, lookup.from).await;
     shared.schedule().finish_lookup(&lookup, found);
 }

@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 use async_trait::async_trait;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OnceCell, Semaphore};
-use weir_index::{Bucket, Extent, IndexSource, Page, ReadFailure, read_page};
+use weir_bucket::{Bucket, IndexSource, read_page};
+use weir_index::{Extent, Page, ReadFailure};
 
 use crate::download::{TRIES, back_off, within_timeout};
 use crate::stats::Counter;

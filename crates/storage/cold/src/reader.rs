@@ -10,7 +10,8 @@ use bytes::Bytes;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-use weir_index::{Bucket, History};
+use weir_bucket::Bucket;
+use weir_index::History;
 use weir_types::{Offset, PartitionId, RecordTime, Timestamp};
 
 use crate::pages::{CachedOnly, Pages};

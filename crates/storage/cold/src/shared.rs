@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use weir_index::Bucket;
+use weir_bucket::Bucket;
 
 use crate::ColdConfig;
 use crate::budget::{Budget, Reservation};

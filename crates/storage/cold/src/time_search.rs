@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use weir_bucket::{find_newest, find_time};
 use weir_index::{Extent, History};
 use weir_types::{BatchView, Offset, PartitionId, RecordTime, Timestamp, batches};
 
@@ -25,7 +26,8 @@ impl TimeSearch {
         self.check_reach()?;
         let (pages, mut from) = (self.reader.pages(), self.offsets.start);
         while from < self.offsets.end
-            && let Some(extent) = self.history.find_time(pages, self.partition, from, time).await?
+            && let Some(extent) =
+                find_time(&self.history, pages, self.partition, from, time).await?
             && extent.base < self.offsets.end
         {
             let bytes = self.load(&extent).await?;
@@ -43,7 +45,7 @@ impl TimeSearch {
         let rank = |record: &RecordTime| (record.timestamp, Reverse(record.offset));
         let (pages, offsets) = (self.reader.pages(), self.offsets.clone());
         let mut newest = None;
-        for extent in self.history.newest(pages, self.partition, offsets).await? {
+        for extent in find_newest(&self.history, pages, self.partition, offsets).await? {
             let bytes = self.load(&extent).await?;
             // Opening a batch may mean inflating it. The best comes first, so that its record rules
             // out the others by their headers.

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership};
 use weir_types::{
     BootId, BrokerId, ClusterVersion, Incarnation, LogId, LogIndex, Position, ShardId, Term,
 };
-use weir_wal::{Change, Checkpoint, Entry, EntryKind, FileDisk, Log, LogConfig, Membership};
+use weir_wal::{FileDisk, Log, LogConfig};
 
 const SHARDS: u16 = 4;
 const ENTRY: usize = 25_000;

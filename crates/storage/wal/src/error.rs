@@ -55,11 +55,3 @@ impl LogError {
 pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ReadError {
-    #[error("the log does not hold that entry")]
-    Gone,
-    #[error("entries {first} to {last} are damaged on disk; the replica will repair them")]
-    Damaged { first: LogIndex, last: LogIndex },
-}

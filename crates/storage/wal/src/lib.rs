@@ -14,14 +14,14 @@
 //! misses some of it is damaged, and no other is. It still knows just what it misses, and a
 //! `Repair` puts that back.
 //!
-//! Start with `change` and `log`. Each of these uses only those below it.
+//! Start with `weir_log::Change` and `log`. Each of these uses only those below it.
 //!
 //! | module | its job |
 //! |---|---|
 //! | `log` | what each change does to a replica's metadata and streams, and keeping room for the next |
 //! | `recovery` | works out at start what the disk holds |
 //! | `writer` | turns bytes of streams into durable writes, and advances the `mark` |
-//! | `scrub` | looks for `damage` before a reader meets it |
+//! | `scrub` | looks for damage before a reader meets it |
 //! | `reader` | reads entries back, from any thread |
 //! | `volume`, `segment_map` | the bytes of a stream, and where each live one is |
 //! | `format`, `space` | how things lie on disk, and how much of it the log owns |
@@ -29,8 +29,6 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod change;
-mod damage;
 mod disk;
 mod error;
 mod format;
@@ -38,20 +36,13 @@ mod log;
 mod mark;
 mod reader;
 mod recovery;
-mod registry;
 mod scrub;
 mod segment_map;
 mod space;
 mod volume;
 mod writer;
 
-pub use change::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Standing, Vote};
-pub use damage::Damage;
 pub use disk::{Disk, DiskFile, DiskImage, FileDisk, MemoryDisk};
-pub use error::{LogError, ReadError};
+pub use error::LogError;
 pub use log::{Log, LogConfig};
-pub use mark::CleanStop;
 pub use reader::LogReader;
-pub use registry::{DiskId, OwnDisk, Registration, Registry};
-pub use scrub::Scrubbed;
-pub use space::{Space, footprint, quota_pool};

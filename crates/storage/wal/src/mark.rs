@@ -10,21 +10,13 @@
 use std::io;
 
 use bytes::Bytes;
-use weir_types::{BootId, BrokerId, LogId, Position};
+use weir_log::{Registration, Vote};
+use weir_types::{BrokerId, LogId, Position};
 
 use crate::format::envelope;
 use crate::format::identity::DiskIdentity;
 use crate::format::manifest::{Manifest, ReplicaMetadata, WriteName};
-use crate::{Disk, LogError, Registration, Vote};
-
-/// Names a proof, kept in the bucket, that takes the mark's place after a clean stop.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CleanStop {
-    /// Counts the broker's clean stops.
-    pub number: u64,
-    /// The process that stopped.
-    pub boot_id: BootId,
-}
+use crate::{Disk, LogError};
 
 /// A signal could tear a mark that is larger than one page.
 const PAGE: usize = 4096;

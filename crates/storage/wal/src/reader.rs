@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
+use weir_log::{Entry, ReadError, footprint};
 use weir_types::{LogId, LogIndex};
 
 use crate::format::entry::{self, Parsed, Parser, ParserInput, SparseIndexEntry};
 use crate::format::manifest::LiveRange;
 use crate::volume::Volume;
-use crate::{Entry, ReadError, footprint};
 
 /// A busy stream lies in small fragments among the others'. To read this much of theirs takes less
 /// time than to ask a busy disk again, which made a replica read no faster than its log grew.

@@ -4,23 +4,12 @@
 //! It reads from the disk itself, and is as strict as recovery: an entry whose frame could not be
 //! found again after a restart is damaged, though a reader can still get at it.
 
+use weir_log::{Damage, Scrubbed};
 use weir_types::{LogId, LogIndex};
 
+use crate::LogReader;
 use crate::format::entry::{Parsed, Parser};
 use crate::format::manifest::LiveRange;
-use crate::{Damage, LogReader};
-
-/// What one step found.
-#[derive(Debug, Default)]
-pub struct Scrubbed {
-    pub damage: Damage,
-    /// Where the next step begins. `None` at the end of the log.
-    pub next: Option<LogIndex>,
-    /// The log's last entry.
-    pub last: LogIndex,
-    /// How much it read from the disk.
-    pub bytes: u64,
-}
 
 impl LogReader {
     /// Checks entries from `from` on, until it has read about `bytes`. From index 0 it checks the

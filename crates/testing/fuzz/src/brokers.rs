@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_catalog::{Catalog, Command, Founding};
+use weir_jobs::run_blocking;
 use weir_node::*;
 use weir_types::*;
 use weir_wal::{Log, LogConfig, MemoryDisk};
@@ -93,7 +94,7 @@ impl Brokers {
         }
         node.handle(self.now, Event::Space(log.space()));
         for job in outbox.blocking_jobs {
-            node.handle(self.now, Event::Done(job.run(&log.reader())));
+            node.handle(self.now, Event::Done(run_blocking(job, &log.reader())));
         }
         for (to, message) in outbox.messages {
             let mut parts = Vec::new();

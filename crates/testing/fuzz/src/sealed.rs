@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tokio::time::sleep;
+use weir_archive::*;
+use weir_bucket::{MemoryBucket, upload};
 use weir_catalog::*;
-use weir_index::{Attempt, Chunk, FinishedRun, Layout, MemoryBucket, RangeName, upload};
+use weir_index::{Attempt, Chunk, FinishedRun, Layout, RangeName};
 use weir_types::*;
 
 use crate::brokers::SCANS;

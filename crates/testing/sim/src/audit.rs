@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use weir_catalog::{Command, verify};
+use weir_archive::verify;
+use weir_catalog::Command;
 use weir_types::{LogId, PartitionId};
 
 use crate::clients::{admin, consumer, member, producer};

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use weir_index::{Bucket, BucketError, Faults, Listed, MemoryBucket, OBJECTS};
+use weir_bucket::{Bucket, Faults, Listed, MemoryBucket};
+use weir_index::{BucketError, OBJECTS};
 use weir_types::crc32c;
 
 pub const ARCHIVE: &str = "archive/";

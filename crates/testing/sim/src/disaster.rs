@@ -38,7 +38,7 @@ pub async fn replace_cluster(world: &Rc<World>) {
         if !std::mem::take(&mut is_first_try) {
             faults::calm(world);
         }
-        let restored = weir_catalog::restore(&*world.bucket, brokers, boot_id).await;
+        let restored = weir_archive::restore(&*world.bucket, brokers, boot_id).await;
         restored.inspect_err(|error| world.note(format_args!("restore fails: {error}"))).ok()
     };
     let catalog = world.eventually("P2: the cluster is restored", restore).await;

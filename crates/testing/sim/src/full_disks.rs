@@ -3,7 +3,7 @@
 
 use std::rc::Rc;
 
-use weir_index::Faults;
+use weir_bucket::Faults;
 use weir_types::ShardId;
 
 use crate::bucket::healthy;

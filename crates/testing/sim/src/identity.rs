@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout};
-use weir_index::Faults;
+use weir_bucket::Faults;
+use weir_jobs::publish_proof;
+use weir_log::CleanStop;
 use weir_node::{Event, Proofs};
 use weir_types::{BootId, BrokerId};
-use weir_wal::CleanStop;
 
 use crate::bucket::healthy;
 use crate::cluster::Cluster;
@@ -208,5 +209,5 @@ async fn publish(world: &World, machine: &Machine, process: &Process) -> Option<
     let proofs = Proofs::for_stop(&process.node_client.view(), process.id).ok()?;
     let boot_id = BootId(world.dice.number());
     let bucket = machine.bucket(world);
-    timeout(PUBLISH_WITHIN, proofs.publish(&*bucket, boot_id)).await.ok()?.ok()
+    timeout(PUBLISH_WITHIN, publish_proof(&*bucket, &proofs, boot_id)).await.ok()?.ok()
 }

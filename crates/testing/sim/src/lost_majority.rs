@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::task::spawn_local;
 use tokio::time::sleep;
+use weir_log::Change;
 use weir_types::{BrokerId, LogId};
-use weir_wal::Change;
 
 use crate::clients::admin;
 use crate::cluster::Cluster;

@@ -8,9 +8,10 @@ use std::sync::atomic::AtomicI64;
 use std::time::Duration;
 
 use tokio::time::Instant;
+use weir_log::Recovered;
 use weir_node::Event;
 use weir_types::{BootId, BrokerId, ClusterVersion, LogId};
-use weir_wal::{DiskImage, Log, LogConfig, LogError, MemoryDisk, Recovered};
+use weir_wal::{DiskImage, Log, LogConfig, LogError, MemoryDisk};
 
 use crate::bucket::WatchedBucket;
 use crate::cluster::Cluster;

@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tokio::time::Instant;
-use weir_catalog::{
-    Catalog, Command, LocalBroker, MaintenanceConfig, Outcome, Rejection, maintain,
-};
+use weir_archive::{LocalBroker, MaintenanceConfig, maintain};
+use weir_catalog::{Catalog, Command, Outcome, Rejection};
 use weir_node::{Event, Reply, Request, View};
 use weir_types::{CatalogVersion, Timestamp};
 

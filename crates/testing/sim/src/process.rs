@@ -15,9 +15,11 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use weir_catalog::{BrokerInfo, Catalog};
 use weir_cold::{ColdConfig, ColdReader};
+use weir_jobs::{BucketJobs, run_blocking};
+use weir_log::Recovered;
 use weir_node::{Event, Flush, Node, NodeConfig, Outbox, Timing};
 use weir_types::{BootId, BrokerId, LogId, Moment};
-use weir_wal::{Log, LogError, LogReader, Recovered};
+use weir_wal::{Log, LogError, LogReader};
 
 use crate::cluster::Cluster;
 use crate::machine::Machine;
@@ -63,6 +65,7 @@ struct Threads {
     machine: Rc<Machine>,
     process: Rc<Process>,
     reader: LogReader,
+    bucket_jobs: BucketJobs,
     flushes: UnboundedSender<Flush>,
 }
 
@@ -115,6 +118,7 @@ impl Process {
             machine: machine.clone(),
             process: process.clone(),
             reader: log.reader(),
+            bucket_jobs: BucketJobs::default(),
             flushes,
         });
         process.spawn(threads.clone().turn_the_node(node));
@@ -247,12 +251,12 @@ impl Threads {
             let this = self.clone();
             process.spawn(async move {
                 this.wait_for_the_disk().await;
-                let done = job.run(&this.reader);
+                let done = run_blocking(job, &this.reader);
                 this.world.rest(0..=2).await;
                 this.process.node_client.tell(Event::Done(done));
             });
         }
-        for job in outbox.bucket_jobs.drain(..) {
+        for job in outbox.bucket_jobs.drain(..).filter_map(|job| self.bucket_jobs.admit(job)) {
             let this = self.clone();
             process.spawn(async move {
                 let is_upload = job.is_upload();

@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
+use weir_bucket::Faults;
 use weir_catalog::Catalog;
-use weir_index::Faults;
+use weir_log::{Recovered, Standing};
 use weir_types::{BootId, BrokerId, ClusterVersion, LogId, LogIndex, Position};
-use weir_wal::{Log, LogConfig, Recovered, Standing};
+use weir_wal::{Log, LogConfig};
 
 use crate::bucket::healthy;
 use crate::cluster::Cluster;

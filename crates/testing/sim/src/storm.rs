@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
+use weir_bucket::Faults;
 use weir_catalog::{Catalog, Founding};
-use weir_index::Faults;
 use weir_types::{ClusterId, ClusterVersion, LogId};
 
 use crate::bucket::healthy;

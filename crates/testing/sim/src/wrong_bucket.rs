@@ -10,10 +10,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
-use weir_catalog::{
-    Catalog, Command, Founding, LocalBroker, Outcome, Rejection, maintain, restore,
-};
-use weir_index::MemoryBucket;
+use weir_archive::{LocalBroker, maintain, restore};
+use weir_bucket::MemoryBucket;
+use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection};
 use weir_node::BucketStanding;
 use weir_types::{BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, Timestamp};
 

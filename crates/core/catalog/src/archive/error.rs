@@ -83,6 +83,6 @@ pub enum ArchiveError {
 }
 
 /// A field that this build does not know would be passed over in silence.
-pub(super) fn check_is_known(version: ClusterVersion) -> Result<(), ArchiveError> {
+pub fn check_is_known(version: ClusterVersion) -> Result<(), ArchiveError> {
     if version > ClusterVersion::NEWEST { Err(ArchiveError::TooNew(version)) } else { Ok(()) }
 }

@@ -15,17 +15,12 @@
 //! Pruning frees a slot's name, and whoever is behind could fill it again. Invariant: a slot is
 //! pruned only below a snapshot, and the newest snapshot never is. So what was read from or written
 //! to slot `n` is true if, afterwards, there is no snapshot beyond `n`.
+//!
+//! This module says what a slot holds and does. `weir-archive` reads and writes them.
 
 mod error;
-mod ownership;
 mod replay;
 mod segment;
-mod store;
 
-pub use error::ArchiveError;
-use error::check_is_known;
-pub use ownership::check_holds_archive;
-pub(crate) use replay::{catch_up, read_catalog, try_read_catalog};
-pub use segment::ArchiveSegmentNumber;
-pub(crate) use segment::{ArchiveSegment, Body};
-pub(crate) use store::Archive;
+pub use error::{ArchiveError, check_is_known};
+pub use segment::{ArchiveSegment, ArchiveSegmentNumber, Body};

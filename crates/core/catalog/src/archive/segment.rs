@@ -37,7 +37,7 @@ impl fmt::Display for ArchiveSegmentNumber {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct ArchiveSegment {
+pub struct ArchiveSegment {
     /// It names the cluster. Every slot has it, so that the first can be lost.
     pub founding: Founding,
     pub generation: Generation,
@@ -48,7 +48,7 @@ pub(crate) struct ArchiveSegment {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Body {
+pub enum Body {
     Founding,
     Commands(Vec<Applied>),
     /// `by` tells a restore that lost its reply whether the claim is its own or a rival's.
@@ -75,12 +75,12 @@ impl ArchiveSegment {
 
 impl Catalog {
     /// What should go into the archive next, if anything.
-    pub(crate) fn segment_to_write(&self) -> Option<ArchiveSegment> {
+    pub fn segment_to_write(&self) -> Option<ArchiveSegment> {
         self.unarchived_beyond(self.archive).map(|body| self.next_segment(body))
     }
 
     /// What this catalog has for the next slot of an archive that ends at `end`.
-    pub(crate) fn unarchived_beyond(&self, end: ArchiveEnd) -> Option<Body> {
+    pub fn unarchived_beyond(&self, end: ArchiveEnd) -> Option<Body> {
         if end.next_segment == ArchiveSegmentNumber::FIRST {
             return Some(Body::Founding);
         }
@@ -96,11 +96,23 @@ impl Catalog {
         (!commands.is_empty()).then_some(Body::Commands(commands))
     }
 
-    pub(crate) fn first_segment(&self) -> ArchiveSegment {
+    /// Whether a slot holds the start of what this catalog would put in its next one.
+    pub fn would_write(&self, segment: &ArchiveSegment) -> bool {
+        let is_own = match &segment.body {
+            Body::Founding => segment.founding == self.first_founding,
+            Body::Commands(commands) => {
+                commands.iter().eq(self.backlog.iter().take(commands.len()))
+            }
+            Body::Claim { .. } | Body::Revival { .. } => false,
+        };
+        is_own && segment.after == self.archive.through
+    }
+
+    pub fn first_segment(&self) -> ArchiveSegment {
         Self::found(self.first_founding).next_segment(Body::Founding)
     }
 
-    pub(crate) fn next_segment(&self, body: Body) -> ArchiveSegment {
+    pub fn next_segment(&self, body: Body) -> ArchiveSegment {
         let generation = match body {
             Body::Claim { .. } => self.generation.next(),
             Body::Founding | Body::Commands(_) | Body::Revival { .. } => self.generation,

@@ -14,9 +14,9 @@ use crate::{ArchiveSegmentNumber, Founding};
 
 /// What is read of a snapshot first. One of a later cluster version may hold what this build would
 /// take for damage, such as a setting that it does not know.
-pub(crate) struct CatalogHeader(pub ClusterVersion);
+pub struct CatalogHeader(pub ClusterVersion);
 
-pub(crate) struct Notice(pub ArchiveSegmentNumber);
+pub struct Notice(pub ArchiveSegmentNumber);
 
 impl Format for ArchiveSegment {
     type Proto = proto::ArchiveSegment;

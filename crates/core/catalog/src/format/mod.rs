@@ -16,7 +16,7 @@ use weir_types::format::Decoded;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format_as_inner;
 
-pub(crate) use self::archive::{CatalogHeader, Notice};
+pub use self::archive::{CatalogHeader, Notice};
 pub use self::assignment::{pack_unarchived_topics, unpack_unarchived_topics};
 use crate::{ArchiveSegmentNumber, EpochShift, MoveId};
 

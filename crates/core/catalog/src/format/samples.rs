@@ -6,15 +6,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_index::{Attempt, Kind, MemoryBucket, ObjectKey, RangeName, Seal};
+use weir_index::{Attempt, Kind, ObjectKey, RangeName, Seal};
 use weir_proto::{access, group, tier};
 use weir_types::format::{Format, encode, live};
 use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::*;
 
-use crate::archive::{Archive, Body};
 use crate::backlog::{Applied, Backlog, Reveals};
-use crate::catalog::{ArchiveEnd, Writes};
+use crate::catalog::Writes;
 use crate::numbering::{Hole, Numbering};
 use crate::revival::Revival;
 use crate::roles::Roles;
@@ -273,8 +272,8 @@ fn an_assignment_keeps_its_encoding() {
     check_sample("catalog/shard-assignment", &assignment);
 }
 
-#[tokio::test]
-async fn the_archives_objects_and_their_keys_keep_their_encoding() {
+#[test]
+fn every_segment_keeps_its_encoding() {
     let (catalog, by) = (catalog(), BootId(1 << 60));
     for (name, body) in [
         ("first", Body::Founding),
@@ -283,21 +282,6 @@ async fn the_archives_objects_and_their_keys_keep_their_encoding() {
         ("revive", Body::Revival { up: brokers([0, 2]), by }),
     ] {
         check_sample(&format!("catalog/segments/{name}"), &catalog.next_segment(body));
-    }
-
-    let (bucket, first) = (MemoryBucket::new(1), ArchiveSegmentNumber::FIRST);
-    let (archive, founded) = (Archive(&bucket), Catalog::found(FOUNDING));
-    archive.fill(founded.first_segment()).await.unwrap();
-    archive.write_snapshot(&founded).await.unwrap();
-    archive.give_notice(ArchiveSegmentNumber(12)).await.unwrap();
-    for (folder, number) in [("slots", 0), ("snapshots", 0), ("notices", 12)] {
-        let key = format!("archive/{folder}/{number:020}");
-        let object = bucket.peek(&key).unwrap();
-        for stored in check_sample_bytes(&format!("catalog/archive-{folder}"), &object) {
-            bucket.replace(&key, Some(stored.into()));
-            assert_eq!(archive.existing_segment(first).await.unwrap(), founded.first_segment());
-            assert_eq!(archive.snapshot(first).await.unwrap().encode(), founded.encode());
-        }
     }
 }
 
@@ -311,16 +295,4 @@ fn a_cluster_version_keeps_its_topic_settings() {
     };
     let stored = check_sample_bytes("catalog/settings", listed(ClusterVersion::NEWEST).as_bytes());
     assert_eq!(stored[0], listed(ClusterVersion::FIRST).as_bytes(), "a rule lacks its version");
-}
-
-#[tokio::test]
-async fn a_snapshot_of_a_later_cluster_version_is_refused_by_name_whatever_it_holds() {
-    let later = ClusterVersion::NEWEST.0 + 1;
-    let mut stored = Catalog { cluster_version: ClusterVersion(later), ..catalog() }.to_proto();
-    stored.topics[0].settings.as_mut().unwrap().given.insert("of.later".into(), "days".into());
-    let body = [&[4][..], &prost::Message::encode_to_vec(&stored)].concat();
-    let (bucket, key) = (MemoryBucket::new(1), format!("archive/snapshots/{:020}", 12));
-    bucket.replace(&key, Some([&body[..], &crc32c(&body).to_be_bytes()].concat().into()));
-    let refusal = archived_catalog(&bucket).await.unwrap_err();
-    assert_eq!(refusal, ArchiveError::TooNew(ClusterVersion(later)));
 }

@@ -1,14 +1,5 @@
-//! The catalog's promises, shown on a bucket in memory with time paused.
+//! What the catalog decides by itself. Whatever involves the archive is tested in `weir-archive`.
 
-mod archive;
-mod cluster;
-mod deletion;
-mod disaster;
-mod formats;
-mod moves;
-mod ownership;
+mod commands;
 mod placement;
-mod revival;
-mod storm;
 mod topics;
-mod verify;

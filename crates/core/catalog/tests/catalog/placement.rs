@@ -3,7 +3,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_catalog::{Catalog, Command, Outcome, Rejection};
 use weir_types::{BrokerId, Incarnation};
 
-use crate::cluster::{SHARD, create, founding, register};
+use crate::commands::{SHARD, create, founding, register};
 
 pub fn placed(brokers: u16, racks: u16, shards: u16) -> Catalog {
     let mut catalog = Catalog::found(founding(1, brokers, shards));

@@ -3,7 +3,7 @@ use std::time::Duration;
 use weir_catalog::{Catalog, Command, Outcome, Rejection, TimestampType, TopicSettings};
 use weir_types::{ClusterVersion, LogId, Offset, PartitionId, ShardId, TopicId};
 
-use crate::cluster::{SHARD, create, grow};
+use crate::commands::{SHARD, create, grow};
 use crate::placement::{placed, unevenness};
 
 #[test]

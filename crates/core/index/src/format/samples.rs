@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use weir_types::format::{Format, decode_versioned, encode_versioned};
 use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::*;
 
 use crate::history::{Holding, Root, RootName, ShardHistory};
-use crate::index::{Child, IndexContents, StoredPage};
 use crate::object::{Contents, Draft, Parts};
+use crate::page::{Child, IndexContents, StoredPage};
 use crate::table::Table;
 use crate::*;
 
@@ -118,25 +117,6 @@ fn what_an_object_holds_keeps_its_encoding() {
     let format = Draft::new(object(Kind::Index(1)).key).format;
     for stored in check_sample_bytes("tier/page", &encode_versioned(format, &page)) {
         assert_eq!(decode_versioned::<StoredPage>(Medium::Bucket, &stored).unwrap().0, page.0);
-    }
-}
-
-#[tokio::test]
-async fn a_whole_object_and_its_key_keep_their_encoding() {
-    let (bucket, state) = (MemoryBucket::new(0), Bytes::from("a shard's state"));
-    let seal = upload(&bucket, RANGE, Attempt(77), Layout::new(Vec::new(), None), state.clone());
-    let key = seal.await.unwrap().checkpoint.key;
-    let name = key.to_string();
-    for stored in check_sample_bytes("tier/object-key", name.as_bytes()) {
-        assert_eq!(ObjectKey::parse(&String::from_utf8(stored).unwrap()), Some(key));
-    }
-    for stored in check_sample_bytes("tier/checkpoint-object", &bucket.peek(&name).unwrap()) {
-        let trailer = &stored[stored.len() - 16..];
-        let number = |at: usize| u32::from_le_bytes(*trailer[4 * at..].first_chunk().unwrap());
-        let contents = Place { position: number(0), length: number(1), checksum: number(2) };
-        bucket.replace(&name, Some(stored.into()));
-        let read = download_checkpoint(&bucket, &ObjectRef { key, contents }).await;
-        assert_eq!(read, Ok(state.clone()));
     }
 }
 

@@ -10,7 +10,6 @@
 
 mod answering;
 pub(crate) mod jobs;
-pub(crate) mod marker;
 mod signs_of_life;
 #[cfg(test)]
 mod tests;
@@ -23,10 +22,9 @@ use weir_index::BucketError;
 use weir_types::{BootId, BrokerId, ClusterId, Incarnation, LogId, Moment};
 
 use self::answering::Answering;
-use self::jobs::{CheckJob, Checked};
-use self::marker::Marker;
+use self::jobs::{CheckJob, Checked, Marker};
 use self::signs_of_life::SignsOfLife;
-use crate::interface::job::Transfer;
+use crate::interface::job::BucketJob;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
 
@@ -70,7 +68,7 @@ impl BucketReport {
 
 /// Is this marker in your bucket? It is asked only after the try to write it has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Question {
+pub struct Question {
     pub marker: Marker,
     /// Counts the tries, so that an answer about an earlier one is not taken for this one's.
     pub round: u32,
@@ -184,7 +182,7 @@ impl BucketCheck {
         if self.is(BucketStanding::Checking) && now - began >= FIRST_CHECK_TAKES {
             self.report.standing = BucketStanding::Unconfirmed;
         }
-        let mut start = |job| out.transfer(Transfer::Check(job));
+        let mut start = |job| out.transfer(BucketJob::Check(job));
         let marker = self.marker(catalog);
         match (&self.stage, self.verdict(now, catalog, peer_table)) {
             (&Stage::Resting { until }, _) if now >= until => {

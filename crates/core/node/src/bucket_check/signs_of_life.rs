@@ -35,7 +35,8 @@ impl SignsOfLife {
     ) {
         if now >= self.answer_at {
             self.answer_at = Moment::NEVER;
-            start(CheckJob::AnswerRollCall(catalog.roll_call(), me));
+            let (cluster, generation) = (catalog.cluster(), catalog.generation());
+            start(CheckJob::AnswerRollCall { cluster, generation, me });
         }
     }
 
@@ -57,7 +58,8 @@ impl SignsOfLife {
     ) {
         if now >= self.heartbeat_at && catalog.is_writable() {
             self.heartbeat_at = Moment::NEVER;
-            start(CheckJob::Heartbeat { of: catalog.roll_call(), me, may_delete });
+            let (cluster, generation) = (catalog.cluster(), catalog.generation());
+            start(CheckJob::Heartbeat { cluster, generation, me, may_delete });
         }
     }
 

@@ -1,7 +1,8 @@
 //! Who decides, when the catalog has just been revived with one voter.
 
-use weir_catalog::{BrokerInfo, Command, Founding, revive};
-use weir_index::MemoryBucket;
+use weir_archive::revive;
+use weir_bucket::MemoryBucket;
+use weir_catalog::{BrokerInfo, Command, Founding};
 use weir_types::ClusterVersion;
 
 use super::*;

@@ -6,10 +6,10 @@
 use std::collections::VecDeque;
 
 use weir_catalog::Catalog;
+use weir_log::{Checkpoint, Entry};
 use weir_types::Position;
-use weir_wal::{Checkpoint, Entry};
 
-use crate::interface::job::Work;
+use crate::interface::job::BlockingJob;
 use crate::output::{Committed, Output};
 
 /// What is ready to take effect.
@@ -35,7 +35,7 @@ impl Decoding {
         let (at, state) = (checkpoint.position, checkpoint.state.clone());
         let catalog = (state.len() <= at_once).then(|| decode(&state));
         if catalog.is_none() {
-            out.start(Work::DecodeCatalog { at, state });
+            out.start(BlockingJob::DecodeCatalog { at, state });
         }
         *self = Self { under_way: Some((checkpoint, catalog)), entries: VecDeque::new() };
     }
@@ -59,7 +59,7 @@ impl Decoding {
     }
 }
 
-pub(crate) fn decode(state: &[u8]) -> Box<Catalog> {
+fn decode(state: &[u8]) -> Box<Catalog> {
     let catalog = Catalog::decode(state);
     Box::new(catalog.unwrap_or_else(|error| panic!("the catalog's checkpoint is {error}")))
 }

@@ -5,9 +5,9 @@
 //! Whoever learns of a later incarnation drops its own log, and copies the new one.
 
 use weir_catalog::Catalog;
+use weir_log::{Checkpoint, Membership};
 use weir_raft::{Message, Replica, ReplicaConfig};
 use weir_types::{BootId, BrokerId, Incarnation, LogId, LogIndex, Moment, Position};
-use weir_wal::{Checkpoint, Membership};
 
 use super::CatalogCopy;
 use crate::NodeConfig;

@@ -12,17 +12,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_catalog::{Catalog, Founding, Outcome, Rejection};
+use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote, footprint};
 use weir_raft::Replica;
 use weir_types::{
     BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, LogIndex, Moment, Position, Term,
     format,
 };
-use weir_wal::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote, footprint};
 
 use self::contact::Contact;
 use self::decoding::{Decoding, Ready};
 use self::proposals::{Forwarded, Proposal, Proposals, Purpose, Taken};
-use crate::interface::job::Work;
+use crate::interface::job::BlockingJob;
 use crate::interface::message::Body;
 use crate::output::Output;
 use crate::{LogReport, NodeConfig, Refusal, quotas};
@@ -148,7 +148,10 @@ impl CatalogCopy {
         }
         if self.is_checkpoint_due() {
             self.since_checkpoint = 0;
-            out.start(Work::EncodeCatalog { at: self.applied, catalog: self.catalog.clone() });
+            out.start(BlockingJob::EncodeCatalog {
+                at: self.applied,
+                catalog: self.catalog.clone(),
+            });
         }
         settled
     }
@@ -205,7 +208,7 @@ impl CatalogCopy {
         self.replica.truncate(at, state.clone());
         let last = std::mem::replace(&mut self.checkpoint, state);
         if last.len() as u64 > CHECKPOINT_EVERY {
-            out.start(Work::Free(last));
+            out.start(BlockingJob::Free(last));
         }
     }
 

@@ -3,15 +3,14 @@
 //! Invariant: no field or enum value that a later build adds makes an announcement undecodable. Its
 //! sender would be taken for dead, in the middle of an upgrade.
 
+use weir_log::Standing;
 use weir_proto::node as proto;
-use weir_types::PartitionId;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::format_as_enum;
-use weir_wal::Standing;
+use weir_types::{PartitionId, format_as_enum};
 
 use super::each;
-use crate::bucket_check::marker::Marker;
+use crate::bucket_check::jobs::Marker;
 use crate::bucket_check::{BucketReport, Question};
 use crate::peer_table::BrokerHeartbeat;
 use crate::shard_leader::traffic::Traffic;

@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use prost::Message as _;
 use weir_catalog::Command;
+use weir_log::Standing;
 use weir_proto::node as proto;
 use weir_raft::{Effect, Remains, Replica, ReplicaConfig, Timing};
 use weir_types::format::{Format, encode};
 use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::*;
-use weir_wal::Standing;
 
-use crate::bucket_check::marker::Marker;
+use crate::bucket_check::jobs::Marker;
 use crate::bucket_check::{BucketReport, Question};
 use crate::catalog_copy::proposals::{Forwarded, Proposal, ProposalId};
 use crate::commits::{EndsRequest, EndsResponse, RequestId};

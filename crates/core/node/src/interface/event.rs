@@ -1,7 +1,7 @@
 //! Everything that can happen to a node.
 
+use weir_log::Space;
 use weir_types::{BrokerId, LogId, Ticket};
-use weir_wal::Space;
 
 use crate::{Done, FlushId, PeerMessage, Request};
 

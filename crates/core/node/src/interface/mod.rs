@@ -8,7 +8,7 @@
 
 pub(crate) mod config;
 pub(crate) mod event;
-pub(crate) mod job;
+pub mod job;
 pub(crate) mod message;
 pub(crate) mod outbox;
 pub(crate) mod request;

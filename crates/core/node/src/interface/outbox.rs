@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use weir_log::Change;
 use weir_types::{BrokerId, LogId, Ticket};
-use weir_wal::Change;
 
 use crate::{BlockingJob, BucketJob, PeerMessage, Reply, View};
 

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use weir_catalog::Catalog;
+use weir_log::Membership;
 use weir_raft::Replica;
 use weir_types::{
     BrokerId, CatalogVersion, ClusterVersion, LeaderEpoch, LogId, LogIndex, Moment, PartitionId,
     ShardId, Term,
 };
-use weir_wal::Membership;
 
 use crate::{BucketReport, BucketStanding, Holding, Traffic};
 

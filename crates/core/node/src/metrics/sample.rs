@@ -4,9 +4,9 @@
 
 use weir_catalog::Catalog;
 use weir_group::Groups;
+use weir_log::Space;
 use weir_shard::Room;
 use weir_types::{Offset, PartitionId, ShardId};
-use weir_wal::Space;
 
 use crate::NodeMetrics;
 use crate::replica_manager::ShardReplicas;

@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use weir_catalog::Command;
+use weir_log::Change;
 use weir_raft::TransferReason;
 use weir_types::{Incarnation, LogId, Moment};
-use weir_wal::Change;
 
 use super::Node;
 use crate::BucketStanding;

@@ -12,16 +12,14 @@ mod version;
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_catalog::Outcome;
-use weir_index::UploadWindow;
+use weir_log::Recovered;
 use weir_raft::Replica;
 use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment};
-use weir_wal::Recovered;
 
 use crate::bucket_check::BucketCheck;
 use crate::catalog_copy::producer_ids::ProducerIds;
 use crate::catalog_copy::proposals::Purpose;
 use crate::catalog_copy::{CatalogCopy, Settled};
-use crate::clean_stop;
 use crate::commits::Commits;
 use crate::context::Context;
 use crate::interface::message::Body;
@@ -35,7 +33,7 @@ use crate::replica_manager::ReplicaManager;
 use crate::replica_manager::seeds::Claim;
 use crate::revival::Revivals;
 use crate::scrubber::Scrubber;
-use crate::{Event, LogReport, NodeConfig, Outbox, PeerMessage, Reply, Sample};
+use crate::{Event, LogReport, NodeConfig, Outbox, PeerMessage, Reply, Sample, clean_stop};
 
 pub struct Node {
     config: NodeConfig,
@@ -44,7 +42,6 @@ pub struct Node {
     quotas: Quotas,
     peer_table: PeerTable,
     bucket_check: BucketCheck,
-    upload_window: UploadWindow,
     produces: Produces,
     reads: Reads,
     commits: Commits,
@@ -85,7 +82,6 @@ impl Node {
             quotas: Quotas::new(config.log_capacity),
             peer_table: PeerTable::default(),
             bucket_check: BucketCheck::new(config.me, config.boot_id),
-            upload_window: UploadWindow::default(),
             scrubber: Scrubber::new(now, config.scrub_rate),
             produces: Produces::default(),
             reads: Reads::new(config.fetch_pace),
@@ -340,7 +336,6 @@ impl Node {
             quotas: &self.quotas,
             peer_table: &self.peer_table,
             bucket_check: &self.bucket_check,
-            upload_window: &self.upload_window,
             proposals: &mut self.copy.proposals,
             produces: &mut self.produces,
             reads: &mut self.reads,

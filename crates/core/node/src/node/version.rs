@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_catalog::Command;
+use weir_log::Change;
 use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
-use weir_wal::Change;
 
 use super::Node;
 use crate::catalog_copy::proposals::Purpose;

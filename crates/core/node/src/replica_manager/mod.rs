@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_catalog::{Catalog, ShardInfo};
+use weir_log::{Membership, Recovered};
 use weir_raft::{Replica, ReplicaConfig, TransferReason};
 use weir_types::{BootId, BrokerId, Incarnation, LogId, Moment, ShardId};
-use weir_wal::{Membership, Recovered};
 
 use self::seeds::{Claim, Seeds};
 use self::tombstones::Tombstones;

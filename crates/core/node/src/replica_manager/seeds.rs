@@ -12,17 +12,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::{Catalog, Command, ShardInfo};
 use weir_index::ReadFailure;
-use weir_shard::Shard;
-use weir_types::{ClusterVersion, Incarnation, LogId, Moment, Position};
-use weir_wal::{
+use weir_log::{
     Change, Checkpoint, Damage, Membership, OwnDisk, Recovered, Registry, Standing, Vote,
 };
+use weir_shard::Shard;
+use weir_types::{ClusterVersion, Incarnation, LogId, Moment, Position};
 
 use super::is_replaced;
 use crate::FlushId;
 use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
-use crate::interface::job::Transfer;
+use crate::interface::job::BucketJob;
 use crate::output::Output;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -188,6 +188,6 @@ fn download(cx: &mut Context, log: LogId, info: &ShardInfo) -> Step {
     let Some(checkpoint) = info.seed.checkpoint else {
         return Step::Downloaded(Shard::first_checkpoint());
     };
-    cx.out.transfer(Transfer::DownloadSeed { log, checkpoint });
+    cx.out.transfer(BucketJob::DownloadSeed { log, checkpoint });
     Step::Downloading
 }

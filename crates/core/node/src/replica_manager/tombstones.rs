@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use weir_catalog::Catalog;
+use weir_log::{Change, Checkpoint, Membership, Recovered};
 use weir_types::{LogId, Position};
-use weir_wal::{Change, Checkpoint, Membership, Recovered};
 
 use super::is_replaced;
 use crate::output::Output;

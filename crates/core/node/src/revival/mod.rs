@@ -14,7 +14,7 @@ use weir_types::{BootId, LogId, Moment};
 use self::shard::ShardRevival;
 use crate::Refusal;
 use crate::context::Context;
-use crate::interface::job::{ForRevival, Transfer};
+use crate::interface::job::{BucketJob, ForRevival};
 use crate::replica_manager::{ShardReplicas, is_replaced};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -61,7 +61,7 @@ impl Revivals {
                 revival.try_at = Moment::NEVER;
                 let up = cx.peer_table.brokers.keys().copied().collect();
                 let survivor = Box::new(cx.catalog.clone());
-                cx.out.transfer(Transfer::ReviveCatalog { survivor, up, by: BootId(next_name()) });
+                cx.out.transfer(BucketJob::ReviveCatalog { survivor, up, by: BootId(next_name()) });
             } else {
                 revival.failure = Some(UNSURE_OF_THE_BUCKET.into());
             }
@@ -88,7 +88,7 @@ impl Revivals {
                 self.catalog = Some(CatalogRevival { try_at, failure });
             }
             ForRevival::Read(range) => self.shards.get_mut(&log)?.read(now, range),
-            ForRevival::Uploaded(seal) => self.shards.get_mut(&log)?.uploaded(now, seal),
+            ForRevival::Uploaded(uploaded) => self.shards.get_mut(&log)?.uploaded(now, *uploaded),
         }
         None
     }

@@ -13,7 +13,7 @@ use super::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
 use crate::BucketStanding;
 use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
-use crate::interface::job::{ReadBackError, Transfer, Work};
+use crate::interface::job::{BlockingJob, BucketJob, ReadBackError, Uploaded};
 use crate::shard_leader::sealing::range_name;
 use crate::shard_replica::ShardReplica;
 
@@ -106,7 +106,7 @@ impl ShardRevival {
             // A log that lacks the last recorded entry is behind it, or was replaced from there on.
             Step::Read(rest) if rest.from >= rest.last || recorded > rest.committed => Step::Revive,
             Step::Read(rest) => {
-                cx.out.start(Work::Salvage { log, range: rest.next_range(incarnation) });
+                cx.out.start(BlockingJob::Salvage { log, range: rest.next_range(incarnation) });
                 Step::Reading(rest)
             }
             Step::Upload(rest, range) if range.to.index <= recorded.max(rest.from) => {
@@ -122,12 +122,12 @@ impl ShardRevival {
                 self.unfinished.take_if(|(upload, _)| upload.range != of);
                 let begin = || {
                     let attempt = Attempt(name | SURVIVORS_ATTEMPT);
-                    let upload = Upload::new(of, range.to.term, attempt, cx.upload_window);
+                    let upload = Upload::new(of, range.to.term, attempt);
                     (upload, range.contents.runs(|topic| cx.catalog.retention_class(topic)))
                 };
                 let (upload, runs) = self.unfinished.get_or_insert_with(begin).clone();
                 let checkpoint = range.after.clone();
-                cx.out.transfer(Transfer::UploadSalvaged { upload, runs, checkpoint });
+                cx.out.transfer(BucketJob::UploadSalvaged { upload, runs, checkpoint });
                 Step::Uploading(rest, range)
             }
             Step::Record(rest, seal) if recorded >= seal.range.to => Step::Read(rest),
@@ -160,13 +160,15 @@ impl ShardRevival {
         }
     }
 
-    pub fn uploaded(&mut self, now: Moment, seal: Result<Seal, BucketError>) {
+    pub fn uploaded(&mut self, now: Moment, Uploaded { upload, seal }: Uploaded) {
         let Step::Uploading(rest, range) = std::mem::take(&mut self.step) else {
             unreachable!("a revival outlives its jobs")
         };
         self.failure = None;
         if matches!(seal, Ok(_) | Err(BucketError::AlreadyExists)) {
             self.unfinished = None;
+        } else if let Some((unfinished, _)) = &mut self.unfinished {
+            *unfinished = upload;
         }
         self.step = match seal {
             Err(error) => {

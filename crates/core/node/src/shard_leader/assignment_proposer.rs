@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use weir_catalog::{Catalog, Command as CatalogCommand, ShardAssignment};
+use weir_log::footprint;
 use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
 use weir_types::{CatalogVersion, Moment, ShardId};
-use weir_wal::footprint;
 
 use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;

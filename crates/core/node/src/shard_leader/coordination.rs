@@ -7,10 +7,10 @@ use weir_catalog::{Catalog, Command as CatalogCommand};
 use weir_group::{
     ChangeId, Coordinator, GroupChange, GroupEffect, GroupOutcome, GroupRequest, KnownTopics,
 };
+use weir_log::footprint;
 use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
 use weir_types::{Incarnation, LogId, Moment, Offset, PartitionId, ShardId, Term, Ticket, TopicId};
-use weir_wal::footprint;
 
 use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;

@@ -37,7 +37,7 @@ pub(crate) use self::read_index::Reader;
 use self::sealing::Sealing;
 use self::traffic::TrafficGauge;
 use crate::context::Context;
-use crate::interface::job::{ForLeader, Work};
+use crate::interface::job::{BlockingJob, ForLeader};
 use crate::interface::message::Body;
 use crate::{Refusal, Reply};
 
@@ -117,7 +117,7 @@ impl ShardLeader {
         match finished {
             ForLeader::ReadBack { to, contents } => self.tail.read_back(now, to, contents.ok()),
             ForLeader::Slab(slab) => self.tail.add_slab(slab),
-            ForLeader::Uploaded { to, seal } => self.sealing.uploaded(now, to, seal),
+            ForLeader::Uploaded(uploaded) => self.sealing.uploaded(now, *uploaded),
         }
     }
 
@@ -221,10 +221,10 @@ impl ShardLeader {
     fn supply_the_tail(&mut self, cx: &mut Context, shard: &Shard) {
         let (log, term) = (LogId::Shard(self.id, self.incarnation), self.term);
         if let Some(range) = self.tail.poll(cx.now, shard) {
-            cx.out.start(Work::ReadBack { log, term, range });
+            cx.out.start(BlockingJob::ReadBack { log, term, range });
         }
         if let Some(order) = self.tail.order_slab() {
-            cx.out.start(Work::TouchSlab { log, term, order });
+            cx.out.start(BlockingJob::TouchSlab { log, term, order });
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_catalog::{Catalog, Command as CatalogCommand};
-use weir_index::{Attempt, BucketError, RangeName, Seal, Upload, UploadWindow};
+use weir_index::{Attempt, BucketError, RangeName, Upload};
 use weir_raft::Replica;
 use weir_shard::{SealStep, Sealer, Shard, Tail};
 use weir_types::{Incarnation, LogIndex, Moment, ShardId, Term};
@@ -13,14 +13,14 @@ use weir_types::{Incarnation, LogIndex, Moment, ShardId, Term};
 use crate::BucketStanding;
 use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
-use crate::interface::job::Transfer;
+use crate::interface::job::{BucketJob, Uploaded};
 
 pub(crate) struct Sealing {
     pub sealer: Sealer,
     term: Term,
     /// How many uploads this term has begun.
     uploads: u64,
-    /// Those that have yet to succeed, by the cut that ends the range.
+    /// Those that have failed and can go on, by the cut that ends the range.
     unfinished: BTreeMap<LogIndex, Upload>,
     /// Why the last upload failed, and the cut that ends its range.
     failure: Option<(LogIndex, BucketError)>,
@@ -74,9 +74,9 @@ impl Sealing {
                 SealStep::Upload(range, runs, pace) => {
                     let to = range.to.index;
                     let name = range_name(cx.catalog, id, incarnation, range.from, to);
-                    cx.out.transfer(Transfer::Upload {
+                    cx.out.transfer(BucketJob::Upload {
                         term: self.term,
-                        upload: self.upload_of(name, range.to.term, cx.upload_window),
+                        upload: self.upload_of(name, range.to.term),
                         runs,
                         age: range.age,
                         since_cut: self.sealer.cut_at(to).map(|cut| cx.now - cut),
@@ -84,6 +84,7 @@ impl Sealing {
                         pace,
                     });
                 }
+                SealStep::Hurry => cx.out.transfer(BucketJob::HurryUpload(id)),
                 SealStep::Record(seal) => {
                     cx.proposals.propose(cx.now, CatalogCommand::Seal(seal), Purpose::Unwatched);
                 }
@@ -91,9 +92,10 @@ impl Sealing {
         }
     }
 
-    pub fn uploaded(&mut self, now: Moment, to: LogIndex, seal: Result<Seal, BucketError>) {
-        if matches!(seal, Ok(_) | Err(BucketError::AlreadyExists)) {
-            self.unfinished.remove(&to);
+    pub fn uploaded(&mut self, now: Moment, Uploaded { upload, seal }: Uploaded) {
+        let to = upload.range.to;
+        if !matches!(seal, Ok(_) | Err(BucketError::AlreadyExists)) {
+            self.unfinished.insert(to, upload);
         }
         self.failure = seal.as_ref().err().map(|error| (to, error.clone()));
         self.sealer.uploaded(now, to, seal.ok());
@@ -111,12 +113,9 @@ impl Sealing {
     }
 
     /// An upload that failed goes on under the same names, so that what has landed counts.
-    fn upload_of(&mut self, range: RangeName, last_term: Term, window: &UploadWindow) -> Upload {
-        if !self.unfinished.contains_key(&range.to) {
-            let upload = Upload::new(range, last_term, self.next_attempt(), window);
-            self.unfinished.insert(range.to, upload);
-        }
-        self.unfinished[&range.to].clone()
+    fn upload_of(&mut self, range: RangeName, last_term: Term) -> Upload {
+        let unfinished = self.unfinished.remove(&range.to);
+        unfinished.unwrap_or_else(|| Upload::new(range, last_term, self.next_attempt()))
     }
 
     /// A term has one leader, so no one else can ever use this attempt's names.

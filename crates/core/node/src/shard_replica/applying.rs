@@ -3,14 +3,14 @@
 //! Invariant (P1, P5): a batch is acknowledged, and becomes visible, in the one step that applies
 //! its committed entry.
 
+use weir_log::{Entry, EntryKind};
 use weir_shard::{AppendOutcome, Applied, Shard};
 use weir_types::{PartitionId, Term};
-use weir_wal::{Entry, EntryKind};
 
 use super::ShardReplica;
 use crate::Refusal;
 use crate::context::Context;
-use crate::interface::job::Work;
+use crate::interface::job::BlockingJob;
 use crate::output::Committed;
 use crate::produces::ReplySlot;
 use crate::shard_leader::ShardLeader;
@@ -80,7 +80,7 @@ impl ShardReplica {
         match applied {
             Applied::Cut(to) => {
                 let checkpoint = self.shard.range(*to).expect("it was just cut").after.clone();
-                cx.out.start(Work::EncodeCheckpoint { log, checkpoint });
+                cx.out.start(BlockingJob::EncodeCheckpoint { log, checkpoint });
             }
             Applied::Sealed(range) => {
                 self.raft.truncate(range.to, range.after.bytes());

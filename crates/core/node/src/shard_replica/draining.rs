@@ -16,7 +16,7 @@ use weir_types::{Moment, Term};
 
 use super::ShardReplica;
 use crate::context::Context;
-use crate::interface::job::{ForLeader, Work};
+use crate::interface::job::{BlockingJob, ForLeader};
 use crate::shard_leader::sealing::Sealing;
 
 /// Longer than an election, after which the new leader would upload the same ranges.
@@ -72,7 +72,7 @@ impl ShardReplica {
                 let Drain { term, tail, sealing } = &mut **drain;
                 sealing.upload_and_record(cx, self.id, self.incarnation, shard, tail);
                 if let Some(range) = tail.poll(cx.now, shard) {
-                    cx.out.start(Work::ReadBack { log, term: *term, range });
+                    cx.out.start(BlockingJob::ReadBack { log, term: *term, range });
                 }
             }
         }
@@ -100,8 +100,8 @@ impl Draining {
             (Self::UnderWay(drain), ForLeader::ReadBack { to, contents }) => {
                 drain.tail.read_back(now, to, contents.ok());
             }
-            (Self::UnderWay(drain), ForLeader::Uploaded { to, seal }) => {
-                drain.sealing.uploaded(now, to, seal);
+            (Self::UnderWay(drain), ForLeader::Uploaded(uploaded)) => {
+                drain.sealing.uploaded(now, *uploaded);
             }
             _ => {}
         }

@@ -14,7 +14,7 @@ use weir_types::{Moment, Position};
 
 use super::ShardReplica;
 use crate::context::Context;
-use crate::interface::job::Transfer;
+use crate::interface::job::BucketJob;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -26,7 +26,7 @@ pub(super) struct CheckpointDownload {
 
 /// Which checkpoint it is.
 #[derive(Clone, Copy)]
-pub(crate) struct Source {
+pub struct Source {
     at: Position,
     /// It is an earlier incarnation's, from which this one began.
     pub is_seed: bool,
@@ -48,7 +48,7 @@ impl ShardReplica {
             return self.checkpoint_downloaded(cx.now, source, Ok(Shard::first_checkpoint()));
         };
         self.download.due = Moment::NEVER;
-        cx.out.transfer(Transfer::DownloadCheckpoint { log: self.log(), checkpoint, source });
+        cx.out.transfer(BucketJob::DownloadCheckpoint { log: self.log(), checkpoint, source });
     }
 
     /// The newest, if it would mend some damage. The first seed of all has no object.

@@ -12,10 +12,10 @@ mod proposing;
 use std::time::Duration;
 
 use weir_group::GroupRequest;
+use weir_log::{Damage, ReadError};
 use weir_raft::{DamagedPart, Replica, Trouble};
 use weir_shard::{ProposalQueue, Shard};
 use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
-use weir_wal::{Damage, ReadError};
 
 use self::draining::Draining;
 use self::in_flight::InFlight;

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use weir_bucket::{Faults, MemoryBucket};
 use weir_catalog::{ArchiveSegmentNumber, BrokerInfo, Catalog, Command, Founding, Rejection};
 use weir_group::{Commit, Committed, GroupReply, GroupRequest};
-use weir_index::{Faults, MemoryBucket};
+use weir_jobs::{AdmittedJob, BucketJobs, run_blocking};
+use weir_log::{Change, Space};
 use weir_node::*;
 use weir_types::*;
-use weir_wal::{Change, Log, LogConfig, MemoryDisk, Space};
+use weir_wal::{Log, LogConfig, MemoryDisk};
 
 pub const ME: BrokerId = BrokerId(0);
 pub const CAPACITY: u64 = 1 << 20;
@@ -20,6 +22,7 @@ pub struct Broker {
     pub disk: MemoryDisk,
     pub log: Log,
     node: Node,
+    bucket_jobs: BucketJobs,
     now: Moment,
     pub view: Option<Arc<View>>,
     pub written: Vec<(LogId, Change)>,
@@ -30,10 +33,10 @@ pub struct Broker {
     /// What the node is told in place of the log's own word.
     pub pretended_space: Option<Space>,
     /// While this is `Some`, the bucket is down, and uploads wait here.
-    pub held_uploads: Option<VecDeque<BucketJob>>,
+    pub held_uploads: Option<VecDeque<AdmittedJob>>,
 }
 
-pub fn open(disk: &MemoryDisk, boot_id: BootId) -> (Log, BTreeMap<LogId, weir_wal::Recovered>) {
+pub fn open(disk: &MemoryDisk, boot_id: BootId) -> (Log, BTreeMap<LogId, weir_log::Recovered>) {
     Log::open(
         Arc::new(disk.clone()),
         LogConfig { broker: ME, capacity: CAPACITY, boot_id, knows: ClusterVersion::NEWEST },
@@ -102,6 +105,7 @@ impl Broker {
             disk,
             log,
             node: Node::new(Moment::START, config, recovered),
+            bucket_jobs: BucketJobs::default(),
             now: Moment::START,
             view: None,
             written: Vec::new(),
@@ -139,9 +143,10 @@ impl Broker {
             return;
         }
         for job in outbox.blocking_jobs {
-            self.node.handle(self.now, Event::Done(job.run(&self.log.reader())));
+            self.node.handle(self.now, Event::Done(run_blocking(job, &self.log.reader())));
         }
         for job in outbox.bucket_jobs {
+            let Some(job) = self.bucket_jobs.admit(job) else { continue };
             match &mut self.held_uploads {
                 Some(held) if job.is_upload() => held.push_back(job),
                 _ => self.upload(job).await,
@@ -149,7 +154,7 @@ impl Broker {
         }
     }
 
-    async fn upload(&mut self, job: BucketJob) {
+    async fn upload(&mut self, job: AdmittedJob) {
         // An archive that is only pretended must not be looked for.
         let (bucket, denied) = (MemoryBucket::new(1), self.has_archived && !job.is_upload());
         bucket.set_faults(Faults { denied, ..Faults::default() });

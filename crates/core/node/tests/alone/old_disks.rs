@@ -1,8 +1,8 @@
 //! A log that was lost or rolled back is not taken for the current one (P1, P9).
 
+use weir_log::Change;
 use weir_node::*;
 use weir_types::*;
-use weir_wal::Change;
 
 use crate::broker::*;
 

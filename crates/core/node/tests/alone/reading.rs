@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use weir_log::Change;
 use weir_node::*;
 use weir_shard::{Applied, Shard};
 use weir_types::*;
-use weir_wal::Change;
 
 use crate::broker::*;
 

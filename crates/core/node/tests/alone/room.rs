@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use weir_catalog::Command;
+use weir_log::Space;
 use weir_node::*;
 use weir_types::*;
-use weir_wal::Space;
 
 use crate::broker::*;
 

@@ -3,9 +3,9 @@
 
 use weir_catalog::Command;
 use weir_group::GroupRequest;
+use weir_log::Change;
 use weir_node::*;
 use weir_types::*;
-use weir_wal::Change;
 
 use crate::broker::*;
 

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
+use weir_log::Change;
 use weir_types::*;
-use weir_wal::Change;
 
 use crate::broker::*;
 

@@ -1,9 +1,10 @@
 //! When the catalog, the disk and the build disagree about the cluster version.
 
 use weir_catalog::{Catalog, Command, Founding};
+use weir_log::Change;
 use weir_node::*;
 use weir_types::*;
-use weir_wal::{Change, MemoryDisk};
+use weir_wal::MemoryDisk;
 
 use crate::broker::*;
 

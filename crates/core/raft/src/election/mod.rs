@@ -8,8 +8,8 @@
 
 mod timer;
 
+use weir_log::{Standing, footprint};
 use weir_types::{BrokerId, Moment, Term};
-use weir_wal::{Standing, footprint};
 
 use self::timer::Timer;
 use crate::message::{Campaign, VoteRequest, VoteResponse};

@@ -1,11 +1,11 @@
 //! The parts of a message that describe its payload. Each takes its bytes from the frame as a slice.
 
 use bytes::Bytes;
+use weir_log::{Entry, EntryKind, Membership};
 use weir_proto::replica as proto;
 use weir_types::Position;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, decode, live, required};
-use weir_wal::{Entry, EntryKind, Membership};
 
 use super::{position, require, term};
 use crate::message::{AppendRequest, Offer, Piece, Rpc, Snapshot, SnapshotPart};

@@ -1,10 +1,10 @@
 //! One of everything that a replica sends, held against `fixtures/`.
 
 use bytes::Bytes;
+use weir_log::{DiskId, Entry, EntryKind, Membership, Registration, Registry, Standing};
 use weir_types::format::encode;
 use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::{BootId, BrokerId, LogIndex, Position, Term};
-use weir_wal::{DiskId, Entry, EntryKind, Membership, Registration, Registry, Standing};
 
 use crate::message::*;
 use crate::{DamagedPart, ReadRound, Remains, Trouble};

@@ -4,8 +4,8 @@
 //! log: not on a commit hint, which a restart may lose. That is safe because a leader proposes one
 //! only when it has committed an entry of its own term and the membership before.
 
+use weir_log::{DiskId, Membership};
 use weir_types::BrokerId;
-use weir_wal::{DiskId, Membership};
 
 use super::replication::Replication;
 use crate::raft_core::RaftCore;

@@ -12,8 +12,8 @@ mod transfer;
 use std::time::Duration;
 
 use bytes::Bytes;
+use weir_log::{EntryKind, Membership, Standing, footprint};
 use weir_types::{BrokerId, LogIndex, Moment, Position, format};
-use weir_wal::{EntryKind, Membership, Standing, footprint};
 
 use self::followers::{Followers, is_quorum};
 use self::membership::MembershipStep;

@@ -3,8 +3,8 @@
 //! Invariant: what a follower acknowledged counts only while that boot of it lasts (I12).
 
 use raft::ProgressState;
+use weir_log::{Entry, EntryKind};
 use weir_types::{BrokerId, LogIndex, Position};
-use weir_wal::{Entry, EntryKind};
 
 use super::follower::Follower;
 use super::followers::{Followers, is_quorum};

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
+use weir_log::Entry;
 use weir_types::LogIndex;
-use weir_wal::Entry;
 
 #[derive(Default)]
 pub(crate) struct EntryCache {

@@ -3,8 +3,8 @@
 //! Invariant: the store's damage lies within its log, and is never read for the state machine or
 //! for a follower.
 
+use weir_log::{Change, Damage, Entry};
 use weir_types::{BrokerId, LogIndex};
-use weir_wal::{Change, Damage, Entry};
 
 use super::RaftCore;
 use crate::message::Rpc;

@@ -9,8 +9,8 @@
 
 use std::collections::BTreeMap;
 
+use weir_log::{DiskId, OwnDisk, Registration, Registry};
 use weir_types::{BootId, BrokerId};
-use weir_wal::{DiskId, OwnDisk, Registration, Registry};
 
 use crate::message::Credentials;
 use crate::random::scramble;

@@ -4,8 +4,8 @@
 
 use std::ops::RangeInclusive;
 
+use weir_log::{Entry, Membership};
 use weir_types::{LogIndex, Moment};
-use weir_wal::{Entry, Membership};
 
 use super::{RaftCore, ReadFor, store};
 use crate::{Effect, RaftEvent, ReadId};

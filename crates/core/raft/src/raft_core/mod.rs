@@ -27,10 +27,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_types::{BrokerId, LogIndex, Moment, Position, Term};
-use weir_wal::{
+use weir_log::{
     Change, Checkpoint, CleanStop, Entry, EntryKind, Membership, OwnDisk, Registry, Standing, Vote,
 };
+use weir_types::{BrokerId, LogIndex, Moment, Position, Term};
 
 pub(crate) use self::boots::Heard;
 pub(crate) use self::reads::ReadFor;

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use weir_log::Checkpoint;
 use weir_types::{BrokerId, Moment};
-use weir_wal::Checkpoint;
 
 use super::RaftCore;
 use crate::message::{Offer, Rpc, Snapshot, SnapshotPart};

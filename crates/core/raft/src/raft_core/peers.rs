@@ -1,7 +1,7 @@
 //! The way to the peers, through the two fences of I12: `boots` and `disks`.
 
+use weir_log::{Change, DiskId, OwnDisk, Registration};
 use weir_types::{BootId, BrokerId};
-use weir_wal::{Change, DiskId, OwnDisk, Registration};
 
 use super::RaftCore;
 use super::boots::{Boots, Heard};

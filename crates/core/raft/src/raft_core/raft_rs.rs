@@ -10,8 +10,8 @@
 use bytes::Bytes;
 use raft::eraftpb::{self as pb, ConfChangeType};
 use raft::{GetEntriesContext, Progress, ProgressState, Raft, StateRole, Storage, StorageError};
+use weir_log::{Entry, EntryKind, Vote};
 use weir_types::{BrokerId, LogIndex, Position, Term};
-use weir_wal::{Entry, EntryKind, Vote};
 
 use super::LogStore;
 use super::translation::{RaftInput, broker_of, id_of, stub};

@@ -2,8 +2,8 @@
 //! have the log grow.
 
 use bytes::Bytes;
+use weir_log::{Change, Checkpoint, Entry};
 use weir_types::Position;
-use weir_wal::{Change, Checkpoint, Entry};
 
 use super::{Fit, LogStore, RaftCore};
 use crate::Quota;

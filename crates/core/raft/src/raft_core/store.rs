@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use weir_log::{Checkpoint, Damage, Entry, EntryKind, Membership, Recovered};
 use weir_types::{BrokerId, LogIndex, Position, Term, format};
-use weir_wal::{Checkpoint, Damage, Entry, EntryKind, Membership, Recovered};
 
 use super::cache::EntryCache;
 use super::space::QuotaUse;

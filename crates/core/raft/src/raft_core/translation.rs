@@ -1,8 +1,8 @@
 //! Our words in the messages of raft-rs, and its messages in our words.
 
 use raft::eraftpb::{self as pb, MessageType};
+use weir_log::Entry;
 use weir_types::{BrokerId, LogIndex, Position, Term};
-use weir_wal::Entry;
 
 use super::LogStore;
 use crate::message::{AppendRejected, Campaign, Piece, Rpc, VoteRequest, VoteResponse};

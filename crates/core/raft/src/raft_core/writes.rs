@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use weir_log::{Change, Entry};
 use weir_types::{BrokerId, LogIndex, Moment};
-use weir_wal::{Change, Entry};
 
 use crate::message::{Message, Rpc};
 use crate::{Effect, WriteId};

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use weir_log::Entry;
 use weir_types::BrokerId;
-use weir_wal::Entry;
 
 use crate::message::{CopyRequest, Piece, Rpc};
 use crate::raft_core::{LogStore, RaftCore, ReadFor};

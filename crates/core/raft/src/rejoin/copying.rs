@@ -3,8 +3,8 @@
 //! Invariant: it drops only entries that conflict with that log, so a copy that is cut short has
 //! lost nothing that was committed.
 
+use weir_log::Checkpoint;
 use weir_types::{BrokerId, LogIndex, Moment, Position};
-use weir_wal::Checkpoint;
 
 use crate::config::FOLLOWER_BACKLOG_BYTES;
 use crate::message::{CopyRequest, Nonce, Piece, Rpc};

@@ -18,8 +18,8 @@ mod responses;
 
 use std::collections::BTreeSet;
 
+use weir_log::{DiskId, Standing, Vote};
 use weir_types::{BrokerId, LogIndex, Moment, Term};
-use weir_wal::{DiskId, Standing, Vote};
 
 pub(crate) use self::copiers::Copiers;
 

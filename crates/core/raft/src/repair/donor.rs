@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use weir_log::{Entry, Standing};
 use weir_types::{BrokerId, LogIndex, Position};
-use weir_wal::{Entry, Standing};
 
 use crate::message::{NoCopy, Piece, Rpc, WantedCopy};
 use crate::raft_core::{RaftCore, ReadFor};

@@ -13,8 +13,8 @@ mod search;
 
 use std::collections::BTreeSet;
 
+use weir_log::{Checkpoint, Entry};
 use weir_types::{BrokerId, LogIndex, Moment};
-use weir_wal::{Checkpoint, Entry};
 
 pub(crate) use self::donor::Donor;
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use weir_log::{Checkpoint, Damage, Standing};
 use weir_types::{LogIndex, Moment, Position};
-use weir_wal::{Checkpoint, Damage, Standing};
 
 use super::{Replica, Role};
 use crate::RaftEvent;

@@ -1,8 +1,8 @@
 //! What happens to a replica: messages, closed sockets and the disk's answers. Each is taken to the
 //! part that it is for, which depends on the role.
 
+use weir_log::{Damage, Entry, ReadError};
 use weir_types::{BrokerId, Moment, Position};
-use weir_wal::{Damage, Entry, ReadError};
 
 use super::{Replica, Role};
 use crate::message::{AppendRejected, HeartbeatResponse, Message, NotAVoter, Rpc, SnapshotPart};

@@ -11,8 +11,8 @@ mod status;
 mod superseding;
 
 use bytes::Bytes;
+use weir_log::{Checkpoint, Recovered, Standing, Vote};
 use weir_types::{LogIndex, Moment, Position, Term};
-use weir_wal::{Checkpoint, Recovered, Standing, Vote};
 
 pub use self::damage::DamageNews;
 pub use self::remains::Remains;

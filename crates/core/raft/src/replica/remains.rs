@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use weir_log::{Checkpoint, Standing};
 use weir_types::{BrokerId, Position};
-use weir_wal::{Checkpoint, Standing};
 
 use super::Replica;
 use crate::Trouble;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use weir_log::{Checkpoint, CleanStop, EntryKind, Membership, Standing};
 use weir_types::{BrokerId, Moment, Position};
-use weir_wal::{Checkpoint, CleanStop, EntryKind, Membership, Standing};
 
 use super::{Replica, Role};
 use crate::{NotLeader, Quota, RaftEvent, ReadRound, TransferReason};

@@ -1,7 +1,7 @@
 //! What the node can ask a replica. None of it changes anything.
 
+use weir_log::Membership;
 use weir_types::{BrokerId, LogIndex, Moment, Position, Term};
-use weir_wal::Membership;
 
 use super::{Replica, Role};
 use crate::{ReadRound, Trouble, Usage};

@@ -2,8 +2,8 @@
 //!
 //! Invariant (I12): from then on nothing that the superseded disk has said counts here.
 
+use weir_log::Standing;
 use weir_types::BrokerId;
-use weir_wal::Standing;
 
 use super::{Replica, Role};
 use crate::RaftEvent;

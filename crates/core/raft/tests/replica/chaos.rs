@@ -4,8 +4,8 @@ use std::panic::catch_unwind;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
+use weir_log::Membership;
 use weir_raft::TransferReason::Preferred;
-use weir_wal::Membership;
 
 use crate::cluster::{Cluster, Tally, Weather, id, membership};
 use crate::disk::Disk;

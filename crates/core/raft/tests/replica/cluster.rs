@@ -8,11 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use weir_log::{Change, Checkpoint, Membership};
 use weir_raft::{
     Effect, Lane, Message, ReadId, ReadRound, Replica, ReplicaConfig, Timing, WriteId,
 };
 use weir_types::{BootId, BrokerId, LogIndex, Moment, Position, Term, crc32c};
-use weir_wal::{Change, Checkpoint, Membership};
 
 use crate::disk::Disk;
 use crate::ledger::{Ledger, Machine};

@@ -1,9 +1,9 @@
 //! I14: damage is repaired as long as each entry has a good copy, and is never skipped if not.
 
 use bytes::Bytes;
+use weir_log::{Change, Damage, Entry, EntryKind, Vote};
 use weir_raft::{DamagedPart, Trouble};
 use weir_types::{LogIndex, Position, Term};
-use weir_wal::{Change, Damage, Entry, EntryKind, Vote};
 
 use crate::cluster::{A, B, C, Cluster, D, id, membership};
 use crate::disk::Disk;

@@ -1,10 +1,10 @@
 //! What a disk does with a replica's changes, reduced to their meaning.
 
-use weir_types::{ClusterVersion, LogIndex, Position};
-use weir_wal::{
+use weir_log::{
     Change, Checkpoint, CleanStop, Damage, Entry, EntryKind, OwnDisk, ReadError, Recovered,
     Registry, Standing, Vote, footprint,
 };
+use weir_types::{ClusterVersion, LogIndex, Position};
 
 #[derive(Clone, Default)]
 pub struct Disk {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use weir_log::{Checkpoint, Entry};
 use weir_types::{BrokerId, LogIndex, Position, Term, crc32c};
-use weir_wal::{Checkpoint, Entry};
 
 /// A state machine that is nothing but a digest of all that it has applied.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

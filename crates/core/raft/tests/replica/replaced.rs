@@ -1,8 +1,8 @@
 //! I12 and P9: a disk that was replaced comes back, with its mark.
 
+use weir_log::{CleanStop, Standing};
 use weir_raft::Trouble;
 use weir_types::BootId;
-use weir_wal::{CleanStop, Standing};
 
 use crate::cluster::{A, B, C, Cluster, D, id, membership};
 use crate::disk::Disk;

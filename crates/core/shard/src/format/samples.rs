@@ -8,9 +8,9 @@ use bytes::Bytes;
 use rand::prelude::*;
 use weir_catalog::{MoveId, MoveRole, PartitionAssignment, PlacementEpoch, ShardAssignment};
 use weir_group::GroupChange;
+use weir_log::{Entry, EntryKind};
 use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::*;
-use weir_wal::{Entry, EntryKind};
 
 use super::*;
 use crate::command::BATCHES;

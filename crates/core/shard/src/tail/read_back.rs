@@ -4,9 +4,9 @@
 //! ledger is a pure function of the log (I1), starting from the checkpoint before the range gives
 //! exactly the records that were served the first time.
 
+use weir_log::Entry;
 use weir_types::LogIndex;
 use weir_types::format::Undecodable;
-use weir_wal::Entry;
 
 use crate::{Checkpoint, Contents, Range, Shard};
 

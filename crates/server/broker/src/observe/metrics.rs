@@ -2,7 +2,7 @@
 //!
 //! Invariant: the number of series is bounded. No label names a topic, a partition or a client.
 
-use weir_index::BucketCounts;
+use weir_bucket::BucketCounts;
 use weir_node::{Refusal, View};
 
 use super::Parts;

@@ -22,8 +22,8 @@ use axum::routing::get;
 use serde::Serialize;
 use tokio::sync::Mutex;
 use weir_access::Secret;
+use weir_bucket::S3Bucket;
 use weir_cold::ColdReader;
-use weir_index::S3Bucket;
 use weir_wal::LogReader;
 
 use self::overview::Overview;

@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+use weir_bucket::BucketConfig;
 use weir_catalog::{Address, BrokerInfo};
-use weir_index::BucketConfig;
 use weir_node::{ExpiryRules, NodeConfig, PlanRules, SealRules, Timing};
 use weir_types::{BootId, BrokerId, ClusterVersion};
 

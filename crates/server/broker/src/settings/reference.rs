@@ -11,7 +11,7 @@ use crate::Settings;
 const SOURCES: [&str; 3] = [
     include_str!("mod.rs"),
     include_str!("../security/mod.rs"),
-    include_str!("../../../../core/index/src/bucket/s3.rs"),
+    include_str!("../../../../storage/bucket/src/client/s3.rs"),
 ];
 
 const INTRODUCTION: &str = "\

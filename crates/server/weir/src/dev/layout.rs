@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use weir_broker::{Overrides, Settings};
-use weir_index::BucketConfig;
+use weir_bucket::BucketConfig;
 use weir_local_s3::{ACCESS_KEY, BUCKET, LocalS3, SECRET_KEY};
 
 use super::ClusterFile;

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_index::probe;
+use weir_bucket::probe;
+use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, Command};
 
 use super::Maintenance;
-use crate::archive::{Archive, ArchiveSegment};
-use crate::{ArchiveError, ArchiveSegmentNumber, Catalog, Command};
+use crate::store::Archive;
 
 pub(super) const TASK: &str = "archive";
 
@@ -36,7 +36,7 @@ pub(super) async fn wait_for_usable_bucket(maintenance: &Maintenance<'_>) {
 pub(super) async fn keep_first_segment(maintenance: &Maintenance<'_>) {
     let mend = async || {
         let (archive, catalog) = (maintenance.archive(), maintenance.broker.catalog());
-        let was_written = catalog.archive.next_segment > ArchiveSegmentNumber::FIRST;
+        let was_written = catalog.archive_end().next_segment > ArchiveSegmentNumber::FIRST;
         if was_written && archive.segment(ArchiveSegmentNumber::FIRST).await?.is_none() {
             maintenance.check_standing().await?;
             archive.fill(catalog.first_segment()).await?;
@@ -106,7 +106,7 @@ async fn fill_or_give_way(
     segment: ArchiveSegment,
 ) -> Result<ArchiveSegment, ArchiveError> {
     if segment.number.0.is_multiple_of(SEGMENTS_PER_LOOK_FOR_NOTICE)
-        && archive.has_notice(catalog.archive.claim).await?
+        && archive.has_notice(catalog.archive_end().claim).await?
     {
         return archive.segment(segment.number).await?.ok_or(ArchiveError::GivingWay);
     }

@@ -7,11 +7,12 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
-use weir_index::{KEYS_PER_DELETE, ObjectKey, retry, sweep};
+use weir_bucket::{KEYS_PER_DELETE, retry, sweep};
+use weir_catalog::{Catalog, Command};
+use weir_index::ObjectKey;
 use weir_types::ShardId;
 
 use super::{Maintenance, Trouble};
-use crate::{Catalog, Command};
 
 const INDEX_READS_PER_STEP: usize = 16;
 

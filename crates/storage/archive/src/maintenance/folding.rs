@@ -4,11 +4,12 @@
 
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
-use weir_index::{Attempt, fold};
+use weir_bucket::fold;
+use weir_catalog::Command;
+use weir_index::Attempt;
 use weir_types::ShardId;
 
 use super::{Maintenance, Trouble};
-use crate::Command;
 
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     // The clock is mixed in so that even a seed that is used twice names different objects.

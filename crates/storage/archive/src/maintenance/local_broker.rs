@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use weir_index::{DownloadedFront, Front};
+use weir_bucket::{DownloadedFront, Front};
+use weir_catalog::{Catalog, Command, Outcome, Rejection};
 use weir_types::{CatalogVersion, Timestamp};
-
-use crate::{Catalog, Command, Outcome, Rejection};
 
 #[async_trait]
 pub trait LocalBroker: Send + Sync {

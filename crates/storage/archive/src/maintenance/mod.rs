@@ -22,13 +22,14 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::sleep;
-use weir_index::{Bucket, FANOUT};
+use weir_bucket::Bucket;
+use weir_catalog::{ArchiveError, Catalog};
+use weir_index::FANOUT;
 use weir_types::Generation;
 
 pub use local_broker::LocalBroker;
 
-use crate::archive::Archive;
-use crate::{ArchiveError, Catalog};
+use crate::store::Archive;
 
 #[derive(Clone, Debug)]
 pub struct MaintenanceConfig {
@@ -130,7 +131,10 @@ impl Maintenance<'_> {
     async fn archived_catalog(&self) -> Arc<Catalog> {
         let wanted = self.broker.catalog();
         let mut current = wanted.clone();
-        while wanted.backlog.newest().is_some_and(|newest| newest > current.archive.through) {
+        while wanted
+            .newest_unarchived()
+            .is_some_and(|newest| newest > current.archive_end().through)
+        {
             self.broker.changed(current.version()).await;
             current = self.broker.catalog();
         }

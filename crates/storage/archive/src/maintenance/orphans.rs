@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
-use weir_index::{LISTING_PAGE, Listed, Listing, ObjectKey, ObjectStatus};
+use weir_bucket::{Judge, LISTING_PAGE, Listed, Listing, ObjectStatus};
+use weir_catalog::Command;
+use weir_index::ObjectKey;
 
 use super::{Maintenance, Trouble};
-use crate::Command;
 
 /// Each time costs a slot of the archive.
 const SAVE_POSITION_EVERY: Duration = Duration::from_secs(10);
@@ -27,7 +28,7 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
 }
 
 async fn search(maintenance: &Maintenance<'_>) -> Result<(), Trouble> {
-    let saved = || maintenance.broker.catalog().orphan_search.clone();
+    let saved = || maintenance.broker.catalog().orphan_search().cloned();
     let mut listing = Listing::new(maintenance.bucket, saved());
     let (mut result, mut saved_at) = (Ok(()), Instant::now());
     loop {
@@ -58,10 +59,16 @@ async fn search(maintenance: &Maintenance<'_>) -> Result<(), Trouble> {
 async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), Trouble> {
     let _turn = maintenance.deleting.lock().await;
     let archived = maintenance.archived_catalog().await;
-    let (mut judge, mut orphans) = (archived.judge(maintenance.bucket), Vec::new());
+    let mut judge = Judge::new(
+        maintenance.bucket,
+        archived.history(),
+        archived.cluster(),
+        archived.generation(),
+    );
+    let mut orphans = Vec::new();
     for page in listed.chunks(LISTING_PAGE) {
         for key in page.iter().filter_map(|listed| ObjectKey::parse(&listed.key)) {
-            let incarnation = archived.progress(key.range.shard).incarnation;
+            let incarnation = archived.shard_incarnation(key.range.shard);
             if matches!(judge.status(&key, incarnation).await?, ObjectStatus::Orphan) {
                 orphans.push(key);
             }

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
-use weir_index::{Front, Keep, ReadFailure, Uncached};
+use weir_bucket::{Front, Keep, Uncached, find_front};
+use weir_catalog::{Catalog, Command};
+use weir_index::ReadFailure;
 use weir_types::{Offset, PartitionId, Timestamp};
 
 use super::{Maintenance, Trouble};
-use crate::{Catalog, Command};
 
 const PARALLEL_READS: usize = 16;
 const STARTS_PER_COMMAND: usize = 256;
@@ -114,7 +115,7 @@ impl Trimmer<'_> {
         let (index, wall) = (&Uncached(self.maintenance.bucket), self.maintenance.broker.wall());
         let look = |Due { partition, retention, start, sealed_end }| async move {
             let keep = Keep { since: retention.age.map(|age| wall - age), bytes: retention.bytes };
-            let front = catalog.history().front(index, partition, start, keep).await?;
+            let front = find_front(catalog.history(), index, partition, start, keep).await?;
             Ok((partition, Look { at: Instant::now(), retention, sealed_end, front }))
         };
         let due = self.due(catalog, wall);

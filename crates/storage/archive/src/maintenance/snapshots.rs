@@ -4,8 +4,9 @@
 //! A generation prunes only its own slots. A survivor of the one before may not have heard that its
 //! last slot was written, and must find that slot, and the claim after it, still there.
 
+use weir_catalog::{ArchiveSegmentNumber, Catalog};
+
 use super::{Maintenance, Trouble};
-use crate::{ArchiveSegmentNumber, Catalog};
 
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     let mut newest = None;
@@ -24,14 +25,14 @@ async fn snapshot_if_due(
         Some(last) => last,
         None => *newest.insert(archive.snapshots().await?.pop().unwrap_or_default()),
     };
-    let since = maintenance.broker.catalog().archive.next_segment.0.saturating_sub(last.0);
+    let since = maintenance.broker.catalog().archive_end().next_segment.0.saturating_sub(last.0);
     if since < maintenance.config.segments_per_snapshot {
         return Ok(());
     }
     let catalog = maintenance.archived_catalog().await;
     maintenance.check_standing().await?;
     archive.write_snapshot(&catalog).await?;
-    *newest = Some(catalog.archive.next_segment);
+    *newest = Some(catalog.archive_end().next_segment);
     prune(maintenance, &catalog).await
 }
 
@@ -39,10 +40,10 @@ async fn prune(maintenance: &Maintenance<'_>, catalog: &Catalog) -> Result<(), T
     let archive = maintenance.archive();
     let mut snapshots = archive.snapshots().await?;
     // Later ones are a successor's, perhaps of a generation whose claim this one has not seen.
-    snapshots.retain(|&snapshot| snapshot <= catalog.archive.next_segment);
+    snapshots.retain(|&snapshot| snapshot <= catalog.archive_end().next_segment);
     let [stale @ .., older, _newer] = snapshots.as_slice() else { return Ok(()) };
     archive.delete_snapshots(stale).await?;
-    let mut segments = archive.segments(catalog.archive.claim.next()).await?;
+    let mut segments = archive.segments(catalog.archive_end().claim.next()).await?;
     segments.retain(|segment| segment < older);
     Ok(archive.delete_segments(&segments).await?)
 }

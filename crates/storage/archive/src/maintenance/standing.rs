@@ -3,14 +3,15 @@
 //! It may not be: the bucket may be another cluster's, or empty; a restore may have taken it over;
 //! or every broker may have come back from an old disk. Such a catalog writes and deletes nothing.
 
+use weir_catalog::{ArchiveError, ArchiveSegment, Body, Catalog, Command};
+
 use super::Maintenance;
-use crate::archive::{ArchiveSegment, Body};
-use crate::{ArchiveError, Catalog, Command, check_holds_archive};
+use crate::check_holds_archive;
 
 impl Maintenance<'_> {
     pub(super) async fn check_standing(&self) -> Result<(), ArchiveError> {
         let (archive, catalog) = (self.archive(), self.broker.catalog());
-        let next = catalog.archive.next_segment;
+        let next = catalog.archive_end().next_segment;
         check_holds_archive(self.bucket, &catalog).await?;
         if let Some(ahead) = archive.segment(next).await? {
             self.check_owner(&catalog, &ahead).await?;
@@ -33,14 +34,7 @@ impl Maintenance<'_> {
         held: &ArchiveSegment,
     ) -> Result<(), ArchiveError> {
         self.check_owner(catalog, held).await?;
-        let is_own = match &held.body {
-            Body::Founding => held.founding == catalog.first_founding,
-            Body::Commands(commands) => {
-                commands.iter().eq(catalog.backlog.iter().take(commands.len()))
-            }
-            Body::Claim { .. } | Body::Revival { .. } => false,
-        };
-        if is_own && held.after == catalog.archive.through {
+        if catalog.would_write(held) {
             Ok(())
         } else {
             Err(ArchiveError::Overtaken { segment: held.number })
@@ -60,9 +54,11 @@ impl Maintenance<'_> {
             self.broker.propose(Command::Fence { by: segment.generation }).await;
             return Err(ArchiveError::Fenced { by: segment.generation });
         }
-        if matches!(segment.body, Body::Revival { .. }) && segment.number > catalog.archive.claim {
+        if matches!(segment.body, Body::Revival { .. })
+            && segment.number > catalog.archive_end().claim
+        {
             // The broker may have begun to follow the revived catalog since this keeper looked.
-            self.broker.propose(Command::Supersede { incarnation: catalog.incarnation }).await;
+            self.broker.propose(Command::Supersede { incarnation: catalog.incarnation() }).await;
             return Err(ArchiveError::Superseded);
         }
         Ok(())

@@ -1,8 +1,10 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use weir_catalog::{ArchiveError, Catalog, Command, Rejection, check_unused};
-use weir_index::{Faults, HistoryRejection, MemoryBucket};
+use weir_archive::check_unused;
+use weir_bucket::{Faults, MemoryBucket};
+use weir_catalog::{ArchiveError, Catalog, Command, Rejection};
+use weir_index::HistoryRejection;
 use weir_types::{LogIndex, PartitionId};
 
 use crate::cluster::{Cluster, SHARD, create, founding, register, settle};

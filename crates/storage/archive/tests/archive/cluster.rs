@@ -11,13 +11,10 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
-use weir_catalog::{
-    BrokerInfo, Catalog, Command, Founding, LocalBroker, MaintenanceConfig, Outcome, Rejection,
-    maintain, restore,
-};
-use weir_index::{
-    Attempt, Chunk, FinishedRun, Layout, MemoryBucket, RangeName, Seal, Uncached, upload,
-};
+use weir_archive::{LocalBroker, MaintenanceConfig, maintain, restore};
+use weir_bucket::{MemoryBucket, Uncached, locate, read_extent, upload};
+use weir_catalog::{BrokerInfo, Catalog, Command, Founding, Outcome, Rejection};
+use weir_index::{Attempt, Chunk, FinishedRun, Layout, RangeName, Seal};
 use weir_types::{
     BatchBuilder, BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, LeaderEpoch, Offset,
     PartitionId, ShardId, Timestamp, TopicId, batches, stamp,
@@ -207,10 +204,10 @@ impl Cluster {
         let (catalog, index) = (self.now(), Uncached(&self.bucket));
         let (mut found, mut next) = (BTreeMap::new(), catalog.start(partition).unwrap());
         loop {
-            let extents = catalog.history().locate(&index, partition, next).await.unwrap();
+            let extents = locate(catalog.history(), &index, partition, next).await.unwrap();
             let Some(extent) = extents.first() else { return found };
             assert_eq!(extent.base, catalog.past_holes(partition, next));
-            let bytes = extent.read(&self.bucket).await.unwrap();
+            let bytes = read_extent(&self.bucket, extent).await.unwrap();
             found
                 .extend(batches(&bytes).map(|batch| (batch.base_offset(), batch.bytes().to_vec())));
             next = extent.end;

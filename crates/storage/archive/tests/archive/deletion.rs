@@ -2,8 +2,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{interval, sleep};
-use weir_catalog::{Catalog, Command, verify};
-use weir_index::{Bucket, Faults};
+use weir_archive::verify;
+use weir_bucket::{Bucket, Faults};
+use weir_catalog::{Catalog, Command};
 use weir_types::{Offset, PartitionId, ShardId};
 
 use crate::cluster::{Cluster, RECORD_BYTES, SHARD, settle};

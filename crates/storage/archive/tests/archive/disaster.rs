@@ -5,8 +5,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, sleep_until};
-use weir_catalog::{ArchiveError, Command, Outcome, Rejection, restore};
-use weir_index::{Bucket, BucketError, Faults, Listed, MemoryBucket, download_checkpoint};
+use weir_archive::restore;
+use weir_bucket::{Bucket, Faults, Listed, MemoryBucket, download_checkpoint};
+use weir_catalog::{ArchiveError, Command, Outcome, Rejection};
+use weir_index::BucketError;
 use weir_types::{
     BootId, BrokerId, Generation, Incarnation, LeaderEpoch, LogIndex, Offset, PartitionId, ShardId,
     UNSEALED_OFFSET_LIMIT as HOLE,

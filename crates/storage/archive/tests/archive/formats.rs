@@ -1,4 +1,4 @@
-use weir_catalog::restore;
+use weir_archive::restore;
 use weir_types::{BootId, crc32c};
 
 use crate::disaster::sealed;

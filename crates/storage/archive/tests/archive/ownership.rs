@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use weir_catalog::{
-    ANSWER_ROLL_CALL_EVERY, ArchiveError, BrokerInfo, BucketHeartbeat, Catalog, Command, Founding,
-    HEARTBEAT_EVERY, LATELY, check_holds_archive, check_not_lately_running, check_not_running,
-    claim_unused, rehearse_restore, restore, verify,
+use weir_archive::{
+    BucketHeartbeat, LATELY, RollCall, check_holds_archive, check_not_lately_running,
+    check_not_running, claim_unused, rehearse_restore, restore, verify,
 };
-use weir_index::{Attempt, Faults, Kind, MemoryBucket, ObjectKey, RangeName, Seal};
+use weir_bucket::{Faults, MemoryBucket};
+use weir_catalog::{
+    ANSWER_ROLL_CALL_EVERY, ArchiveError, BrokerInfo, Catalog, Command, Founding, HEARTBEAT_EVERY,
+};
+use weir_index::{Attempt, Kind, ObjectKey, RangeName, Seal};
 use weir_types::{
     BootId, BrokerId, ClusterId, ClusterVersion, Generation, LogIndex, ShardId, Timestamp,
 };
@@ -113,7 +116,7 @@ async fn the_first_segment_is_not_needed_to_restore_resume_or_seal_and_is_writte
         old.bucket.replace(&key, None);
 
         let new =
-            old.succeeded_by(weir_catalog::restore(&old.bucket, 2, <_>::default()).await.unwrap());
+            old.succeeded_by(weir_archive::restore(&old.bucket, 2, <_>::default()).await.unwrap());
         let _maintenance = new.maintenance();
         new.apply(Command::Resume).unwrap();
         settle().await;
@@ -130,7 +133,10 @@ async fn a_roll_call_finds_a_running_broker_but_not_a_dead_one_and_leaves_nothin
     let (bucket, before) = (&cluster.bucket, cluster.bucket.keys());
     let broker = async {
         loop {
-            cluster.now().roll_call().answer(bucket, BrokerId(2)).await.unwrap();
+            RollCall(cluster.now().cluster(), cluster.now().generation())
+                .answer(bucket, BrokerId(2))
+                .await
+                .unwrap();
             sleep(ANSWER_ROLL_CALL_EVERY).await;
         }
     };

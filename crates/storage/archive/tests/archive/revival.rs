@@ -1,7 +1,8 @@
 //! The catalog goes on from a survivor, and takes back what the shards know beyond it.
 
+use weir_archive::{revive, verify};
 use weir_catalog::{
-    ArchiveError, Catalog, Command, FinalSeals, Outcome, Rejection, ShardAssignment, revive, verify,
+    ArchiveError, Catalog, Command, FinalSeals, Outcome, Rejection, ShardAssignment,
 };
 use weir_types::{
     BootId, BrokerId, Incarnation, Offset, PartitionId, UNSEALED_OFFSET_LIMIT as HOLE,

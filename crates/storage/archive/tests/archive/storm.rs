@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_catalog::{Catalog, Command, restore, verify};
-use weir_index::{Extent, Faults, MemoryBucket, Seal};
+use weir_archive::{restore, verify};
+use weir_bucket::{Faults, MemoryBucket};
+use weir_catalog::{Catalog, Command};
+use weir_index::{Extent, Seal};
 use weir_types::{BootId, LogIndex, Offset, PartitionId, ShardId};
 
 use crate::cluster::{Cluster, RunningMaintenance, founding, settle};

@@ -3,8 +3,9 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 use tokio::time::sleep;
-use weir_catalog::{Command, verify};
-use weir_index::{Faults, MemoryBucket};
+use weir_archive::verify;
+use weir_bucket::{Faults, MemoryBucket};
+use weir_catalog::Command;
 
 use crate::cluster::{Cluster, SHARD, settle};
 use crate::disaster::sealed;

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use weir_index::BucketError;
 use weir_types::crc32c;
-
-use super::BucketError;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 /// Short, because after an outage a backlog waits this long for nothing.

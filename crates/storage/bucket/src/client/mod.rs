@@ -13,11 +13,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use serde::Serialize;
+use weir_index::BucketError;
 
 pub(crate) use backoff::Backoff;
 pub use backoff::retry;
 pub use memory::{Faults, MemoryBucket};
-pub use pace::Pace;
+pub use pace::Pacer;
 pub use s3::{BucketConfig, S3Bucket};
 pub(crate) use window::Rank;
 pub use window::UploadWindow;
@@ -30,7 +31,12 @@ pub trait Bucket: Send + Sync {
     async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError>;
 
     /// Like `create`, but no faster than `pace` allows.
-    async fn create_at(&self, pace: Pace, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+    async fn create_at(
+        &self,
+        pace: Pacer,
+        key: &str,
+        parts: Vec<Bytes>,
+    ) -> Result<(), BucketError> {
         self.create(key, pace.dole_out(parts).collect().await).await
     }
 
@@ -52,44 +58,6 @@ pub const KEYS_PER_DELETE: usize = 1000;
 pub struct Listed {
     pub key: String,
     pub size: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BucketError {
-    #[error("the object already exists")]
-    AlreadyExists,
-    #[error("no such object")]
-    NotFound,
-    #[error(
-        "the bucket denied access; check the access key and secret key, and that they may put, \
-         get, list and delete objects ({0})"
-    )]
-    Denied(String),
-    #[error("bucket {0} does not exist; create it, or correct the bucket's name and endpoint")]
-    NoSuchBucket(String),
-    #[error("the bucket is throttling requests; if this lasts, raise its request limit")]
-    Throttled,
-    #[error("the bucket is unavailable; if this lasts, check its endpoint and the network ({0})")]
-    Unavailable(String),
-    #[error("the bucket's settings are wrong; check its name, region and endpoint ({0})")]
-    Misconfigured(String),
-    #[error(
-        "the bucket let an object be overwritten, so it is not safe to seal to; use a store that \
-         honours If-None-Match on PUT"
-    )]
-    IgnoresCreateOnly,
-}
-
-impl BucketError {
-    /// Whether the same request may succeed without an operator's help.
-    pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Throttled | Self::Unavailable(_))
-    }
-
-    /// Whether the bucket did its job, and this is what it has to say.
-    fn is_an_answer(&self) -> bool {
-        matches!(self, Self::AlreadyExists | Self::NotFound)
-    }
 }
 
 /// Requests made so far. Bytes count only when the request succeeded.

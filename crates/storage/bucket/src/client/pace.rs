@@ -12,17 +12,19 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use tokio::time::{Instant, sleep_until};
+use weir_index::{BucketError, Pace};
 
-use super::{Bucket, BucketError, Listed};
+use super::{Bucket, Listed};
 
 /// What an acknowledgement may find ahead of it: half a millisecond of a gigabit link.
 const PIECE_BYTES: usize = 64 << 10;
 /// Timers ring late, and at a high rate several pieces fall due meanwhile.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
-/// Shared by all the PUTs of one upload, and by whoever may want to hurry it.
+/// Keeps an upload to its [`Pace`]. Shared by all the PUTs of that upload, and by whoever may
+/// want to hurry it.
 #[derive(Clone, Debug)]
-pub struct Pace(Arc<Mutex<Timetable>>);
+pub struct Pacer(Arc<Mutex<Timetable>>);
 
 #[derive(Debug)]
 struct Timetable {
@@ -47,14 +49,10 @@ impl Timetable {
     }
 }
 
-impl Pace {
+impl Pacer {
     /// The time runs from the first byte.
-    pub fn new(bytes: u64, over: Duration) -> Self {
+    pub fn new(Pace { bytes, over }: Pace) -> Self {
         Self(Arc::new(Mutex::new(Timetable { bytes_left: bytes, time_left: over, next: None })))
-    }
-
-    pub fn none() -> Self {
-        Self::new(0, Duration::ZERO)
     }
 
     /// Lets the rest go at once.
@@ -101,7 +99,7 @@ impl Pace {
 
 struct Paced<'a> {
     bucket: &'a dyn Bucket,
-    pace: &'a Pace,
+    pace: &'a Pacer,
 }
 
 #[async_trait]
@@ -133,7 +131,7 @@ mod tests {
     const MIB: usize = 1 << 20;
 
     /// When each slice of four objects of 1 MiB left, in milliseconds, and its size.
-    async fn send(pace: &Pace) -> Vec<(u128, usize)> {
+    async fn send(pace: &Pacer) -> Vec<(u128, usize)> {
         let start = Instant::now();
         let object = || pace.clone().dole_out(vec![Bytes::from(vec![0; MIB / 2]); 2]).boxed();
         let all = stream::select_all([object(), object(), object(), object()]);
@@ -142,7 +140,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn objects_that_share_a_pace_take_its_time_between_them_evenly() {
-        let sent = send(&Pace::new(4 * MIB as u64, Duration::from_secs(4))).await;
+        let sent =
+            send(&Pacer::new(Pace { bytes: 4 * MIB as u64, over: Duration::from_secs(4) })).await;
         for second in 0..4 {
             let within = sent.iter().filter(|(ms, _)| ms / 1000 == second);
             assert_eq!(within.map(|(_, bytes)| bytes).sum::<usize>(), MIB);
@@ -152,7 +151,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_hurried_upload_waits_only_for_the_turns_that_it_had_booked() {
-        let pace = Pace::new(4 * MIB as u64, Duration::from_secs(4));
+        let pace = Pacer::new(Pace { bytes: 4 * MIB as u64, over: Duration::from_secs(4) });
         let hurry = async {
             tokio::time::sleep(Duration::from_secs(1)).await;
             pace.hurry();

@@ -1,4 +1,4 @@
-//! Lets a PUT's body leave at a [`Pace`].
+//! Lets a PUT's body leave at a [`Pacer`].
 //!
 //! The S3 library signs a request and hands it over with its whole body, and its own HTTP client
 //! takes no other kind. So a request that carries a [`PacedBody`] is sent by a client of ours.
@@ -15,7 +15,7 @@ use object_store::client::{
 };
 use object_store::{ClientConfigKey, ClientOptions};
 
-use super::Pace;
+use super::Pacer;
 use super::s3::PUT_TIMEOUT;
 
 /// The same as the library's. Left to itself the system waits up to a minute between tries to
@@ -24,7 +24,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Travels with a request, and holds the same bytes as its body.
 #[derive(Clone)]
-pub(super) struct PacedBody(pub Pace, pub Vec<Bytes>);
+pub(super) struct PacedBody(pub Pacer, pub Vec<Bytes>);
 
 #[derive(Debug)]
 pub(super) struct PacingConnector;

@@ -18,7 +18,7 @@ use object_store::{
 use serde::{Deserialize, Serialize};
 
 use super::paced_http::{PacedBody, PacingConnector};
-use super::{Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pace};
+use super::{Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pacer};
 
 /// Long enough for a full object at a quarter of a megabyte a second: a throttled bucket must
 /// still make progress.
@@ -217,7 +217,12 @@ impl Bucket for S3Bucket {
         self.put(key, parts, PutMode::Create.into()).await
     }
 
-    async fn create_at(&self, pace: Pace, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+    async fn create_at(
+        &self,
+        pace: Pacer,
+        key: &str,
+        parts: Vec<Bytes>,
+    ) -> Result<(), BucketError> {
         let mut options = PutOptions::from(PutMode::Create);
         options.extensions.insert(PacedBody(pace, parts.clone()));
         self.put(key, parts, options).await

@@ -11,8 +11,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-
-use super::BucketError;
+use weir_index::{BucketError, Upload};
 
 /// Each PUT takes a descriptor, and every shard that has a backlog would start a thousand.
 const WIDEST: f64 = 512.0;
@@ -40,7 +39,7 @@ struct State {
 
 /// An upload's place in the queue, which it keeps through its retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Rank(u64);
+pub(crate) struct Rank(pub u64);
 
 /// Leave for one PUT, until it is dropped.
 #[derive(Debug)]
@@ -62,7 +61,12 @@ impl UploadWindow {
         self.state().throttled_at.is_some_and(|at| at.elapsed() < THROTTLED_FOR)
     }
 
-    pub(crate) fn next_rank(&self) -> Rank {
+    /// Gives an upload its place behind all earlier ones, unless it has one.
+    pub fn enqueue(&self, upload: &mut Upload) {
+        upload.rank.get_or_insert_with(|| self.next_rank().0);
+    }
+
+    fn next_rank(&self) -> Rank {
         let mut state = self.state();
         state.count += 1;
         Rank(state.count)

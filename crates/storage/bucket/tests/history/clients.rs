@@ -4,6 +4,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use bytes::Bytes;
+use weir_bucket::*;
 use weir_index::*;
 use weir_local_s3::{ACCESS_KEY, BUCKET, LocalS3, SECRET_KEY};
 use weir_types::Offset;
@@ -56,7 +57,7 @@ async fn a_paced_put_takes_its_time_and_is_otherwise_like_any_other() {
     let s3 = S3Bucket::new(&config).unwrap();
     let parts = vec![Bytes::from(vec![1; 700_000]), "two".into(), Bytes::from(vec![3; 300_000])];
     for bucket in [&s3 as &dyn Bucket, &MemoryBucket::new(0)] {
-        let pace = || Pace::new(1_000_000, Duration::from_millis(400));
+        let pace = || Pacer::new(Pace { bytes: 1_000_000, over: Duration::from_millis(400) });
         let started = tokio::time::Instant::now();
         pace().govern(bucket).create("a", parts.clone()).await.unwrap();
         assert!(started.elapsed() > Duration::from_millis(300));
@@ -78,7 +79,13 @@ async fn a_paced_put_soon_gives_up_on_a_bucket_that_takes_no_connection() {
 
     let config = BucketConfig { endpoint: Some(format!("http://{address}")), ..start().1 };
     let (s3, started) = (S3Bucket::new(&config).unwrap(), tokio::time::Instant::now());
-    let put = s3.create_at(Pace::new(1, Duration::from_secs(1)), "a", vec!["x".into()]).await;
+    let put = s3
+        .create_at(
+            Pacer::new(Pace { bytes: 1, over: Duration::from_secs(1) }),
+            "a",
+            vec!["x".into()],
+        )
+        .await;
     assert!(matches!(put, Err(BucketError::Unavailable(_))));
     assert!(started.elapsed() < Duration::from_secs(10));
 }
@@ -127,7 +134,7 @@ async fn an_upload_outlasts_errors_and_lost_replies() {
 
     server.set_faults(Default::default()).unwrap();
     for (extent, topic) in seal.extents().zip(0..) {
-        assert_eq!(extent.read(&bucket).await.unwrap(), chunk(topic).bytes);
+        assert_eq!(read_extent(&bucket, &extent).await.unwrap(), chunk(topic).bytes);
     }
     let stats = server.stats().unwrap();
     assert_eq!((stats.objects, stats.overwrites), (61, 0));

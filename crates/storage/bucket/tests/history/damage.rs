@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use weir_bucket::*;
 use weir_index::*;
 use weir_types::format::{decode, encode};
 use weir_types::*;
@@ -13,8 +14,8 @@ use crate::world::*;
 async fn refusals(world: &World) -> usize {
     let mut refused = 0;
     for Extent { partition, base, max_timestamp, .. } in world.sealed.iter().copied() {
-        let read = match world.history.locate(&Uncached(&world.bucket), partition, base).await {
-            Ok(extents) => extents[0].read(&world.bucket).await,
+        let read = match locate(&world.history, &Uncached(&world.bucket), partition, base).await {
+            Ok(extents) => read_extent(&world.bucket, &extents[0]).await,
             Err(failure) => Err(failure),
         };
         match read {
@@ -107,9 +108,9 @@ async fn mutated_histories_seals_and_keys_cause_no_panic() {
     let (rng, index) = (&mut StdRng::seed_from_u64(0), Uncached(&world.bucket));
     for _ in 0..10_000 {
         if let Ok(history) = decode::<History>(&mutate(&history, rng)) {
-            let _ = history.locate(&index, partition(1), Offset(3)).await;
-            let _ = history.newest(&index, partition(1), Offset(3)..Offset(u64::MAX)).await;
-            let _ = history.start_for_size(&index, partition(1), Offset(3), 500).await;
+            let _ = locate(&history, &index, partition(1), Offset(3)).await;
+            let _ = find_newest(&history, &index, partition(1), Offset(3)..Offset(u64::MAX)).await;
+            let _ = start_for_size(&history, &index, partition(1), Offset(3), 500).await;
             let _ = sweep(&world.bucket, &history, SHARD, &|_| Some(Offset(9)), 9).await;
         }
         if let Ok(seal) = decode(&mutate(&seal, rng)) {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use weir_bucket::*;
 use weir_index::*;
 use weir_types::format::Format;
 use weir_types::*;
@@ -16,7 +17,7 @@ async fn short_retention_frees_objects_deep_under_a_root_that_long_retention_kee
     world.fill(16, &[1, 2]).await;
     let index = Uncached(&world.bucket);
     let keep = Keep { since: Some(Timestamp(5)), bytes: None };
-    let front = world.history.front(&index, partition(1), Offset(0), keep).await;
+    let front = find_front(&world.history, &index, partition(1), Offset(0), keep).await;
     assert_eq!(front.unwrap().start, Offset(10));
     world.starts.insert(partition(1), Offset(11));
     world.sweep_all().await;
@@ -26,7 +27,7 @@ async fn short_retention_frees_objects_deep_under_a_root_that_long_retention_kee
     let gets = world.bucket.counts().gets;
     world.sweep_all().await;
     assert_eq!(world.bucket.counts().gets, gets, "an idle sweep reads nothing");
-    let stale = world.history.locate(&Uncached(&world.bucket), partition(1), Offset(0)).await;
+    let stale = locate(&world.history, &Uncached(&world.bucket), partition(1), Offset(0)).await;
     assert_eq!(stale, Err(ReadFailure::Released(partition(1), Offset(0))));
 }
 
@@ -183,17 +184,17 @@ async fn check_lookups(world: &World, partition: PartitionId, rng: &mut StdRng) 
     let Some(start) = world.start(partition) else { return };
     let (history, index, live) = (&world.history, Uncached(&world.bucket), world.live(partition));
     let end = world.end(partition);
-    assert_eq!(history.locate(&index, partition, end.max(start)).await, Ok(vec![]));
+    assert_eq!(locate(history, &index, partition, end.max(start)).await, Ok(vec![]));
     for from in (start.0..end.0).map(Offset) {
         let rest = &live[live.partition_point(|extent| extent.end <= from)..];
-        let found = history.locate(&index, partition, from).await.unwrap();
+        let found = locate(history, &index, partition, from).await.unwrap();
         assert!(!found.is_empty() && rest.starts_with(&found));
 
         let time = Timestamp(rng.random_range(0..world.sealed.len() as i64));
         let first = rest.iter().find(|extent| extent.max_timestamp >= time).copied();
-        assert_eq!(history.find_time(&index, partition, from, time).await, Ok(first));
+        assert_eq!(find_time(history, &index, partition, from, time).await, Ok(first));
 
-        let newest = history.newest(&index, partition, from..Offset(u64::MAX)).await.unwrap();
+        let newest = find_newest(history, &index, partition, from..Offset(u64::MAX)).await.unwrap();
         let whole = &rest[usize::from(rest[0].base < from)..];
         for candidates in [rest, whole] {
             let best = candidates.iter().rev().max_by_key(|extent| extent.max_timestamp);
@@ -203,7 +204,7 @@ async fn check_lookups(world: &World, partition: PartitionId, rng: &mut StdRng) 
         let keep = rng.random_range(1..4000);
         let keeps_enough = |at: &usize| rest[*at..].iter().map(|e| e.bytes).sum::<u64>() >= keep;
         let expected = (0..rest.len()).rfind(keeps_enough).map_or(from, |at| rest[at].base);
-        let found = history.start_for_size(&index, partition, from, keep).await;
+        let found = start_for_size(history, &index, partition, from, keep).await;
         assert_eq!(found.unwrap().start, expected.max(from));
     }
 }

@@ -1,8 +1,9 @@
-//! The tier's promises, held against a plain list of what was sealed.
+//! The promises of sealed history, held against a plain list of what was sealed.
 
 mod clients;
 mod damage;
 mod deletion;
+mod formats;
 mod retention;
 mod sealing;
 mod throttling;

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use weir_bucket::*;
 use weir_index::*;
 use weir_types::*;
 
@@ -67,7 +68,8 @@ async fn the_start_is_the_first_record_that_both_time_and_size_would_keep() {
             let (index, keep) = (Uncached(&world.bucket), Keep { since, bytes });
             let mut start = Offset(from as u64);
             for _ in 0..2 {
-                let rough = world.history.front(&index, partition(1), start, keep).await.unwrap();
+                let rough =
+                    find_front(&world.history, &index, partition(1), start, keep).await.unwrap();
                 let exact = rough.exact(&world.bucket).await.unwrap();
                 assert!(start <= rough.start && rough.start <= exact.start);
                 start = exact.start;
@@ -102,7 +104,8 @@ async fn a_record_with_no_timestamp_is_kept_for_as_long_as_one_of_the_time_that_
 
     for (since, start) in [(arrived, 0), (Timestamp(arrived.0 + 1), 1)] {
         let (index, keep) = (Uncached(&world.bucket), Keep { since: Some(since), bytes: None });
-        let front = world.history.front(&index, partition(1), Offset(0), keep).await.unwrap();
+        let front =
+            find_front(&world.history, &index, partition(1), Offset(0), keep).await.unwrap();
         assert_eq!(front.exact(&world.bucket).await.unwrap().start, Offset(start));
     }
 }
@@ -114,7 +117,7 @@ async fn an_extent_is_read_only_if_the_start_may_fall_inside_and_is_believed_onl
     let index = Uncached(&world.bucket);
     let front = |since| {
         let keep = Keep { since: Some(Timestamp(since)), bytes: None };
-        world.history.front(&index, partition(1), Offset(0), keep)
+        find_front(&world.history, &index, partition(1), Offset(0), keep)
     };
     assert_eq!(front(12).await.unwrap().unread_bytes(), None);
 

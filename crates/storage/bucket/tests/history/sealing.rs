@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::Instant;
+use weir_bucket::*;
 use weir_index::*;
 use weir_types::*;
 
@@ -142,7 +143,7 @@ async fn offsets_are_dense_but_for_a_declared_hole() {
     world.history.record(seal, |_, _| Some(resumed)).unwrap();
     let fold = world.next_fold(SHARD).await.unwrap();
     world.history.fold(fold).unwrap();
-    let found = world.history.locate(&Uncached(&world.bucket), scans, Offset(77)).await.unwrap();
+    let found = locate(&world.history, &Uncached(&world.bucket), scans, Offset(77)).await.unwrap();
     assert_eq!(found[0].base, resumed);
 
     let gap = Problem::Gap { partition: scans, from: Offset(2), until: resumed };

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, sleep_until};
+use weir_bucket::*;
 use weir_index::*;
 use weir_types::*;
 
@@ -58,10 +59,10 @@ async fn seal(bucket: &dyn Bucket, window: &UploadWindow, shard: u16, number: u6
         FinishedRun { partition, retention_class: 0, chunks: vec![chunk(partition, Offset(0), 0)] }
     };
     let range = World::new(0).next_range(ShardId(shard));
-    let upload = Upload::new(range, Default::default(), Attempt(number), window);
+    let upload = &mut Upload::new(range, Default::default(), Attempt(number));
     loop {
         let layout = Layout::new((0..TOPICS).map(run).collect(), None);
-        match upload.run(bucket, layout, Bytes::new()).await {
+        match run_upload(bucket, window, upload, layout, Bytes::new()).await {
             Ok(seal) => return seal,
             Err(_) => sleep(Duration::from_millis(500)).await,
         }
@@ -144,8 +145,10 @@ async fn an_object_that_landed_is_not_sent_again_though_the_answer_was_lost() {
 #[tokio::test(start_paused = true)]
 async fn an_upload_that_is_run_again_with_other_bytes_is_not_taken_for_done() {
     let (bucket, range) = (bucket(Faults::default()), World::new(0).next_range(SHARD));
-    let upload = Upload::new(range, Term(1), Attempt(1), &UploadWindow::default());
-    let run = |state| upload.run(&bucket, Layout::new(Vec::new(), None), Bytes::from(state));
+    let (window, upload) = (UploadWindow::default(), &mut Upload::new(range, Term(1), Attempt(1)));
+    let mut run = async |state: &'static str| {
+        run_upload(&bucket, &window, upload, Layout::new(Vec::new(), None), state.into()).await
+    };
     assert!(run("one").await.is_ok());
     assert_eq!(run("two").await, Err(BucketError::AlreadyExists));
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use weir_bucket::*;
 use weir_index::*;
 use weir_types::*;
 

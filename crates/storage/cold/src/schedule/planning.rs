@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
+use weir_bucket::locate;
 use weir_index::{Extent, History, ReadFailure};
 use weir_types::{Offset, PartitionId};
 
@@ -29,7 +30,7 @@ impl Schedule {
         {
             return;
         }
-        match read.history.locate(pages, partition, from).now_or_never() {
+        match locate(&read.history, pages, partition, from).now_or_never() {
             Some(Ok(extents)) => cursor.extend_plan(&extents, longest),
             Some(Err(failure)) => cursor.lookup = LookupState::Failed(failure),
             // A page of the index is not worth a GET until the cursor itself is about to need it.

@@ -10,8 +10,9 @@ use futures::future::{join, join_all};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
+use weir_bucket::{Faults, MemoryBucket};
 use weir_cold::{ColdConfig, ColdError};
-use weir_index::{Faults, MemoryBucket, ReadFailure};
+use weir_index::ReadFailure;
 use weir_types::{Offset, RecordTime, Timestamp};
 
 use crate::sealed::{Sealed, partition, time_of};

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_index::{Attempt, Bucket, Chunk, FinishedRun, History, Layout, RangeName, fold, upload};
+use weir_bucket::{Bucket, fold, upload};
+use weir_index::{Attempt, Chunk, FinishedRun, History, Layout, RangeName};
 use weir_types::*;
 
 pub const RECORDS_A_BATCH: u64 = 2;

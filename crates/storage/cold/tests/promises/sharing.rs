@@ -5,8 +5,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use weir_bucket::Faults;
 use weir_cold::{ColdConfig, ConsumerId};
-use weir_index::{FANOUT, Faults};
+use weir_index::FANOUT;
 use weir_types::{Offset, PartitionId};
 
 use crate::sealed::partition;

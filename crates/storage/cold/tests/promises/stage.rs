@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
+use weir_bucket::{Faults, MemoryBucket};
 use weir_cold::{ColdConfig, ColdError, ColdReader, ConsumerId};
-use weir_index::{Faults, History, Kind, MemoryBucket, ObjectKey};
+use weir_index::{History, Kind, ObjectKey};
 use weir_types::{Offset, PartitionId, batches};
 
 use crate::sealed::{RECORDS_A_BATCH, Sealed, batch, partition};

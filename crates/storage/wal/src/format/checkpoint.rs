@@ -6,10 +6,10 @@
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
+use weir_log::Checkpoint;
 use weir_types::format::encode;
 use weir_types::{LogId, Position};
 
-use crate::Checkpoint;
 use crate::format::entry;
 use crate::format::frame::StreamId;
 use crate::format::manifest::LiveRange;

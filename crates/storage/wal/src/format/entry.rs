@@ -9,12 +9,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use weir_log::{Entry, EntryKind};
 use weir_types::{LogIndex, Position, Term, crc32c};
 
 use crate::format::envelope;
 use crate::format::frame::StreamId;
 use crate::format::manifest::LiveRange;
-use crate::{Entry, EntryKind};
 
 pub const HEADER: usize = 23;
 /// Of an index, a header stores enough to tell it from those of the 16 million entries before it.

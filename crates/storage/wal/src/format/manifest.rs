@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use weir_log::{CleanStop, OwnDisk, Registry, Standing, Vote};
 use weir_types::format::{Decoded, decode_versioned, encode_versioned};
 use weir_types::{BootId, ClusterVersion, LogId, LogIndex, Medium, Position};
 
 use crate::format::entry::SparseIndexEntry;
 use crate::format::frame::{SegmentId, StreamId, WriteNumber};
 use crate::format::outline::Outline;
-use crate::{CleanStop, OwnDisk, Registry, Standing, Vote};
 
 #[derive(Clone, Debug, Default)]
 pub struct Manifest {

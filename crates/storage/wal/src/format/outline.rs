@@ -4,9 +4,8 @@
 //! entry it was (Alagappan et al., "Protocol-Aware Recovery", FAST '18, §3.3).
 
 use bytes::Bytes;
+use weir_log::{Entry, EntryKind};
 use weir_types::{LogIndex, Position};
-
-use crate::{Entry, EntryKind};
 
 #[derive(Clone, Debug, Default)]
 pub struct Outline {

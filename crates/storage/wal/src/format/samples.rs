@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use weir_log::*;
 use weir_types::format::encode;
 use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::*;

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use weir_log::{Change, CleanStop, Entry, EntryKind, Recovered};
 use weir_types::{BootId, BrokerId, ClusterVersion, LogId, LogIndex};
 
 use self::relocation::Relocation;
@@ -22,7 +23,7 @@ use crate::format::frame::StreamId;
 use crate::format::manifest::{LiveRange, ReplicaMetadata};
 use crate::recovery::{self, Recovery};
 use crate::writer::SegmentWriter;
-use crate::{Change, CleanStop, Disk, Entry, EntryKind, LogError, LogReader, Recovered, space};
+use crate::{Disk, LogError, LogReader, space};
 
 /// How much of the waiting checkpoints rides along with a write, and how much a step of `tidy`
 /// writes.

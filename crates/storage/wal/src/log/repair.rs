@@ -3,12 +3,13 @@
 //! Invariant: a repair writes only over the entries that it is given, and changes no metadata. So
 //! the rest of the log stays, and a crash in the middle leaves no more damage than there was.
 
+use weir_log::Entry;
 use weir_types::{LogId, LogIndex};
 
 use super::Log;
+use crate::LogError;
 use crate::format::entry::{self, SparseIndexEntry};
 use crate::format::manifest::LiveRange;
-use crate::{Entry, LogError};
 
 impl Log {
     pub(super) fn repair(&mut self, log: LogId, mut entries: &[Entry]) -> Result<(), LogError> {

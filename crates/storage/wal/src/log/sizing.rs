@@ -1,9 +1,11 @@
 //! Keeps the log at the size that `space` wants, and says what fits in it.
 
+use weir_log::Space;
+
 use super::Log;
 use crate::LogError;
 use crate::format::manifest::LiveRange;
-use crate::space::{LiveBytes, Space, WORKING_SEGMENTS};
+use crate::space::{LiveBytes, WORKING_SEGMENTS};
 
 impl Log {
     /// Whoever writes must keep within this. It changes with every `write` and `tidy`.

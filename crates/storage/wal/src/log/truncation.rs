@@ -6,14 +6,15 @@
 //!
 //! Invariant: entries are let go of only once the whole checkpoint that covers them has been put.
 
+use weir_log::Checkpoint;
 use weir_types::{LogId, Position};
 
 use super::{Log, relocation};
+use crate::LogError;
 use crate::format::checkpoint::{PartialState, PendingCheckpoint};
 use crate::format::entry::SparseIndexEntry;
 use crate::format::manifest::ReplicaMetadata;
 use crate::format::outline::Outline;
-use crate::{Checkpoint, LogError};
 
 impl Log {
     pub(super) fn truncate(&mut self, log: LogId, checkpoint: &Checkpoint) {

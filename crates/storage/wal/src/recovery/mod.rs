@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
+use weir_log::{Checkpoint, Damage, Recovered};
 use weir_types::format::decode;
 use weir_types::{BrokerId, ClusterVersion, LogId};
 
@@ -23,7 +24,7 @@ use crate::format::manifest::{Manifest, ReplicaMetadata};
 use crate::mark::{self, Mark};
 use crate::volume::Volume;
 use crate::writer::Resume;
-use crate::{Checkpoint, Damage, Disk, LogConfig, LogError, Recovered};
+use crate::{Disk, LogConfig, LogError};
 
 type Surveys = BTreeMap<StreamId, Survey>;
 

@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
+use weir_log::{Damage, Entry, footprint};
 use weir_types::LogIndex;
 
 use crate::disk::LARGEST_READ;
@@ -10,7 +11,6 @@ use crate::format::entry::{self, Parsed, Parser, ParserInput, SparseIndexEntry};
 use crate::format::frame::Frame;
 use crate::format::manifest::LiveRange;
 use crate::volume::Volume;
-use crate::{Damage, Entry, footprint};
 
 pub struct Survey {
     live_range: LiveRange,

@@ -2,8 +2,8 @@
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_wal::Standing::{Current, Incomplete, Unproven};
-use weir_wal::{Damage, ReadError};
+use weir_log::Standing::{Current, Incomplete, Unproven};
+use weir_log::{Damage, ReadError};
 
 use super::standing::standings;
 use super::*;

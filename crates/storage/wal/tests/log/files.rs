@@ -3,7 +3,8 @@
 use std::sync::atomic::AtomicBool;
 
 use tempfile::TempDir;
-use weir_wal::{Disk, FileDisk, LogError, ReadError, Standing};
+use weir_log::{ReadError, Standing};
+use weir_wal::{Disk, FileDisk, LogError};
 
 use super::*;
 

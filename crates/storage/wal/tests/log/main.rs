@@ -16,12 +16,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote};
 use weir_types::{
     BootId, BrokerId, ClusterVersion, Incarnation, LogId, LogIndex, Position, ShardId, Term,
 };
-use weir_wal::{
-    Change, Checkpoint, Entry, EntryKind, Log, LogConfig, Membership, MemoryDisk, Recovered, Vote,
-};
+use weir_wal::{Log, LogConfig, MemoryDisk};
 
 const A: LogId = LogId::Catalog;
 const B: LogId = LogId::Shard(ShardId(1), Incarnation(0));

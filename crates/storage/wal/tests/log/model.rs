@@ -7,7 +7,8 @@ use std::rc::Rc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_wal::{Damage, DiskImage, LogError, Standing, footprint, quota_pool};
+use weir_log::{Damage, Standing, footprint, quota_pool};
+use weir_wal::{DiskImage, LogError};
 
 use super::*;
 

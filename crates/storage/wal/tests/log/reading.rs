@@ -3,7 +3,8 @@
 use std::io;
 use std::sync::Mutex;
 
-use weir_wal::{Damage, Disk, DiskFile, LogError, ReadError};
+use weir_log::{Damage, ReadError};
+use weir_wal::{Disk, DiskFile, LogError};
 
 use super::*;
 

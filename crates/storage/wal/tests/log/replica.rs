@@ -1,6 +1,7 @@
 //! What each change does to one replica's log.
 
-use weir_wal::{DiskId, LogError, OwnDisk, ReadError, Registration, footprint};
+use weir_log::{DiskId, OwnDisk, ReadError, Registration, footprint};
+use weir_wal::LogError;
 
 use super::*;
 

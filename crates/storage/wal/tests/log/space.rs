@@ -1,6 +1,7 @@
 //! The log keeps within its capacity (I11), and takes no more of it than it needs.
 
-use weir_wal::{LogError, Standing, footprint, quota_pool};
+use weir_log::{Standing, footprint, quota_pool};
+use weir_wal::LogError;
 
 use super::*;
 

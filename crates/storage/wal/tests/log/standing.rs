@@ -1,7 +1,8 @@
 //! When a replica may trust its disk (I12, P9).
 
-use weir_wal::Standing::{self, Current, Incomplete, Unproven};
-use weir_wal::{CleanStop, DiskId, LogError, OwnDisk, Registration};
+use weir_log::Standing::{self, Current, Incomplete, Unproven};
+use weir_log::{CleanStop, DiskId, OwnDisk, Registration};
+use weir_wal::LogError;
 
 use super::*;
 

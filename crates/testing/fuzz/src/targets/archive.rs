@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use tokio::runtime::Runtime;
-use weir_catalog::{Command, restore};
-use weir_index::MemoryBucket;
+use weir_archive::restore;
+use weir_bucket::MemoryBucket;
+use weir_catalog::Command;
 use weir_types::{BootId, crc32c};
 
 use crate::Target;

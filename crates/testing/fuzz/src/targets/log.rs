@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use weir_log::*;
 use weir_types::*;
 use weir_wal::*;
 

@@ -2,6 +2,7 @@
 
 use prost::Message;
 use tokio::runtime::Runtime;
+use weir_bucket::*;
 use weir_index::*;
 use weir_proto::tier as proto;
 use weir_proto::tier::contents::Parts;
@@ -138,10 +139,10 @@ impl Target for Objects {
 async fn read_all(bucket: &MemoryBucket, history: &History, key: ObjectKey) -> bool {
     if matches!(key.kind, Kind::Index(_)) {
         let index = Uncached(bucket);
-        let _ = history.locate(&index, SCANS, Offset(3)).await;
-        let _ = history.newest(&index, SCANS, Offset(1)..Offset(9)).await;
-        let keep = weir_index::Keep { since: Some(Timestamp(15)), bytes: Some(200) };
-        if let Ok(front) = history.front(&index, SCANS, Offset(0), keep).await {
+        let _ = locate(history, &index, SCANS, Offset(3)).await;
+        let _ = find_newest(history, &index, SCANS, Offset(1)..Offset(9)).await;
+        let keep = weir_bucket::Keep { since: Some(Timestamp(15)), bytes: Some(200) };
+        if let Ok(front) = find_front(history, &index, SCANS, Offset(0), keep).await {
             let _ = front.exact(bucket).await;
         }
         let _ = sweep(bucket, history, SHARD, &|_| Some(Offset(3)), 4).await;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use weir_group::{Committed, GroupChange};
+use weir_log::{Entry, EntryKind};
 use weir_shard::{Shard, ShardCommand};
 use weir_types::*;
-use weir_wal::{Entry, EntryKind};
 
 use crate::Target;
 use crate::brokers::SCANS;

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use weir_index::Faults;
+use weir_bucket::Faults;
 
 use super::Strike;
 use crate::bucket::healthy;

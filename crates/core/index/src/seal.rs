@@ -1,0 +1,82 @@
+//! The [`Upload`] that a leader asks for, and the [`Seal`] that comes of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_types::{Term, Timestamp};
+
+use crate::{Attempt, BucketError, Extent, Kind, ObjectRef, RangeName, Table};
+
+/// An uploaded range, for the catalog to record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Seal {
+    pub range: RangeName,
+    /// Of the range's last entry.
+    pub last_term: Term,
+    pub checkpoint: ObjectRef,
+    /// All that the shard had acknowledged by this time is in this range or an earlier one. Only
+    /// the leader that proposed the cut knows it.
+    pub cut_at: Option<Timestamp>,
+    pub table: Arc<Table>,
+}
+
+impl Seal {
+    /// Sorted by partition and offset.
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.table.extents()
+    }
+
+    /// The data objects.
+    pub fn objects(&self) -> &[ObjectRef] {
+        self.table.objects()
+    }
+}
+
+/// One attempt at one range. After an error it can be run again, and goes on where it was.
+#[derive(Clone, Debug)]
+pub struct Upload {
+    pub range: RangeName,
+    pub last_term: Term,
+    pub attempt: Attempt,
+    /// Its place in the broker's queue of uploads, which it gets at its first run and then keeps.
+    pub rank: Option<u64>,
+    pub progress: Progress,
+}
+
+impl Upload {
+    pub fn new(range: RangeName, last_term: Term, attempt: Attempt) -> Self {
+        Self { range, last_term, attempt, rank: None, progress: Progress::default() }
+    }
+}
+
+/// So many bytes are to leave evenly, over so long.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pace {
+    pub bytes: u64,
+    pub over: Duration,
+}
+
+/// What an upload's runs have learned about its objects. Only the next run looks inside.
+#[derive(Clone, Debug, Default)]
+pub struct Progress {
+    /// An object is absent until a PUT of it has ended in some other way than a refusal.
+    pub fates: BTreeMap<Kind, Fate>,
+    /// Puts PUTs and listings in order.
+    pub ticks: u64,
+    pub last_listing: Option<UploadListing>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fate {
+    /// Its PUT got no answer, at this tick.
+    UnknownSince(u64),
+    Landed(ObjectRef),
+}
+
+/// Which of an upload's keys the bucket had, when it was asked at the tick `began`.
+#[derive(Clone, Debug)]
+pub struct UploadListing {
+    pub began: u64,
+    pub keys: Result<BTreeSet<String>, BucketError>,
+}

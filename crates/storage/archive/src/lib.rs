@@ -1,0 +1,36 @@
+//! The catalog's copy in the bucket, and the work that rests on it.
+//!
+//! On the catalog's leader, [`maintain`] writes the archive and does the bucket's housekeeping. With no
+//! broker at all, [`restore`] rebuilds the catalog from there and [`verify`] audits what it names.
+//! What a slot holds, and the archive's invariant, are in `weir-catalog`'s module `archive`.
+//!
+//! | subject | modules |
+//! |---|---|
+//! | the archive's objects | `store`, `replay`, `ownership` |
+//! | the way to the bucket | `maintenance` |
+//! | the way back | `restore`, `roll_call`, `heartbeat`, `survivor`, `verify` |
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod heartbeat;
+mod maintenance;
+mod ownership;
+mod replay;
+mod restore;
+mod roll_call;
+#[cfg(test)]
+mod samples;
+mod store;
+mod survivor;
+mod verify;
+
+pub use heartbeat::{BucketHeartbeat, LATELY};
+pub use maintenance::{LocalBroker, MaintenanceConfig, maintain};
+pub use ownership::check_holds_archive;
+pub use restore::{
+    archived_catalog, check_not_lately_running, check_not_running, check_unused, claim_unused,
+    rehearse_restore, restore,
+};
+pub use roll_call::{ROLL_CALL_LASTS, RollCall};
+pub use survivor::revive;
+pub use verify::{Report, verify};

@@ -1,0 +1,12 @@
+//! The promises of the catalog and its archive, shown on a bucket in memory with time paused.
+
+mod archive;
+mod cluster;
+mod deletion;
+mod disaster;
+mod formats;
+mod moves;
+mod ownership;
+mod revival;
+mod storm;
+mod verify;

@@ -1,0 +1,47 @@
+//! The bucket's client, and every request that Weir makes about sealed records.
+//!
+//! What the objects hold, and the index over them, are `weir-index`'s.
+//!
+//! | subject | modules |
+//! |---|---|
+//! | the way there | `client` |
+//! | writing | `upload`, `landings`, `fold`, `store` |
+//! | reading | `lookup`, `pages`, `read` |
+//! | letting go | `front`, `sweep`, `listing`, `orphan` |
+//! | checking it all | `audit` |
+//!
+//! Nothing here spawns a task, or reads a clock or randomness that it was not given, so that all
+//! but [`S3Bucket`] runs unchanged in the simulator.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod audit;
+mod client;
+mod fold;
+mod front;
+mod landings;
+mod listing;
+mod lookup;
+#[cfg(test)]
+mod ninety_days;
+mod orphan;
+mod pages;
+mod read;
+mod store;
+mod sweep;
+mod upload;
+
+pub use audit::{Audit, Problem, audit};
+pub use client::{
+    Bucket, BucketConfig, BucketCounts, Faults, KEYS_PER_DELETE, LISTING_PAGE, Listed,
+    MemoryBucket, Pacer, S3Bucket, UploadWindow, probe, retry,
+};
+pub use fold::fold;
+pub use front::{DownloadedFront, Front, Keep, find_front};
+pub use listing::Listing;
+pub use lookup::{SizedStart, find_newest, find_time, locate, start_for_size};
+pub use orphan::{Judge, ObjectStatus};
+pub use pages::{IndexSource, Uncached, read_page};
+pub use read::{download_checkpoint, read_extent, read_once};
+pub use sweep::{Starts, Sweep, sweep};
+pub use upload::{run_upload, upload};

@@ -1,0 +1,145 @@
+//! Searches a partition's history by offset, time or size.
+//!
+//! Each search starts from the partition's extents in the catalog, and opens only a pointer that
+//! must hold the answer: one page a level, so three at most. It takes more only when `from` falls
+//! inside a pointer whose highest timestamp lies before it, or a partition has left a shard and
+//! come back.
+//!
+//! Invariant: a page that cannot be read fails the search. It is never passed over (I9).
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use weir_index::{Extent, History, ReadFailure};
+use weir_types::{Offset, PartitionId, Timestamp};
+
+use crate::IndexSource;
+
+/// Where a limit on size puts a partition's start, as nearly as the index can say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SizedStart {
+    pub start: Offset,
+    /// How many of the first bytes of the extent there are not needed to make up the size.
+    pub surplus: u64,
+}
+
+/// The first extent that ends after `offset`, and as many of those that follow as are known
+/// without another read. It begins after `offset` only across a hole. There are none only at
+/// or past the sealed end.
+pub async fn locate(
+    history: &History,
+    index: &dyn IndexSource,
+    partition: PartitionId,
+    offset: Offset,
+) -> Result<Vec<Extent>, ReadFailure> {
+    if offset < swept(history, partition) {
+        return Err(ReadFailure::Released(partition, offset));
+    }
+    search(history, index, partition, |extent| extent.end > offset).await
+}
+
+/// The first extent that ends after `from` and has a timestamp of `time` or later. If it
+/// begins before `from` and has no such record from there on, ask again from its end.
+pub async fn find_time(
+    history: &History,
+    index: &dyn IndexSource,
+    partition: PartitionId,
+    from: Offset,
+    time: Timestamp,
+) -> Result<Option<Extent>, ReadFailure> {
+    let from = from.max(swept(history, partition));
+    let matches = |extent: &Extent| extent.end > from && extent.max_timestamp >= time;
+    Ok(search(history, index, partition, matches).await?.first().copied())
+}
+
+/// At most three extents, one of which has the first record with the highest timestamp among
+/// `offsets`. There are several when a bound falls inside an extent that may have it.
+pub async fn find_newest(
+    history: &History,
+    index: &dyn IndexSource,
+    partition: PartitionId,
+    offsets: Range<Offset>,
+) -> Result<Vec<Extent>, ReadFailure> {
+    let from = offsets.start.max(swept(history, partition));
+    let mut frontier: Vec<Extent> = top_extents(history, partition).collect();
+    let mut found = Vec::new();
+    loop {
+        frontier.retain(|extent| extent.end > from && extent.base < offsets.end);
+        frontier.sort_by_key(|extent| (extent.max_timestamp, Reverse(extent.base)));
+        let Some(best) = frontier.pop() else { return Ok(found) };
+        if best.is_pointer() {
+            frontier.extend(index.page(&best).await?.iter());
+            continue;
+        }
+        found.push(best);
+        if best.base >= from && best.end <= offsets.end {
+            return Ok(found);
+        }
+    }
+}
+
+/// The latest start of an extent that leaves at least `keep_bytes` of sealed records.
+pub async fn start_for_size(
+    history: &History,
+    index: &dyn IndexSource,
+    partition: PartitionId,
+    start: Offset,
+    keep_bytes: u64,
+) -> Result<SizedStart, ReadFailure> {
+    let start = start.max(swept(history, partition));
+    let mut frontier: Vec<Extent> = top_extents(history, partition).collect();
+    frontier.sort_by_key(|extent| extent.end);
+    let (mut kept_from, mut kept) = (history.sealed_end(partition), 0);
+    while kept < keep_bytes {
+        let Some(last) = frontier.pop().filter(|last| last.end > start) else {
+            return Ok(SizedStart { start, surplus: 0 });
+        };
+        // A pointer spans the offsets that the partition spent on other shards in between.
+        let is_interleaved = frontier.last().is_some_and(|before| before.end > last.base);
+        if last.is_pointer() && (last.bytes > keep_bytes - kept || is_interleaved) {
+            frontier.extend(index.page(&last).await?.iter());
+            frontier.sort_by_key(|extent| extent.end);
+        } else {
+            kept_from = last.base;
+            kept = kept.saturating_add(last.bytes);
+        }
+    }
+    Ok(SizedStart { start: kept_from.max(start), surplus: kept - keep_bytes })
+}
+
+/// The first extents that match, up to the next pointer that does. A pointer must match
+/// whenever something under it does.
+async fn search(
+    history: &History,
+    index: &dyn IndexSource,
+    partition: PartitionId,
+    matches: impl Fn(&Extent) -> bool,
+) -> Result<Vec<Extent>, ReadFailure> {
+    let mut frontier: Vec<Extent> = top_extents(history, partition).filter(&matches).collect();
+    loop {
+        frontier.sort_by_key(|extent| extent.base);
+        match frontier.iter().position(Extent::is_pointer) {
+            Some(0) => {
+                let page = index.page(&frontier.remove(0)).await?;
+                frontier.extend(page.iter().copied().filter(&matches));
+            }
+            Some(pointer) => {
+                frontier.truncate(pointer);
+                return Ok(frontier);
+            }
+            None => return Ok(frontier),
+        }
+    }
+}
+
+/// What the roots hold of the partition: its newest extents, and pointers to the rest.
+fn top_extents(history: &History, partition: PartitionId) -> impl Iterator<Item = Extent> {
+    let roots =
+        history.holdings_of(partition).iter().flat_map(|holding| history.roots(holding.shard));
+    roots.flat_map(move |root| root.table.extents_of(partition))
+}
+
+/// Below this the index has gaps, and points at objects that are gone.
+fn swept(history: &History, partition: PartitionId) -> Offset {
+    history.holdings_of(partition).iter().map(|holding| holding.swept).max().unwrap_or_default()
+}

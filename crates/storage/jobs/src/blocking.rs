@@ -1,0 +1,64 @@
+//! Runs the jobs that block their thread: reads of the log, and encoding that takes long.
+
+use weir_catalog::Catalog;
+use weir_log::{Entry, ReadError};
+use weir_node::job::{BlockingJob, Done, Finished, ForLeader, ForRevival, ReadBackError};
+use weir_types::{LogId, LogIndex};
+use weir_wal::LogReader;
+
+const READ_BACK_STEP: usize = 4 << 20;
+
+pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
+    match job {
+        BlockingJob::Entries { log, id, from, through, max_bytes } => {
+            Done(log, Finished::Entries(id, reader.read(log, from, through, max_bytes)))
+        }
+        BlockingJob::ReadBack { log, term, range } => {
+            let to = range.to;
+            let contents = range.run(|from| Ok(reader.read(log, from, to, READ_BACK_STEP)?));
+            Done(log, Finished::ForLeader(term, ForLeader::ReadBack { to, contents }))
+        }
+        BlockingJob::Salvage { log, range } => {
+            let through = range.through;
+            let range = range.run(|from| read_up_to_damage(reader, log, from, through));
+            Done(log, Finished::ForRevival(ForRevival::Read(range)))
+        }
+        BlockingJob::Scrub { log, from, bytes } => {
+            Done(log, Finished::Scrubbed(reader.scrub(log, from, bytes)))
+        }
+        BlockingJob::TouchSlab { log, term, order } => {
+            Done(log, Finished::ForLeader(term, ForLeader::Slab(order.fill())))
+        }
+        BlockingJob::EncodeCheckpoint { log, checkpoint } => {
+            // It keeps its bytes, for the upload and the truncation that will want them.
+            checkpoint.bytes();
+            Done(log, Finished::CheckpointEncoded)
+        }
+        BlockingJob::DecodeCatalog { at, state } => {
+            let catalog = Catalog::decode(&state)
+                .unwrap_or_else(|error| panic!("the catalog's checkpoint is {error}"));
+            Done(LogId::Catalog, Finished::CatalogDecoded(at, Box::new(catalog)))
+        }
+        BlockingJob::Free(bytes) => {
+            drop(bytes);
+            Done(LogId::Catalog, Finished::Freed)
+        }
+        BlockingJob::EncodeCatalog { at, catalog } => {
+            Done(LogId::Catalog, Finished::CatalogEncoded(at, catalog.encode()))
+        }
+    }
+}
+
+/// No entries if the first is damaged. A read of several may fail for the sake of a later one.
+fn read_up_to_damage(
+    reader: &LogReader,
+    log: LogId,
+    from: LogIndex,
+    through: LogIndex,
+) -> Result<Vec<Entry>, ReadBackError> {
+    let entries = reader.read(log, from, through, READ_BACK_STEP);
+    match entries.or_else(|_| reader.read(log, from, from, READ_BACK_STEP)) {
+        Err(ReadError::Damaged { .. }) => Ok(Vec::new()),
+        entries => Ok(entries?),
+    }
+}

@@ -1,0 +1,84 @@
+//! Makes the requests by which a broker learns whether its bucket is the cluster's (I13), and those
+//! that show `weir restore` that it is running.
+
+use weir_archive::{BucketHeartbeat, RollCall, check_holds_archive};
+use weir_bucket::{Bucket, retry};
+use weir_catalog::{ArchiveError, Catalog};
+use weir_index::BucketError;
+use weir_node::job::{CheckJob, Checked, Marker};
+use weir_types::Timestamp;
+
+pub(crate) async fn run(job: CheckJob, bucket: &dyn Bucket, wall: Timestamp) -> Checked {
+    match job {
+        CheckJob::Own(catalog, marker) => Checked::Own(check_own(bucket, &catalog, marker).await),
+        CheckJob::Peer(question) => {
+            Checked::Peer(question, has_marker(bucket, question.marker).await.ok())
+        }
+        CheckJob::DeleteEarlierMarkers(marker) => {
+            // The next process tries again.
+            let _ = delete_earlier_markers(bucket, marker).await;
+            Checked::MarkersDeleted
+        }
+        CheckJob::AnswerRollCall { cluster, generation, me } => {
+            let roll_call = RollCall(cluster, generation);
+            Checked::RollCall { is_in_reach: roll_call.answer(bucket, me).await.is_ok() }
+        }
+        CheckJob::Heartbeat { cluster, generation, me, may_delete } => {
+            let heartbeat = BucketHeartbeat { cluster, generation, broker: me, at: wall };
+            let is_written = heartbeat.write(bucket).await.is_ok();
+            if is_written && may_delete {
+                // The next heartbeat tries again.
+                let _ = heartbeat.delete_expired(bucket).await;
+            }
+            Checked::Heartbeat { is_written }
+        }
+    }
+}
+
+/// In this order, so that nothing is written to a bucket that is plainly not the cluster's.
+async fn check_own(
+    bucket: &dyn Bucket,
+    catalog: &Catalog,
+    marker: Option<Marker>,
+) -> Result<(), ArchiveError> {
+    check_holds_archive(bucket, catalog).await?;
+    if let Some(marker) = marker {
+        write_marker(bucket, marker).await?;
+    }
+    Ok(())
+}
+
+async fn write_marker(bucket: &dyn Bucket, marker: Marker) -> Result<(), BucketError> {
+    let key = key_of(marker);
+    let note = || vec!["A broker shows the others that it uses this bucket.\n".into()];
+    match retry(|| bucket.create(&key, note())).await {
+        Err(BucketError::AlreadyExists) => Ok(()),
+        outcome => outcome,
+    }
+}
+
+async fn has_marker(bucket: &dyn Bucket, marker: Marker) -> Result<bool, BucketError> {
+    let key = key_of(marker);
+    match retry(|| bucket.get(&key, None)).await {
+        Err(BucketError::NotFound) => Ok(false),
+        found => found.map(|_| true),
+    }
+}
+
+/// Deletes those that the broker's earlier processes wrote.
+async fn delete_earlier_markers(bucket: &dyn Bucket, marker: Marker) -> Result<(), BucketError> {
+    let directory = directory_of(marker);
+    let listed = retry(|| bucket.list(&directory, None)).await?;
+    let mut keys = Vec::from_iter(listed.into_iter().map(|listed| listed.key));
+    let is_a_boot_id = |name: &str| name.len() == 16 && u64::from_str_radix(name, 16).is_ok();
+    keys.retain(|key| *key != key_of(marker) && is_a_boot_id(&key[directory.len()..]));
+    if keys.is_empty() { Ok(()) } else { retry(|| bucket.delete(&keys)).await }
+}
+
+fn directory_of(marker: Marker) -> String {
+    format!("markers/c{}/{}/", marker.cluster, marker.broker)
+}
+
+fn key_of(marker: Marker) -> String {
+    format!("{}{:016x}", directory_of(marker), marker.boot_id.0)
+}
