@@ -1,6 +1,6 @@
 """The cluster version: it rises only when every broker knows it, and then keeps older builds out.
 
-`tuning.newest_version` makes this build act as the one before it.
+`tuning.newest_version` makes this build act as one that knows only the first version.
 """
 
 import hashlib
@@ -14,7 +14,8 @@ import pytest
 from cluster import SMALL_LOG, wait_until, weir
 from traffic import Topic
 
-OLD = "--set=tuning.newest_version=0"
+OLD_VERSION = 1
+OLD = f"--set=tuning.newest_version={OLD_VERSION}"
 NEW = "--set=tuning.newest_version=999"
 
 
@@ -35,6 +36,10 @@ def refusal_to_start(broker, *flags):
     return ran.stderr
 
 
+def is_new(broker):
+    return broker["knows_version"] > OLD_VERSION
+
+
 def digest(folder):
     return {file.name: hashlib.sha256(file.read_bytes()).digest() for file in folder.iterdir()}
 
@@ -42,7 +47,7 @@ def digest(folder):
 @pytest.fixture
 def old_cluster(start_cluster):
     cluster = start_cluster(OLD, settings=SMALL_LOG)
-    assert cluster.status()["cluster_version"] == 0
+    assert cluster.status()["cluster_version"] == OLD_VERSION
     return cluster
 
 
@@ -67,16 +72,17 @@ def test_an_upgrade_is_finished_only_when_every_broker_knows_the_version(old_clu
 
         restart(last, NEW)
         restart(second, OLD)
-        cluster.wait_for_all(lambda seen: seen["brokers"][1]["knows_version"] == 0, "the rollback")
+        cluster.wait_for_all(lambda seen: not is_new(seen["brokers"][1]), "the rollback")
         second.kill()
         assert "broker 1 runs a build that knows" in finish(cluster, succeeds=False)
         second.restart()
         restart(second, NEW)
 
-        cluster.wait_for_all(lambda seen: seen["brokers"][1]["knows_version"], "the new build")
-        assert cluster.status()["cluster_version"] == 0
+        cluster.wait_for_all(lambda seen: is_new(seen["brokers"][1]), "the new build")
+        assert cluster.status()["cluster_version"] == OLD_VERSION
         newest = json.loads(finish(cluster))["to"]
-        cluster.wait_for_all(lambda seen: seen["cluster_version"] == newest > 0, "the new version")
+        assert newest > OLD_VERSION
+        cluster.wait_for_all(lambda seen: seen["cluster_version"] == newest, "the new version")
         topic.wait_for_progress()
     topic.check()
 
@@ -94,7 +100,7 @@ def test_a_build_that_is_too_old_for_its_disk_or_cluster_says_so_and_changes_not
 
     broker.wipe()
     assert "start this broker on a newer build" in refusal_to_start(broker, OLD)
-    assert cluster.status()["brokers"][2]["knows_version"] > 0
+    assert is_new(cluster.status()["brokers"][2])
 
     broker.restart()
     cluster.wait_in_sync()
@@ -105,7 +111,7 @@ def test_a_broker_that_missed_the_upgrade_cannot_be_rolled_back_once_it_has_hear
     cluster = old_cluster
     for broker in cluster.brokers:
         restart(broker, NEW)
-    cluster.wait_for_all(lambda seen: all(b["knows_version"] for b in seen["brokers"]), "them all")
+    cluster.wait_for_all(lambda seen: all(map(is_new, seen["brokers"])), "them all")
     absent = cluster.brokers[2]
     absent.kill()
     wait_until(lambda: cluster.status()["catalog"]["leader"] in (0, 1), "the catalog's leader")

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::Path;
 
 use prost::Message;
 use prost_types::field_descriptor_proto::Label;
@@ -64,6 +65,7 @@ fn every_field_belongs_to_a_cluster_version_and_none_has_ever_changed() {
     let (present, newest) = (Schema::present(), ClusterVersion::NEWEST.0);
     if std::env::var("WEIR_WRITE_FIXTURES").is_ok() {
         let lines: String = present.0.iter().map(|line| format!("{line}\n")).collect();
+        fs::create_dir_all(Path::new(&path_of(newest)).parent().unwrap()).unwrap();
         fs::write(path_of(newest), lines).unwrap();
     }
     let added = &present.0 - &Schema::of(newest).0;

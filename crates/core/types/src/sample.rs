@@ -1,7 +1,7 @@
 //! For tests: holds an encoding against the samples that are checked in under `fixtures/`.
 //!
-//! `WEIR_WRITE_FIXTURES=1` writes the samples of the newest cluster version. Those of a version that
-//! has been released never change (CONTRIBUTING.md).
+//! `WEIR_WRITE_FIXTURES=1` writes the samples of the newest cluster version: those that differ from
+//! the version before. Those of a version that has been released never change (CONTRIBUTING.md).
 
 #![expect(clippy::disallowed_methods, reason = "only tests come here")]
 
@@ -30,18 +30,30 @@ pub fn check_sample<T: Format<Proto: Message + Default>>(name: &str, value: &T) 
 /// Likewise for what is packed by hand. Returns every version's sample, for the caller to read.
 #[track_caller]
 pub fn check_sample_bytes(name: &str, bytes: &[u8]) -> Vec<Vec<u8>> {
+    let read = |version| fs::read(path_of(version, name)).ok();
+    let newest = ClusterVersion::NEWEST.0;
+    let mut stored: Vec<_> = (ClusterVersion::FIRST.0..newest).filter_map(read).collect();
     if std::env::var("WEIR_WRITE_FIXTURES").is_ok() {
-        let path = path_of(ClusterVersion::NEWEST.0, name);
-        fs::create_dir_all(path.parent().expect("it is in a folder")).expect("a writable checkout");
-        fs::write(path, bytes).expect("a writable checkout");
+        let is_as_before = stored.last().is_some_and(|before| before == bytes);
+        write(&path_of(newest, name), Some(bytes).filter(|_| !is_as_before));
     }
-    let versions = ClusterVersion::FIRST.0..=ClusterVersion::NEWEST.0;
-    let stored: Vec<_> = versions.filter_map(|it| fs::read(path_of(it, name)).ok()).collect();
+    stored.extend(read(newest));
     assert!(
         stored.last().is_some_and(|newest| newest == bytes),
         "the encoding of {name} has changed, so it needs a new cluster version: see CONTRIBUTING.md"
     );
     stored
+}
+
+/// `None` leaves no file there.
+fn write(path: &Path, bytes: Option<&[u8]>) {
+    let outcome = match bytes {
+        Some(bytes) => fs::create_dir_all(path.parent().expect("it is in a folder"))
+            .and_then(|()| fs::write(path, bytes)),
+        None if path.exists() => fs::remove_file(path),
+        None => Ok(()),
+    };
+    outcome.expect("a writable checkout");
 }
 
 fn path_of(version: u32, name: &str) -> PathBuf {
