@@ -29,6 +29,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod config;
 mod disk;
 mod error;
 mod format;
@@ -42,7 +43,8 @@ mod space;
 mod volume;
 mod writer;
 
+pub use config::LogConfig;
 pub use disk::{Disk, DiskFile, DiskImage, FileDisk, MemoryDisk};
 pub use error::LogError;
-pub use log::{Log, LogConfig};
+pub use log::Log;
 pub use reader::LogReader;

@@ -10,34 +10,16 @@
 use std::io;
 
 use bytes::Bytes;
-use weir_log::{Registration, Vote};
-use weir_types::{BrokerId, LogId, Position};
+use weir_types::{BrokerId, LogId};
 
 use crate::format::envelope;
 use crate::format::identity::DiskIdentity;
 use crate::format::manifest::{Manifest, ReplicaMetadata, WriteName};
+use crate::format::mark::{Mark, Marked};
 use crate::{Disk, LogError};
 
 /// A signal could tear a mark that is larger than one page.
 const PAGE: usize = 4096;
-
-pub struct Mark {
-    /// The secret of the disk's identity.
-    pub disk: u64,
-    pub write: WriteName,
-    /// The replicas whose logs were complete at that write.
-    pub complete: Vec<Marked>,
-    /// That write's manifest, encoded, in case it is damaged on the disk. Empty if it is too large.
-    pub manifest: Bytes,
-}
-
-pub struct Marked {
-    pub log: LogId,
-    pub proven: bool,
-    pub vote: Vote,
-    pub last: Position,
-    pub since: Registration,
-}
 
 /// Makes the mark name this write, whose manifest was written as `encoded`.
 pub fn advance(

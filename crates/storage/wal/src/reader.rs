@@ -5,8 +5,8 @@ use std::ops::Range;
 use weir_log::{Entry, ReadError, footprint};
 use weir_types::{LogId, LogIndex};
 
-use crate::format::entry::{self, Parsed, Parser, ParserInput, SparseIndexEntry};
-use crate::format::manifest::LiveRange;
+use crate::format::entry::{self, Parsed, Parser, ParserInput};
+use crate::format::live_range::{LiveRange, SparseIndexEntry};
 use crate::volume::Volume;
 
 /// A busy stream lies in small fragments among the others'. To read this much of theirs takes less

@@ -9,7 +9,7 @@ use weir_types::{LogId, LogIndex};
 
 use crate::LogReader;
 use crate::format::entry::{Parsed, Parser};
-use crate::format::manifest::LiveRange;
+use crate::format::live_range::LiveRange;
 
 impl LogReader {
     /// Checks entries from `from` on, until it has read about `bytes`. From index 0 it checks the

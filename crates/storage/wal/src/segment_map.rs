@@ -11,8 +11,8 @@ use weir_types::{LogId, LogIndex};
 
 use crate::DiskFile;
 use crate::disk::LARGEST_READ;
-use crate::format::entry::SparseIndexEntry;
 use crate::format::frame::{Frame, HEADER, SegmentId, StreamId};
+use crate::format::live_range::SparseIndexEntry;
 use crate::format::manifest::ReplicaMetadata;
 
 /// A fragment takes about 55 bytes. Beyond this many, a stream gets about one for each MiB of the

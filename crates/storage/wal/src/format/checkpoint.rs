@@ -12,7 +12,7 @@ use weir_types::{LogId, Position};
 
 use crate::format::entry;
 use crate::format::frame::StreamId;
-use crate::format::manifest::LiveRange;
+use crate::format::live_range::LiveRange;
 
 /// The start of a checkpoint's state, as far as it has been written.
 pub struct PartialState {

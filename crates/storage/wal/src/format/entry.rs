@@ -14,7 +14,7 @@ use weir_types::{LogIndex, Position, Term, crc32c};
 
 use crate::format::envelope;
 use crate::format::frame::StreamId;
-use crate::format::manifest::LiveRange;
+use crate::format::live_range::{LiveRange, SparseIndexEntry};
 
 pub const HEADER: usize = 23;
 /// Of an index, a header stores enough to tell it from those of the 16 million entries before it.
@@ -79,14 +79,6 @@ impl EntryHeader {
             data_checksum: fields.get_u32_le(),
         }
     }
-}
-
-/// Where an entry begins in its stream. A few are kept, as in Kafka's offset index. After a repair,
-/// some unused bytes may come first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SparseIndexEntry {
-    pub index: LogIndex,
-    pub offset: u64,
 }
 
 /// What comes next in a stream.

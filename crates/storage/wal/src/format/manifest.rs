@@ -5,15 +5,14 @@
 //! of padding. In return no vote ever has to be looked for, kept alive or relocated.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use bytes::Bytes;
 use weir_log::{CleanStop, OwnDisk, Registry, Standing, Vote};
 use weir_types::format::{Decoded, decode_versioned, encode_versioned};
 use weir_types::{BootId, ClusterVersion, LogId, LogIndex, Medium, Position};
 
-use crate::format::entry::SparseIndexEntry;
-use crate::format::frame::{SegmentId, StreamId, WriteNumber};
+use crate::format::frame::{SegmentId, WriteNumber};
+use crate::format::live_range::LiveRange;
 use crate::format::outline::Outline;
 
 #[derive(Clone, Debug, Default)]
@@ -109,24 +108,5 @@ impl ReplicaMetadata {
     /// The checkpoint's live range, and then the entries'.
     pub fn all_live_ranges(&self) -> impl Iterator<Item = &LiveRange> {
         self.checkpoint.iter().chain(&self.live_ranges)
-    }
-}
-
-/// The live part of a stream. It may begin with a few entries that the checkpoint covers.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LiveRange {
-    pub stream: StreamId,
-    pub offsets: Range<u64>,
-    pub first: LogIndex,
-    pub last: LogIndex,
-}
-
-impl LiveRange {
-    pub fn bytes(&self) -> u64 {
-        self.offsets.end - self.offsets.start
-    }
-
-    pub fn start(&self) -> SparseIndexEntry {
-        SparseIndexEntry { index: self.first, offset: self.offsets.start }
     }
 }

@@ -13,9 +13,10 @@ use weir_types::{LogId, LogIndex, Position, Term};
 use crate::format::entry;
 use crate::format::frame::{SegmentId, StreamId, WriteNumber};
 use crate::format::identity::DiskIdentity;
-use crate::format::manifest::{LiveRange, Manifest, ReplicaMetadata, WriteName};
+use crate::format::live_range::LiveRange;
+use crate::format::manifest::{Manifest, ReplicaMetadata, WriteName};
+use crate::format::mark::{Mark, Marked};
 use crate::format::outline::Outline;
-use crate::mark::{Mark, Marked};
 
 /// No index or offset comes near this, so arithmetic on them cannot overflow.
 const CEILING: u64 = 1 << 62;

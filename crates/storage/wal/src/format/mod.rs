@@ -7,7 +7,9 @@ pub mod entry;
 pub mod envelope;
 pub mod frame;
 pub mod identity;
+pub mod live_range;
 pub mod manifest;
+pub mod mark;
 mod messages;
 pub mod outline;
 #[cfg(test)]

@@ -10,10 +10,12 @@ use weir_types::*;
 
 use super::frame::{Frame, Framing, SegmentId, StreamId, WriteNumber};
 use super::identity::DiskIdentity;
-use super::manifest::{LiveRange, Manifest, ReplicaMetadata, WriteName};
+use super::manifest::{Manifest, ReplicaMetadata, WriteName};
 use super::outline::Outline;
 use super::{entry, envelope};
-use crate::mark::{self, Mark};
+use crate::format::live_range::LiveRange;
+use crate::format::mark::Mark;
+use crate::mark;
 use crate::writer::{MANIFEST_GROWTH, WRITE_GROWTH};
 use crate::*;
 

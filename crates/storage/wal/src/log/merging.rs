@@ -9,7 +9,8 @@ use weir_types::LogId;
 
 use super::{GrowingStream, Log};
 use crate::LogError;
-use crate::format::manifest::{LiveRange, ReplicaMetadata};
+use crate::format::live_range::LiveRange;
+use crate::format::manifest::ReplicaMetadata;
 
 /// A log that is truncated in time never has more.
 const FEW_LIVE_RANGES: usize = 4;

@@ -14,31 +14,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_log::{Change, CleanStop, Entry, EntryKind, Recovered};
-use weir_types::{BootId, BrokerId, ClusterVersion, LogId, LogIndex};
+use weir_types::{LogId, LogIndex};
 
 use self::relocation::Relocation;
 use crate::format::checkpoint::{PartialState, PendingCheckpoint};
-use crate::format::entry::{self, SparseIndexEntry};
+use crate::format::entry;
 use crate::format::frame::StreamId;
-use crate::format::manifest::{LiveRange, ReplicaMetadata};
+use crate::format::live_range::{LiveRange, SparseIndexEntry};
+use crate::format::manifest::ReplicaMetadata;
 use crate::recovery::{self, Recovery};
 use crate::writer::SegmentWriter;
-use crate::{Disk, LogError, LogReader, space};
+use crate::{Disk, LogConfig, LogError, LogReader, space};
 
 /// How much of the waiting checkpoints rides along with a write, and how much a step of `tidy`
 /// writes.
 const CHECKPOINT_PER_WRITE: usize = 64 << 10;
 const CHECKPOINT_PER_STEP: usize = 256 << 10;
-
-#[derive(Clone, Copy, Debug)]
-pub struct LogConfig {
-    pub broker: BrokerId,
-    /// The most that the log may take on disk.
-    pub capacity: u64,
-    pub boot_id: BootId,
-    /// The newest cluster version whose disks this build can read.
-    pub knows: ClusterVersion,
-}
 
 /// Its methods block, so a broker gives it a thread.
 pub struct Log {

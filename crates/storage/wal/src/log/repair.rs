@@ -8,8 +8,8 @@ use weir_types::{LogId, LogIndex};
 
 use super::Log;
 use crate::LogError;
-use crate::format::entry::{self, SparseIndexEntry};
-use crate::format::manifest::LiveRange;
+use crate::format::entry;
+use crate::format::live_range::{LiveRange, SparseIndexEntry};
 
 impl Log {
     pub(super) fn repair(&mut self, log: LogId, mut entries: &[Entry]) -> Result<(), LogError> {

@@ -4,7 +4,7 @@ use weir_log::Space;
 
 use super::Log;
 use crate::LogError;
-use crate::format::manifest::LiveRange;
+use crate::format::live_range::LiveRange;
 use crate::space::{LiveBytes, WORKING_SEGMENTS};
 
 impl Log {

@@ -12,7 +12,7 @@ use weir_types::{LogId, Position};
 use super::{Log, relocation};
 use crate::LogError;
 use crate::format::checkpoint::{PartialState, PendingCheckpoint};
-use crate::format::entry::SparseIndexEntry;
+use crate::format::live_range::SparseIndexEntry;
 use crate::format::manifest::ReplicaMetadata;
 use crate::format::outline::Outline;
 

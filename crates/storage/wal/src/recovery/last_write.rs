@@ -11,7 +11,7 @@ use std::io;
 use super::scan::{NewestWrite, WrittenSegment};
 use crate::disk;
 use crate::format::frame::SegmentId;
-use crate::mark::Mark;
+use crate::format::mark::Mark;
 use crate::volume::Volume;
 
 /// The write that the mark names, if it came after `whole`, the newest whole one, and is damaged.

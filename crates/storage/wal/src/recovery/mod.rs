@@ -3,6 +3,7 @@
 //! Invariant: every entry has passed its checksum or is reported as damaged, and none is dropped. A
 //! replica that is known to have lost writes, and so cannot say what it lacks, is `Incomplete`.
 
+mod identity;
 mod last_write;
 mod scan;
 mod survey;
@@ -21,7 +22,8 @@ use crate::format::entry;
 use crate::format::frame::{SegmentId, StreamId, WriteNumber};
 use crate::format::identity::DiskIdentity;
 use crate::format::manifest::{Manifest, ReplicaMetadata};
-use crate::mark::{self, Mark};
+use crate::format::mark::Mark;
+use crate::mark;
 use crate::volume::Volume;
 use crate::writer::Resume;
 use crate::{Disk, LogConfig, LogError};

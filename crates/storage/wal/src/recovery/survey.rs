@@ -7,9 +7,9 @@ use weir_log::{Damage, Entry, footprint};
 use weir_types::LogIndex;
 
 use crate::disk::LARGEST_READ;
-use crate::format::entry::{self, Parsed, Parser, ParserInput, SparseIndexEntry};
+use crate::format::entry::{self, Parsed, Parser, ParserInput};
 use crate::format::frame::Frame;
-use crate::format::manifest::LiveRange;
+use crate::format::live_range::{LiveRange, SparseIndexEntry};
 use crate::volume::Volume;
 
 pub struct Survey {

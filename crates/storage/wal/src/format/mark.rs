@@ -1,0 +1,25 @@
+//! What the mark holds. `crate::mark` says what it proves.
+
+use bytes::Bytes;
+use weir_log::{Registration, Vote};
+use weir_types::{LogId, Position};
+
+use crate::format::manifest::WriteName;
+
+pub struct Mark {
+    /// The secret of the disk's identity.
+    pub disk: u64,
+    pub write: WriteName,
+    /// The replicas whose logs were complete at that write.
+    pub complete: Vec<Marked>,
+    /// That write's manifest, encoded, in case it is damaged on the disk. Empty if it is too large.
+    pub manifest: Bytes,
+}
+
+pub struct Marked {
+    pub log: LogId,
+    pub proven: bool,
+    pub vote: Vote,
+    pub last: Position,
+    pub since: Registration,
+}
