@@ -82,6 +82,8 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [What a client can cost](what-a-client-can-cost.md): batches that inflate, long lists, and which thread pays for them.
 - [The peer port, the admin port and open files](ports.md): a handshake that could be relayed, a login for a browser, and who leaves a full broker.
 - [Security](security.md): one secret, and a login before the request loop.
+- [Tagged formats](tagged-formats.md): why `.proto` files, and what they cost.
+- [The cluster version](the-cluster-version.md): it spreads with every message, as a term does.
 - [Observability](observability.md): latency and lag, without slowing the node.
 
 ## Testing and measuring
@@ -90,6 +92,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [The simulator](simulator.md): whole clusters from a seed, and the bugs that they found.
 - [Faults that do not end](faults-that-do-not-end.md): demanding progress of the majority, and what "ready" means.
 - [Planted bugs](planted-bugs.md): 25 of them, what caught each, and what a look at the checks turned up.
+- [Testing the fsync](testing-the-fsync.md): a preloaded volatile disk, assertions, and logs that explain an election.
 - [Fuzzing](fuzzing.md): ten decoders, and what broke them.
 - [Real-process tests](real-process-tests.md): what the binary showed that no crate had.
 - [The independent check](chaos.md): real clients, real faults, and the duplicates they found.
