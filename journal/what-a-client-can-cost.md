@@ -93,5 +93,13 @@ We timed the node's turns and the producers' polls in processor time, under each
 One fetch is still one step, at about 0.3 µs for each partition in that build. Nothing limits a user's rate, so whoever floods with ordinary requests on many
 connections gets a turn for each. Quotas would be the cure.
 
-`tests/security/bench_attacks.py` compares the others' ack p99 with and without every attack. Our only runs were on that same machine, where it was
-103 and 193 ms alone, and 86 and 105 ms attacked. That says nothing but that the machine's noise was the larger.
+`tests/security/bench_attacks.py` compares the others' ack p99 with and without every attack. On that same machine the noise was the larger: 103 and 193 ms
+alone, and 86 and 105 ms attacked. On a quiet EPYC, at 0af9946, three rounds gave the figures below, with no election.
+
+| | alone | attacked |
+|---|---|---|
+| ack p99, ms | 8.8, 8.9, 8.9 | 14.0, 14.6, 15.0 |
+| end-to-end p99, ms | 15.7, 16.0, 16.0 | 43, 119, 46 |
+| a broker's peak memory, MB | 299, 296, 296 | 692, 715, 697 |
+
+So acknowledgements are 1.6 times as slow. Consumers suffer more, since the attacker's fetches share their threads.
