@@ -100,15 +100,17 @@ impl ReplicaManager {
         }
     }
 
-    /// For a broker that is out of touch with the catalog.
+    /// For a broker that is out of touch with the catalog. Here the log would fill for good, so even
+    /// a voter with a short disk is better. It cannot hand back, since this broker avoids leading.
     pub fn transfer_to_better_connected(&mut self, cx: &Context) {
         for replica in self.replicas.values_mut().filter(|replica| replica.raft.takes_proposals()) {
             let is_better = |&voter: &BrokerId| {
-                cx.peer_table.is_ready(voter)
+                voter != cx.config.me
+                    && cx.peer_table.is_ready(voter)
                     && cx.peer_table.reaches_catalog(voter)
-                    && replica.raft.is_fit_to_lead(voter, cx.now)
             };
-            if let Some(voter) = replica.raft.in_sync(cx.now).into_iter().find(is_better) {
+            let better = replica.raft.in_sync(cx.now).into_iter().filter(is_better);
+            if let Some(voter) = better.max_by_key(|&it| replica.raft.is_fit_to_lead(it, cx.now)) {
                 replica.raft.transfer_leadership(Some(voter), TransferReason::Unfit);
             }
         }
