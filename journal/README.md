@@ -130,3 +130,39 @@ The earlier entries use words that the code has since dropped for those of Raft,
 | atlas | segment map |
 | landmark | sparse index entry |
 | head | replica metadata |
+
+## Old words for shards, the server and the bucket
+
+Older entries use words that Weir has since given up for Kafka's or plainer ones. Names in settings, metrics and the bucket's keys
+did not change, so `tuning.client_nap`, `tuning.chore_interval`, `weir_ack_intake_seconds` and `archive/slots/` remain.
+
+| then | now |
+|---|---|
+| announcement | broker heartbeat |
+| asker | reply slot |
+| beat | fetch tick |
+| brief | shard assignment |
+| chore | maintenance task; in the node, housekeeping |
+| departure | move stage |
+| desk | node client |
+| directory | peer table |
+| figures, meters | metrics |
+| forgetting | producer eviction |
+| haul | coalesced GET |
+| horizon | topic id fence |
+| host | shard replica |
+| hosting | replica manager |
+| intake | proposal queue |
+| keeper | maintenance |
+| lead | shard leader |
+| namesake | recreated topic |
+| nap | poll coalescing |
+| passage | move role |
+| rider | prefetched extent |
+| roster | group metadata |
+| seat | connection slot |
+| slot | archive segment |
+| stranger | unauthenticated client |
+| tenure | placement epoch |
+| turnstile | admission control |
+| verdict | append outcome |

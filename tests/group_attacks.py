@@ -61,7 +61,7 @@ def long_names(connect, stop, group, _):
 
 
 def heavy_metadata(connect, stop, group, _):
-    """A static member whose every return, of a hundred bytes, saves a roster of 3 MB."""
+    """A static member whose every return, of a hundred bytes, saves 3 MB of group metadata."""
     with contextlib.suppress(OSError), connect() as link:
         me = groups.joined(groups.ask(link, groups.join(group, version=5, instance="restless")))
         groups.ask(link, groups.sync(group, me, b"\xff" * 3_000_000))

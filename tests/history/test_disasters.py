@@ -119,7 +119,7 @@ def test_survivors_of_the_old_cluster_change_nothing_that_the_new_one_reads(star
         admin.delete_topics([topic.name])[topic.name].result()
         relay.mend()
         old.wait_for_trouble("was restored from this cluster's bucket")
-        # Long enough for the survivors' chores to have run many times.
+        # Long enough for the survivors' maintenance to have run many times.
         time.sleep(3)
 
         # It is told to save what it alone has, and that can be done.

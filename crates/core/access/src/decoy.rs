@@ -1,4 +1,4 @@
-//! What a stranger is told of a user who does not exist.
+//! What an unauthenticated client is told of a user who does not exist.
 //!
 //! SCRAM shows a user's salt and iterations before any proof. Whoever sets the password chooses them:
 //! Java's tools 25 or 26 letters and digits, librdkafka 64 bytes. So any fixed form would stand out,

@@ -11,7 +11,7 @@ pub enum Mechanism {
     Sha512,
 }
 
-/// Says nothing of why, so that a stranger cannot learn which users exist.
+/// Says nothing of why, so that an unauthenticated client cannot learn which users exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("wrong user name or password")]
 pub struct Denied;

@@ -132,15 +132,15 @@ impl Catalog {
         Accepted::Changed(Outcome::ProducerIds(first.0..self.next_producer.0), Reveals::Nothing)
     }
 
-    /// Empties the backlog up to `through`, and changes the briefs that were waiting for that.
+    /// Empties the backlog up to `through`, and changes the assignments that were waiting for that.
     fn archived(
         &mut self,
         segment: ArchiveSegmentNumber,
         through: CatalogVersion,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
-        // This is what makes a paused leader harmless. It may wake and fill a slot that has been
-        // pruned since, but slots are pruned only below `next_segment`, so it is never believed.
+        // This is what makes a paused leader harmless. It may wake and fill a segment that has been
+        // pruned since, but segments are pruned only below `next_segment`, so it is never believed.
         if segment != self.archive.next_segment {
             return Err(Rejection::WrongSegment { next: self.archive.next_segment });
         }

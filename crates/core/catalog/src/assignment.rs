@@ -1,7 +1,7 @@
 //! All that a shard needs from the catalog.
 //!
 //! Local copies of the catalog lag, each by its own amount, so a shard's state machine never looks
-//! at one. Its leader copies the brief into the shard's log whenever it changes (I1).
+//! at one. Its leader copies the assignment into the shard's log whenever it changes (I1).
 
 use std::collections::BTreeMap;
 
@@ -14,8 +14,9 @@ use crate::{Catalog, Move, MoveId, PlacementEpoch, UnarchivedTopics};
 pub struct ShardAssignment {
     /// When it last changed.
     pub version: CatalogVersion,
-    /// A brief holds for this incarnation alone. A shard that was seeded from a checkpoint finds
-    /// its predecessor's brief there, and must take no records until it has one of its own.
+    /// An assignment holds for this incarnation alone. A shard that was seeded from a checkpoint
+    /// finds its predecessor's assignment there, and must take no records until it has one of its
+    /// own.
     pub incarnation: Incarnation,
     /// How far the shard's log is recorded and archived.
     pub sealed: LogIndex,
@@ -63,18 +64,18 @@ impl Catalog {
         }
     }
 
-    /// How far the log of this incarnation is recorded and archived, as its brief would say.
+    /// How far the log of this incarnation is recorded and archived, as its assignment would say.
     pub fn sealed_through(&self, shard: ShardId, incarnation: Incarnation) -> Option<LogIndex> {
         let progress = self.progress(shard);
         (progress.incarnation == incarnation).then_some(progress.sealed)
     }
 
-    /// When that shard's brief last changed, without building it.
+    /// When that shard's assignment last changed, without building it.
     pub fn assignment_version(&self, shard: ShardId) -> CatalogVersion {
         self.progress(shard).assignment_version.max(self.assignments_version)
     }
 
-    /// Notes that this shard's brief has changed, so that its leader copies it again.
+    /// Notes that this shard's assignment has changed, so that its leader copies it again.
     pub(crate) fn rebrief(&mut self, shard: ShardId, version: CatalogVersion) {
         if let Some(progress) = self.progress_mut(shard) {
             progress.assignment_version = version;

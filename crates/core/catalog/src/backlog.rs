@@ -41,7 +41,7 @@ pub(crate) enum Reveals {
     Writable,
     /// That partitions are to leave, or have been handed over.
     Moves,
-    /// Nothing new, but briefs need no longer carry this topic's creation, growth or deletion.
+    /// Nothing new, but assignments need no longer carry this topic's creation, growth or deletion.
     Topic(TopicId),
 }
 

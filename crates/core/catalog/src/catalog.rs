@@ -28,7 +28,7 @@ use crate::{ArchiveSegmentNumber, BrokerInfo, Move, ShardInfo, Topic};
 #[derive(Clone, Debug)]
 pub struct Catalog {
     pub(crate) founding: Founding,
-    /// As it was before any restore: the content of the archive's first slot.
+    /// As it was before any restore: the content of the archive's first segment.
     pub(crate) first_founding: Founding,
     pub(crate) cluster_version: ClusterVersion,
     pub(crate) generation: Generation,
@@ -48,10 +48,10 @@ pub struct Catalog {
     pub(crate) moves: Arc<BTreeMap<PartitionId, Move>>,
     pub(crate) group_splits: Arc<BTreeMap<ShardId, Split>>,
     pub(crate) history: Arc<History>,
-    /// Where the next keeper goes on with the search for orphans.
+    /// Where the next leader goes on with the search for orphans.
     pub(crate) orphan_search: Option<String>,
     pub(crate) next_producer: ProducerId,
-    /// When something last changed that is in every shard's brief.
+    /// When something last changed that is in every shard's assignment.
     pub(crate) assignments_version: CatalogVersion,
     pub(crate) writes: Writes,
     pub(crate) archive: ArchiveEnd,
@@ -89,7 +89,7 @@ pub(crate) enum Writes {
 pub struct ArchiveEnd {
     pub next_segment: ArchiveSegmentNumber,
     pub through: CatalogVersion,
-    /// The slot that began this generation, or this incarnation of the catalog.
+    /// The segment that began this generation, or this incarnation of the catalog.
     pub claim: ArchiveSegmentNumber,
 }
 

@@ -80,18 +80,18 @@ pub enum Command {
         among: BTreeSet<BrokerId>,
         salvage: Box<FinalSeals>,
     },
-    /// The keeper's: this slot holds the commands up to `through`.
+    /// From maintenance: this segment holds the commands up to `through`.
     Archived {
         segment: ArchiveSegmentNumber,
         through: CatalogVersion,
     },
-    /// The keeper's: a later generation has claimed the archive.
+    /// From maintenance: a later generation has claimed the archive.
     Fence {
         by: Generation,
     },
-    /// The keeper's: an index object takes the place of the roots that it was made from.
+    /// From maintenance: an index object takes the place of the roots that it was made from.
     Fold(Fold),
-    /// The keeper's: what a sweep found has been deleted, and may be forgotten.
+    /// From maintenance: what a sweep found has been deleted, and may be forgotten.
     Swept(Swept),
     /// The planner's: who should vote in the catalog's own log.
     ChooseVoters(BTreeSet<BrokerId>),
@@ -140,11 +140,11 @@ pub enum Command {
         id: TopicId,
         outline: Option<TopicOutline>,
     },
-    /// The keeper's: this incarnation of the catalog has lost the archive to a later one.
+    /// From maintenance: this incarnation of the catalog has lost the archive to a later one.
     Supersede {
         incarnation: Incarnation,
     },
-    /// The keeper's: how far its search of the bucket has come, or with `None`, that it is over.
+    /// From maintenance: how far its search of the bucket has come, or with `None`, that it is over.
     SearchedForOrphans {
         position: Option<String>,
     },

@@ -13,8 +13,8 @@ use crate::topics::MAX_TOPICS;
 use crate::{Catalog, Command, Rejection};
 
 impl Catalog {
-    /// The command that frees some names, if any can be. `adopted` gives the version of a brief that
-    /// the log is known to have committed.
+    /// The command that frees some names, if any can be. `adopted` gives the version of an
+    /// assignment that the log is known to have committed.
     pub fn names_to_free(&self, adopted: impl Fn(LogId) -> CatalogVersion) -> Option<Command> {
         let oldest = self.deleted_names.values().copied().chain(self.revived_at()).min()?;
         let logs = (0..).zip(self.progress.iter());
@@ -25,7 +25,7 @@ impl Catalog {
     }
 
     pub(crate) fn free_names(&mut self, through: CatalogVersion) -> Accepted {
-        // A shard logs a revived catalog's brief only once it has given back what that had lost.
+        // A shard logs a revived catalog's assignment only once it has given back what that had lost.
         let ends_revival = self.revival.take_if(|revival| revival.latest <= through).is_some();
         if !ends_revival && self.deleted_names.values().all(|&deleted| deleted > through) {
             return Accepted::Unchanged;

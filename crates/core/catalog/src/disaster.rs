@@ -45,7 +45,7 @@ pub struct FinalSeals {
 }
 
 impl Catalog {
-    /// Turns a wholly archived catalog into the next generation's, whose claim has the next slot.
+    /// Turns a wholly archived catalog into the next generation's, whose claim has the next segment.
     pub fn begin_generation(&mut self, brokers: u16) {
         let (claim, version) = (self.archive.next_segment, self.archive.through.next());
         self.archive = ArchiveEnd { next_segment: claim.next(), through: version, claim };
@@ -124,7 +124,8 @@ impl Catalog {
         }
         self.start_incarnation(shard, replicas);
         self.forget_moves(|catalog, partition| catalog.shard_of(partition) == Some(shard));
-        // Like any seal's, this briefs the shard, which then learns that it may take records.
+        // Like any seal's, this changes the shard's assignment. It then learns that it may take
+        // records.
         Ok(Accepted::Changed(Outcome::Done, Reveals::Sealed(shard, self.recorded_end(shard))))
     }
 

@@ -38,7 +38,7 @@ pub struct Move {
     pub to: ShardId,
     /// `Some` once the partition has been handed over. Only shards can read it.
     pub producers: Option<Bytes>,
-    /// Likewise: the version that handed it over, and the tenure that this ended.
+    /// Likewise: the version that handed it over, and the placement epoch that this ended.
     pub(crate) left: Option<(CatalogVersion, PlacementEpoch)>,
 }
 
@@ -154,9 +154,9 @@ impl Catalog {
         Ok(Accepted::Changed(Outcome::Done, Reveals::Moves))
     }
 
-    /// The shard and the tenure that briefs still give a partition whose hand-over is not archived.
-    /// Were the target told sooner, a catalog that lost the hand-over would give the partition back
-    /// to the source, without the records that the target had taken.
+    /// The shard and the placement epoch that assignments still give a partition whose hand-over is
+    /// not archived. Were the target told sooner, a catalog that lost the hand-over would give the
+    /// partition back to the source, without the records that the target had taken.
     pub(crate) fn unarchived_hand_over(
         &self,
         partition: PartitionId,

@@ -1,12 +1,13 @@
 //! The catalog going on from one broker's copy, after a majority of its voters' disks are lost.
 //!
-//! The shards keep their logs, and those may hold briefs from commands that neither the survivor nor
-//! the archive has. Invariant: no such brief costs a record, or makes an offset be used twice.
+//! The shards keep their logs, and those may hold assignments from commands that neither the
+//! survivor nor the archive has. Invariant: no such assignment costs a record, or makes an offset
+//! be used twice.
 //!
 //! | what a lost command may have done | what is done about it |
 //! |---|---|
 //! | raised the version, or given out ids | They skip ahead, as at a restore. |
-//! | created, grown or deleted a topic | Briefs carry such changes until they are archived, and each shard gives them back. |
+//! | created, grown or deleted a topic | Assignments carry such changes until they are archived, and each shard gives them back. |
 //! | raised a log start | The shard that logged it gives that back too. |
 //! | handed a partition over | No shard is told of that before it is archived. |
 //! | cancelled a move | Every move that is not handed over is cancelled. |
@@ -30,7 +31,7 @@ use crate::{Catalog, Command, Outcome, Rejection, Topic, TopicSettings, placemen
 /// Far more than the lost catalog can have gone beyond the archive, since its backlog is bounded.
 const VERSIONS_SKIPPED: u64 = 1 << 32;
 
-/// Kept from a revival until every shard has logged a brief of the revived catalog.
+/// Kept from a revival until every shard has logged an assignment of the revived catalog.
 #[derive(Clone, Debug)]
 pub(crate) struct Revival {
     /// These differ if the catalog was revived again meanwhile.
@@ -72,7 +73,7 @@ impl Catalog {
         Some(Command::RecoverTopic { id, outline: outline.clone() })
     }
 
-    /// Turns a wholly archived catalog into the next incarnation's, whose claim has the next slot.
+    /// Turns a wholly archived catalog into the next incarnation's, whose claim has the next segment.
     pub(crate) fn begin_incarnation(&mut self, up: &BTreeSet<BrokerId>) {
         let (claim, version) = (self.archive.next_segment, self.archive.through + VERSIONS_SKIPPED);
         self.archive = ArchiveEnd { next_segment: claim.next(), through: version, claim };

@@ -41,7 +41,7 @@ pub(crate) struct Progress {
     pub sealed: LogIndex,
     /// The time of the last recorded cut whose time is known.
     pub recorded_until: Option<Timestamp>,
-    /// When something last changed that is in this shard's brief alone.
+    /// When something last changed that is in this shard's assignment alone.
     pub assignment_version: CatalogVersion,
 }
 

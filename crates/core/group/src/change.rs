@@ -54,7 +54,7 @@ pub struct Charge {
     pub limit: usize,
 }
 
-/// How many commits and rosters a shard's groups had taken at some point of its log.
+/// How many commits and metadata writes a shard's groups had taken at some point of its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ChangeCount(pub(crate) u64);
 

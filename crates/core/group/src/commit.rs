@@ -48,7 +48,7 @@ pub(crate) struct Screened {
     /// One for each offset and reset. `offsets` begins with those that are still `Ok`.
     pub results: Vec<Result<(), GroupRefusal>>,
     pub offsets: Vec<(PartitionId, Committed)>,
-    /// Some were for a topic that is beyond the member's horizon.
+    /// Some were for a topic that is beyond the member's fence.
     pub has_recreated_topics: bool,
 }
 

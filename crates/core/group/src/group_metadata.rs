@@ -1,7 +1,8 @@
 //! Who was in a group, and what each was assigned, when it was last stable.
 //!
-//! Invariant: no member learns its assignment before the roster that holds it is in the log. So a
-//! new coordinator knows everyone who can own a partition, and need not rebalance to find out.
+//! Invariant: no member learns its assignment before the group metadata that holds it is in the
+//! log. So a new coordinator knows everyone who can own a partition, and need not rebalance to find
+//! out.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,8 +22,8 @@ pub struct GroupMetadata {
     pub(crate) fences: Vec<TopicIdFence>,
 }
 
-/// A roster with its encoding. Every cut puts all rosters in a checkpoint, and few have changed since
-/// the last, so each is encoded once and from then on only copied.
+/// A group's metadata with its encoding. Every cut puts all groups' in a checkpoint, and few have
+/// changed since the last, so each is encoded once and from then on only copied.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct StoredMetadata {
     pub group_metadata: Arc<GroupMetadata>,

@@ -1,4 +1,4 @@
-//! The replicated part of a shard's groups: their offsets and their rosters.
+//! The replicated part of a shard's groups: their offsets and their metadata.
 //!
 //! Invariants: this is a pure function of the changes applied (I1), and an offset only ever
 //! grows or is deleted (P7). P7 is decided here, not when a commit arrives, because two commits
@@ -37,7 +37,7 @@ pub(crate) struct Group {
     /// The user who first used it. Empty where nobody logs in.
     pub owner: Arc<str>,
     pub offsets: BTreeMap<PartitionId, Committed>,
-    /// Its last commit or roster, and the groups' clock then.
+    /// Its last commit or metadata write, and the groups' clock then.
     pub last_change: ChangeCount,
     pub last_change_at: Duration,
     pub stored: StoredMetadata,

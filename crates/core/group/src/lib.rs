@@ -1,7 +1,7 @@
 //! Consumer groups: Kafka's classic protocol, and the offsets that groups commit.
 //!
-//! [`Groups`] is the part that every replica of a shard holds: offsets and rosters, changed only
-//! by entries in the shard's log. [`Coordinator`] is the part that only the leader holds: who is
+//! [`Groups`] is the part that every replica of a shard holds: offsets and group metadata, changed
+//! only by entries in the shard's log. [`Coordinator`] is the part that only the leader holds: who is
 //! alive, who is waiting, and how far each rebalance has come. Neither does I/O or reads a clock.
 //!
 //! A `request` reaches the `coordinator`, which lets the group's `membership` act on it. What must
@@ -9,8 +9,8 @@
 //! hears the outcome, and only then sends the `reply`.
 //!
 //! What groups may take is in `limits`, and `shares` divides that among users. A costly request waits
-//! in the `queue`, and a costly roster for its `metadata_pace`. `expiry` gives back what idle groups no
-//! longer need, and `split` says which shard holds a group.
+//! in the `queue`, and a costly metadata write for its `metadata_pace`. `expiry` gives back what
+//! idle groups no longer need, and `split` says which shard holds a group.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

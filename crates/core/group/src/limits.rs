@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// The groups of one shard.
 pub const GROUPS: usize = 40_000;
-/// One group's roster and offsets. The first commit after a cut copies them.
+/// One group's metadata and offsets. The first commit after a cut copies them.
 pub const GROUP_BYTES: usize = 12 << 20;
 /// What a group weighs with no name, owner, members or offsets.
 pub const GROUP_OVERHEAD: usize = 128;
@@ -23,7 +23,7 @@ pub fn stored_bytes(quota: u64) -> usize {
 pub const LIVE_BYTES: usize = 64 << 20;
 /// What a coordinator's own records of a group take.
 pub const LIVE_GROUP_OVERHEAD: usize = 1024;
-/// The members of one group. Their roster has to fit in one log entry.
+/// The members of one group. Their metadata has to fit in one log entry.
 pub const GROUP_METADATA_BYTES: usize = 4 << 20;
 /// In one group. A join looks at every one of them.
 pub const MEMBERS: usize = 4096;

@@ -13,7 +13,7 @@ use crate::topic_id_fence::TopicIdFence;
 use crate::{GroupRefusal, GroupReply, Join, Protocol, limits};
 
 pub(crate) struct Member {
-    /// Shared with the roster, so that a new coordinator has little to copy.
+    /// Shared with the group's metadata, so that a new coordinator has little to copy.
     pub profile: Arc<Profile>,
     pub fence: TopicIdFence,
     heard: Moment,

@@ -1,10 +1,11 @@
-//! Paces the rosters that are larger than what their members have sent.
+//! Paces the writes of group metadata that are larger than what their members have sent.
 //!
-//! In a rebalance every member sends its part of the roster. But a static member's return, of a
-//! hundred bytes, saves all of it, and so does a rebalance that static members sit out. Such a roster
-//! waits for its owner's turn, and whatever else changes meanwhile is saved with it.
+//! In a rebalance every member sends its part of the group metadata. But a static member's return,
+//! of a hundred bytes, saves all of it, and so does a rebalance that static members sit out. Such a
+//! write waits for its owner's turn, and whatever else changes meanwhile is saved with it.
 //!
-//! Invariant: beyond what its clients send, a user makes a shard log 4 MB of rosters a second at most.
+//! Invariant: beyond what its clients send, a user makes a shard log 4 MB of metadata a second at
+//! most.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

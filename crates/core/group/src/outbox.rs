@@ -22,7 +22,7 @@ pub(crate) struct Outbox {
     pub awaited: BTreeMap<ChangeId, Awaited>,
     /// What the shard's groups may weigh.
     pub limit: usize,
-    /// The weight of the rosters among `effects`.
+    /// The weight of the metadata writes among `effects`.
     pub group_metadata_bytes: usize,
     pub metadata_pace: MetadataPace,
     proposals: u64,

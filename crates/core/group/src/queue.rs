@@ -1,7 +1,7 @@
 //! The requests that wait for their turn because they are costly.
 //!
 //! A request of a hundred bytes can make a coordinator walk a group of thousands, or put its whole
-//! roster in the log. That is the thread that acknowledges records, and the log that holds them.
+//! metadata in the log. That is the thread that acknowledges records, and the log that holds them.
 //!
 //! Invariant: however many such requests arrive, they get a bounded share of the time, in slices of
 //! one request or about a millisecond. Those who wait are served in rotation, one request each.
@@ -18,7 +18,7 @@ use crate::{GroupRequest, limits};
 const COST_OF_A_REQUEST: Duration = Duration::from_micros(10);
 const COST_OF_AN_ITEM: Duration = Duration::from_nanos(800);
 const COST_OF_A_BYTE_READ: Duration = Duration::from_nanos(2);
-/// This holds all users' rosters together to 30 MB a second.
+/// This holds all users' metadata writes together to 30 MB a second.
 const COST_OF_A_BYTE_LOGGED: Duration = Duration::from_nanos(32);
 /// So much may be spent at once.
 const BURST: Duration = Duration::from_millis(4);

@@ -5,7 +5,7 @@ use weir_types::PartitionId;
 
 use crate::{Committed, GroupGeneration};
 
-/// The request's namesake, or `Refused` for the request as a whole.
+/// The variant with the request's name, or `Refused` for the request as a whole.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupReply {
     Refused(GroupRefusal),

@@ -5,7 +5,7 @@
 /// The protocol type whose metadata is a subscription.
 pub(crate) const CONSUMER: &str = "consumer";
 
-/// What a topic weighs at least. Otherwise a roster of empty names would hold millions.
+/// What a topic weighs at least. Otherwise metadata full of empty names would hold millions.
 const TOPIC_WEIGHT: usize = 24;
 
 /// `None` if these bytes are no subscription.

@@ -3,14 +3,14 @@
 //! Consumers know topics by name, and keep their positions when one is deleted and created again.
 //! Stored for the new topic, such a position would stay (P7), and the group would skip up to it.
 //!
-//! Invariant: a member has no position that it reached in the namesake of a topic that is within its
-//! horizon.
+//! Invariant: a member has no position that it reached in an earlier topic of the same name as one
+//! that is within its fence.
 
 use weir_types::{Offset, PartitionId, TopicId};
 
 use crate::subscription;
 
-/// The topics, as this broker's catalog has them. If that lags, fewer are within a horizon.
+/// The topics, as this broker's catalog has them. If that lags, fewer are within a fence.
 pub trait KnownTopics {
     fn named(&self, name: &str) -> Option<TopicId>;
 
@@ -33,10 +33,10 @@ impl TopicIdFence {
         self.0.is_some_and(|first_unknown| topic >= first_unknown)
     }
 
-    /// The horizon of a consumer that goes from one assignment to the next.
+    /// The fence of a consumer that goes from one assignment to the next.
     ///
     /// A cooperative one keeps its positions through a rebalance, and commits those that it gives
-    /// up afterwards. So its horizon never passes a topic that has taken a name which it held.
+    /// up afterwards. So its fence never passes a topic that has taken a name which it held.
     pub fn after(self, held: &[u8], assigned: &[u8], topics: &dyn KnownTopics) -> Self {
         let held = subscription::assigned_topics(held);
         let is_replaced = |name: &&str| topics.named(name).is_some_and(|it| self.excludes(it));

@@ -46,7 +46,8 @@ pub(crate) struct EndsResponse {
     pub is_read_only: bool,
 }
 
-/// With the asker's boot, so that an answer to an earlier process passes for no answer to this one.
+/// With the requester's boot, so that an answer to an earlier process passes for no answer to this
+/// one.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RequestId {
     pub boot_id: BootId,

@@ -5,7 +5,7 @@
 //! The simulator runs the very same code between fake ones.
 //!
 //! Start with `node`, which routes each [`Event`] and polls the parts. A produce then runs through
-//! `produces`, `shard_replica::proposing`, `shard_replica::in_flight` and `shard_replica::applying`, in that order.
+//! `produces`, then `proposing`, `in_flight` and `applying` in `shard_replica`, in that order.
 //!
 //! | module | what it holds |
 //! |---|---|

@@ -75,7 +75,7 @@ fn round(producers: u32, first: i32) -> Vec<Bytes> {
             Sequence { producer: ProducerId(pair / u64::from(PARTITIONS)), epoch: 0, first };
         let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
         let to = partition(pair as u32 % PARTITIONS);
-        queue.push(Moment::START, to, batch, ()).expect("the intake has room");
+        queue.push(Moment::START, to, batch, ()).expect("the proposal queue has room");
     }
     std::iter::from_fn(|| Some(queue.pack(Moment::START, 0.0, 1 << 30, |_| Some(1 << 30))?.data))
         .collect()

@@ -4,11 +4,11 @@
 //! leader also keeps an [`ProposalQueue`] of batches that wait to be proposed, a [`Tail`] of records to
 //! serve, and a [`Sealer`] that sees each range into the bucket. None of them knows about Raft.
 //!
-//! A batch goes through `queue`, `packing`, `shard`, `ledger` and `tail`, in that order.
+//! A batch goes through `proposal_queue`, `packing`, `shard`, `ledger` and `tail`, in that order.
 //!
 //! | subject | modules |
 //! |---|---|
-//! | making an entry | `queue`, `refused`, `packing`, `command`, `room` |
+//! | making an entry | `proposal_queue`, `refused`, `packing`, `command`, `room` |
 //! | applying it, on every replica | `shard`, `ledger`, `checkpoint` |
 //! | commands and checkpoints as bytes | `format` |
 //! | what a client is told | `answer` |

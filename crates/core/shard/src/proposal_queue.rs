@@ -69,7 +69,7 @@ impl<T> Default for ProposalQueue<T> {
 }
 
 impl<T> ProposalQueue<T> {
-    /// Gives the asker back if the queue is full.
+    /// Gives the reply slot back if the queue is full.
     #[inline]
     pub fn push(&mut self, now: Moment, to: PartitionId, batch: Batch, slot: T) -> Result<(), T> {
         if self.bytes + batch.bytes().len() > QUEUE_BYTES {

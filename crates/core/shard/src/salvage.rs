@@ -38,7 +38,7 @@ pub struct Salvaged {
     pub contents: Contents,
     /// The checkpoint at `to`.
     pub after: Checkpoint,
-    /// As of the last brief up to there.
+    /// As of the last assignment up to there.
     pub unarchived: UnarchivedTopics,
 }
 

@@ -1,7 +1,8 @@
 //! The state machine that every replica of a shard runs: the ledger, and the ranges that have been
 //! cut but are not yet sealed.
 //!
-//! Invariant (I6): a range is given up only once the catalog, or a brief, says that it is sealed.
+//! Invariant (I6): a range is given up only once the catalog, or an assignment, says that it is
+//! sealed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -51,10 +52,10 @@ struct OpenRange {
     before: Checkpoint,
     record_bytes: u64,
     footprint: u64,
-    /// The part of that which its latest brief takes.
+    /// The part of that which its latest assignment takes.
     last_assignment: u64,
-    /// It holds something that a restore would miss. Briefs do not count: sealing a range brings a
-    /// new brief, so an idle shard would seal for ever.
+    /// It holds something that a restore would miss. Assignments do not count: sealing a range
+    /// brings a new assignment, so an idle shard would seal for ever.
     dirty: bool,
     terms_and_memberships: u32,
 }
@@ -78,7 +79,7 @@ impl OpenRange {
     }
 }
 
-/// What an entry did, beyond the verdicts on its batches.
+/// What an entry did, beyond the outcomes of its batches.
 pub enum Applied {
     Nothing,
     Cut(LogIndex),
@@ -95,7 +96,7 @@ impl Shard {
     }
 
     /// The first checkpoint of a log that continues from a sealed one. It takes no record before
-    /// its own first brief, which says how many offsets to skip.
+    /// its own first assignment, which says how many offsets to skip.
     pub fn first_checkpoint_after(sealed: &[u8]) -> Result<Bytes, Undecodable> {
         let mut ledger: Ledger = format::decode(sealed)?;
         ledger.writable = false;
@@ -222,7 +223,7 @@ impl Shard {
         Checkpoint::of(self.ledger.clone())
     }
 
-    /// As of the last brief.
+    /// As of the last assignment.
     pub fn unarchived_topics(&self) -> &UnarchivedTopics {
         &self.ledger.unarchived
     }
@@ -232,7 +233,7 @@ impl Shard {
     }
 
     /// Which of the partition's stays on this shard the ledger holds, if any. `None` also once its
-    /// departure is final, since another shard may then have later records.
+    /// move's stage is final, since another shard may then have later records.
     pub fn placement_epoch(&self, partition: PartitionId) -> Option<PlacementEpoch> {
         let is_final = matches!(self.outgoing_moves().get(partition), Some((_, MoveStage::Final)));
         self.ledger.placement_epoch(partition).filter(|_| !is_final)
@@ -283,7 +284,7 @@ impl Shard {
         self.ledger.adopted
     }
 
-    /// In the whole cluster, as of the last brief.
+    /// In the whole cluster, as of the last assignment.
     pub fn topic_count(&self) -> usize {
         self.ledger.topics.len()
     }
@@ -309,8 +310,8 @@ impl Shard {
         self.open.record_bytes + self.unsealed.iter().map(|range| range.record_bytes).sum::<u64>()
     }
 
-    /// Without the latest brief, unless the next one waits for its room. Every seal brings a new
-    /// brief, so a large one would make an idle shard seal for ever.
+    /// Without the latest assignment, unless the next one waits for its room. Every seal brings a new
+    /// assignment, so a large one would make an idle shard seal for ever.
     pub(crate) fn open_footprint(&self, an_assignment_waits: bool) -> u64 {
         self.open.footprint - if an_assignment_waits { 0 } else { self.open.last_assignment }
     }

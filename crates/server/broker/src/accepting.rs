@@ -3,8 +3,8 @@
 //! Invariant (P9): the port does not listen until the broker has caught up. A client that is
 //! refused tries another broker at once, where one that was told "no such topic" might believe it.
 //!
-//! Invariant: a stranger, who has yet to log in, never reaches a thread that acknowledges. Strangers
-//! have seats of their own, so they can put out only each other.
+//! Invariant: a client that has yet to log in never reaches a thread that acknowledges. Such clients
+//! have slots of their own, so they can put out only each other.
 
 use std::io;
 use std::net::SocketAddr;
@@ -27,8 +27,8 @@ use crate::socket::{Socket, Tcp};
 const BACKLOG: u32 = 4096;
 /// Each may hold 64 KiB of a TLS handshake.
 const MOST_UNAUTHENTICATED: usize = 4096;
-/// A full house turns over about a thousand strangers a second. If it were faster, a storm of honest
-/// logins would put each other out. If it were slower, silent sockets would keep them waiting.
+/// A full house turns over about a thousand such clients a second. If it were faster, a storm of
+/// honest logins would put each other out. If it were slower, silent sockets would keep them waiting.
 const GRACE_PER_SLOT: Duration = Duration::from_millis(1);
 const LEAST_GRACE: Duration = Duration::from_millis(100);
 /// In seconds.

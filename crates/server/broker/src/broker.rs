@@ -151,7 +151,7 @@ impl<'a> Broker<'a> {
         Ok(Self { security, settings, config, pools, node, bucket, cold_bucket, cold })
     }
 
-    /// Adds each thread's desk to `node_clients`.
+    /// Adds each thread's node client to `node_clients`.
     fn start_client_threads(&self, node_clients: &mut Vec<Arc<Replies>>) -> Result<Acceptor> {
         let Self { settings, pools, node, security, .. } = self;
         let fairness = Fairness::new(Some(pools.inflating.handle().clone()));

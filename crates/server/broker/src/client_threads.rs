@@ -43,7 +43,8 @@ pub(crate) struct LoggedIn {
 }
 
 impl ClientThreads {
-    /// Returns where to send new connections, and adds a desk for each thread to `node_clients`.
+    /// Returns where to send new connections, and adds a node client for each thread to
+    /// `node_clients`.
     pub fn spawn(
         &self,
         pairs: usize,
@@ -151,7 +152,8 @@ async fn carry_on(wire: Rc<Wire<NodeClient>>, LoggedIn { arrival, from, mut slot
     }
 }
 
-/// An operator should hear of failed logins, but strangers must not be able to flood the log.
+/// An operator should hear of failed logins, but unauthenticated clients must not be able to flood
+/// the log.
 pub(crate) fn report(from: SocketAddr, why: Closed) {
     thread_local!(static LAST: Cell<Option<Instant>> = const { Cell::new(None) });
     let is_turned_away = matches!(why, Closed::LoginFailed(_) | Closed::NotLoggedIn { .. });

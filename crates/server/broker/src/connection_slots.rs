@@ -1,7 +1,7 @@
 //! A limit on connections, at which a newcomer takes the place of the one that has been idle longest.
 //!
 //! Stock clients open several connections for each that they use. If newcomers were turned away, the
-//! idle ones would keep out those with records to send. But a user who has over half of the seats
+//! idle ones would keep out those with records to send. But a user who has over half of the slots
 //! gives up its own first. Otherwise it could keep them all busy, and so put everybody else out.
 //!
 //! Invariant: a connection's own thread takes no lock here. It only notes when it last heard anything.
@@ -30,11 +30,11 @@ struct Occupants {
     /// By when each was last heard, as far as anybody has looked. Some have ended.
     by_idleness: BTreeMap<(Duration, ConnectionId), Occupant>,
     users: HashMap<String, Weak<User>>,
-    /// The last to have had over half of the seats.
+    /// The last to have had over half of the slots.
     largest_user: Weak<User>,
 }
 
-/// Each of a user's seats holds a reference to it, and that counts them.
+/// Each of a user's slots holds a reference to it, and that counts them.
 struct User;
 
 struct Occupant {
@@ -97,7 +97,7 @@ impl ConnectionSlots {
         }
         let mut freed = std::pin::pin!(self.free.clone().acquire_owned());
         loop {
-            // A seat that is freed may go to another newcomer, so this never waits for good.
+            // A slot that is freed may go to another newcomer, so this never waits for good.
             let wait = self.evict_the_idlest().err().unwrap_or(Duration::from_secs(1));
             if let Ok(permit) = timeout(wait, &mut freed).await {
                 return permit.expect("it is never closed");
@@ -136,7 +136,7 @@ impl ConnectionSlots {
 }
 
 impl ConnectionSlot {
-    /// `None` if the seat is given to another first. The connection must then be closed.
+    /// `None` if the slot is given to another first. The connection must then be closed.
     pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 /// From Kafka's clients, unless that is over half of all.
 const KEPT: u64 = 2048;
-/// The strangers on one port may have this fraction of what is kept.
+/// The unauthenticated clients on one port may have this fraction of what is kept.
 const UNAUTHENTICATED_SHARE: u64 = 8;
 
 /// After a failure to accept, which would otherwise repeat at once.

@@ -3,7 +3,7 @@
 //! ```text
 //! clients (n pairs of threads) ──► node (1 thread, with the peers' sockets) ──► log (1 thread)
 //!    │                                │
-//!    ├► cold reads                    └► background: uploads, log reads, keeper
+//!    ├► cold reads                    └► background: uploads, log reads, maintenance
 //!    └► admin requests, inflating
 //! ```
 //!

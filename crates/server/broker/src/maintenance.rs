@@ -1,4 +1,5 @@
-//! Runs the catalog's keeper for as long as this broker leads the catalog, with the right bucket.
+//! Runs the catalog's maintenance for as long as this broker leads the catalog, with the right
+//! bucket.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -75,7 +76,7 @@ impl LocalBroker for ThisBroker {
     }
 }
 
-/// The chores are the next leader's now, and so are their alarms.
+/// The tasks are the next leader's now, and so are their alarms.
 impl Drop for ThisBroker {
     fn drop(&mut self) {
         for task in std::mem::take(self.raised.get_mut().expect("a panic ends the process")) {

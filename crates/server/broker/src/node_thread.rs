@@ -27,7 +27,7 @@ pub(crate) struct NodeHandle {
 
 pub(crate) enum Input {
     Event(Event),
-    /// A rare request, from a thread that has no desk.
+    /// A rare request, from a thread that has no node client.
     Ask(Request, oneshot::Sender<Reply>),
     Sample(oneshot::Sender<Sample>),
     /// The node is never polled again, and the log's thread ends once it has written all it was sent.
@@ -79,7 +79,7 @@ pub(crate) struct NodeThread {
     bucket_jobs: BucketJobs,
     /// Those who wait for the reply to an [`Input::Ask`].
     requesters: Slab<oneshot::Sender<Reply>>,
-    /// Those of this turn, gathered so that each desk is posted to once.
+    /// Those of this turn, gathered so that each node client is posted to once.
     replies_by_node_client: Vec<Vec<(Ticket, Reply)>>,
 }
 
@@ -132,7 +132,8 @@ impl NodeThread {
         let event = match input {
             Input::Event(event) => event,
             Input::Ask(request, requester) => {
-                // Its ticket names the desk after the last, which is how the reply finds `requesters`.
+                // Its ticket names the node client after the last, which is how the reply finds
+                // `requesters`.
                 let no_node_client = self.replies_by_node_client.len();
                 Event::Request(
                     node_client::ticket(no_node_client, self.requesters.insert(requester)),

@@ -1,16 +1,16 @@
 //! Keeps a busy client thread from being woken for each request.
 //!
 //! Waking a sleeping thread costs more than serving a small produce, and whoever sent the packet
-//! pays for it too. So a busy thread takes a short nap, which nothing interrupts, before it looks at
-//! its sockets again, and then finds dozens of requests. Network cards do the same with their
-//! interrupts. A quiet thread never naps, so a lone producer does not wait.
+//! pays for it too. So a busy thread takes a short sleep, which nothing interrupts, before it looks
+//! at its sockets again, and then finds dozens of requests. Network cards do the same with their
+//! interrupts. A quiet thread never does this, so a lone producer does not wait.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-/// A nap must gather this many requests, on average, to be worth its delay.
+/// A sleep must gather this many requests, on average, to be worth its delay.
 const WORTHWHILE: f32 = 1.0;
-/// The rate of requests is averaged over about this many naps.
+/// The rate of requests is averaged over about this many sleeps.
 const AVERAGED_OVER: f32 = 16.0;
 
 thread_local! {

@@ -2,7 +2,7 @@
 //!
 //! On the catalog's leader, [`maintain`] writes the archive and does the bucket's housekeeping. With no
 //! broker at all, [`restore`] rebuilds the catalog from there and [`verify`] audits what it names.
-//! What a slot holds, and the archive's invariant, are in `weir-catalog`'s module `archive`.
+//! What a segment holds, and the archive's invariant, are in `weir-catalog`'s module `archive`.
 //!
 //! | subject | modules |
 //! |---|---|

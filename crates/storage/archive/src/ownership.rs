@@ -1,8 +1,8 @@
 //! Whether a bucket holds a catalog's archive, as far as the archive itself can show.
 //!
-//! Every slot names its cluster, and the catalog knows which slot was written last. That exposes an
-//! empty bucket, another cluster's, and an old copy. A copy that was made since the last slot looks
-//! like the original, and only the other brokers can tell the two apart.
+//! Every segment names its cluster, and the catalog knows which segment was written last. That
+//! exposes an empty bucket, another cluster's, and an old copy. A copy that was made since the last
+//! segment looks like the original, and only the other brokers can tell the two apart.
 
 use weir_bucket::Bucket;
 use weir_catalog::{ArchiveError, Catalog};
@@ -17,7 +17,7 @@ pub async fn check_holds_archive(
     let (archive, last) = (Archive(bucket), catalog.archive_end().next_segment.previous());
     let found = match archive.segment(last.unwrap_or_default()).await? {
         Some(segment) => segment,
-        // A catalog that lags may name a slot that has been pruned since.
+        // A catalog that lags may name a segment that has been pruned since.
         None => match archive.newest_segment().await? {
             Some(newest) => newest,
             None => return last.map_or(Ok(()), |_| Err(ArchiveError::Empty)),

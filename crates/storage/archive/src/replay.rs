@@ -1,7 +1,7 @@
-//! Rebuilds the catalog from the archive alone: a snapshot, then the slots after it.
+//! Rebuilds the catalog from the archive alone: a snapshot, then the segments after it.
 //!
-//! Invariant: the result is the catalog as of the archive's last slot, or an error. A slot that is
-//! missing or damaged is never taken for the end.
+//! Invariant: the result is the catalog as of the archive's last segment, or an error. A segment
+//! that is missing or damaged is never taken for the end.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Catalog, check_is_known};
@@ -22,13 +22,13 @@ pub(crate) async fn read_catalog(
     }
 }
 
-/// Likewise, but fails with `Overtaken` and a slot that has been filled, if it must be read again.
+/// Likewise, but fails with `Overtaken` and a segment that has been filled, if it must be read again.
 pub(crate) async fn try_read_catalog(
     archive: Archive<'_>,
 ) -> Result<(Catalog, Vec<ArchiveError>), ArchiveError> {
     let snapshots = archive.snapshots().await?;
     let result = read_from(archive, &snapshots).await;
-    // A cluster that is still running may have pruned slots under the reader, and a paused
+    // A cluster that is still running may have pruned segments under the reader, and a paused
     // leader filled them again. It can have done so only after writing a newer snapshot.
     match archive.snapshots().await?.last() {
         Some(newest) if Some(newest) != snapshots.last() => {
@@ -38,7 +38,7 @@ pub(crate) async fn try_read_catalog(
     }
 }
 
-/// Replays the slots that follow, faster than they can be written, up to the first that is free.
+/// Replays the segments that follow, faster than they can be written, up to the first that is free.
 pub(crate) async fn catch_up(
     archive: Archive<'_>,
     catalog: &mut Catalog,
@@ -80,7 +80,7 @@ async fn starting_point(
     snapshots: &[ArchiveSegmentNumber],
     damage: &mut Vec<ArchiveError>,
 ) -> Result<Catalog, ArchiveError> {
-    // Slots are kept back to the second newest snapshot, and no further.
+    // Segments are kept back to the second newest snapshot, and no further.
     for &number in snapshots.iter().rev().take(2) {
         match archive.snapshot(number).await {
             Err(error @ ArchiveError::Corrupt { .. }) => damage.push(error),

@@ -88,15 +88,15 @@ async fn try_restore(archive: Archive<'_>, body: &Body) -> Result<Catalog, Archi
     probe(archive.0).await?;
     let first_tried = catalog.archive_end().next_segment;
     let claimed = claim(archive, &mut catalog, body).await;
-    // A claim in a slot that had been pruned fences nobody.
+    // A claim in a segment that had been pruned fences nobody.
     archive.check_never_pruned(first_tried).await?;
     claimed.map(|()| catalog)
 }
 
-/// Takes the first free slot. What a surviving cluster archives meanwhile is restored too.
+/// Takes the first free segment. What a surviving cluster archives meanwhile is restored too.
 ///
 /// A survivor that is busy, and nearer to the bucket, would win every race. So it is given notice,
-/// and then stops within a few slots. That only bounds the time: the claim alone fences it.
+/// and then stops within a few segments. That only bounds the time: the claim alone fences it.
 async fn claim(
     archive: Archive<'_>,
     catalog: &mut Catalog,

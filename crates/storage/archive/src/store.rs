@@ -22,7 +22,7 @@ const READS_BEFORE_CORRUPT: usize = 5;
 pub(crate) struct Archive<'a>(pub &'a dyn Bucket);
 
 impl Archive<'_> {
-    /// Writes a slot unless it is taken, and returns what it holds then. After a lost reply that
+    /// Writes a segment unless it is taken, and returns what it holds then. After a lost reply that
     /// is what was offered, but a deposed leader may have put less there, and a restore its claim.
     pub async fn fill(self, segment: ArchiveSegment) -> Result<ArchiveSegment, ArchiveError> {
         match self.create(&key(SEGMENTS, segment.number), &segment).await {
@@ -57,7 +57,7 @@ impl Archive<'_> {
         }
     }
 
-    /// The slots from `first` on, in order.
+    /// The segments from `first` on, in order.
     pub async fn segments(
         self,
         first: ArchiveSegmentNumber,
@@ -97,7 +97,7 @@ impl Archive<'_> {
         self.delete(SNAPSHOTS, numbers).await
     }
 
-    /// Asks the generation that filled this slot to leave a later one free for a restore's claim.
+    /// Asks the generation that filled this segment to leave a later one free for a restore's claim.
     pub async fn give_notice(self, filled: ArchiveSegmentNumber) -> Result<(), ArchiveError> {
         self.create_if_absent(&key(NOTICES, filled), &Notice(filled)).await
     }
@@ -107,7 +107,7 @@ impl Archive<'_> {
         Ok(!self.list(NOTICES, claim).await?.is_empty())
     }
 
-    /// Fails if the slot may have been pruned at some time, and so may have been filled twice.
+    /// Fails if the segment may have been pruned at some time, and so may have been filled twice.
     pub async fn check_never_pruned(
         self,
         segment: ArchiveSegmentNumber,
@@ -164,7 +164,7 @@ impl Archive<'_> {
             let page = retry(|| self.0.list(prefix, after.as_deref())).await?;
             let names = page.iter().filter_map(|listed| listed.key.strip_prefix(prefix));
             numbers.extend(names.filter_map(|name| name.parse().ok()).map(ArchiveSegmentNumber));
-            // Going on to an empty page would chase a busy keeper for ever.
+            // Going on to an empty page would chase a busy leader for ever.
             let Some(last) = page.get(LISTING_PAGE - 1) else { return Ok(numbers) };
             after = Some(last.key.clone());
         }

@@ -1,7 +1,7 @@
 //! Makes the catalog's next incarnation out of one broker's copy and the archive.
 //!
-//! The copy alone would not do. It may lack seals whose ranges the shards have dropped, and the
-//! keeper would delete their objects as orphans. The archive alone would lose what the copy has
+//! The copy alone would not do. It may lack seals whose ranges the shards have dropped, and
+//! maintenance would delete their objects as orphans. The archive alone would lose what the copy has
 //! beyond it. Invariant: the result holds both, and is what a replay of the archive gives.
 
 use std::collections::BTreeSet;
@@ -13,10 +13,10 @@ use weir_types::{BootId, BrokerId};
 use crate::replay::{catch_up, read_catalog};
 use crate::store::Archive;
 
-/// A catalog that takes this many slots from under the revival has a majority, and is at work.
+/// A catalog that takes this many segments from under the revival has a majority, and is at work.
 const MOST_RACES_LOST: usize = 8;
 
-/// Archives what only `survivor` has, and claims the slot after that, which stops the old voters
+/// Archives what only `survivor` has, and claims the segment after that, which stops the old voters
 /// from archiving. The new voters are chosen from `up`. `boot_id` must be drawn at random.
 pub async fn revive(
     bucket: &dyn Bucket,
@@ -45,7 +45,7 @@ pub async fn revive(
         let is_won = held.body == body;
         catalog.replay(held)?;
         if is_won && body == claim {
-            // A claim in a slot that had been pruned fences nobody.
+            // A claim in a segment that had been pruned fences nobody.
             archive.check_never_pruned(first_tried).await?;
             return Ok(catalog);
         }

@@ -3,7 +3,8 @@
 //! An object is sorted by partition, as a consumer's cursors are. So whatever lies beside one
 //! cursor's extent is wanted, if at all, by the cursors beside it.
 //!
-//! Invariant: a haul's extents lie end to end in one object, and none of them is in the cache.
+//! Invariant: a coalesced GET's extents lie end to end in one object, and none of them is in the
+//! cache.
 
 use weir_index::Extent;
 
@@ -25,7 +26,7 @@ pub(crate) struct CoalescedGet {
     pub claimants: Vec<CursorKey>,
 }
 
-/// What a haul may weigh.
+/// What a GET may weigh.
 #[derive(Clone, Copy)]
 pub(crate) struct GetLimits {
     pub any: u64,
@@ -89,7 +90,7 @@ impl Growing<'_> {
         }
     }
 
-    /// Takes the cursor's extent that lies just before the haul, if it has one.
+    /// Takes the cursor's extent that lies just before the GET, if it has one.
     fn prepend(&mut self, at: CursorKey, cursor: &Cursor) {
         let mut wanted = cursor.unclaimed().take(USUAL_PLAN).enumerate();
         let found = wanted.find(|(_, extent)| extent.adjoins(&self.get.extents[0]));
@@ -104,7 +105,7 @@ impl Growing<'_> {
         }
     }
 
-    /// `claiming` is the bytes that the cursor claims of the haul so far, or `None` if this extent
+    /// `claiming` is the bytes that the cursor claims of the GET so far, or `None` if this extent
     /// is not the next that it could claim.
     fn joins(&self, cursor: &Cursor, claiming: Option<u64>, extent: &Extent) -> Joins {
         let grown = weight(&self.get.extents) + weight(&[*extent]);

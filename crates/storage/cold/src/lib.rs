@@ -10,7 +10,7 @@
 //! 1. [`ColdReader::read`] asks the schedule, which opens a `cursor` (`schedule/serving`).
 //! 2. The cursor's plan comes from the index (`schedule/planning`). If that takes `pages` that are
 //!    not cached, the `driver` runs a *lookup*, and the read asks again afterwards.
-//! 3. When its `consumer` is first in line, the schedule grows a `get` around the extent, reserves
+//! 3. When its `consumer` is first in line, the schedule widens the GET (`coalesced_get`), reserves
 //!    its memory in the `budget`, and grants it to the driver (`schedule/granting`).
 //! 4. The driver has it fetched and checked (`download`), and puts the block in the `cache`.
 //! 5. That wakes the read. The cursor serves its batches, and notes how far to `read_ahead`.

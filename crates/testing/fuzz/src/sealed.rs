@@ -1,4 +1,4 @@
-//! A catalog and a bucket with a little of everything in them: ranges, folds, slots and snapshots.
+//! A catalog and a bucket with a little of everything in them: ranges, folds, segments and snapshots.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -42,7 +42,7 @@ impl Sealed {
         Self::kept_during(Catalog::found(founding), FakeBroker::live).await
     }
 
-    /// A bucket to which a keeper has just archived that catalog.
+    /// A bucket to which maintenance has just archived that catalog.
     pub async fn archive_of(catalog: Catalog) -> MemoryBucket {
         Self::kept_during(catalog, async |_, _| sleep(Duration::from_secs(1)).await).await.bucket
     }
@@ -52,7 +52,7 @@ impl Sealed {
         life: impl AsyncFnOnce(&FakeBroker, &MemoryBucket),
     ) -> Self {
         let bucket = MemoryBucket::new(1);
-        let chair = Arc::new(FakeBroker(Mutex::new(Self {
+        let broker = Arc::new(FakeBroker(Mutex::new(Self {
             bucket: bucket.clone(),
             past: vec![],
             catalog,
@@ -67,11 +67,11 @@ impl Sealed {
         };
         tokio::select! {
             biased;
-            () = life(&chair, &bucket) => {}
-            () = maintain(Arc::new(bucket.clone()), chair.clone(), config) => {}
+            () = life(&broker, &bucket) => {}
+            () = maintain(Arc::new(bucket.clone()), broker.clone(), config) => {}
         }
-        let chair = Arc::into_inner(chair).expect("the keeper has been dropped");
-        chair.0.into_inner().expect("nothing has panicked")
+        let broker = Arc::into_inner(broker).expect("maintenance has been dropped");
+        broker.0.into_inner().expect("nothing has panicked")
     }
 }
 

@@ -1,6 +1,6 @@
 //! A whole Weir cluster, its clients and its bad luck, on one thread and from one seed.
 //!
-//! The node, the log, the keeper, the uploads and the cold reader are the broker's own. Only the
+//! The node, the log, maintenance, the uploads and the cold reader are the broker's own. Only the
 //! network, the disks, the clocks and the bucket are fake. A seed draws a [`Plan`]: a cluster's
 //! shape and the kinds of fault that it meets. Clients tell an oracle all that they send and get
 //! back, and it holds that against the promises. When the faults stop, the cluster must recover.

@@ -1,4 +1,4 @@
-//! Runs the catalog's keeper for as long as a process leads the catalog.
+//! Runs the catalog's maintenance for as long as a process leads the catalog.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;

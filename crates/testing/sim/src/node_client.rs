@@ -1,4 +1,4 @@
-//! Where a running node meets its clients and its keeper.
+//! Where a running node meets its clients and its maintenance.
 //!
 //! It checks P8's "no hang": every request gets exactly one reply, within a bound.
 

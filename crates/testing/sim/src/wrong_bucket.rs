@@ -1,6 +1,7 @@
 //! One broker is restarted with bucket settings that lead somewhere else, and later put right.
 //!
-//! The bucket that it gets fails the run if a range or a slot is written there, or anything deleted.
+//! The bucket that it gets fails the run if a range or a segment is written there, or anything
+//! deleted.
 
 use std::future::pending;
 use std::rc::Rc;
@@ -92,7 +93,7 @@ async fn make(world: &World, mistake: Mistake) -> WatchedBucket {
                 maintain(Arc::new(store.clone()), Arc::new(OtherCluster), <_>::default());
             let _ = timeout(Duration::from_millis(1), archiving).await;
         }
-        // A copy from before the first slot cannot be restored from, and is left as it is.
+        // A copy from before the first segment cannot be restored from, and is left as it is.
         Mistake::RestoredCopy => drop(restore(&store, 3, BootId(world.dice.number())).await),
         Mistake::Empty | Mistake::Copy | Mistake::Unreachable => {}
     }

@@ -1,4 +1,4 @@
-//! Applies the archive's next slot to a catalog that is being rebuilt from it.
+//! Applies the archive's next segment to a catalog that is being rebuilt from it.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! What one slot of the archive holds.
+//! What one segment of the archive holds.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -9,7 +9,7 @@ use crate::backlog::Applied;
 use crate::catalog::ArchiveEnd;
 use crate::{Catalog, Founding};
 
-/// A slot's limits keep its PUT short, and bound the work of the `Archived` that follows it.
+/// A segment's limits keep its PUT short, and bound the work of the `Archived` that follows it.
 const MAX_COMMANDS: usize = 1024;
 const MAX_BYTES: usize = 2 << 20;
 
@@ -38,11 +38,11 @@ impl fmt::Display for ArchiveSegmentNumber {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ArchiveSegment {
-    /// It names the cluster. Every slot has it, so that the first can be lost.
+    /// It names the cluster. Every segment has it, so that the first can be lost.
     pub founding: Founding,
     pub generation: Generation,
     pub number: ArchiveSegmentNumber,
-    /// Where the slot before ended.
+    /// Where the segment before ended.
     pub after: CatalogVersion,
     pub body: Body,
 }
@@ -64,7 +64,7 @@ pub enum Body {
 }
 
 impl ArchiveSegment {
-    /// The version up to which this slot makes the catalog archived.
+    /// The version up to which this segment makes the catalog archived.
     pub fn through(&self) -> CatalogVersion {
         match &self.body {
             Body::Commands(commands) => commands.last().map_or(self.after, |last| last.version),
@@ -79,7 +79,7 @@ impl Catalog {
         self.unarchived_beyond(self.archive).map(|body| self.next_segment(body))
     }
 
-    /// What this catalog has for the next slot of an archive that ends at `end`.
+    /// What this catalog has for the next segment of an archive that ends at `end`.
     pub fn unarchived_beyond(&self, end: ArchiveEnd) -> Option<Body> {
         if end.next_segment == ArchiveSegmentNumber::FIRST {
             return Some(Body::Founding);
@@ -96,7 +96,7 @@ impl Catalog {
         (!commands.is_empty()).then_some(Body::Commands(commands))
     }
 
-    /// Whether a slot holds the start of what this catalog would put in its next one.
+    /// Whether a segment holds the start of what this catalog would put in its next one.
     pub fn would_write(&self, segment: &ArchiveSegment) -> bool {
         let is_own = match &segment.body {
             Body::Founding => segment.founding == self.first_founding,

@@ -1,5 +1,5 @@
-//! Converts the catalog, its commands, briefs and the archive's slots to and from their messages in
-//! `catalog.proto`.
+//! Converts the catalog, its commands, assignments and the archive's segments to and from their
+//! messages in `catalog.proto`.
 //!
 //! Invariant: one value has one encoding, in every build. The backlog is bounded by the size of its
 //! commands, so brokers that encoded them differently would not reject the same ones.

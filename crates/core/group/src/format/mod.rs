@@ -169,7 +169,7 @@ impl Format for GroupMetadata {
     fn to_proto(&self) -> Self::Proto {
         let Self { agreement, members, fences } = self;
         let Agreement { generation, protocol_type, protocol, leader } = agreement;
-        assert_eq!(members.len(), fences.len(), "a roster has one horizon for each member");
+        assert_eq!(members.len(), fences.len(), "the metadata has one fence for each member");
         let members = members.iter().zip(fences);
         proto::GroupMetadata {
             generation: generation.to_proto(),

@@ -38,9 +38,10 @@ pub(crate) struct GroupMembership {
     holders: BTreeMap<String, String>,
     phase: Phase,
     save: Save,
-    /// The weight of the subscriptions and assignments that have arrived since the last roster.
+    /// The weight of the subscriptions and assignments that have arrived since the last metadata
+    /// write.
     received: usize,
-    /// The horizon of the last member that was expelled, and when its session would have ended.
+    /// The fence of the last member that was expelled, and when its session would have ended.
     /// aiokafka commits once more before it joins again, and then as an outsider.
     expelled: Option<(TopicIdFence, Moment)>,
 }
@@ -62,7 +63,7 @@ enum Phase {
     Stable,
 }
 
-/// Whether the log has the latest roster.
+/// Whether the log has the latest group metadata.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Save {
     Done,
@@ -73,7 +74,7 @@ enum Save {
 }
 
 impl GroupMembership {
-    /// Everyone on the roster gets a whole session in which to find this coordinator.
+    /// Every member in the metadata gets a whole session in which to find this coordinator.
     pub fn new(
         name: Arc<str>,
         owner: Arc<str>,
@@ -206,7 +207,7 @@ impl GroupMembership {
         let owns = |member: &Member| member.profile.instance.as_deref() == instance;
         if instance.is_some() && !self.members.get(id).is_some_and(owns) {
             // Being fenced ends a consumer, so only a later holder fences. An id later than the
-            // holder's came from a coordinator that died before it saved the roster.
+            // holder's came from a coordinator that died before it saved the group metadata.
             let is_fenced = self.holder(instance).is_some_and(|holder| birth(holder) > birth(id));
             return Err(if is_fenced {
                 GroupRefusal::FencedInstance

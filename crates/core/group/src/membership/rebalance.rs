@@ -1,8 +1,8 @@
-//! A rebalance: collect everyone's join, let the leader assign, save the roster, hand it out.
+//! A rebalance: collect everyone's join, let the leader assign, save the group metadata, hand it out.
 //!
 //! Eager and cooperative assignors differ only in what clients do between rebalances.
 //!
-//! Invariant: a sync is answered with an assignment only while the log has the latest roster.
+//! Invariant: a sync is answered with an assignment only while the log has the latest group metadata.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ use crate::{
     Joined, JoinedMember, KnownTopics, SyncGroup, Synced, limits, subscription,
 };
 
-/// A roster that outweighs what its members have sent by no more than this is saved at once.
+/// Metadata that outweighs what its members have sent by no more than this is saved at once.
 const UNPACED_BYTES: usize = 4 << 10;
 
 impl GroupMembership {
@@ -100,7 +100,7 @@ impl GroupMembership {
         self.members.values().map(Member::expiry).chain(expelled).fold(due, Moment::min)
     }
 
-    /// The log has applied or refused one of this group's rosters.
+    /// The log has applied or refused one of this group's metadata writes.
     pub fn saved(&mut self, now: Moment, id: ChangeId, outcome: GroupOutcome, out: &mut Outbox) {
         if self.save != Save::Proposed(id) {
             return;

@@ -85,14 +85,14 @@ fn with_a_heavy_group() -> Stage {
 #[test]
 fn small_requests_cannot_put_large_metadata_in_the_log_at_will_nor_keep_others_waiting() {
     let mut stage = with_a_heavy_group();
-    // Each return of a static member saves the roster.
+    // Each return of a static member saves the group metadata.
     stage.is_slow = true;
     for _ in 0..1000 {
         stage.send(GroupRequest::Join(theirs(instance("restless"))));
     }
     let alice = stage.send(GroupRequest::Join(Join { user: "alice".into(), ..newcomer() }));
     stage.wait(Duration::from_secs(1));
-    assert!((1..=3).contains(&stage.log.len()), "{} rosters", stage.log.len());
+    assert!((1..=3).contains(&stage.log.len()), "{} metadata writes", stage.log.len());
     stage.joined(alice);
 
     stage.fail_over();

@@ -54,7 +54,7 @@ fn act(stage: &mut Stage, rng: &mut StdRng, kinds: u32) {
         8..14 => return stage.wait(Duration::from_millis(rng.random_range(0..4000))),
         14 => GroupRequest::Join(newcomer()),
         15 | 16 => GroupRequest::Join(instance(["a", "b"][rng.random_range(0..2)])),
-        // So heavy that the roster has to wait when another member returns.
+        // So heavy that the group metadata has to wait when another member returns.
         40 => {
             let protocols =
                 vec![Protocol { name: "range".into(), metadata: vec![0; 1 << 20].into() }];

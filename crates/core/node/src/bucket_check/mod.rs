@@ -5,7 +5,7 @@
 //! If none answers, as after a power cut, a majority of the catalog's voters does. Settings last as long
 //! as the process, so this is done once, and costs a seal nothing.
 //!
-//! Invariant (I13): a broker uploads, offers a seal or runs the keeper only while it is confirmed.
+//! Invariant (I13): a broker uploads, offers a seal or runs maintenance only while it is confirmed.
 //! Nothing else waits for that, so brokers start and acknowledge while the bucket is down (I3).
 
 mod answering;

@@ -1,7 +1,7 @@
-//! Converts a broker's announcement, and the reports in it.
+//! Converts a broker's heartbeat, and the reports in it.
 //!
-//! Invariant: no field or enum value that a later build adds makes an announcement undecodable. Its
-//! sender would be taken for dead, in the middle of an upgrade.
+//! Invariant: no field or enum value that a later build adds makes a broker heartbeat undecodable.
+//! Its sender would be taken for dead, in the middle of an upgrade.
 
 use weir_log::Standing;
 use weir_proto::node as proto;

@@ -126,7 +126,7 @@ pub enum Finished {
     CheckpointDownloaded(Source, Result<Bytes, ReadFailure>),
     SeedDownloaded(Result<Bytes, ReadFailure>),
     Checked(Checked),
-    /// Of use only to the lead of this term, which may have ended meanwhile.
+    /// Of use only to the shard leader of this term, which may have ended meanwhile.
     ForLeader(Term, ForLeader),
     ForRevival(ForRevival),
 }

@@ -50,7 +50,7 @@ pub struct LogReport {
     pub leader: Option<BrokerId>,
     pub term: Term,
     pub applied: LogIndex,
-    /// The version of the last brief that it applied. Zero for the catalog.
+    /// The version of the last assignment that it applied. Zero for the catalog.
     pub adopted: CatalogVersion,
     /// Voters and learners.
     pub members: Vec<BrokerId>,
@@ -130,7 +130,7 @@ impl View {
         self.logs.get(&LogId::Catalog)?.leader
     }
 
-    /// Whether this broker should run the keeper (I13).
+    /// Whether this broker should run maintenance (I13).
     pub fn runs_maintenance(&self, me: BrokerId) -> bool {
         let is_confirmed = |own: &BrokerReport| own.bucket.standing == BucketStanding::Confirmed;
         self.catalog_leader() == Some(me) && self.brokers.get(&me).is_some_and(is_confirmed)

@@ -1,4 +1,4 @@
-//! What a node tells the other brokers, in announcements, and its own threads, in views.
+//! What a node tells the other brokers, in broker heartbeats, and its own threads, in views.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

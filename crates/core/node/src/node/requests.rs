@@ -40,7 +40,8 @@ impl Node {
         );
     }
 
-    /// Puts each batch in the intake of its shard. The reply goes out when the last is settled.
+    /// Puts each batch in the proposal queue of its shard. The reply goes out when the last is
+    /// settled.
     fn produce(&mut self, now: Moment, ticket: Ticket, batches: Vec<(PartitionId, Batch)>) {
         if batches.is_empty() {
             return self.out.reply(ticket, Reply::Produced(Vec::new()));

@@ -1,6 +1,6 @@
 //! Plans which replica of each shard should lead it, so that the brokers lead equal numbers.
 //!
-//! The broker that leads too many may share no shard with the one that leads too few. Then the lead
+//! The broker that leads too many may share no shard with the one that leads too few. Then leadership
 //! is passed along a chain of brokers, each of which gives up one shard and takes another.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

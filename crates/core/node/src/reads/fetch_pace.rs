@@ -1,12 +1,12 @@
-//! When a fetch that would get only a few records is answered: on its *beat*.
+//! When a fetch that would get only a few records is answered: on its *fetch tick*.
 //!
 //! A fetch costs about the same whatever it carries, so a thousand consumers that keep up would take
 //! all of a broker's processors, and delay its producers. The pace therefore stretches with their
-//! number. Beats fall on a few ticks, so that many fetches share each wake-up. Readers of the same
-//! partitions have the same beat, and so ask for the same bytes at the same moment.
+//! number. A pace has only a few ticks, so that many fetches share each wake-up. Readers of the same
+//! partitions have the same fetch tick, and so ask for the same bytes at the same moment.
 //!
 //! Invariant: the pace stays between the configured one and [`LONGEST`] times that, and no fetch is
-//! further than one pace from its next beat.
+//! further than one pace from its next fetch tick.
 
 use std::hash::BuildHasher;
 use std::time::Duration;

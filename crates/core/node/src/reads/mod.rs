@@ -85,7 +85,7 @@ impl Reads {
         let paced_until = self.pace.next(fetch_tick, now);
         let mut first_look = now;
         if keeps_up {
-            // A look before its beat would only find too little.
+            // A look before its fetch tick would only find too little.
             first_look = paced_until.min(now + query.max_wait());
             self.pace.count_held(now);
         }

@@ -79,7 +79,7 @@ impl Query {
         }
     }
 
-    /// Whether it will be held until its beat, whatever has come since it was last answered.
+    /// Whether it will be held until its fetch tick, whatever has come since it was last answered.
     pub fn keeps_up(&self) -> bool {
         matches!(self, Self::Fetch(fetch) if fetch.keeps_up && fetch.min_bytes > 0 && !fetch.max_wait.is_zero())
     }

@@ -256,8 +256,8 @@ fn is_awaited(cx: &Context, log: LogId) -> bool {
 }
 
 /// A log is dropped only if the catalog has replaced it, or if both the catalog and the shard's
-/// leader say that this broker is no longer a member. An announcement alone may be old, or tell of a
-/// removal that never commits.
+/// leader say that this broker is no longer a member. A broker heartbeat alone may be old, or tell
+/// of a removal that never commits.
 fn is_dismissed(cx: &Context, replica: &ShardReplica, info: &ShardInfo) -> bool {
     let me = cx.config.me;
     let report = cx.peer_table.logs.get(&replica.log()).filter(|report| report.leader.is_some());

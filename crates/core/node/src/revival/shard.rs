@@ -28,7 +28,7 @@ pub(super) struct ShardRevival {
     /// What it set out from: every entry up to here is recorded, or known to be committed.
     known: LogIndex,
     seals: FinalSeals,
-    /// As of the last brief that has been read.
+    /// As of the last assignment that has been read.
     unarchived: UnarchivedTopics,
     /// An upload that failed goes on with the objects that have not landed.
     unfinished: Option<(Upload, Vec<FinishedRun>)>,

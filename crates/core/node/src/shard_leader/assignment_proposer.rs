@@ -1,7 +1,7 @@
-//! Copies the catalog's briefs into a shard's log.
+//! Copies the catalog's assignments into a shard's log.
 //!
-//! A brief that does not fit waits. That holds up no sealing: each replica drops a range as soon as
-//! its own copy of the catalog says so (`shard_replica::draining`).
+//! An assignment that does not fit waits. That holds up no sealing: each replica drops a range as
+//! soon as its own copy of the catalog says so (`shard_replica::draining`).
 
 use std::time::Duration;
 
@@ -14,13 +14,14 @@ use weir_types::{CatalogVersion, Moment, ShardId};
 use crate::catalog_copy::proposals::Purpose;
 use crate::context::Context;
 
-/// To build a brief of many partitions is slow, so one that did not fit is not built at every turn.
+/// To build an assignment of many partitions is slow, so one that did not fit is not built at every
+/// turn.
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const GIVE_BACK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct AssignmentProposer {
     proposed: CatalogVersion,
-    /// The last brief had no room in the log.
+    /// The last assignment had no room in the log.
     withheld: Option<Withheld>,
     /// The catalog's version when a lost change was last given back to it, and when to try again.
     giving_back: Option<(CatalogVersion, Moment)>,
@@ -36,13 +37,13 @@ impl AssignmentProposer {
         Self { proposed: shard.adopted(), withheld: None, giving_back: None }
     }
 
-    /// A revived catalog may lack topics that this log has taken records for, and its brief would
-    /// drop them. So it is told of them first. Returns whether its briefs may go in.
+    /// A revived catalog may lack topics that this log has taken records for, and its assignment
+    /// would drop them. So it is told of them first. Returns whether its assignments may go in.
     pub fn give_back_lost_changes(&mut self, cx: &mut Context, shard: &Shard) -> bool {
         if cx.catalog.revived_at().is_none_or(|revived| self.proposed >= revived) {
             return true;
         }
-        // A brief of the lost catalog may still be on its way through the log.
+        // An assignment of the lost catalog may still be on its way through the log.
         if shard.adopted() < self.proposed {
             return false;
         }
@@ -63,7 +64,7 @@ impl AssignmentProposer {
         self.giving_back.is_some()
     }
 
-    /// The catalog's brief, if the log lacks it and it is time to offer it.
+    /// The catalog's assignment, if the log lacks it and it is time to offer it.
     pub fn due(&self, now: Moment, catalog: &Catalog, id: ShardId) -> Option<ShardAssignment> {
         let is_new = catalog.assignment_version(id) > self.proposed;
         let may_try = self.withheld.as_ref().is_none_or(|withheld| now >= withheld.retry_at);
@@ -82,7 +83,7 @@ impl AssignmentProposer {
         }
     }
 
-    /// The size of the brief that the log has no room for, if there is one.
+    /// The size of the assignment that the log has no room for, if there is one.
     pub fn withheld_bytes(&self) -> Option<u64> {
         self.withheld.as_ref().map(|withheld| withheld.bytes)
     }

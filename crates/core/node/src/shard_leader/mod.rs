@@ -3,15 +3,15 @@
 //! | module | its job |
 //! |---|---|
 //! | `read_index` | holds readers until a quorum has confirmed the leader |
-//! | `assignment_proposer` | copies the catalog's briefs into the log |
+//! | `assignment_proposer` | copies the catalog's assignments into the log |
 //! | `sealing` | sees the ranges into the bucket |
 //! | `coordination` | coordinates the groups |
 //! | `eviction` | keeps the number of producers within a bound |
 //! | `mover` | sees partitions off to other shards |
 //! | `traffic` | measures the load, for the planner |
 //!
-//! A lead begins when the first entry of its term is applied, and ends with that term. None of it
-//! needs to outlive it.
+//! A `ShardLeader` begins when the first entry of its term is applied, and ends with that term.
+//! None of it needs to outlive it.
 
 mod assignment_proposer;
 mod coordination;
@@ -133,7 +133,7 @@ impl ShardLeader {
             self.coordination.split(cx, id, incarnation, shard);
             self.sealing.upload_and_record(cx, id, incarnation, shard, &mut self.tail);
         }
-        // After the brief, so that whoever leads next knows every topic that has a commit.
+        // After the assignment, so that whoever leads next knows every topic that has a commit.
         let is_assigned = self.assignment_proposer.withheld_bytes().is_none()
             && !self.assignment_proposer.is_giving_back();
         self.coordination.poll(cx, is_assigned, shard, replica);
@@ -173,7 +173,7 @@ impl ShardLeader {
         }
     }
 
-    /// Answers everyone who was waiting for this lead.
+    /// Answers everyone who was waiting for this leader.
     pub fn abdicate(self, cx: &mut Context) {
         self.coordination.abdicate(cx.out);
         for reader in self.read_index.abdicate() {

@@ -42,7 +42,7 @@ struct HeldRefusal {
 
 #[derive(Clone, Copy)]
 enum Stage {
-    /// No departure is begun before `until`.
+    /// No move is begun before `until`.
     Idle { until: Moment },
     /// All up to `cut` is being sealed, while the partitions still take records.
     Clearing { cut: LogIndex },
@@ -110,7 +110,7 @@ impl Mover {
             Stage::Cleared if may_go => propose(ShardCommand::Freeze)
                 .map(|cut| Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE }),
             Stage::Cleared => Some(Stage::Idle { until: now }),
-            // Only a brief ends a freeze, and it may come well after the range was dropped.
+            // Only an assignment ends a freeze, and it may come well after the range was dropped.
             Stage::Frozen { cut, .. } if shard.last_cut() >= cut && !is_any_frozen => {
                 Some(Stage::Idle { until: now })
             }

@@ -65,7 +65,7 @@ impl Sealing {
             return;
         }
         let Some(oldest) = shard.unsealed().front() else { return };
-        // A catalog that lags behind the shard's own brief would hold up the next record.
+        // A catalog that lags behind the shard's own assignment would hold up the next record.
         let recorded = cx.catalog.recorded_end(id).max(oldest.from);
         self.unfinished.retain(|&to, _| to > recorded);
         let class = |topic| cx.catalog.retention_class(topic);

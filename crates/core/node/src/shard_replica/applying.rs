@@ -29,7 +29,8 @@ impl ShardReplica {
                 }
             }
         }
-        // A peer had truncated its log there, so the range is sealed, though no brief says so yet.
+        // A peer had truncated its log there, so the range is sealed, though no assignment says so
+        // yet.
         if let Some(range) = self.raft.take_checkpoint_wanted().and_then(|to| self.shard.range(to))
         {
             self.raft.truncate(range.to, range.after.bytes());
@@ -55,13 +56,13 @@ impl ShardReplica {
                 cx.reads.wake_watchers(partition);
             }
             if is_own {
-                let slot = slots.next().expect("an entry has one asker for each batch");
+                let slot = slots.next().expect("an entry has one reply slot for each batch");
                 answer(cx, self.leader.as_mut(), slot, partition, outcome);
             }
         });
         let applied =
             applied.unwrap_or_else(|e| panic!("entry {} of {log} is {e}", position.index));
-        assert_eq!(slots.len(), 0, "an entry has one batch for each asker");
+        assert_eq!(slots.len(), 0, "an entry has one batch for each reply slot");
         // A deleted topic's name is held back until the catalog's leader hears of this.
         self.has_news |= self.leader.is_some() && self.shard.topic_count() < topics;
 

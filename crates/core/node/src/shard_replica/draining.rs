@@ -29,7 +29,7 @@ pub(super) enum Draining {
 }
 
 pub(super) struct Drain {
-    /// Names its jobs and its objects, as a lead's term does. No election reaches it.
+    /// Names its jobs and its objects, as a leader's term does. No election reaches it.
     term: Term,
     tail: Tail,
     sealing: Sealing,

@@ -2,7 +2,7 @@
 //! are sealed. The replica asks its peers meanwhile, but theirs may be damaged or gone.
 //!
 //! Invariant (I6): it takes only a checkpoint that is sealed, at an entry that the replica is
-//! sure to hold. So the log drops nothing that a brief would not have it drop.
+//! sure to hold. So the log drops nothing that an assignment would not have it drop.
 
 use std::time::Duration;
 

@@ -79,7 +79,7 @@ impl ShardReplica {
         &self.shard
     }
 
-    /// The shard's state and its lead, if this broker leads it.
+    /// The shard's state and its `ShardLeader`, if this broker leads it.
     pub fn led(&mut self) -> Option<(&Shard, &mut ShardLeader)> {
         Some((&self.shard, self.leader.as_mut()?))
     }
@@ -89,7 +89,7 @@ impl ShardReplica {
     }
 
     /// False if this broker does not lead, so that no confirmation will come. A read `is_patient`
-    /// if it would be held until its beat anyway.
+    /// if it would be held until its fetch tick anyway.
     pub fn confirm_read(&mut self, now: Moment, is_patient: bool, key: ReadKey) -> bool {
         let may_wait = is_patient || self.is_busy(now);
         let Some(leader) = &mut self.leader else { return false };

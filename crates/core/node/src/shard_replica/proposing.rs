@@ -1,6 +1,7 @@
-//! A batch's way into a shard's log: it waits in the intake, and is then proposed or refused.
+//! A batch's way into a shard's log: it waits in the proposal queue, and is then proposed or refused.
 //!
-//! Invariant (I2): a batch that is refused while it is still in the intake was never proposed.
+//! Invariant (I2): a batch that is refused while it is still in the proposal queue was never
+//! proposed.
 
 use std::time::Duration;
 
@@ -23,11 +24,11 @@ const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
 /// At the usual pace these span 30 ms, so that a batch does not wait out one slow write or round
 /// trip before its own can begin.
 const ENTRIES_IN_FLIGHT: usize = 32;
-/// This keeps an overload in the intake, and out of the disks' queues, where votes wait too.
+/// This keeps an overload in the proposal queue, and out of the disks' queues, where votes wait too.
 const BYTES_IN_FLIGHT: u64 = 4 << 20;
 
 impl ShardReplica {
-    /// Gives the asker back if the intake is full.
+    /// Gives the reply slot back if the proposal queue is full.
     #[inline]
     pub fn produce(
         &mut self,
@@ -87,7 +88,7 @@ impl ShardReplica {
         }
     }
 
-    /// When the pace next lets the intake's batches go. If it already does, they wait for something
+    /// When the pace next lets the queue's batches go. If it already does, they wait for something
     /// else, and that will come as an event.
     pub(super) fn next_entry_wake(&self, now: Moment) -> Moment {
         let at = self.next_entry_at.max(self.proposal_queue.slowed_until());

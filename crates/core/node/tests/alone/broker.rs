@@ -1,4 +1,5 @@
-//! A node with its log and a bucket, turned by hand. It has no keeper: a test archives if it needs to.
+//! A node with its log and a bucket, turned by hand. It runs no maintenance: a test archives if it
+//! needs to.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -181,7 +182,7 @@ impl Broker {
         }
     }
 
-    /// Like `run`, with a keeper that archives at once.
+    /// Like `run`, with maintenance that archives at once.
     pub async fn run_and_archive(&mut self) {
         self.has_archived = true;
         let mut segment = ArchiveSegmentNumber(0);

@@ -11,7 +11,7 @@ use crate::broker::*;
 
 const WIDE: TopicId = TopicId(1);
 
-/// The bucket is down, and each brief takes between 5% and 6% of the shard's quota.
+/// The bucket is down, and each assignment takes between 5% and 6% of the shard's quota.
 async fn with_large_assignments_and_no_bucket() -> Broker {
     let mut broker = Broker::found().await;
     broker.create("wide", 10_000).await;
@@ -42,7 +42,7 @@ async fn topics_that_are_created_while_the_bucket_is_down_do_not_fill_the_log_fo
         broker.create(&format!("more-{topic}"), 1).await;
     }
     let newest = [PartitionId::new(WIDE + 20, 0)];
-    assert!(!broker.commit(&newest, 0).await, "it would be ahead of its topic's brief");
+    assert!(!broker.commit(&newest, 0).await, "it would be ahead of its topic's assignment");
     assert_that_it_drains(broker).await;
 }
 
@@ -76,7 +76,10 @@ async fn an_assignment_that_does_not_fit_in_the_log_stops_nothing_else() {
     for topic in 0..16 {
         broker.create(&format!("wide-{topic}"), 10_000).await;
     }
-    assert!(!broker.commit(&[PartitionId::new(WIDE + 15, 0)], 0).await, "its brief has fitted");
+    assert!(
+        !broker.commit(&[PartitionId::new(WIDE + 15, 0)], 0).await,
+        "its assignment has fitted"
+    );
     assert_eq!(broker.produce().await, Ok(Offset(0)));
 }
 

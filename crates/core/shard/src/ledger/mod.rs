@@ -35,7 +35,7 @@ pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
 
 #[derive(Clone, Default)]
 pub(crate) struct Ledger {
-    /// The version of the last brief.
+    /// The version of the last assignment.
     pub adopted: CatalogVersion,
     pub writable: bool,
     pub groups: Groups,
@@ -44,7 +44,7 @@ pub(crate) struct Ledger {
     pub outgoing_moves: OutgoingMoves,
     /// The whole cluster's, sorted.
     pub topics: Vec<TopicId>,
-    /// As of the last brief.
+    /// As of the last assignment.
     pub unarchived: UnarchivedTopics,
     pub partitions: FxHashMap<PartitionId, Partition>,
     pub uptime: Uptime,
@@ -188,7 +188,7 @@ impl Ledger {
         self.producer_rows = self.partitions.values().map(|p| p.producers.rows()).sum();
     }
 
-    /// Ignores an older brief than the last, which a leader whose catalog lags may propose.
+    /// Ignores an older assignment than the last, which a leader whose catalog lags may propose.
     pub fn adopt(&mut self, assignment: ShardAssignment) {
         if assignment.version <= self.adopted {
             return;
@@ -216,7 +216,8 @@ impl Ledger {
 
     /// Forgets the groups' offsets in the topics that have been deleted.
     fn adopt_topics(&mut self, topics: Vec<TopicId>) {
-        // A commit can be ahead of the briefs, so a topic that is newer than any in them may exist.
+        // A commit can be ahead of the assignments, so a topic that is newer than any in them may
+        // exist.
         let newest = self.topics.last().max(topics.last()).copied();
         let live = |topic| Some(topic) > newest || topics.binary_search(&topic).is_ok();
         if !self.topics.iter().copied().all(live) {
@@ -226,7 +227,8 @@ impl Ledger {
     }
 
     fn adopt_partitions(&mut self, assignment: &ShardAssignment) {
-        // One with another tenure has left and come back, between two briefs or two checkpoints.
+        // One with another placement epoch has left and come back, between two assignments or two
+        // checkpoints.
         self.partitions.retain(|id, partition| {
             let told = assignment.partitions.binary_search_by_key(id, |told| told.id);
             told.is_ok_and(|at| {

@@ -1,14 +1,15 @@
 //! The partitions that are leaving a shard, and how far each has come. A part of the ledger.
 //!
 //! ```text
-//! Open ── Freeze ──► Frozen ── a brief says that cut is sealed ──► Final
+//! Open ── Freeze ──► Frozen ── assignment: that cut is sealed ──► Final
 //!   ▲                  │
 //!   └────── Thaw ──────┘
 //! ```
 //!
-//! Invariant (P3, I4): a partition is handed over only once its departure is final. It then neither
-//! takes a record nor answers a read until a brief says what came of that. Until then the shard may
-//! thaw it by itself, so a bucket or a catalog that fails cannot keep a partition frozen (I3).
+//! Invariant (P3, I4): a partition is handed over only once its move's stage is final. It then
+//! neither takes a record nor answers a read until an assignment says what came of that. Until then
+//! the shard may thaw it by itself, so a bucket or a catalog that fails cannot keep a partition
+//! frozen (I3).
 
 use std::collections::BTreeMap;
 
@@ -56,7 +57,7 @@ impl OutgoingMoves {
         }
     }
 
-    /// Goes by the brief's word for what is sealed. The list of unsealed ranges would not do: a
+    /// Goes by the assignment's word for what is sealed. The list of unsealed ranges would not do: a
     /// replica that starts from a checkpoint has a shorter one at the same entry (I1).
     pub(crate) fn adopt(&mut self, move_roles: &BTreeMap<PartitionId, MoveRole>, sealed: LogIndex) {
         let leaving = move_roles.iter().filter_map(|(&partition, role)| {

@@ -14,7 +14,7 @@ fn a_late_assignment_forgets_the_offsets_of_a_deleted_topic_but_not_those_of_a_n
     let [old, new] = [0, 1].map(|topic| PartitionId::new(TopicId(topic), 0));
     let mut ledger = Ledger::default();
     ledger.adopt(assignment(1, &[0]));
-    // The topic is deleted and created again. A commit reaches the log before either brief.
+    // The topic is deleted and created again. A commit reaches the log before either assignment.
     let offsets = [old, new].map(|partition| (partition, Committed::default())).into();
     ledger.groups.apply(&GroupChange::Commit {
         group: "g".into(),

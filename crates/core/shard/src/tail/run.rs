@@ -122,7 +122,7 @@ impl Run {
     }
 
     /// A copy of the growing chunk's `last` bytes, which cannot be shared while the chunk is written.
-    /// A partition's readers come on the same beat, so one copy serves them all.
+    /// A partition's readers come on the same fetch tick, so one copy serves them all.
     fn lend(&self, last: &[u8]) -> Bytes {
         let (mut copy, copy_end) = self.lent.take();
         if copy_end != self.growing.len() || copy.len() < last.len() {

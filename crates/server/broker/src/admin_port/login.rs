@@ -35,7 +35,8 @@ pub(crate) struct Logins {
     secret: Secret,
     passwords: Arc<Security>,
     node: NodeHandle,
-    /// Only a call that is admitted changes it, so strangers can neither spoil it nor use memory.
+    /// Only a call that is admitted changes it, so unauthenticated clients can neither spoil it nor
+    /// use memory.
     to_change: Mutex<String>,
     /// Many look at once, so their challenge is this and the number of the minute.
     to_look: String,

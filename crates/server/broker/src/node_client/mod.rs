@@ -1,7 +1,8 @@
 //! One client thread's way to the node and the cold reader.
 //!
-//! A wake-up across threads costs more than all the work on a small produce. So a desk gathers the
-//! requests of all its connections and posts them together, and replies come back the same way.
+//! A wake-up across threads costs more than all the work on a small produce. So a node client
+//! gathers the requests of all its connections and posts them together, and replies come back the
+//! same way.
 
 mod bundles;
 mod pending;
@@ -31,7 +32,7 @@ use crate::{clock, poll_coalescing};
 
 pub(crate) type Replies = Mailbox<(Ticket, Reply)>;
 
-/// A ticket holds the number of a desk, above this many bits for the key of a request there.
+/// A ticket holds the number of a node client, above this many bits for the key of a request there.
 const KEY_BITS: u32 = 48;
 
 /// A fetch weighs as much as its partitions, and this many more.
@@ -47,7 +48,7 @@ pub(crate) fn ticket(node_client: usize, key: usize) -> Ticket {
     Ticket((node_client as u64) << KEY_BITS | key as u64)
 }
 
-/// The desk and the key that [`ticket`] was given.
+/// The node client and the key that [`ticket`] was given.
 pub(crate) fn locate(ticket: Ticket) -> (usize, usize) {
     let node_client = ticket.0 >> KEY_BITS;
     let key = ticket.0 & ((1 << KEY_BITS) - 1);

@@ -1,4 +1,4 @@
-//! Where a desk's requests wait for their replies. A produce's reply is put together from the
+//! Where a node client's requests wait for their replies. A produce's reply is put together from the
 //! results of the bundles that its batches went in.
 //!
 //! Invariant: a place is freed only when its reply has come, so a ticket is never in use twice.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::sleep_until;
 
-/// Beyond this, askers get the latest copy until the unread ones have timed out.
+/// Beyond this, requesters get the latest copy until the unread ones have timed out.
 const MOST_IN_USE: usize = 32 << 20;
 const REST_PER_WORK: u32 = 3;
 

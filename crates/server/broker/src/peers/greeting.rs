@@ -18,7 +18,8 @@ use super::trust::Side;
 
 const MAGIC: [u8; 4] = *b"WEIR";
 const LARGEST: u32 = 1 << 20;
-/// Short, so that strangers cannot hold many sockets, and a lost SYN is soon sent again.
+/// Short, so that unauthenticated callers cannot hold many sockets, and a lost SYN is soon sent
+/// again.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A dialler that gave up on a slow proxy or peer would only rejoin the back of its queue, and make
 /// that longer. Then no connection would ever be made.

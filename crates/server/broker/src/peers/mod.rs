@@ -237,7 +237,8 @@ impl Peers {
         self.shared.trust.accept(listener, start).await.expect("a listener can change threads");
     }
 
-    /// Once it is known to be a peer's, the connection gets a task that no stranger can push out.
+    /// Once it is known to be a peer's, the connection gets a task that no unauthenticated caller
+    /// can push out.
     async fn answer(self, mut stream: Socket) -> io::Result<()> {
         let from = self.greet(&mut stream, Side::Answering).await?;
         let replacement = self.replacement_of(from);

@@ -3,7 +3,8 @@
 //! The proof is TLS's, so it is bound to the keys of that one connection. Whoever passes it on between
 //! two brokers can neither read nor add a byte.
 //!
-//! Invariant: where there is a secret, a stranger on the peer port never reaches the node's thread.
+//! Invariant: where there is a secret, an unauthenticated caller on the peer port never reaches the
+//! node's thread.
 
 use std::io;
 use std::sync::{Arc, Mutex};

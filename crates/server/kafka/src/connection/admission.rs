@@ -1,8 +1,8 @@
 //! Keeps heavy producers from putting much ahead of light ones.
 //!
-//! Past this point everything is first come, first served: the intake, the entries, the links and
-//! the disks. So a small produce waits for all the bytes that were let in before it. A connection
-//! is *heavy* while it has more than `LIGHT_BYTES` unanswered, and all of a broker's heavy
+//! Past this point everything is first come, first served: the proposal queue, the entries, the
+//! links and the disks. So a small produce waits for all the bytes that were let in before it. A
+//! connection is *heavy* while it has more than `LIGHT_BYTES` unanswered, and all of a broker's heavy
 //! connections share `SHARED_BYTES`, in the order in which they asked. When commits slow down, they
 //! are what is slowed. With no light producer to protect, nobody is held.
 //!
@@ -81,7 +81,7 @@ impl Shared {
     }
 }
 
-/// One connection, as the turnstile knows it.
+/// One connection, as admission control knows it.
 pub(super) struct AdmissionPermit<'a> {
     shared: &'a Shared,
     connection: ConnectionId,
@@ -99,7 +99,7 @@ struct Heavy<'a> {
 /// `None` for a request that has waited too long.
 type Turn<'a> = Option<SemaphorePermit<'a>>;
 
-/// The request that stands at the turnstile.
+/// The request that waits for admission.
 enum Next<'a> {
     None,
     Waiting { bytes: usize, turn: LocalBoxFuture<'a, Turn<'a>> },
@@ -107,7 +107,7 @@ enum Next<'a> {
 }
 
 impl<'a> AdmissionPermit<'a> {
-    /// Whether a produce of `bytes` may go to the node. If not, ask again once the entrant no longer
+    /// Whether a produce of `bytes` may go to the node. If not, ask again once the permit no longer
     /// [`waits`](Self::waits).
     #[inline]
     pub fn admits(&mut self, unanswered: usize, bytes: usize) -> bool {

@@ -64,7 +64,8 @@ struct Connection<'a, B: Backend, S> {
     stream: S,
     share: Share<'a>,
     inbox: Inbox,
-    /// A produce that takes more than one turn to validate, or waits at the turnstile. Nothing overtakes it.
+    /// A produce that takes more than one turn to validate, or waits for admission. Nothing
+    /// overtakes it.
     checking: Option<Box<Checking>>,
     permit: AdmissionPermit<'a>,
     /// Each with what it counts toward `queued_bytes`.

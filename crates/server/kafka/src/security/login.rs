@@ -1,7 +1,7 @@
 //! SASL: the client names a mechanism, and the two sides trade tokens until it has proved who it is.
 //!
-//! Invariant: a stranger costs a few small frames, one at a time, for one deadline. No byte beyond the
-//! exchange is read, so a client may send its first requests right behind it.
+//! Invariant: an unauthenticated client costs a few small frames, one at a time, for one deadline.
+//! No byte beyond the exchange is read, so a client may send its first requests right behind it.
 
 use std::net::SocketAddr;
 use std::sync::Arc;

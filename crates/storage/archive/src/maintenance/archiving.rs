@@ -1,7 +1,7 @@
-//! Writes the backlog to the archive's next slot, and tells the catalog how far that got.
+//! Writes the backlog to the archive's next segment, and tells the catalog how far that got.
 //!
 //! No timer is involved: a command is archived as soon as the PUT before it has ended, together
-//! with whatever else arrived meanwhile. An idle cluster writes no slot.
+//! with whatever else arrived meanwhile. An idle cluster writes no segment.
 
 use std::time::Duration;
 
@@ -16,11 +16,11 @@ pub(super) const TASK: &str = "archive";
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
-/// A restore that has given notice loses at most this many more slots to a busy keeper.
+/// A restore that has given notice loses at most this many more segments to a busy leader.
 const SEGMENTS_PER_LOOK_FOR_NOTICE: u64 = 16;
 
 /// Returns once the bucket is known to be this catalog's, and to honour create-only PUTs. Without
-/// those, two leaders could both believe that they had filled a slot.
+/// those, two leaders could both believe that they had filled a segment.
 pub(super) async fn wait_for_usable_bucket(maintenance: &Maintenance<'_>) {
     let check = async || {
         maintenance.check_standing().await?;
@@ -32,7 +32,7 @@ pub(super) async fn wait_for_usable_bucket(maintenance: &Maintenance<'_>) {
     maintenance.broker.alarm(TASK, None);
 }
 
-/// Writes the first slot again if it is lost. Nothing waits for that.
+/// Writes the first segment again if it is lost. Nothing waits for that.
 pub(super) async fn keep_first_segment(maintenance: &Maintenance<'_>) {
     let mend = async || {
         let (archive, catalog) = (maintenance.archive(), maintenance.broker.catalog());
@@ -55,7 +55,7 @@ pub(super) async fn keep_first_segment(maintenance: &Maintenance<'_>) {
 }
 
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
-    // Whether this keeper's last write went in at the very end of the archive.
+    // Whether this leader's last write went in at the very end of the archive.
     let mut at_head = false;
     loop {
         let catalog = maintenance.broker.catalog();
@@ -89,16 +89,16 @@ async fn write(
 ) -> Result<Command, ArchiveError> {
     let held = fill_or_give_way(maintenance.archive(), catalog, segment).await?;
     maintenance.check_own(catalog, &held).await?;
-    // If every disk is an old copy, the slot may have been free only because it was pruned, and
-    // the catalog would accept it all the same. Once this keeper has written at the archive's head,
-    // only its own successors prune, and the catalog rejects a slot that they have passed.
+    // If every disk is an old copy, the segment may have been free only because it was pruned, and
+    // the catalog would accept it all the same. Once this leader has written at the archive's head,
+    // only its own successors prune, and the catalog rejects a segment that they have passed.
     if !at_head {
         maintenance.archive().check_never_pruned(held.number).await?;
     }
     Ok(Command::Archived { segment: held.number, through: held.through() })
 }
 
-/// Returns what the slot holds. Once a restore has given notice, the slot is left free for its
+/// Returns what the segment holds. Once a restore has given notice, the segment is left free for its
 /// claim, and is only read.
 async fn fill_or_give_way(
     archive: Archive<'_>,

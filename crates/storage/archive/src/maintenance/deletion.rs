@@ -1,7 +1,7 @@
 //! Deletes the objects in which every extent has been released, by a log start or a topic's end.
 //!
 //! Invariant (I8): the proof comes from an archived catalog. The catalog forgets an object only
-//! after it is deleted, so the list of what to delete needs no storage of its own, and a keeper that
+//! after it is deleted, so the list of what to delete needs no storage of its own, and a leader that
 //! is dropped halfway leaves its successor the same proof.
 
 use std::time::Duration;

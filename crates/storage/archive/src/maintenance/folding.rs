@@ -30,7 +30,7 @@ struct Folder<'a> {
 
 impl Folder<'_> {
     async fn fold_all(&mut self) -> Result<(), Trouble> {
-        // A keeper that is cut off sees the same fold due for ever, and would upload it every turn.
+        // A leader that is cut off sees the same fold due for ever, and would upload it every turn.
         if self.was_refused {
             self.maintenance.check_standing().await?;
             self.was_refused = false;

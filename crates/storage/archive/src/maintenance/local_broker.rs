@@ -1,4 +1,4 @@
-//! What the keeper needs from the broker that it runs in.
+//! What maintenance needs from the broker that it runs in.
 
 use std::sync::Arc;
 
@@ -19,13 +19,13 @@ pub trait LocalBroker: Send + Sync {
     /// `None`: its fate is unknown.
     async fn propose(&self, command: Command) -> Option<Result<Outcome, Rejection>>;
 
-    /// A broker does this on another thread, since archiving shares the keeper's task.
+    /// A broker does this on another thread, since archiving runs on the same async task.
     async fn open(&self, front: DownloadedFront) -> Front {
         front.open()
     }
 
     fn wall(&self) -> Timestamp;
 
-    /// Raises the chore's alarm, or with `None` clears it.
+    /// Raises the task's alarm, or with `None` clears it.
     fn alarm(&self, task: &'static str, trouble: Option<String>);
 }

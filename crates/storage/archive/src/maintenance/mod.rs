@@ -1,11 +1,11 @@
-//! The keeper: the work on the bucket that the catalog's leader does for the whole cluster.
+//! Maintenance: the work on the bucket that the catalog's leader does for the whole cluster.
 //!
-//! It archives the catalog, and runs chores beside that. Each waits only for its own requests, so
-//! a chore that is slow or failing raises its alarm and holds up no archiving.
+//! It archives the catalog, and runs other tasks beside that. Each waits only for its own requests,
+//! so a task that is slow or failing raises its alarm and holds up no archiving.
 //!
-//! Invariant: a keeper keeps nothing that matters. It may be dropped at any await, and a deposed one
-//! may run beside its successor for any length of time: each acts only on what has committed, and
-//! what it learns counts only once the catalog has accepted it.
+//! Invariant: maintenance keeps nothing that matters. It may be dropped at any await, and a deposed
+//! leader's may run beside its successor for any length of time: each acts only on what has
+//! committed, and what it learns counts only once the catalog has accepted it.
 
 mod archiving;
 mod deletion;
@@ -78,7 +78,7 @@ pub async fn maintain(
     std::future::pending().await
 }
 
-/// Why a chore could not finish. It is shown to the operator, and the chore tries again.
+/// Why a task could not finish. It is shown to the operator, and the task tries again.
 type Trouble = Box<dyn Error + Send + Sync>;
 
 struct Maintenance<'a> {
@@ -100,7 +100,7 @@ impl Maintenance<'_> {
         );
     }
 
-    /// The chores that delete. A restored cluster's operator may still want what they would take:
+    /// The tasks that delete. A restored cluster's operator may still want what they would take:
     /// records that are about to expire, or uploads that the lost cluster never archived.
     async fn tidy(&self) {
         while let catalog = self.broker.catalog()
@@ -141,7 +141,7 @@ impl Maintenance<'_> {
         wanted
     }
 
-    /// Raises or clears a chore's alarm, and waits until its next turn.
+    /// Raises or clears a task's alarm, and waits until its next turn.
     async fn rest(&self, task: &'static str, result: Result<(), Trouble>, wait: Duration) {
         self.broker.alarm(task, result.err().map(|trouble| trouble.to_string()));
         sleep(wait).await;

@@ -15,7 +15,7 @@ use weir_index::ObjectKey;
 
 use super::{Maintenance, Trouble};
 
-/// Each time costs a slot of the archive.
+/// Each time costs a segment of the archive.
 const SAVE_POSITION_EVERY: Duration = Duration::from_secs(10);
 
 pub(super) async fn run(maintenance: &Maintenance<'_>) {

@@ -1,8 +1,8 @@
-//! Snapshots the catalog into the archive, so that a restore is quick and old slots can go.
+//! Snapshots the catalog into the archive, so that a restore is quick and old segments can go.
 //!
-//! Two snapshots are kept, with every slot since the older: either is enough for a restore.
-//! A generation prunes only its own slots. A survivor of the one before may not have heard that its
-//! last slot was written, and must find that slot, and the claim after it, still there.
+//! Two snapshots are kept, with every segment since the older: either is enough for a restore.
+//! A generation prunes only its own segments. A survivor of the one before may not have heard that
+//! its last segment was written, and must find that segment, and the claim after it, still there.
 
 use weir_catalog::{ArchiveSegmentNumber, Catalog};
 

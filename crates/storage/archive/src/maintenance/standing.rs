@@ -27,7 +27,7 @@ impl Maintenance<'_> {
         Ok(())
     }
 
-    /// Checks that a slot holds the start of what `catalog` would have put there.
+    /// Checks that a segment holds the start of what `catalog` would have put there.
     pub(super) async fn check_own(
         &self,
         catalog: &Catalog,
@@ -57,7 +57,7 @@ impl Maintenance<'_> {
         if matches!(segment.body, Body::Revival { .. })
             && segment.number > catalog.archive_end().claim
         {
-            // The broker may have begun to follow the revived catalog since this keeper looked.
+            // The broker may have begun to follow the revived catalog since this task looked.
             self.broker.propose(Command::Supersede { incarnation: catalog.incarnation() }).await;
             return Err(ArchiveError::Superseded);
         }

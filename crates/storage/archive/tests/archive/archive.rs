@@ -15,7 +15,7 @@ async fn a_range_is_sealed_one_put_after_it_is_recorded_and_no_sooner() {
     let _maintenance = cluster.maintenance();
     cluster.topic("scans", 1, &[]);
     settle().await;
-    sleep(Duration::from_secs(3)).await; // Between two turns of the chores.
+    sleep(Duration::from_secs(3)).await; // Between two turns of the tasks.
     let seal = cluster.upload(SHARD).await;
     let before = cluster.bucket.counts();
     // A request now takes from half of that to twice that.

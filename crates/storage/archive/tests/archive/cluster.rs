@@ -73,7 +73,7 @@ pub fn grow(name: &str, partitions: u32) -> Command {
     Command::GrowTopic { name: name.into(), partitions, validate_only: false }
 }
 
-/// Long enough for every chore to have had several turns.
+/// Long enough for every task to have had several turns.
 pub async fn settle() {
     sleep(Duration::from_secs(200)).await;
 }

@@ -97,7 +97,7 @@ async fn a_deleted_topic_stays_in_the_bucket_until_its_deletion_is_archived() {
     drop(maintenance);
     let objects = cluster.keys("objects/");
 
-    // This keeper sees the deletion, and never sees it archived.
+    // This leader sees the deletion, and never sees it archived.
     cluster.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
     let mut cut_off = cluster.clone();
     cut_off.stale_view = Some(cluster.now());

@@ -16,7 +16,7 @@ use weir_types::{
 
 use crate::cluster::{Cluster, SHARD, grow, register, settle};
 
-/// One partition with some sealed records, all archived, and no keeper running.
+/// One partition with some sealed records, all archived, and no maintenance running.
 pub async fn sealed(records: usize) -> (Cluster, PartitionId) {
     let cluster = Cluster::found(1);
     let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.ms", "-1")]), 0);

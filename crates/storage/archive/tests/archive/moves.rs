@@ -127,7 +127,7 @@ async fn a_restore_puts_each_partition_on_the_shard_that_had_it() {
     let old = Cluster::found(2);
     archive(&old).await;
     old.apply(Command::AddShards { total: 4, among: [].into() }).unwrap();
-    // The shards' slot is written, but the catalog has yet to hear so when the topic is created.
+    // The shards' segment is written, but the catalog has yet to hear so when the topic is created.
     archive(&old.succeeded_by((*old.now()).clone())).await;
     let scans = old.topic("scans", 4, &[]);
     archive(&old).await;

@@ -92,7 +92,7 @@ async fn a_restored_cluster_deletes_nothing_until_it_is_resumed() {
     let never_archived = old.upload(SHARD).await.objects()[0].key.to_string();
     let (before, new) = (old.bucket.counts().deletes, old.restored().await);
     let _maintenance = new.maintenance();
-    // Enough slots for a snapshot to be due, and a whole topic for a sweep.
+    // Enough segments for a snapshot to be due, and a whole topic for a sweep.
     for number in 0..40 {
         new.topic(&format!("topic-{number}"), 1, &[]);
         sleep(Duration::from_secs(1)).await;
@@ -219,7 +219,7 @@ async fn the_search_for_orphans_is_quick_and_goes_on_where_the_last_leader_left_
     let orphan = cluster.upload(SHARD).await.objects()[0].key;
     cluster.seal(SHARD, 1).await;
     let plant = |key: ObjectKey| cluster.bucket.replace(&key.to_string(), Some("".into()));
-    // Shard 1 has recorded nothing, so these stay. A stranger's stays too.
+    // Shard 1 has recorded nothing, so these stay. Another cluster's stays too.
     for number in 0..OBJECTS {
         let (from, kind) = (LogIndex(number / 40), Kind::Data((number % 40) as u32));
         let range = RangeName { shard: ShardId(1), from, to: from.next(), ..orphan.range };

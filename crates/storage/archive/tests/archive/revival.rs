@@ -25,7 +25,7 @@ async fn revived(old: &Cluster, survivor: &Catalog) -> Cluster {
     old.succeeded_by(try_revive(old, survivor).await.unwrap())
 }
 
-/// As a shard's leader does, whose log ends with this brief.
+/// As a shard's leader does, whose log ends with this assignment.
 fn give_back(cluster: &Cluster, logged: &ShardAssignment) {
     while let Some(lost) = cluster.now().lost_change(&logged.unarchived) {
         cluster.apply(lost).unwrap();

@@ -1,4 +1,5 @@
-//! Everything at once, from a seed: a faulty bucket, keepers that crash or linger, and restores.
+//! Everything at once, from a seed: a faulty bucket, maintenance that crashes or lingers, and
+//! restores.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -54,7 +55,7 @@ async fn storm(seed: u64) {
             assert_eq!(promised.insert((extent.partition, extent.base), extent), None);
         }
 
-        // The old keepers live on, and their operator deletes everything.
+        // The old cluster's maintenance lives on, and its operator deletes everything.
         let survivor = cluster;
         let catalog = loop {
             if let Ok(catalog) = restore(&survivor.bucket, 3, BootId(survivor.draw())).await {

@@ -1,4 +1,4 @@
-//! One slot or snapshot of the archive, and then a restore from it.
+//! One segment or snapshot of the archive, and then a restore from it.
 
 use bytes::Bytes;
 use tokio::runtime::Runtime;
@@ -24,14 +24,14 @@ pub fn start(_: u64) -> Box<dyn Target> {
         keys.filter_map(|key| Some((key.clone(), bucket.peek(&key)?))).collect()
     };
     let (segments, snapshots) = (named("archive/slots"), named("archive/snapshots"));
-    let newest = snapshots.last().expect("the keeper has taken a snapshot");
+    let newest = snapshots.last().expect("maintenance has taken a snapshot");
     let number = |key: &str| key[key.len() - 20..].to_owned();
     let later = segments.iter().filter(|(key, _)| number(key) >= number(&newest.0));
     let late = [newest].into_iter().chain(later).cloned().collect();
     Box::new(Archive { stages: [runtime.block_on(young(past)), late], runtime })
 }
 
-/// An archive that holds the founding, and all of the first generation's commands in one slot.
+/// An archive that holds the founding, and all of the first generation's commands in one segment.
 async fn young(past: Vec<(weir_catalog::Catalog, Command)>) -> Vec<(String, Bytes)> {
     let mut catalog = past[0].0.clone();
     for (_, command) in past.into_iter().filter(|(_, c)| !matches!(c, Command::Archived { .. })) {

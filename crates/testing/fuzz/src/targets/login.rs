@@ -1,4 +1,5 @@
-//! What a stranger can say to a broker that wants a login: one changed message of a SCRAM exchange.
+//! What an unauthenticated client can say to a broker that wants a login: one changed message of a
+//! SCRAM exchange.
 
 use std::rc::Rc;
 use std::sync::Arc;

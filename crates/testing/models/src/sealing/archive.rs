@@ -52,11 +52,11 @@ pub enum ArchiveSegment {
 pub struct Bucket {
     pub objects: Objects,
     pub segments: [Option<ArchiveSegment>; MOST_SEGMENTS],
-    /// By the slot at which replay goes on.
+    /// By the segment at which replay goes on.
     pub snapshots: [Option<Version>; MOST_SEGMENTS],
 }
 
-/// A replay of the archive that has got as far as slot `next`.
+/// A replay of the archive that has got as far as segment `next`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Replay {
     pub next: u8,
@@ -64,7 +64,7 @@ pub struct Replay {
 }
 
 impl Replay {
-    /// `None` if the slot does not follow from the ones before it.
+    /// `None` if the segment does not follow from the ones before it.
     pub fn then(self, segment: ArchiveSegment) -> Option<Self> {
         let version = match segment {
             ArchiveSegment::Claim => self.version,
@@ -87,7 +87,7 @@ impl Bucket {
         self.segments[usize::from(number)]
     }
 
-    /// Creates the slot unless it is taken, and says what it holds then.
+    /// Creates the segment unless it is taken, and says what it holds then.
     pub fn fill(&mut self, number: u8, segment: ArchiveSegment) -> ArchiveSegment {
         *self.segments[usize::from(number)].get_or_insert(segment)
     }

@@ -1,6 +1,6 @@
 //! Sealing, with deletion, the archive, its pruning and a restore, as `weir-catalog` does them.
 //!
-//! Leaders are not in the state. Whatever a keeper decides is a *deed*, which is carried out any
+//! Leaders are not in the state. Whatever maintenance decides is a *deed*, which is carried out any
 //! time later or never: that covers a deposed leader, a pause and a late PUT alike. A range may be
 //! uploaded by two leaders, and an upload may land again after it was deleted. The old cluster keeps
 //! running through a restore. Left out: folds, and checkpoints as objects of their own.
@@ -23,15 +23,15 @@ pub enum Rule {
     DeleteAfterArchive,
     /// An object that the catalog does not name is left alone while it may yet be recorded.
     SpareThePending,
-    /// Slots are create-only.
+    /// Segments are create-only.
     CreateOnly,
-    /// A keeper whose slot was taken goes on from what that holds.
+    /// A leader whose segment was taken goes on from what that holds.
     ReadTheSegment,
-    /// `Archived` is believed only of the next slot.
+    /// `Archived` is believed only of the next segment.
     NextSegmentOnly,
-    /// A generation prunes only the slots after its claim.
+    /// A generation prunes only the segments after its claim.
     KeepTheClaim,
-    /// A restore checks that its claim did not land in a slot that had been pruned.
+    /// A restore checks that its claim did not land in a segment that had been pruned.
     CheckTheClaim,
 }
 

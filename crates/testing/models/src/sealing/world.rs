@@ -132,7 +132,7 @@ impl World {
         steps.extend(model.restores.then_some(Step::Restore));
     }
 
-    /// What a keeper that sees the catalog as it is now may set out to do.
+    /// What a leader that sees the catalog as it is now may set out to do.
     fn decisions(&self, model: &Sealing, generation: Generation, decide: &mut dyn FnMut(Deed)) {
         let catalog = &self.catalogs[generation as usize];
         let (number, after) = (catalog.next_segment, catalog.archived);

@@ -44,7 +44,7 @@ pub async fn write_one(world: &Rc<World>, partition: PartitionId) -> bool {
 }
 
 /// Writes to a deleted topic at every broker that still takes its name for it. That is where a
-/// record for its namesake would go, so none may be acknowledged.
+/// record for the recreated topic would go, so none may be acknowledged.
 pub async fn write_to_replaced(world: Rc<World>, topic: TopicId, era: Era) {
     let mut requests = Vec::new();
     for broker in world.cluster().serving() {
@@ -55,7 +55,10 @@ pub async fn write_to_replaced(world: Rc<World>, topic: TopicId, era: Era) {
     }
     let is_taken = join_all(requests).await.iter().flatten().flatten().any(Result::is_ok);
     let is_promised = era == world.oracle.borrow().era();
-    assert!(!(is_taken && is_promised), "P1: topic {topic} took a record meant for its namesake");
+    assert!(
+        !(is_taken && is_promised),
+        "P1: topic {topic} took a record meant for the topic that took its name"
+    );
 }
 
 /// One request, whose partitions may be on several shards.
