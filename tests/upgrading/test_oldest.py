@@ -10,9 +10,6 @@ import pytest
 from cluster import ROOT, SMALL_LOG, WEIR, weir
 from traffic import Topic
 
-# This commit gave some samples and .proto messages new names. Drop it once the oldest commit is later.
-RENAMED = "8f0700548fa1"
-SCHEMA = "fixtures/v1/schema.txt"
 OLDEST = os.environ.get("WEIR_OLDEST_BIN")
 pytestmark = pytest.mark.skipif(not OLDEST, reason="this checkout lacks the oldest commit")
 
@@ -70,24 +67,8 @@ def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(sta
     assert topic.committed("auditors") == committed > 0
 
 
-def git(*args):
-    return subprocess.check_output(["git", *args], cwd=ROOT, text=True)
-
-
-def schema_without_names(commit):
-    """The numbers, labels and scalar types of each message's fields."""
-    messages = {}
-    for line in git("show", f"{commit}:{SCHEMA}").splitlines():
-        message, number, _name, *kind = line.split()
-        kind = ["message" if "." in word else word for word in kind]
-        messages.setdefault(message, []).append((number, kind))
-    return sorted(messages.values())
-
-
 def test_the_fixtures_of_that_commit_have_not_changed():
     documented = (ROOT / "docs/upgrades.md").read_text()
     commit = re.search(r"^Oldest supported commit: (\w+)$", documented, re.MULTILINE)[1]
-    changed = ["diff", "--name-only", "--diff-filter=MD"]
-    assert git(*changed, "--find-renames=100%", commit, RENAMED, "fixtures").split() == [SCHEMA]
-    assert schema_without_names(commit) == schema_without_names(RENAMED)
-    assert git(*changed, "--no-renames", RENAMED, "fixtures") == ""
+    changed = ["git", "diff", "--name-only", "--no-renames", "--diff-filter=MD", commit, "fixtures"]
+    assert subprocess.check_output(changed, cwd=ROOT, text=True) == ""
