@@ -24,7 +24,15 @@ def value_of(serial, size):
     return serial.to_bytes(8, "big") + NOISE[start : start + size - 8]
 
 
+def scan_of(serial, size):
+    """Text, which Weir compresses."""
+    scan = f'{{"parcel":"QM{serial * 7919:010}GB","event":"SORTED","lane":{serial % 64}}}'.encode()
+    return serial.to_bytes(8, "big") + (scan * (size // len(scan) + 1))[: size - 8]
+
+
 class Topic:
+    value_of = staticmethod(value_of)
+
     def __init__(
         self, cluster, name="scans", partitions=4, record_size=1000, config=None, exists=False
     ):
@@ -77,7 +85,7 @@ class Topic:
                     self.failures.append((serial, error or f"offset {message.offset()} reused"))
 
             partition = self.partitions[serial % len(self.partitions)]
-            value = value_of(serial, self.record_size)
+            value = self.value_of(serial, self.record_size)
             while len(producer) >= 20_000:
                 producer.poll(0.01)
             producer.produce(self.name, value, partition=partition, on_delivery=note)
@@ -152,7 +160,7 @@ class Topic:
                         found[message.partition()],
                         int.from_bytes(message.value()[:8], "big"),
                     )
-                    assert message.value() == value_of(serial, self.record_size), (
+                    assert message.value() == self.value_of(serial, self.record_size), (
                         "a value is altered"
                     )
                     assert message.offset() > next(reversed(offsets), -1), "offsets go backward"
@@ -175,3 +183,7 @@ class Topic:
         for partition, offsets in self.acknowledged.items():
             for offset in [offset for offset in offsets if is_gone(partition, offset)]:
                 del offsets[offset]
+
+
+class TextTopic(Topic):
+    value_of = staticmethod(scan_of)

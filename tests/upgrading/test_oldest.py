@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from cluster import ROOT, SMALL_LOG, WEIR, weir
-from traffic import Topic
+from traffic import TextTopic
 
 OLDEST = os.environ.get("WEIR_OLDEST_BIN")
 pytestmark = pytest.mark.skipif(not OLDEST, reason="this checkout lacks the oldest commit")
@@ -31,7 +31,8 @@ def roll(cluster, topic, broker, binary):
 
 def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster):
     cluster = start_cluster(binary=OLDEST, settings=SMALL_LOG | {"seal.interval": "1s"})
-    topic, first_version = Topic(cluster, partitions=12), cluster.status()["cluster_version"]
+    # The old build could not read these if a new one compressed them too soon.
+    topic, first_version = TextTopic(cluster, partitions=12), cluster.status()["cluster_version"]
     topic.write(5000)
     cluster.wait_sealed()
 

@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use weir_types::{BatchView, Offset, PartitionId, Timestamp};
 
+use crate::packed_extent::unpack;
 use crate::{ObjectKey, Place, ReadFailure};
 
 /// Some of one partition's offsets, and where to go for them: to whole batches in a data object
@@ -22,7 +23,7 @@ pub struct Extent {
     /// Of its first record. Until that expires, retention need not look inside.
     pub first_timestamp: Timestamp,
     pub max_timestamp: Timestamp,
-    /// The size of its batches, however many pages lie in between.
+    /// The size of its batches, as a fetch returns them, however they are stored.
     pub bytes: u64,
     pub object: ObjectKey,
     pub place: Place,
@@ -39,15 +40,26 @@ impl Extent {
         self.object == next.object && self.range().end == next.range().start
     }
 
-    /// This extent's batches, checked, out of the bytes that were fetched from `start` on.
+    /// This extent's batches, checked, out of the bytes that were fetched from `start` on. Those of
+    /// a packed extent take [`bytes`](Self::bytes) of new memory, and a millisecond for each MB.
     pub fn batches_in(&self, fetched: &Bytes, start: u64) -> Result<Bytes, ReadFailure> {
-        let bytes = self.place.slice(fetched, start);
-        let base = BatchView::first_of(&bytes).map(BatchView::base_offset);
-        if self.place.holds(&bytes) && base == Some(self.base) {
-            Ok(bytes)
-        } else {
-            Err(ReadFailure::Corrupt(self.object))
+        let stored = self.place.slice(fetched, start);
+        if !self.place.holds(&stored) {
+            return Err(ReadFailure::Corrupt(self.object));
         }
+        if self.is_packed() {
+            let batches = unpack(&stored, self.base, self.bytes.try_into().unwrap_or(usize::MAX));
+            return batches
+                .map(Bytes::from)
+                .map_err(|why| ReadFailure::Unreadable(self.object, why));
+        }
+        let base = BatchView::first_of(&stored).map(BatchView::base_offset);
+        if base == Some(self.base) { Ok(stored) } else { Err(ReadFailure::Corrupt(self.object)) }
+    }
+
+    /// An extent is packed only if that makes it smaller, so the index needs no flag.
+    pub fn is_packed(&self) -> bool {
+        !self.is_pointer() && self.bytes != u64::from(self.place.length)
     }
 
     pub fn is_pointer(&self) -> bool {

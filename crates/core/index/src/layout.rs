@@ -9,11 +9,13 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_types::{Offset, PartitionId, Timestamp, TopicId};
+use weir_types::{BatchView, ClusterVersion, Medium, Offset, PartitionId, Timestamp, TopicId};
+
+use crate::{Draft, Extent, packed_extent};
 
 /// An extent is read and checked whole, so this bounds what a reader fetches in vain.
 const EXTENT_BYTES: usize = 1 << 20;
@@ -58,9 +60,22 @@ enum Owner {
 }
 
 /// Where each of a range's records goes.
+#[derive(Clone, Debug)]
 pub struct Layout {
-    /// The runs of each object, split so that each becomes one extent.
-    pub objects: Vec<Vec<FinishedRun>>,
+    /// The extents of each object.
+    pub objects: Vec<Vec<ExtentDraft>>,
+}
+
+/// An extent that has no place yet.
+#[derive(Clone, Debug)]
+pub struct ExtentDraft {
+    partition: PartitionId,
+    offsets: Range<Offset>,
+    first_timestamp: Timestamp,
+    max_timestamp: Timestamp,
+    batch_bytes: usize,
+    /// What will be stored: the tail's own buffers, until it is packed.
+    pieces: Vec<Bytes>,
 }
 
 impl Layout {
@@ -72,9 +87,60 @@ impl Layout {
         for mut runs in by_owner(runs, affordable.clamp(fewest, most)).into_values() {
             runs.sort_by_key(|run| run.partition);
             let extents = runs.into_iter().flat_map(split_into_extents);
-            objects.extend(pack(extents, OBJECT_BYTES, size, |_, _| true));
+            objects.extend(group(extents, OBJECT_BYTES, |it| it.batch_bytes, |_, _| true));
         }
         Self { objects }
+    }
+
+    /// Packs each extent that gains by it, if `version` allows. That takes up to 3 ms for each MB.
+    pub fn packed(mut self, version: ClusterVersion) -> Self {
+        if version >= ClusterVersion::SECOND {
+            for extent in self.objects.iter_mut().flatten() {
+                if let Some(packed) = packed_extent::pack(&extent.pieces, extent.offsets.start) {
+                    extent.pieces = vec![packed.into()];
+                }
+            }
+        }
+        self
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        let pieces = self.objects.iter().flatten().flat_map(|extent| &extent.pieces);
+        pieces.map(|piece| piece.len() as u64).sum()
+    }
+}
+
+impl ExtentDraft {
+    fn new(partition: PartitionId, chunks: Vec<Chunk>) -> Self {
+        let timestamps = chunks.iter().map(|chunk| chunk.max_timestamp);
+        let max_timestamp = timestamps.max().unwrap_or(Timestamp::MIN);
+        let first_batch = BatchView::first_of(&chunks[0].bytes);
+        Self {
+            partition,
+            offsets: chunks[0].base..chunks[chunks.len() - 1].end,
+            first_timestamp: first_batch.map_or(max_timestamp, BatchView::first_timestamp),
+            max_timestamp,
+            batch_bytes: chunks.iter().map(|chunk| chunk.bytes.len()).sum(),
+            pieces: chunks.into_iter().map(|chunk| chunk.bytes).collect(),
+        }
+    }
+
+    pub fn append_to(self, object: &mut Draft) -> Extent {
+        let extent = Extent {
+            partition: self.partition,
+            base: self.offsets.start,
+            end: self.offsets.end,
+            first_timestamp: self.first_timestamp,
+            max_timestamp: self.max_timestamp,
+            bytes: self.batch_bytes as u64,
+            object: object.key,
+            place: object.push(self.pieces),
+        };
+        // So an older build refuses the object by name, and does not call it damaged.
+        if extent.is_packed() {
+            object.format = ClusterVersion::SECOND.format_of(Medium::Bucket);
+        }
+        extent
     }
 }
 
@@ -106,13 +172,11 @@ fn largest_topics(runs: &[FinishedRun], count: usize) -> BTreeSet<TopicId> {
     topics.into_iter().take(count).map(|(topic, _)| topic).collect()
 }
 
-fn split_into_extents(
-    FinishedRun { partition, retention_class, chunks }: FinishedRun,
-) -> impl Iterator<Item = FinishedRun> {
-    let chunks = chunks.into_iter().filter(|chunk| !chunk.bytes.is_empty());
-    pack(chunks, EXTENT_BYTES, |chunk| chunk.bytes.len(), |a, b| a.end == b.base)
+fn split_into_extents(run: FinishedRun) -> impl Iterator<Item = ExtentDraft> {
+    let chunks = run.chunks.into_iter().filter(|chunk| !chunk.bytes.is_empty());
+    group(chunks, EXTENT_BYTES, |chunk| chunk.bytes.len(), |a, b| a.end == b.base)
         .into_iter()
-        .map(move |chunks| FinishedRun { partition, retention_class, chunks })
+        .map(move |chunks| ExtentDraft::new(run.partition, chunks))
 }
 
 fn size(run: &FinishedRun) -> usize {
@@ -120,7 +184,7 @@ fn size(run: &FinishedRun) -> usize {
 }
 
 /// Groups neighbours that may go together, up to `limit`. A larger item is a group by itself.
-fn pack<T>(
+fn group<T>(
     items: impl Iterator<Item = T>,
     limit: usize,
     size: impl Fn(&T) -> usize,

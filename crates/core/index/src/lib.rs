@@ -6,7 +6,7 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | what is in the bucket | `key`, `object`, `extent`, `format` |
+//! | what is in the bucket | `key`, `object`, `extent`, `packed_extent`, `format` |
 //! | writing a range | `layout`, `seal` |
 //! | the index | `table`, `history`, `fold`, `page` |
 //! | what can go wrong | `error` |
@@ -24,6 +24,7 @@ mod history;
 mod key;
 mod layout;
 mod object;
+mod packed_extent;
 mod page;
 mod seal;
 mod table;
@@ -34,7 +35,7 @@ pub use fold::{FANOUT, Fold, fold_roots, next_fold};
 pub use format::columns::{pack_partitions, rows_in, unpack_partitions};
 pub use history::{History, HistoryRejection, Holding, Root, RootName, Swept};
 pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName, SPREAD};
-pub use layout::{Chunk, FinishedRun, Layout};
+pub use layout::{Chunk, ExtentDraft, FinishedRun, Layout};
 pub use object::{Closed, Draft, ObjectRef, Parts, Place};
 pub use page::{Child, IndexContents, Page, live_children, open_index, open_page};
 pub use seal::{Fate, Pace, Progress, Seal, Upload, UploadListing};

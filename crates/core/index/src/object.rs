@@ -72,7 +72,7 @@ pub enum Parts {
 
 /// An object being put together. It holds its parts without copying them.
 pub struct Draft {
-    key: ObjectKey,
+    pub(crate) key: ObjectKey,
     /// The version of the bucket's format in which it is written.
     pub format: u8,
     pieces: Vec<Bytes>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use weir_types::{Term, Timestamp};
 
-use crate::{Attempt, BucketError, Extent, Kind, ObjectRef, RangeName, Table};
+use crate::{Attempt, BucketError, Extent, Kind, Layout, ObjectRef, RangeName, Table};
 
 /// An uploaded range, for the catalog to record.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,12 +41,15 @@ pub struct Upload {
     pub attempt: Attempt,
     /// Its place in the broker's queue of uploads, which it gets at its first run and then keeps.
     pub rank: Option<u64>,
+    /// What its first run made of the range. Later runs send the same bytes, though the cluster
+    /// version may have risen, and do not compress them again.
+    pub layout: Option<Layout>,
     pub progress: Progress,
 }
 
 impl Upload {
     pub fn new(range: RangeName, last_term: Term, attempt: Attempt) -> Self {
-        Self { range, last_term, attempt, rank: None, progress: Progress::default() }
+        Self { range, last_term, attempt, rank: None, layout: None, progress: Progress::default() }
     }
 }
 

@@ -26,7 +26,6 @@ impl Packer {
         let Stripped { header, records } = batch.strip();
         varint::put(&mut self.table, partition.topic.0.into());
         varint::put(&mut self.table, partition.index.into());
-        varint::put(&mut self.table, records.len() as u64);
         header.encode(self.last_time, &mut self.table);
         self.last_time = header.max_timestamp;
         self.entry.extend_from_slice(records);
@@ -65,10 +64,9 @@ impl<'a> Unpacker<'a> {
         let mut number = || u32::try_from(varint::take(&mut self.table)?).ok();
         let topic = TopicId(number()?);
         let partition = PartitionId::new(topic, number()?);
-        let size = number()? as usize;
         let header = Header::decode(self.last_time, &mut self.table)?;
         self.last_time = header.max_timestamp;
-        let records = self.records.split_off(..size)?;
+        let records = self.records.split_off(..header.records_bytes as usize)?;
         Some((partition, Stripped { header, records }))
     }
 }

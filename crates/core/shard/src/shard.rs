@@ -172,7 +172,7 @@ impl Shard {
             for (partition, batch) in &batches {
                 let outcome = self.ledger.append(*partition, batch);
                 if let AppendOutcome::Appended(..) = outcome {
-                    self.open.record_bytes += batch.size() as u64;
+                    self.open.record_bytes += batch.header.size() as u64;
                     self.open.dirty = true;
                 }
                 judged(*partition, batch, outcome);

@@ -6,6 +6,7 @@
 
 mod batch;
 mod builder;
+mod codec;
 mod compression;
 pub mod format;
 mod ids;
@@ -21,11 +22,12 @@ mod version;
 
 pub use batch::{Batch, BatchView, Sequence, batches, empty_batch_before, stamp};
 pub use builder::BatchBuilder;
+pub use codec::Codec;
 pub use compression::{Compression, Effort};
 pub use ids::*;
 pub use limit::Limit;
 pub use record::RecordTime;
-pub use stripped::{Header, Stripped};
+pub use stripped::{HEADER_BYTES, Header, Stripped};
 pub use time::{Moment, Now, Timestamp};
 pub use validation::{BadBatch, BatchRules};
 pub use version::{ClusterVersion, Medium};

@@ -45,6 +45,17 @@ pub fn check_sample_bytes(name: &str, bytes: &[u8]) -> Vec<Vec<u8>> {
     stored
 }
 
+/// Bytes that do not compress, and are the same for the same seed (SplitMix64).
+pub fn noise(seed: u64, bytes: usize) -> Vec<u8> {
+    let word = |n: u64| {
+        let mut bits = (seed << 24).wrapping_add(n).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        (bits ^ (bits >> 31)).to_le_bytes()
+    };
+    (1..).flat_map(word).take(bytes).collect()
+}
+
 /// `None` leaves no file there.
 fn write(path: &Path, bytes: Option<&[u8]>) {
     let outcome = match bytes {

@@ -1,5 +1,7 @@
 //! Numbers in seven bits a byte, lowest first, as Kafka's records and Weir's log both write them.
 
+pub const LONGEST: usize = 10;
+
 #[inline(always)]
 pub fn put(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
@@ -19,7 +21,7 @@ pub fn put_signed(out: &mut Vec<u8>, value: i64) {
 #[inline(always)]
 pub fn take(bytes: &mut &[u8]) -> Option<u64> {
     let mut value = 0;
-    for place in 0..10 {
+    for place in 0..LONGEST {
         let byte = *bytes.split_off_first()?;
         value |= u64::from(byte & 0x7f) << (7 * place);
         if byte < 0x80 {

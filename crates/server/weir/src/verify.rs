@@ -47,7 +47,7 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn totals(Report { topics, objects, records, bytes, .. }: &Report) -> String {
-    let bytes = ByteSize(*bytes).display().si();
-    format!("{records} records of {topics} topics in {objects} objects, {bytes}")
+fn totals(Report { topics, objects, records, bytes, batch_bytes, .. }: &Report) -> String {
+    let [bytes, batches] = [bytes, batch_bytes].map(|&it| ByteSize(it).display().si());
+    format!("{records} records ({batches}) of {topics} topics in {objects} objects ({bytes})")
 }

@@ -26,7 +26,10 @@ pub struct Report {
     pub objects: u64,
     pub extents: u64,
     pub records: u64,
+    /// Of the objects.
     pub bytes: u64,
+    /// Of the records' batches, as a fetch returns them.
+    pub batch_bytes: u64,
     /// Objects that can never be data. They do no harm, and a running cluster deletes them.
     pub orphans: u64,
     pub orphan_bytes: u64,
@@ -58,6 +61,7 @@ impl Report {
         self.extents = audit.extents;
         self.records = audit.records;
         self.bytes = audit.bytes;
+        self.batch_bytes = audit.batch_bytes;
     }
 }
 

@@ -3,7 +3,7 @@
 //! It trusts nothing that a writer worked out: every batch is checked, and offsets and timestamps
 //! are taken from the batches and compared with the index.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -27,7 +27,10 @@ pub struct Audit {
     pub objects: u64,
     pub extents: u64,
     pub records: u64,
+    /// Of the objects.
     pub bytes: u64,
+    /// Of the batches in the extents, as a fetch returns them.
+    pub batch_bytes: u64,
     pub problems: Vec<Problem>,
     /// What was wanted of each data or index object that was missing.
     missed: BTreeMap<ObjectKey, Vec<Extent>>,
@@ -153,6 +156,7 @@ impl Walk<'_> {
 
     fn see(&mut self, extent: &Extent) {
         self.audit.extents += 1;
+        self.audit.batch_bytes += extent.bytes;
         self.audit.records += extent.end.0 - extent.base.0;
         let seen = self.seen.entry(extent.partition).or_default();
         match seen.last_mut() {
@@ -193,12 +197,14 @@ async fn check_data(
         let Parts::Data(contents) = contents else {
             return Err(ReadFailure::malformed(object.key));
         };
-        let mut parts = BTreeMap::new();
+        // One at a time, since a packed extent is inflated.
+        let mut described = BTreeSet::new();
         for extent in contents {
-            parts.insert(extent, extent.batches_in(bytes, 0)?);
+            if describes(&extent, &extent.batches_in(bytes, 0)?) {
+                described.insert(extent);
+            }
         }
-        let is_true = |extent| parts.get(extent).is_some_and(|part| describes(extent, part));
-        Ok(live.iter().find(|extent| !is_true(*extent)).copied())
+        Ok(live.iter().find(|extent| !described.contains(extent)).copied())
     };
     let outcome = match read_whole(bucket, &object, open).await {
         Ok(None) => Ok(()),

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use futures::{StreamExt, future, stream};
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_index::{
-    Attempt, BucketError, Closed, Draft, Extent, FinishedRun, Kind, Layout, ObjectKey, ObjectRef,
+    Attempt, BucketError, Closed, Draft, Extent, ExtentDraft, Kind, Layout, ObjectKey, ObjectRef,
     Parts, RangeName, Seal, Table, Upload,
 };
-use weir_types::{BatchView, Term, Timestamp};
+use weir_types::Term;
 
 use crate::client::{Backoff, Rank};
 use crate::landings::Landings;
@@ -69,7 +69,7 @@ impl Run<'_> {
         checkpoint: Bytes,
     ) -> Result<Seal, BucketError> {
         let puts: Vec<_> = (layout.objects.into_iter().zip(0..))
-            .map(|(runs, number)| self.put_data(bucket, Kind::Data(number), runs))
+            .map(|(extents, number)| self.put_data(bucket, Kind::Data(number), extents))
             .collect();
         // One failure does not drop the other PUTs: nobody would know which of those had landed.
         let data = stream::iter(puts).buffer_unordered(PARALLEL_PUTS).collect::<Vec<_>>();
@@ -83,16 +83,14 @@ impl Run<'_> {
         Ok(Seal { range, last_term, checkpoint: checkpoint?, cut_at: None, table: table.into() })
     }
 
-    /// Each of `runs` becomes one extent.
     async fn put_data(
         &self,
         bucket: &dyn Bucket,
         kind: Kind,
-        runs: Vec<FinishedRun>,
+        extents: Vec<ExtentDraft>,
     ) -> Result<(ObjectRef, Vec<Extent>), BucketError> {
         let mut draft = Draft::new(self.key(kind));
-        let extents: Vec<_> =
-            runs.into_iter().map(|run| push_extent(&mut draft, self.key(kind), run)).collect();
+        let extents = Vec::from_iter(extents.into_iter().map(|it| it.append_to(&mut draft)));
         // Checksums take milliseconds an object, and the thread is shared.
         tokio::task::yield_now().await;
         Ok((self.put(bucket, draft.close(Parts::Data(extents.clone()))).await?, extents))
@@ -143,16 +141,4 @@ impl Run<'_> {
     fn key(&self, kind: Kind) -> ObjectKey {
         ObjectKey { range: self.upload.range, attempt: self.upload.attempt, kind }
     }
-}
-
-fn push_extent(draft: &mut Draft, object: ObjectKey, run: FinishedRun) -> Extent {
-    let FinishedRun { partition, chunks, .. } = run;
-    let (base, end) = (chunks[0].base, chunks[chunks.len() - 1].end);
-    let timestamps = chunks.iter().map(|chunk| chunk.max_timestamp);
-    let max_timestamp = timestamps.max().unwrap_or(Timestamp::MIN);
-    let first_batch = BatchView::first_of(&chunks[0].bytes);
-    let first_timestamp = first_batch.map_or(max_timestamp, BatchView::first_timestamp);
-    let place = draft.push(chunks.into_iter().map(|chunk| chunk.bytes));
-    let bytes = place.length.into();
-    Extent { partition, base, end, first_timestamp, max_timestamp, bytes, object, place }
 }

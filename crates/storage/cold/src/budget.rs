@@ -37,6 +37,12 @@ impl Budget {
 }
 
 impl Reservation {
+    /// Some of its bytes, to be given back apart from the rest.
+    pub fn split_off(&mut self, bytes: u64) -> Self {
+        self.bytes = self.bytes.checked_sub(bytes).expect("they were reserved");
+        Self { budget: self.budget.clone(), bytes }
+    }
+
     /// The same bytes, not copied. The reservation now lasts as long as any slice of them does.
     pub fn cover(self, bytes: Bytes) -> Bytes {
         struct Covered(Bytes, #[expect(dead_code, reason = "only dropped")] Reservation);

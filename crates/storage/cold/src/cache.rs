@@ -52,9 +52,20 @@ struct Block {
     idle_since: u64,
 }
 
-/// The memory that a block of these extents takes.
+/// The memory that a block of these extents takes once it has arrived.
 pub(crate) fn weight(extents: &[Extent]) -> u64 {
-    extents.iter().map(|extent| u64::from(extent.place.length) + EXTENT_OVERHEAD).sum()
+    extents.iter().map(|extent| extent.bytes + EXTENT_OVERHEAD).sum()
+}
+
+/// The most that it ever takes: a packed extent is there in both forms while it is inflated.
+pub(crate) fn peak_weight(extents: &[Extent]) -> u64 {
+    let packed = extents.iter().filter(|extent| extent.is_packed());
+    weight(extents) + packed.map(|extent| u64::from(extent.place.length)).sum::<u64>()
+}
+
+/// What its GET carries.
+pub(crate) fn stored_bytes(extents: &[Extent]) -> u64 {
+    extents.iter().map(|extent| u64::from(extent.place.length)).sum()
 }
 
 impl Cache {

@@ -1,4 +1,4 @@
-//! Fetches one block: checks every byte, retries what fails and hedges what is slow.
+//! Fetches one block: checks every byte, inflates what is packed, retries what fails and hedges what is slow.
 //!
 //! Invariant: extents succeed or fail one by one, so damage to one never stops its neighbours.
 
@@ -12,7 +12,7 @@ use weir_bucket::read_once;
 use weir_index::{BucketError, Extent, ObjectKey, ReadFailure};
 
 use crate::budget::Reservation;
-use crate::cache::Outcome;
+use crate::cache::{Outcome, weight};
 use crate::shared::Shared;
 
 /// Few, because the client is waiting, and will ask again by itself.
@@ -37,8 +37,7 @@ pub(crate) async fn download(
                 let parts: Vec<_> =
                     extents.iter().map(|it| it.batches_in(&block, range.start)).collect();
                 if is_last || parts.iter().all(Result::is_ok) {
-                    let block = reservation.cover(block);
-                    return parts.into_iter().map(|part| Ok(block.slice_ref(&part?))).collect();
+                    return cover(reservation, block, extents, parts);
                 }
             }
             Err(failure) if is_last => return vec![Err(failure); extents.len()],
@@ -49,6 +48,24 @@ pub(crate) async fn download(
         shared.metrics.retries.add(1);
         shared.throttle().charge(Instant::now(), range.end - range.start);
     }
+}
+
+/// A packed extent's batches have memory of their own. The rest of the reservation goes with the
+/// block, which is freed at once unless a plain extent lies in it.
+fn cover(
+    mut reservation: Reservation,
+    block: Bytes,
+    extents: &[Extent],
+    parts: Vec<Outcome>,
+) -> Vec<Outcome> {
+    let own_share = |it: &Extent| it.is_packed().then(|| reservation.split_off(weight(&[*it])));
+    let own_shares = Vec::from_iter(extents.iter().map(own_share));
+    let block = reservation.cover(block);
+    let covered = |(part, own_share): (Outcome, Option<Reservation>)| match own_share {
+        Some(own_share) => Ok(own_share.cover(part?)),
+        None => Ok(block.slice_ref(&part?)),
+    };
+    parts.into_iter().zip(own_shares).map(covered).collect()
 }
 
 pub(crate) async fn back_off(failures: u32) {

@@ -7,7 +7,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_bucket::locate;
 
-use crate::cache::weight;
+use crate::cache::stored_bytes;
 use crate::download::download;
 use crate::schedule::{Grant, Lookup};
 use crate::shared::Shared;
@@ -66,7 +66,7 @@ fn next_grant(shared: &Shared, running: usize, now: Instant) -> Option<Grant> {
     // The last quarter is kept for consumers that are waiting.
     let may_read_ahead = running < most - most / 4;
     let grant = shared.schedule().grant(may_read_ahead)?;
-    shared.throttle().charge(now, weight(&grant.extents));
+    shared.throttle().charge(now, stored_bytes(&grant.extents));
     Some(grant)
 }
 

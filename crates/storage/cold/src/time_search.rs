@@ -77,7 +77,7 @@ impl TimeSearch {
             consumer: ConsumerId::SEARCHES,
             partition: self.partition,
             offset: extent.base.max(self.offsets.start),
-            max_bytes: extent.place.length as usize,
+            max_bytes: extent.bytes as usize,
         };
         Ok(self.reader.wait_for(&read).await?.swap_remove(0))
     }

@@ -7,9 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, PoisonError};
 
 use bytes::Bytes;
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::task::block_in_place;
+use tokio::time::Instant;
 use weir_archive::revive;
 use weir_bucket::{Bucket, Pacer, UploadWindow, download_checkpoint, run_upload};
-use weir_index::{Layout, ObjectRef, ReadFailure, Upload};
+use weir_index::{BucketError, Layout, ObjectRef, ReadFailure, Seal, Upload};
 use weir_node::job::{BucketJob, Done, Finished, ForLeader, ForRevival, Uploaded};
 use weir_shard::Shard;
 use weir_types::{LogId, ShardId, Timestamp};
@@ -64,20 +67,29 @@ impl AdmittedJob {
     pub async fn run(self, bucket: &dyn Bucket, wall: Timestamp) -> Done {
         let Self { job, window, pacer } = self;
         match job {
-            BucketJob::Upload { term, mut upload, runs, age, since_cut, checkpoint, pace: _ } => {
-                let paced = pacer.as_ref().map(|pacer| pacer.govern(bucket));
-                let bucket = paced.as_ref().map_or(bucket, |paced| paced);
-                let (layout, checkpoint) = (Layout::new(runs, age), checkpoint.bytes());
-                let mut seal = run_upload(bucket, &window, &mut upload, layout, checkpoint).await;
+            BucketJob::Upload {
+                term,
+                mut upload,
+                runs,
+                age,
+                since_cut,
+                checkpoint,
+                version,
+                ..
+            } => {
+                let lay_out = || Layout::new(runs, age).packed(version);
+                let mut seal =
+                    send(bucket, &window, pacer, &mut upload, lay_out, checkpoint.bytes()).await;
                 if let Ok(seal) = &mut seal {
                     seal.cut_at = since_cut.map(|time| wall - time);
                 }
                 let (log, uploaded) = (log_of(&upload), Box::new(Uploaded { upload, seal }));
                 Done(log, Finished::ForLeader(term, ForLeader::Uploaded(uploaded)))
             }
-            BucketJob::UploadSalvaged { mut upload, runs, checkpoint } => {
-                let (layout, checkpoint) = (Layout::new(runs, None), checkpoint.bytes());
-                let seal = run_upload(bucket, &window, &mut upload, layout, checkpoint).await;
+            BucketJob::UploadSalvaged { mut upload, runs, checkpoint, version } => {
+                let lay_out = || Layout::new(runs, None).packed(version);
+                let seal =
+                    send(bucket, &window, None, &mut upload, lay_out, checkpoint.bytes()).await;
                 let (log, uploaded) = (log_of(&upload), Box::new(Uploaded { upload, seal }));
                 Done(log, Finished::ForRevival(ForRevival::Uploaded(uploaded)))
             }
@@ -105,6 +117,35 @@ impl AdmittedJob {
                 Done(log, Finished::CheckpointDownloaded(source, state))
             }
         }
+    }
+}
+
+async fn send(
+    bucket: &dyn Bucket,
+    window: &UploadWindow,
+    pacer: Option<Pacer>,
+    upload: &mut Upload,
+    lay_out: impl FnOnce() -> Layout,
+    checkpoint: Bytes,
+) -> Result<Seal, BucketError> {
+    let began = Instant::now();
+    let layout = upload.layout.take().unwrap_or_else(|| off_the_runtime(lay_out));
+    let paced = pacer.as_ref().map(|pacer| {
+        pacer.after_packing(began.elapsed(), layout.stored_bytes());
+        pacer.govern(bucket)
+    });
+    let bucket = paced.as_ref().map_or(bucket, |paced| paced);
+    let seal = run_upload(bucket, window, upload, layout.clone(), checkpoint).await;
+    upload.layout = seal.is_err().then_some(layout);
+    seal
+}
+
+/// Packing a range can take a second, which the other jobs must not wait for. The simulator's
+/// runtime has no other thread, and no time passes in it meanwhile.
+fn off_the_runtime<T>(work: impl FnOnce() -> T) -> T {
+    match Handle::current().runtime_flavor() {
+        RuntimeFlavor::MultiThread => block_in_place(work),
+        _ => work(),
     }
 }
 

@@ -27,7 +27,7 @@ struct FakeBroker(Mutex<Sealed>);
 pub fn batch(compression: Compression, first: i32) -> Batch {
     let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
     let builder = BatchBuilder::default().compression(compression).sequence(sequence);
-    builder.record(Timestamp(20), b"scan scan scan").record(Timestamp(10), b"").build()
+    builder.record(Timestamp(20), &b"scan ".repeat(12)).record(Timestamp(10), b"").build()
 }
 
 impl Sealed {
@@ -108,8 +108,9 @@ impl FakeBroker {
                 from,
                 to: from.next(),
             };
-            let seal =
-                upload(bucket, range, Attempt(1), Layout::new(runs, None), "state".into()).await;
+            let version = ClusterVersion(2 - number as u32 % 2);
+            let layout = Layout::new(runs, None).packed(version);
+            let seal = upload(bucket, range, Attempt(1), layout, "state".into()).await;
             self.propose(Command::Seal(seal.expect("the bucket is perfect"))).await;
             sleep(Duration::from_secs(2)).await;
         }

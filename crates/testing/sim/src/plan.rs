@@ -40,6 +40,10 @@ pub struct Plan {
     pub group_expiry: ExpiryRules,
     pub fanout: usize,
     pub largest_record: usize,
+    /// Of the batches. The others are noise, so that small logs still fill.
+    pub compressible_percent: usize,
+    /// The cluster is founded at the first cluster version, and upgraded after this long.
+    pub upgrade_after: Option<Duration>,
     /// A bound so low that producers are evicted.
     pub max_producers: Option<usize>,
     /// Besides the one or two that every run has.
@@ -105,6 +109,7 @@ impl Plan {
         let share = dice.pick(&[0.1, 0.25, 0.5]);
         let mut faults: Vec<_> = Fault::ALL.into_iter().filter(|_| dice.chance(share)).collect();
         faults.push(dice.pick(&Fault::ALL));
+        let of_formats = Dice::new(seed.rotate_left(32) ^ 20);
         Self {
             seed,
             brokers: dice.within(3..=5),
@@ -120,6 +125,8 @@ impl Plan {
             planner: dice.pick(&[PlanRules::default(), PlanRules::default(), HASTY_PLANNER]),
             fanout: dice.within(2..=4),
             largest_record: dice.pick(&[20, 300, 3000]),
+            compressible_percent: of_formats.pick(&[0, 0, 50, 100]),
+            upgrade_after: of_formats.chance(0.3).then(|| of_formats.millis(0..=15_000)),
             client_rest_ms: dice.pick(&[60, 150, 400]),
             network_latency: dice.millis(0..=2),
             longest_fsync_ms: dice.pick(&[1, 4, 20]),

@@ -24,11 +24,12 @@ pub async fn play(world: Rc<World>) {
         brokers,
         shards,
         replicas: 3,
-        version: ClusterVersion::NEWEST,
+        version: world.plan.upgrade_after.map_or(ClusterVersion::NEWEST, |_| ClusterVersion::FIRST),
     };
     Cluster::begin(&world, &Catalog::found(founding));
     let members = clients::start(&world);
     spawn_local(operator::run(world.clone()));
+    spawn_local(clients::admin::upgrade(world.clone()));
     for &act in &world.plan.acts {
         world.note(format_args!("ACT {act:?}"));
         match act {

@@ -58,6 +58,7 @@ pub struct Counts {
     /// Topics that were created under the name of a deleted one.
     pub recreated_topics: u64,
     pub disasters: u64,
+    pub upgrades: u64,
     /// How often the operator followed advice to revive a log, and to vouch for disks.
     pub revivals: u64,
     pub vouches: u64,
@@ -187,6 +188,7 @@ impl AddAssign for Counts {
         self.duplicates += more.duplicates;
         self.recreated_topics += more.recreated_topics;
         self.disasters += more.disasters;
+        self.upgrades += more.upgrades;
         self.revivals += more.revivals;
         self.vouches += more.vouches;
         self.partitions_moved += more.partitions_moved;

@@ -24,6 +24,8 @@ fn quiet(seed: u64, faults: &[Fault], acts: &[Act]) -> Plan {
         fault_gap_ms: 300,
         acts: acts.to_vec(),
         ends_in_a_restore: false,
+        compressible_percent: 0,
+        upgrade_after: None,
         ..Plan::of(seed)
     }
 }

@@ -12,7 +12,13 @@ fn wait(millis: u64) -> Act {
 }
 
 fn story(seed: u64, acts: &[Act]) -> Plan {
-    Plan { acts: acts.to_vec(), client_rest_ms: 60, ends_in_a_restore: false, ..Plan::of(seed) }
+    Plan {
+        acts: acts.to_vec(),
+        client_rest_ms: 60,
+        ends_in_a_restore: false,
+        compressible_percent: 0,
+        ..Plan::of(seed)
+    }
 }
 
 /// Fails unless every promise holds, and returns how much happened.

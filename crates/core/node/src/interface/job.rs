@@ -14,7 +14,7 @@ use weir_log::{CleanStop, Entry, ReadError, Scrubbed};
 use weir_raft::ReadId;
 use weir_shard::{Checkpoint, Contents, ReadBack, Salvage, Salvaged, Slab, SlabOrder};
 use weir_types::format::Undecodable;
-use weir_types::{BootId, BrokerId, LogId, LogIndex, Position, ShardId, Term};
+use weir_types::{BootId, BrokerId, ClusterVersion, LogId, LogIndex, Position, ShardId, Term};
 
 pub use crate::bucket_check::Question;
 pub use crate::bucket_check::jobs::{CheckJob, Checked, Marker};
@@ -78,6 +78,7 @@ pub enum BucketJob {
         since_cut: Option<Duration>,
         checkpoint: Checkpoint,
         pace: Option<Pace>,
+        version: ClusterVersion,
     },
     /// Ends the pace of the shard's last upload that had one. It has no result.
     HurryUpload(ShardId),
@@ -85,6 +86,7 @@ pub enum BucketJob {
         upload: Upload,
         runs: Vec<FinishedRun>,
         checkpoint: Checkpoint,
+        version: ClusterVersion,
     },
     ReviveCatalog {
         survivor: Box<Catalog>,

@@ -126,8 +126,8 @@ impl ShardRevival {
                     (upload, range.contents.runs(|topic| cx.catalog.retention_class(topic)))
                 };
                 let (upload, runs) = self.unfinished.get_or_insert_with(begin).clone();
-                let checkpoint = range.after.clone();
-                cx.out.transfer(BucketJob::UploadSalvaged { upload, runs, checkpoint });
+                let (checkpoint, version) = (range.after.clone(), cx.out.version);
+                cx.out.transfer(BucketJob::UploadSalvaged { upload, runs, checkpoint, version });
                 Step::Uploading(rest, range)
             }
             Step::Record(rest, seal) if recorded >= seal.range.to => Step::Read(rest),

@@ -82,6 +82,7 @@ impl Sealing {
                         since_cut: self.sealer.cut_at(to).map(|cut| cx.now - cut),
                         checkpoint: range.after.clone(),
                         pace,
+                        version: cx.out.version,
                     });
                 }
                 SealStep::Hurry => cx.out.transfer(BucketJob::HurryUpload(id)),

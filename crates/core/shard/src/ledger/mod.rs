@@ -73,7 +73,7 @@ impl Ledger {
             *partition = self.partitions.get(id);
         }
         for (partition, (_, batch)) in partitions.iter().zip(batches) {
-            if let (Some(partition), Some(sequence)) = (partition, batch.sequence()) {
+            if let (Some(partition), Some(sequence)) = (partition, batch.header.sequence()) {
                 std::hint::black_box((partition.open.end, partition.bytes_taken));
                 partition.producers.warm_up(sequence.producer);
             }
@@ -89,7 +89,7 @@ impl Ledger {
             return AppendOutcome::Refused(refusal);
         };
         let (start, base) = (partition.start, partition.open.end);
-        let count = batch.record_count();
+        let count = batch.header.record_count;
         let unjudged = if self.outgoing_moves.is_frozen(id) {
             Some(Refusal::NotLeader)
         } else if !self.writable {
@@ -99,12 +99,12 @@ impl Ledger {
         };
         let rows = &mut self.producer_rows;
         if let Some(refusal) = unjudged {
-            if let Some(sequence) = batch.sequence() {
+            if let Some(sequence) = batch.header.sequence() {
                 partition.producers.passed_over(sequence.producer, rows);
             }
             return AppendOutcome::Refused(refusal);
         }
-        if let Some(sequence) = batch.sequence() {
+        if let Some(sequence) = batch.header.sequence() {
             match partition.producers.admit(sequence, count, base, self.uptime, rows) {
                 SequenceCheck::New => {}
                 SequenceCheck::Duplicate(base) => {
@@ -116,7 +116,7 @@ impl Ledger {
         partition.open.end = base + count.into();
         partition.open.newest = partition.open.newest.max(batch.header.max_timestamp);
         self.allowance.take(count);
-        partition.bytes_taken += batch.size() as u64;
+        partition.bytes_taken += batch.header.size() as u64;
         AppendOutcome::Appended(Appended { base, start }, partition.placement_epoch.shift)
     }
 

@@ -28,7 +28,7 @@ impl Contents {
         if let AppendOutcome::Appended(appended, shift) = outcome {
             let run = self.runs.entry(id).or_default();
             run.append(batch, appended.base, shift.epoch(term), &mut self.stock);
-            self.bytes += batch.size() as u64;
+            self.bytes += batch.header.size() as u64;
         }
     }
 

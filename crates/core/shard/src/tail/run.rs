@@ -45,7 +45,7 @@ impl Run {
             "offsets only rise (P3): {base} after {:?}",
             self.offsets
         );
-        let size = batch.size();
+        let size = batch.header.size();
         if self.growing.capacity() - self.growing.len() < size {
             self.finish_chunk();
             self.offsets.start = self.full.first().map_or(base, |chunk| chunk.base);
@@ -55,7 +55,7 @@ impl Run {
         }
         let at = self.growing.len();
         batch.write(&mut self.growing, base, epoch);
-        self.offsets.end = base + batch.record_count().into();
+        self.offsets.end = base + batch.header.record_count.into();
         self.rows.push((self.offsets.end, at));
         self.newest = self.newest.max(Some(batch.header.max_timestamp));
     }

@@ -55,6 +55,13 @@ impl Pacer {
         Self(Arc::new(Mutex::new(Timetable { bytes_left: bytes, time_left: over, next: None })))
     }
 
+    /// Before the first byte: packing the range took that long, and left only so many to send.
+    pub fn after_packing(&self, took: Duration, bytes: u64) {
+        let mut timetable = self.timetable();
+        (timetable.bytes_left, timetable.time_left) =
+            (bytes, timetable.time_left.saturating_sub(took));
+    }
+
     /// Lets the rest go at once.
     pub fn hurry(&self) {
         self.timetable().time_left = Duration::ZERO;

@@ -8,7 +8,7 @@ use weir_index::Extent;
 use super::Schedule;
 use crate::ConsumerId;
 use crate::budget::Reservation;
-use crate::cache::{BlockId, weight};
+use crate::cache::{BlockId, peak_weight, weight};
 use crate::coalesced_get::{CoalescedGet, GetLimits};
 use crate::consumer::{CursorKey, Rank};
 use crate::cursor::Need;
@@ -37,7 +37,7 @@ impl Schedule {
             }
             let limits = GetLimits { any: self.config.joined_bytes(), reading_ahead: ahead_room };
             let get = CoalescedGet::around(consumer, key, extent, &self.cache, limits);
-            let reservation = self.cache.reserve(weight(&get.extents))?;
+            let reservation = self.cache.reserve(peak_weight(&get.extents))?;
             let block = self.cache.expect(get.extents.clone());
             self.claim_for(id, &get.claimants);
             return Some(Grant { block, extents: get.extents, reservation });

@@ -1,6 +1,7 @@
 //! What cold reads promise, on a paused clock: times here are the bucket's, not this machine's.
 
 mod answers;
+mod packed;
 mod sealed;
 mod sharing;
 mod stage;

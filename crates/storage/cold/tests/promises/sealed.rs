@@ -14,13 +14,15 @@ const BATCHES_A_CHUNK: usize = 768;
 
 pub struct Sealed {
     pub history: Arc<History>,
+    /// The next range is written as a cluster of this version would write it.
+    pub version: ClusterVersion,
     bucket: Arc<dyn Bucket>,
     fanout: usize,
 }
 
 impl Sealed {
     pub fn new(bucket: Arc<dyn Bucket>, fanout: usize) -> Self {
-        Self { history: Arc::default(), bucket, fanout }
+        Self { history: Arc::default(), version: ClusterVersion::FIRST, bucket, fanout }
     }
 
     /// Seals one range with about so many bytes of each partition, after a hole of `skip` offsets.
@@ -47,7 +49,7 @@ impl Sealed {
             &*self.bucket,
             range,
             attempt,
-            Layout::new(Vec::from_iter(runs), None),
+            Layout::new(Vec::from_iter(runs), None).packed(self.version),
             Bytes::new(),
         )
         .await;

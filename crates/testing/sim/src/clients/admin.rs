@@ -5,7 +5,7 @@ use std::rc::Rc;
 use tokio::task::spawn_local;
 use weir_catalog::{Command, Outcome, Rejection, Topic};
 use weir_node::{Lookup, Reply, Request};
-use weir_types::{Offset, PartitionId, TopicId};
+use weir_types::{ClusterVersion, Offset, PartitionId, TopicId};
 
 use super::consumer::look_up;
 use super::producer::{write_one, write_to_replaced};
@@ -47,6 +47,20 @@ pub async fn run(world: Rc<World>) {
             _ => {}
         }
         world.rest(0..=600).await;
+    }
+}
+
+/// Finishes an upgrade in the middle of whatever is going on, and again if a disaster undoes that.
+pub async fn upgrade(world: Rc<World>) {
+    let Some(wait) = world.plan.upgrade_after else { return };
+    tokio::time::sleep(wait).await;
+    let to = ClusterVersion::NEWEST;
+    while next_turn(&world).await {
+        let cluster = world.cluster();
+        if cluster.catalog().is_some_and(|catalog| catalog.cluster_version() < to) {
+            let outcome = command(&world, &cluster, Command::Upgrade { to }).await;
+            world.counts.borrow_mut().upgrades += u64::from(matches!(outcome, Some(Ok(_))));
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use weir_types::{Offset, PartitionId, ProducerId, Sequence, Timestamp, TopicId};
 
 use super::{any_broker, leader_of, next_turn, patiently, some_partitions};
 use crate::cluster::Cluster;
-use crate::oracle::{BatchId, Era};
+use crate::oracle::{BatchId, Era, Padding};
 use crate::process::Process;
 use crate::world::World;
 
@@ -138,7 +138,8 @@ pub(super) fn compose(
 ) -> BatchId {
     // Producers' clocks disagree, so times do not rise with offsets.
     let times = (0..count).map(|_| Timestamp(world.wall().0 + world.dice.within(-500..=500)));
-    let padding = world.dice.within(0..=world.plan.largest_record);
+    let bytes = world.dice.within(0..=world.plan.largest_record);
+    let padding = Padding { bytes, compressible_percent: world.plan.compressible_percent };
     world.oracle.borrow_mut().records.compose(to, sequence, times.collect(), padding)
 }
 

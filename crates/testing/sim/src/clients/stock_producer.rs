@@ -295,7 +295,12 @@ impl Producer {
         let invent = |_| {
             let producer = ProducerId(INVENTED_IDS + world.dice.number() % INVENTED_IDS);
             let sequence = Some(Sequence { producer, epoch: 0, first: 0 });
-            world.oracle.borrow_mut().records.compose(partition, sequence, vec![world.wall()], 0)
+            world.oracle.borrow_mut().records.compose(
+                partition,
+                sequence,
+                vec![world.wall()],
+                Default::default(),
+            )
         };
         let batches = (0..=ids).map(invent).collect();
         world.oracle.borrow_mut().records.producers.begin_flood(partition);

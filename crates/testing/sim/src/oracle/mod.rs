@@ -4,6 +4,7 @@
 //! each reply as it leaves the node, and panics at the first that breaks a promise.
 
 mod offsets;
+mod padding;
 mod producers;
 mod records;
 mod survivors;
@@ -13,6 +14,7 @@ use weir_catalog::Catalog;
 use weir_types::ShardId;
 
 pub use offsets::{Offsets, Stay};
+pub use padding::Padding;
 pub use records::{BatchId, Expected, Records};
 pub use survivors::Held;
 pub use topics::Topics;

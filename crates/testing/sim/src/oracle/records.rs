@@ -15,6 +15,7 @@ use weir_types::{
     Timestamp, UNSEALED_OFFSET_LIMIT, batches,
 };
 
+use super::Padding;
 use super::producers::Producers;
 use super::{Era, Held, Topics};
 
@@ -104,12 +105,13 @@ impl Records {
         partition: PartitionId,
         sequence: Option<Sequence>,
         times: Vec<Timestamp>,
-        padding: usize,
+        padding: Padding,
     ) -> BatchId {
         let id = BatchId(self.sent.len());
-        let value = [&vec![b'.'; padding][..], &(id.0 as u64).to_be_bytes()].concat();
+        let value = |record| [&padding.of(id.0, record)[..], &(id.0 as u64).to_be_bytes()].concat();
         let builder = sequence.into_iter().fold(BatchBuilder::default(), BatchBuilder::sequence);
-        let batch = times.iter().fold(builder, |batch, &time| batch.record(time, &value)).build();
+        let add = |batch: BatchBuilder, (record, &time)| batch.record(time, &value(record));
+        let batch = times.iter().enumerate().fold(builder, add).build();
         self.sent.push(Sent { partition, batch, times, attempts: 0, seen_at: None });
         id
     }

@@ -1,0 +1,238 @@
+//! An extent with its batches' headers stripped and its records compressed together.
+//!
+//! ```text
+//! tag | count of batches | size of each column | table | checksums | records
+//! ```
+//!
+//! The table has a column for each field of a header, in which each batch is a varint. The table and
+//! the records are each a *block*: its stored size and its bytes, which are compressed if they are
+//! fewer than they stand for. The producers' checksums are kept, so that a consumer still proves
+//! for itself that it has what was sent. `tier.proto` describes every byte.
+//!
+//! Invariants: [`unpack`] gives back the very bytes that [`pack`] was given (P4). It never makes
+//! more than the index says that the extent holds, nor more than [`LARGEST`].
+
+use bytes::Bytes;
+use weir_types::format::Decoded;
+use weir_types::format::Undecodable::{Malformed, OtherFormat};
+use weir_types::varint::{self, put_signed, take_signed};
+use weir_types::{BatchView, Codec, HEADER_BYTES, Header, LeaderEpoch, Offset, Timestamp, batches};
+
+const TAG: u8 = 1;
+const CODEC: Codec = Codec::Zstd;
+const COLUMNS: usize = 9;
+const CHECKSUM_BYTES: usize = 4;
+
+/// An extent is 1 MiB or one batch, and a batch is 8 MiB at most.
+const LARGEST: usize = 9 << 20;
+/// So much of an extent's records is compressed first, to see whether the rest is worth it.
+const SAMPLE_BYTES: usize = 8 << 10;
+/// Unless its records compress, an extent is copied only if its headers are one part in so many.
+const LEAST_HEADERS: usize = 32;
+
+/// `None` if the extent is better left as it is. The chunks hold whole batches from `base` on.
+pub(crate) fn pack(chunks: &[Bytes], base: Offset) -> Option<Vec<u8>> {
+    let all = || chunks.iter().flat_map(|chunk| batches(chunk));
+    let size: usize = chunks.iter().map(Bytes::len).sum();
+    if size > LARGEST {
+        return None;
+    }
+    let (mut table, mut end) = (TableWriter::default(), base);
+    for batch in all() {
+        assert_eq!(batch.base_offset(), end, "an extent's offsets are dense");
+        table.push(&batch.strip().header, batch.leader_epoch());
+        end = batch.end_offset();
+    }
+    assert_eq!(table.batch_bytes, size, "a chunk holds whole batches");
+
+    let headers = table.count() * HEADER_BYTES;
+    let compresses = CODEC.compress(&records_of(all(), SAMPLE_BYTES)).is_some();
+    if !compresses && headers < size / LEAST_HEADERS {
+        return None;
+    }
+    let mut packed = table.finish();
+    if compresses {
+        put_block(&mut packed, &records_of(all(), size - headers));
+    } else {
+        varint::put(&mut packed, (size - headers) as u64);
+        packed.reserve_exact(size - headers);
+        all().for_each(|batch| packed.extend_from_slice(batch.strip().records));
+    }
+    debug_assert!(unpack(&packed, base, size) == Ok(chunks.concat()));
+    (packed.len() < size).then_some(packed)
+}
+
+/// The batches of an extent that begins at `base` and holds `size` bytes of them.
+pub(crate) fn unpack(mut packed: &[u8], mut base: Offset, size: usize) -> Decoded<Vec<u8>> {
+    match *packed.split_off_first().ok_or(Malformed)? {
+        TAG if size <= LARGEST => {}
+        TAG | 0 => return Err(Malformed),
+        later => return Err(OtherFormat(later)),
+    }
+    let count = take_size(&mut packed, size / HEADER_BYTES)?;
+    let mut column_sizes = [0; COLUMNS];
+    for column in &mut column_sizes {
+        *column = take_size(&mut packed, count * varint::LONGEST)?;
+    }
+    let mut columns = vec![0; column_sizes.iter().sum()];
+    take_block(&mut packed, &mut columns)?;
+    let checksums = packed.split_off(..count * CHECKSUM_BYTES).ok_or(Malformed)?;
+
+    // The records go to the end, and each batch's then move down to behind its header. So there
+    // is no second buffer.
+    let (mut unpacked, mut to, mut from) = (vec![0; size], 0, count * HEADER_BYTES);
+    take_block(&mut packed, &mut unpacked[from..])?;
+    let mut table = TableReader::new(&columns, column_sizes);
+    for &checksum in checksums.as_chunks().0 {
+        let (header, epoch) = table.next(checksum).ok_or(Malformed)?;
+        let records = from..from + header.records_bytes as usize;
+        if records.end > size {
+            return Err(Malformed);
+        }
+        unpacked[to..to + HEADER_BYTES].copy_from_slice(&header.stamped(base, epoch));
+        (from, base) = (records.end, Offset(base.0.wrapping_add(header.record_count.into())));
+        unpacked.copy_within(records, to + HEADER_BYTES);
+        to += header.size();
+    }
+    (to == size && packed.is_empty()).then_some(unpacked).ok_or(Malformed)
+}
+
+/// The first `bytes` of these batches' records, end to end.
+fn records_of<'a>(batches: impl Iterator<Item = BatchView<'a>>, bytes: usize) -> Vec<u8> {
+    let mut gathered = Vec::with_capacity(bytes);
+    for records in batches.map(|batch| batch.strip().records) {
+        gathered.extend_from_slice(&records[..records.len().min(bytes - gathered.len())]);
+        if gathered.len() == bytes {
+            break;
+        }
+    }
+    gathered
+}
+
+fn put_block(out: &mut Vec<u8>, plain: &[u8]) {
+    let compressed = CODEC.compress(plain);
+    let stored = compressed.as_deref().unwrap_or(plain);
+    varint::put(out, stored.len() as u64);
+    out.reserve_exact(stored.len());
+    out.extend_from_slice(stored);
+}
+
+fn take_block(packed: &mut &[u8], plain: &mut [u8]) -> Decoded<()> {
+    let size = take_size(packed, plain.len())?;
+    let stored = packed.split_off(..size).ok_or(Malformed)?;
+    if size < plain.len() {
+        return CODEC.inflate(stored, plain);
+    }
+    plain.copy_from_slice(stored);
+    Ok(())
+}
+
+fn take_size(packed: &mut &[u8], most: usize) -> Decoded<usize> {
+    let size = varint::take(packed).filter(|&size| size <= most as u64);
+    size.map(|size| size as usize).ok_or(Malformed)
+}
+
+/// What the rows so far lead one to expect of the next. A column holds the difference from that,
+/// which is mostly zero and compresses to nothing.
+struct Expected {
+    time: Timestamp,
+    /// Each producer's next sequence number, by the lowest byte of its id.
+    sequences: [i32; 256],
+}
+
+impl Default for Expected {
+    fn default() -> Self {
+        Self { time: Timestamp(0), sequences: [0; _] }
+    }
+}
+
+impl Expected {
+    fn sequence_of(&mut self, producer: i64) -> &mut i32 {
+        &mut self.sequences[usize::from(producer as u8)]
+    }
+
+    fn follow(&mut self, header: &Header) {
+        self.time = header.max_timestamp;
+        *self.sequence_of(header.producer) =
+            header.base_sequence.wrapping_add_unsigned(header.record_count);
+    }
+}
+
+#[derive(Default)]
+struct TableWriter {
+    columns: [Vec<u8>; COLUMNS],
+    checksums: Vec<[u8; CHECKSUM_BYTES]>,
+    expected: Expected,
+    batch_bytes: usize,
+}
+
+impl TableWriter {
+    fn push(&mut self, header: &Header, epoch: LeaderEpoch) {
+        let row: [i64; COLUMNS] = [
+            header.records_bytes.into(),
+            header.record_count.into(),
+            header.max_timestamp.0.wrapping_sub(self.expected.time.0),
+            header.time_spread,
+            header.producer,
+            header.base_sequence.wrapping_sub(*self.expected.sequence_of(header.producer)).into(),
+            header.producer_epoch.into(),
+            header.attributes.into(),
+            epoch.0.cast_signed(),
+        ];
+        self.columns.iter_mut().zip(row).for_each(|(column, value)| put_signed(column, value));
+        self.checksums.push(header.checksum);
+        self.expected.follow(header);
+        self.batch_bytes += header.size();
+    }
+
+    fn count(&self) -> usize {
+        self.checksums.len()
+    }
+
+    /// All of a packed extent that comes before its records.
+    fn finish(self) -> Vec<u8> {
+        let mut packed = vec![TAG];
+        varint::put(&mut packed, self.count() as u64);
+        self.columns.iter().for_each(|column| varint::put(&mut packed, column.len() as u64));
+        put_block(&mut packed, &self.columns.concat());
+        packed.extend_from_slice(self.checksums.as_flattened());
+        packed
+    }
+}
+
+struct TableReader<'a> {
+    columns: [&'a [u8]; COLUMNS],
+    expected: Expected,
+}
+
+impl<'a> TableReader<'a> {
+    fn new(mut table: &'a [u8], sizes: [usize; COLUMNS]) -> Self {
+        let columns = sizes.map(|size| table.split_off(..size).expect("the sizes add up to it"));
+        Self { columns, expected: Expected::default() }
+    }
+
+    #[inline]
+    fn next(&mut self, checksum: [u8; CHECKSUM_BYTES]) -> Option<(Header, LeaderEpoch)> {
+        let mut row = [0; COLUMNS];
+        for (value, column) in row.iter_mut().zip(&mut self.columns) {
+            *value = take_signed(column)?;
+        }
+        let [size, count, time, time_spread, producer, sequence, epoch, attributes, leader] = row;
+        let header = Header {
+            checksum,
+            records_bytes: size.try_into().ok()?,
+            record_count: count.try_into().ok().filter(|&count| count > 0)?,
+            max_timestamp: Timestamp(self.expected.time.0.wrapping_add(time)),
+            time_spread,
+            producer,
+            base_sequence: self.expected.sequence_of(producer).wrapping_add(sequence as i32),
+            producer_epoch: epoch.try_into().ok()?,
+            attributes: attributes.try_into().ok()?,
+        };
+        self.expected.follow(&header);
+        Some((header, LeaderEpoch(leader.cast_unsigned())))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,80 @@
+//! Weir's own compression of many batches' records together, which no client ever sees.
+//! `compression` has the codecs that producers use.
+//!
+//! Invariant: [`Codec::inflate`] writes only into the space that it is given. So what stored bytes
+//! can inflate to is bounded by whoever makes that space, before any of them is read.
+
+use std::cell::RefCell;
+
+use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::format::{Decoded, Undecodable};
+
+/// On small JSON records, level 3 is a third slower and no smaller (journal/compressing-the-bucket.md).
+const ZSTD_LEVEL: i32 = 1;
+/// Saving less than this share is not worth the processor time of every later reader.
+const LEAST_SAVING: usize = 6;
+
+// Making a context costs more than compressing an entry. It keeps nothing from one use to the next.
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level exists"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Codec {
+    Lz4,
+    Zstd,
+}
+
+impl Codec {
+    /// `None` if that would save too little.
+    pub fn compress(self, plain: &[u8]) -> Option<Vec<u8>> {
+        let compressed = match self {
+            Self::Lz4 => lz4_flex::block::compress(plain),
+            Self::Zstd => COMPRESSOR
+                .with_borrow_mut(|context| context.compress(plain))
+                .expect("it has room for the worst case"),
+        };
+        (compressed.len() + plain.len() / LEAST_SAVING < plain.len()).then_some(compressed)
+    }
+
+    /// Fails unless the result fills `plain` exactly.
+    pub fn inflate(self, compressed: &[u8], plain: &mut [u8]) -> Decoded<()> {
+        let size = match self {
+            Self::Lz4 => lz4_flex::block::decompress_into(compressed, plain).ok(),
+            Self::Zstd => DECOMPRESSOR
+                .with_borrow_mut(|context| context.decompress_to_buffer(compressed, plain).ok()),
+        };
+        (size == Some(plain.len())).then_some(()).ok_or(Undecodable::Malformed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_was_compressed_inflates_to_its_own_size_and_no_other() {
+        let plain = b"parcel, ".repeat(100);
+        for codec in [Codec::Lz4, Codec::Zstd] {
+            let compressed = codec.compress(&plain).unwrap();
+            let inflated = |size| {
+                let mut space = vec![0; size];
+                codec.inflate(&compressed, &mut space).ok().map(|()| space)
+            };
+            assert_eq!([799, 801, 800].map(inflated), [None, None, Some(plain.clone())]);
+        }
+    }
+
+    #[test]
+    fn what_would_not_shrink_is_left_alone() {
+        for codec in [Codec::Lz4, Codec::Zstd] {
+            assert_eq!(codec.compress(&Vec::from_iter(0..=255)), None);
+            assert_eq!(codec.compress(&[]), None);
+        }
+    }
+}
