@@ -44,7 +44,7 @@ fn checkpoint(shard: &mut Shard) -> String {
     for _ in 0..10 {
         apply(shard, ShardCommand::Cut { age: Duration::ZERO }.encode());
         let began = Instant::now();
-        let bytes = shard.unsealed().back().expect("it was just cut").after.bytes();
+        let bytes = shard.copy_ledger().encode();
         (size, encoding) = (bytes.len(), encoding.min(began.elapsed()));
         let began = Instant::now();
         let _restored = Shard::restore(LogIndex(0), bytes).expect("it was just encoded");

@@ -32,7 +32,7 @@ mod shard;
 mod tail;
 
 pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
-pub use checkpoint::Checkpoint;
+pub use checkpoint::LedgerCopy;
 pub use command::ShardCommand;
 pub use ledger::eviction::Rows;
 pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};

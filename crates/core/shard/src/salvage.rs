@@ -6,19 +6,20 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use weir_catalog::UnarchivedTopics;
 use weir_log::Entry;
 use weir_types::format::Undecodable;
 use weir_types::{LogIndex, Position, Term, UNSEALED_OFFSET_LIMIT};
 
-use crate::{AppendOutcome, Appended, Applied, Checkpoint, Contents, Shard};
+use crate::{AppendOutcome, Appended, Applied, Contents, Shard};
 
 /// The next range of a survivor's log.
 #[derive(Clone, Debug)]
 pub struct Salvage {
     pub from: LogIndex,
     /// The checkpoint at `from`.
-    pub before: Checkpoint,
+    pub before: Bytes,
     /// It ends here, or if it is committed, at any earlier cut.
     pub through: LogIndex,
     pub certainty: Certainty,
@@ -37,7 +38,7 @@ pub struct Salvaged {
     pub end: RangeEnd,
     pub contents: Contents,
     /// The checkpoint at `to`.
-    pub after: Checkpoint,
+    pub after: Bytes,
     /// As of the last assignment up to there.
     pub unarchived: UnarchivedTopics,
 }
@@ -58,7 +59,7 @@ impl Salvage {
         self,
         mut read: impl FnMut(LogIndex) -> Result<Vec<Entry>, E>,
     ) -> Result<Salvaged, E> {
-        let mut shard = Shard::restore(self.from, self.before.bytes())?;
+        let mut shard = Shard::restore(self.from, self.before.clone())?;
         let (mut contents, mut firsts) = (Contents::default(), BTreeMap::new());
         let mut last = Position { index: self.from, ..Position::default() };
         let end = 'range: loop {
@@ -89,7 +90,7 @@ impl Salvage {
         if self.certainty != Certainty::Committed {
             shard.skip_a_hole(firsts.into_iter());
         }
-        let (after, unarchived) = (shard.checkpoint(), shard.unarchived_topics().clone());
+        let (after, unarchived) = (shard.copy_ledger().encode(), shard.unarchived_topics().clone());
         Ok(Salvaged { to: last, end, contents: contents.finish(), after, unarchived })
     }
 }

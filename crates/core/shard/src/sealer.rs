@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use weir_index::{FinishedRun, Pace, Seal};
 use weir_types::{LogIndex, Moment, TopicId};
 
@@ -79,7 +80,12 @@ enum Stage {
 
 pub enum SealStep<'a> {
     /// Without a pace it goes as fast as it can.
-    Upload(&'a Range, Vec<FinishedRun>, Option<Pace>),
+    Upload {
+        range: &'a Range,
+        runs: Vec<FinishedRun>,
+        checkpoint: Bytes,
+        pace: Option<Pace>,
+    },
     /// The rest of the upload that has a pace is to go at once.
     Hurry,
     Record(Seal),
@@ -163,6 +169,7 @@ impl Sealer {
     }
 
     /// The next thing to do for the ranges beyond `recorded`. Call until it gives `None`.
+    /// A range whose checkpoint is still being encoded holds up those after it.
     pub fn poll<'a>(
         &mut self,
         now: Moment,
@@ -177,7 +184,7 @@ impl Sealer {
         let mut memory = 0;
         let unrecorded = shard.unsealed().iter().filter(|range| range.to.index > recorded);
         for range in unrecorded.take(UPLOADS_AT_ONCE) {
-            let to = range.to.index;
+            let (to, checkpoint) = (range.to.index, range.after.as_ref()?);
             let runs = match self.stages.get_mut(&to) {
                 Some(Stage::Uploaded { seal, record_at }) => {
                     if range.from == recorded && now >= *record_at {
@@ -202,7 +209,7 @@ impl Sealer {
             };
             self.stages.insert(to, Stage::Uploading(runs.clone()));
             let pace = if to == shard.last_cut() { self.take_pace() } else { None };
-            return Some(SealStep::Upload(range, runs, pace));
+            return Some(SealStep::Upload { range, runs, checkpoint: checkpoint.clone(), pace });
         }
         None
     }

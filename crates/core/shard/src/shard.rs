@@ -19,7 +19,7 @@ use crate::command::{self, Decoded};
 use crate::ledger::partition::Span;
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::packing::Unpacker;
-use crate::{AppendOutcome, Bounds, Checkpoint, MoveStage, OutgoingMoves, Rows, ShardCommand};
+use crate::{AppendOutcome, Bounds, LedgerCopy, MoveStage, OutgoingMoves, Rows, ShardCommand};
 
 pub struct Shard {
     ledger: Ledger,
@@ -34,9 +34,9 @@ pub struct Range {
     pub from: LogIndex,
     pub to: Position,
     /// The checkpoint at `from`, from which the range's offsets can be worked out again.
-    pub before: Checkpoint,
-    /// The checkpoint at `to`.
-    pub after: Checkpoint,
+    pub before: Option<Bytes>,
+    /// The checkpoint at `to`. Either is `None` until it has been encoded.
+    pub after: Option<Bytes>,
     pub record_bytes: u64,
     /// How long it took to fill. Only the sealer's own cuts say.
     pub age: Option<Duration>,
@@ -49,7 +49,7 @@ const MOST_TERMS_AND_MEMBERSHIPS: u32 = 32;
 
 struct OpenRange {
     from: LogIndex,
-    before: Checkpoint,
+    before: Option<Bytes>,
     record_bytes: u64,
     footprint: u64,
     /// The part of that which its latest assignment takes.
@@ -61,7 +61,7 @@ struct OpenRange {
 }
 
 impl OpenRange {
-    fn after(from: LogIndex, before: Checkpoint) -> Self {
+    fn after(from: LogIndex, before: Option<Bytes>) -> Self {
         Self {
             from,
             before,
@@ -82,6 +82,7 @@ impl OpenRange {
 /// What an entry did, beyond the outcomes of its batches.
 pub enum Applied {
     Nothing,
+    /// Its checkpoint is to be encoded now, from [`Shard::copy_ledger`].
     Cut(LogIndex),
     /// The log may now be dropped through this range.
     Sealed(Range),
@@ -105,7 +106,7 @@ impl Shard {
 
     pub fn restore(at: LogIndex, checkpoint: Bytes) -> Result<Self, Undecodable> {
         let ledger = format::decode(&checkpoint)?;
-        let open = OpenRange::after(at, Checkpoint::encoded(checkpoint));
+        let open = OpenRange::after(at, Some(checkpoint));
         Ok(Self { ledger, unsealed: VecDeque::new(), open })
     }
 
@@ -200,11 +201,10 @@ impl Shard {
 
     fn cut(&mut self, to: Position, age: Duration) -> Applied {
         let spans = self.ledger.cut(to.index, age);
-        let after = Checkpoint::of(self.ledger.clone());
         let OpenRange { from, before, record_bytes, .. } =
-            std::mem::replace(&mut self.open, OpenRange::after(to.index, after.clone()));
+            std::mem::replace(&mut self.open, OpenRange::after(to.index, None));
         let age = Some(age).filter(|age| !age.is_zero());
-        self.unsealed.push_back(Range { from, to, before, after, record_bytes, age, spans });
+        self.unsealed.push_back(Range { from, to, before, after: None, record_bytes, age, spans });
         Applied::Cut(to.index)
     }
 
@@ -218,9 +218,25 @@ impl Shard {
         self.ledger.skip_a_hole(moved);
     }
 
-    pub(crate) fn checkpoint(&self) -> Checkpoint {
+    /// Just after a cut.
+    pub fn copy_ledger(&self) -> LedgerCopy {
         assert!(!self.open.dirty, "a checkpoint is taken at a cut, for it holds no open range");
-        Checkpoint::of(self.ledger.clone())
+        LedgerCopy(Box::new(self.ledger.clone()))
+    }
+
+    /// The ledger at a committed entry is the same whenever it was copied (I1), so this may come at
+    /// any time, and in any order.
+    pub fn checkpoint_encoded(&mut self, cut: LogIndex, state: &Bytes) {
+        for range in &mut self.unsealed {
+            if range.from == cut {
+                range.before = Some(state.clone());
+            } else if range.to.index == cut {
+                range.after = Some(state.clone());
+            }
+        }
+        if self.open.from == cut {
+            self.open.before = Some(state.clone());
+        }
     }
 
     /// As of the last assignment.

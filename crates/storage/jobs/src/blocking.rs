@@ -29,10 +29,8 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
         BlockingJob::TouchSlab { log, term, order } => {
             Done(log, Finished::ForLeader(term, ForLeader::Slab(order.fill())))
         }
-        BlockingJob::EncodeCheckpoint { log, checkpoint } => {
-            // It keeps its bytes, for the upload and the truncation that will want them.
-            checkpoint.bytes();
-            Done(log, Finished::CheckpointEncoded)
+        BlockingJob::EncodeCheckpoint { log, at, ledger } => {
+            Done(log, Finished::CheckpointEncoded(at, ledger.encode()))
         }
         BlockingJob::DecodeCatalog { at, state } => {
             let catalog = Catalog::decode(&state)

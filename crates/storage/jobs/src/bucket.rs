@@ -78,8 +78,7 @@ impl AdmittedJob {
                 ..
             } => {
                 let lay_out = || Layout::new(runs, age).packed(version);
-                let mut seal =
-                    send(bucket, &window, pacer, &mut upload, lay_out, checkpoint.bytes()).await;
+                let mut seal = send(bucket, &window, pacer, &mut upload, lay_out, checkpoint).await;
                 if let Ok(seal) = &mut seal {
                     seal.cut_at = since_cut.map(|time| wall - time);
                 }
@@ -88,8 +87,7 @@ impl AdmittedJob {
             }
             BucketJob::UploadSalvaged { mut upload, runs, checkpoint, version } => {
                 let lay_out = || Layout::new(runs, None).packed(version);
-                let seal =
-                    send(bucket, &window, None, &mut upload, lay_out, checkpoint.bytes()).await;
+                let seal = send(bucket, &window, None, &mut upload, lay_out, checkpoint).await;
                 let (log, uploaded) = (log_of(&upload), Box::new(Uploaded { upload, seal }));
                 Done(log, Finished::ForRevival(ForRevival::Uploaded(uploaded)))
             }

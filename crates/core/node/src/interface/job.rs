@@ -12,7 +12,7 @@ use weir_catalog::{ArchiveError, Catalog};
 use weir_index::{BucketError, FinishedRun, ObjectRef, Pace, ReadFailure, Seal, Upload};
 use weir_log::{CleanStop, Entry, ReadError, Scrubbed};
 use weir_raft::ReadId;
-use weir_shard::{Checkpoint, Contents, ReadBack, Salvage, Salvaged, Slab, SlabOrder};
+use weir_shard::{Contents, LedgerCopy, ReadBack, Salvage, Salvaged, Slab, SlabOrder};
 use weir_types::format::Undecodable;
 use weir_types::{BootId, BrokerId, ClusterVersion, LogId, LogIndex, Position, ShardId, Term};
 
@@ -54,7 +54,8 @@ pub enum BlockingJob {
     },
     EncodeCheckpoint {
         log: LogId,
-        checkpoint: Checkpoint,
+        at: Position,
+        ledger: LedgerCopy,
     },
     EncodeCatalog {
         at: Position,
@@ -76,7 +77,7 @@ pub enum BucketJob {
         runs: Vec<FinishedRun>,
         age: Option<Duration>,
         since_cut: Option<Duration>,
-        checkpoint: Checkpoint,
+        checkpoint: Bytes,
         pace: Option<Pace>,
         version: ClusterVersion,
     },
@@ -85,7 +86,7 @@ pub enum BucketJob {
     UploadSalvaged {
         upload: Upload,
         runs: Vec<FinishedRun>,
-        checkpoint: Checkpoint,
+        checkpoint: Bytes,
         version: ClusterVersion,
     },
     ReviveCatalog {
@@ -119,7 +120,7 @@ impl BucketJob {
 
 pub enum Finished {
     Entries(ReadId, Result<Vec<Entry>, ReadError>),
-    CheckpointEncoded,
+    CheckpointEncoded(Position, Bytes),
     CatalogEncoded(Position, Bytes),
     CatalogDecoded(Position, Box<Catalog>),
     Freed,

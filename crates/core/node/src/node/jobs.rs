@@ -9,7 +9,12 @@ use crate::interface::job::Finished;
 impl Node {
     pub(super) fn finished(&mut self, now: Moment, Done(log, finished): Done) {
         match finished {
-            Finished::CheckpointEncoded | Finished::Freed => {}
+            Finished::Freed => {}
+            Finished::CheckpointEncoded(at, state) => {
+                if let Some(replica) = self.replica_manager.replica_of(log) {
+                    replica.checkpoint_encoded(at, state);
+                }
+            }
             Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state, &mut self.out),
             Finished::CatalogDecoded(at, catalog) => self.copy.decoded(at, catalog),
             Finished::CleanStopClaimed(claimed) => self.clean_stop_claimed(now, claimed),

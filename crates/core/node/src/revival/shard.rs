@@ -4,9 +4,10 @@
 //! Invariant (P3): a range that every replica would cut alike is recorded as any leader would
 //! record it. What comes after the last such cut is recorded only by the `Revive` itself.
 
+use bytes::Bytes;
 use weir_catalog::{Command, FinalSeals, UnarchivedTopics};
 use weir_index::{Attempt, BucketError, FinishedRun, Seal, Upload};
-use weir_shard::{Certainty, Checkpoint, RangeEnd, Salvage, Salvaged};
+use weir_shard::{Certainty, RangeEnd, Salvage, Salvaged};
 use weir_types::{Incarnation, LogId, LogIndex, Moment, ShardId};
 
 use super::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
@@ -51,7 +52,7 @@ enum Step {
 /// What is left to seal of the survivor's log.
 struct Rest {
     from: LogIndex,
-    before: Checkpoint,
+    before: Bytes,
     committed: LogIndex,
     last: LogIndex,
 }
@@ -235,6 +236,6 @@ fn rest_of(cx: &Context, replica: &ShardReplica) -> Option<Rest> {
     let report = cx.peer_table.logs.get(&log).filter(|report| report.term <= last.term);
     let proven = held.chain(report.map(|report| report.applied));
     let committed = proven.fold(own.committed.index, Ord::max).min(last.index);
-    let before = Checkpoint::encoded(checkpoint.state.clone());
+    let before = checkpoint.state.clone();
     Some(Rest { from: checkpoint.position.index, before, committed, last: last.index })
 }

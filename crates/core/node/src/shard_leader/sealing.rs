@@ -71,7 +71,7 @@ impl Sealing {
         let class = |topic| cx.catalog.retention_class(topic);
         while let Some(step) = self.sealer.poll(cx.now, shard, tail, recorded, class) {
             match step {
-                SealStep::Upload(range, runs, pace) => {
+                SealStep::Upload { range, runs, checkpoint, pace } => {
                     let to = range.to.index;
                     let name = range_name(cx.catalog, id, incarnation, range.from, to);
                     cx.out.transfer(BucketJob::Upload {
@@ -80,7 +80,7 @@ impl Sealing {
                         runs,
                         age: range.age,
                         since_cut: self.sealer.cut_at(to).map(|cut| cx.now - cut),
-                        checkpoint: range.after.clone(),
+                        checkpoint,
                         pace,
                         version: cx.out.version,
                     });

@@ -3,9 +3,10 @@
 //! Invariant (P1, P5): a batch is acknowledged, and becomes visible, in the one step that applies
 //! its committed entry.
 
+use bytes::Bytes;
 use weir_log::{Entry, EntryKind};
 use weir_shard::{AppendOutcome, Applied, Shard};
-use weir_types::{PartitionId, Term};
+use weir_types::{PartitionId, Position, Term};
 
 use super::ShardReplica;
 use crate::Refusal;
@@ -33,7 +34,7 @@ impl ShardReplica {
         // yet.
         if let Some(range) = self.raft.take_checkpoint_wanted().and_then(|to| self.shard.range(to))
         {
-            self.raft.truncate(range.to, range.after.bytes());
+            self.truncate(range.to, range.after.clone());
         }
         if self.leader.as_ref().is_some_and(|leader| self.raft.leading() != Some(leader.term)) {
             self.step_down(cx);
@@ -80,14 +81,31 @@ impl ShardReplica {
         let log = self.log();
         match applied {
             Applied::Cut(to) => {
-                let checkpoint = self.shard.range(*to).expect("it was just cut").after.clone();
-                cx.out.start(BlockingJob::EncodeCheckpoint { log, checkpoint });
+                let at = self.shard.range(*to).expect("it was just cut").to;
+                let ledger = self.shard.copy_ledger();
+                cx.out.start(BlockingJob::EncodeCheckpoint { log, at, ledger });
             }
             Applied::Sealed(range) => {
-                self.raft.truncate(range.to, range.after.bytes());
+                self.truncate(range.to, range.after.clone());
                 self.has_news |= self.leader.is_some() && self.unsealed_bytes() == 0;
             }
             Applied::Group(_) | Applied::Evicted | Applied::Nothing => {}
+        }
+    }
+
+    pub fn checkpoint_encoded(&mut self, at: Position, state: Bytes) {
+        self.shard.checkpoint_encoded(at.index, &state);
+        // Not at an earlier cut, which would displace a later truncation that waits for room.
+        if at.index == self.truncate_at {
+            self.raft.truncate(at, state);
+        }
+    }
+
+    /// A replica that is catching up may learn that a range is sealed before it has the checkpoint.
+    fn truncate(&mut self, at: Position, checkpoint: Option<Bytes>) {
+        self.truncate_at = self.truncate_at.max(at.index);
+        if let Some(state) = checkpoint {
+            self.raft.truncate(at, state);
         }
     }
 

@@ -48,6 +48,8 @@ pub(crate) struct ShardReplica {
     /// A term that it won with a log that ends before the shard's recorded history.
     outdated_in: Option<Term>,
     download: CheckpointDownload,
+    /// The last cut that is sealed. The log is truncated there once its checkpoint is encoded.
+    truncate_at: LogIndex,
 }
 
 impl ShardReplica {
@@ -67,6 +69,7 @@ impl ShardReplica {
             stepped_down_at: Moment::START,
             outdated_in: None,
             download: CheckpointDownload::default(),
+            truncate_at: LogIndex(0),
         }
     }
 

@@ -1,6 +1,7 @@
 //! A cluster of one broker, for what needs no second one to go wrong.
 
 mod broker;
+mod checkpoints;
 mod gaps;
 mod old_disks;
 mod producers;

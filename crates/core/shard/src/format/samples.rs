@@ -151,7 +151,7 @@ fn entries_and_checkpoints_are_read_as_they_were_written() {
     }
 
     let shard = shard();
-    let checkpoint = shard.checkpoint().bytes();
+    let checkpoint = shard.copy_ledger().encode();
     check_sample("shard/checkpoint", &format::decode::<Ledger>(&checkpoint).unwrap());
     check_sample_bytes("shard/checkpoint", &checkpoint);
     let (_, producers) = shard.to_hand_over(partition(0)).unwrap();
@@ -178,9 +178,10 @@ fn a_replica_that_starts_from_each_checkpoint_judges_every_batch_as_one_that_nev
             }
         };
         assert_eq!(apply(&mut steady, index, entry.clone()), apply(&mut restarting, index, entry));
-        if let Some(range) = restarting.range(LogIndex(index)) {
-            assert_eq!(range.after.bytes(), steady.checkpoint().bytes(), "at entry {index}");
-            restarting = Shard::restore(LogIndex(index), range.after.bytes()).unwrap();
+        if restarting.range(LogIndex(index)).is_some() {
+            let checkpoint = restarting.copy_ledger().encode();
+            assert_eq!(checkpoint, steady.copy_ledger().encode(), "at entry {index}");
+            restarting = Shard::restore(LogIndex(index), checkpoint).unwrap();
         }
     }
 }
@@ -204,7 +205,7 @@ fn a_checkpoint_that_breaks_an_invariant_is_refused() {
         |it| *table(it) = rows(&[[1, 0, 1, 0, 0, 0, 0]]),
         |it| *table(it) = rows(&[[1, 0, 1, 1, 0, 1, 0]]),
     ];
-    let sound = format::decode::<Ledger>(&shard().checkpoint().bytes()).unwrap().to_proto();
+    let sound = format::decode::<Ledger>(&shard().copy_ledger().encode()).unwrap().to_proto();
     for (at, flaw) in flaws.into_iter().enumerate() {
         let mut flawed = sound.clone();
         flaw(&mut flawed);

@@ -54,10 +54,10 @@ fn takes(ledger: &mut Ledger, producer: u64, first: i32) -> bool {
 fn a_checkpoint_that_is_encoded_late_holds_the_producers_as_they_were_at_its_cut() {
     let mut ledger = with_scans();
     assert!(takes(&mut ledger, 7, 0));
-    let checkpoint = crate::Checkpoint::of(ledger.clone());
+    let checkpoint = crate::LedgerCopy(Box::new(ledger.clone()));
     assert!(takes(&mut ledger, 7, 1) && takes(&mut ledger, 8, 0));
 
-    let mut at_the_cut: Ledger = format::decode(&checkpoint.bytes()).unwrap();
+    let mut at_the_cut: Ledger = format::decode(&checkpoint.encode()).unwrap();
     assert_eq!(at_the_cut.producer_rows.known, 1);
     assert!(takes(&mut at_the_cut, 7, 1));
 }

@@ -112,13 +112,14 @@ impl Tail {
         }
         self.wanted.retain(|&to| shard.range(to).is_some());
         let range = shard.range(*self.wanted.front()?)?;
+        let read_back = ReadBack::of(range)?;
         let has_room = self.make_room(shard, |range| range.has_had_its_turn(now));
         // The sealer has a bound of its own, and an upload shares the range's buffers.
         if !has_room && self.to_upload != Some(range.to.index) {
             return None;
         }
         self.read_back_at = Moment::NEVER;
-        Some(ReadBack::of(range))
+        Some(read_back)
     }
 
     /// `contents` is `None` if the log could not be read. Whoever still wants it will ask again.

@@ -4,22 +4,24 @@
 //! ledger is a pure function of the log (I1), starting from the checkpoint before the range gives
 //! exactly the records that were served the first time.
 
+use bytes::Bytes;
 use weir_log::Entry;
 use weir_types::LogIndex;
 use weir_types::format::Undecodable;
 
-use crate::{Checkpoint, Contents, Range, Shard};
+use crate::{Contents, Range, Shard};
 
 #[derive(Clone, Debug)]
 pub struct ReadBack {
     pub from: LogIndex,
     pub to: LogIndex,
-    before: Checkpoint,
+    before: Bytes,
 }
 
 impl ReadBack {
-    pub fn of(range: &Range) -> Self {
-        Self { from: range.from, to: range.to.index, before: range.before.clone() }
+    /// `None` until the checkpoint before the range has been encoded.
+    pub fn of(range: &Range) -> Option<Self> {
+        Some(Self { from: range.from, to: range.to.index, before: range.before.clone()? })
     }
 
     /// `read` gives one or more entries of the log, from an index on and no further than `to`.
@@ -27,7 +29,7 @@ impl ReadBack {
         self,
         mut read: impl FnMut(LogIndex) -> Result<Vec<Entry>, E>,
     ) -> Result<Contents, E> {
-        let mut shard = Shard::restore(self.from, self.before.bytes())?;
+        let mut shard = Shard::restore(self.from, self.before)?;
         let mut contents = Contents::default();
         let mut done = self.from;
         while done < self.to {

@@ -67,7 +67,7 @@ pub fn start(_: u64) -> Box<dyn Target> {
     ];
     let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
     assert!(entries[..5].iter().all(|entry| apply(&mut shard, entry.clone())));
-    let checkpoint = shard.unsealed()[0].after.bytes().to_vec();
+    let checkpoint = shard.copy_ledger().encode().to_vec();
     Box::new(Shards { entries, checkpoint })
 }
 
