@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
 use tokio::time::Instant;
@@ -15,33 +14,16 @@ use weir_group::{GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_types::{PartitionId, ProducerId, ShardId};
 
-use crate::codec::put_size;
+use crate::budget::Headroom;
 use crate::codes::Code;
-use crate::connection::Headroom;
 use crate::fetch::Session;
 use crate::frame::Frame;
-use crate::groups::kafkajs::Rewinds;
-use crate::groups::unsent::Unsent;
 use crate::names::NamedTopic;
-use crate::security::Pass;
+use crate::pass::Pass;
+use crate::quirks::kafkajs::Rewinds;
+use crate::response::Response;
+use crate::unsent::Unsent;
 use crate::{Backend, Closed, ConnectionId, Wire};
-
-/// A whole frame, in pieces so that records need not be copied.
-pub type Response = Vec<Bytes>;
-
-/// `held` is dropped with the response's last piece.
-pub fn hold_until_sent(response: &mut Response, held: impl Send + 'static) {
-    struct LastPiece<T>(Bytes, T);
-
-    impl<T> AsRef<[u8]> for LastPiece<T> {
-        fn as_ref(&self) -> &[u8] {
-            &self.0
-        }
-    }
-
-    let last = response.pop().expect("a response has a header");
-    response.push(Bytes::from_owner(LastPiece(last, held)));
-}
 
 /// What is known of the other end of a connection, for as long as it lasts.
 pub struct Client {
@@ -144,6 +126,11 @@ impl<B: Backend> Call<'_, B> {
         Ok(self.client.unsent.pass_to(self.frame.encode_response(body, version)?))
     }
 
+    /// Whether an answer about groups may grow by so much.
+    pub fn has_room_for(&self, more: usize) -> bool {
+        self.client.unsent.try_grow(more, &self.wire.config.fairness, || self.client.user())
+    }
+
     /// The memory of the thread that will send the response.
     pub fn room(&self) -> &Headroom {
         self.client.forwarded_from.as_ref().unwrap_or(self.wire.budget.room())
@@ -207,13 +194,6 @@ impl<B: Backend> Call<'_, B> {
             other => mismatched(other),
         }
     }
-}
-
-/// Makes a response of bytes that begin with [`Frame::begin_response`].
-pub fn finish(mut out: Vec<u8>) -> Response {
-    let size = out.len();
-    put_size(&mut out, size);
-    vec![out.into()]
 }
 
 /// No client can cause this: the node answers each request with a reply of its kind.

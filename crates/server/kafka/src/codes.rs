@@ -11,8 +11,6 @@ use weir_group::GroupRefusal;
 use weir_node::Refusal;
 use weir_types::BadBatch;
 
-use crate::produce::Unfit;
-
 /// The only answer to InitProducerId at which every client gives up at once.
 pub const NO_TRANSACTIONS: Code = Code::TransactionalIdAuthorizationFailed;
 
@@ -88,6 +86,16 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
         ),
         Refusal::StaleProducerEpoch => (Code::InvalidProducerEpoch, None),
     }
+}
+
+/// Why a batch was not passed on to the node.
+#[derive(Clone, Copy, Debug)]
+pub enum Unfit {
+    UnknownTopicId,
+    UnknownPartition,
+    Forbidden,
+    BadAcks,
+    Batch(BadBatch),
 }
 
 pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {

@@ -2,23 +2,18 @@
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use kafka_protocol::messages::{ApiKey, ApiVersionsRequest};
+use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::{Decodable, Encodable};
 
 use crate::admin::{acls, configs, records, topics, users};
 use crate::api::Api;
-use crate::call::{Call, Response};
-use crate::codes::Code;
-use crate::frame::Frame;
+use crate::api_versions::api_versions;
+use crate::call::Call;
 use crate::groups::{self, commits, find_coordinator, membership, offset_fetch};
-use crate::{Backend, Closed, fetch, metadata, offsets, producer_id, routing, security};
+use crate::response::Response;
+use crate::{Backend, Closed, fetch, metadata, offsets, producer_id, security};
 
 pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
-
-/// Nothing happens, not even decoding, until the result is polled.
-pub fn dispatch<B: Backend>(call: Call<'_, B>) -> Running<'_> {
-    routing::answer(call).boxed_local()
-}
 
 pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
     // A client that is hung up on asks another broker, where it would believe an old answer (P9).
@@ -73,16 +68,4 @@ fn run<'a, B: Backend, Asked: Decodable, Answered: Encodable>(
     answer: impl AsyncFnOnce(&'a Call<'a, B>, Asked) -> Answered + 'a,
 ) -> Running<'a> {
     async move { call.encode(&answer(call, call.decode()?).await, call.version()) }.boxed_local()
-}
-
-pub fn api_versions(frame: &Frame, is_secured: bool) -> Result<Response, Closed> {
-    let advertised = Api::advertise(is_secured);
-    if Api::ApiVersions.serves(frame.version) {
-        frame.decode::<ApiVersionsRequest>()?;
-        return frame.encode_response(&advertised, frame.version);
-    }
-    // Newer clients open with a version that we lack, and count on this answer to step down.
-    let mut refusal = advertised.with_error_code(Code::UnsupportedVersion.code());
-    refusal.api_keys.retain(|range| range.api_key == ApiKey::ApiVersions as i16);
-    frame.encode_response(&refusal, 0)
 }

@@ -7,8 +7,8 @@ use kafka_protocol::protocol::{Decodable, Encodable};
 
 use crate::Closed;
 use crate::api::Api;
-use crate::call::{Response, finish};
 use crate::codec::{self, Malformed, Reader, Writer};
+use crate::response::{Response, finish};
 
 const LONGEST_CLIENT_ID: usize = 255;
 

@@ -8,15 +8,10 @@ use weir_types::{BrokerId, LeaderEpoch, ShardId};
 
 use crate::codec::Writer;
 use crate::codes::Code;
-use crate::names::locate;
+use crate::names::{epoch, locate};
 
 /// The tagged field of a response to Produce or Fetch that holds the hinted brokers' addresses.
 const ADDRESSES_TAG: usize = 0;
-
-/// A leader epoch must never go back, so it stops at the top rather than wrap.
-pub fn epoch(epoch: LeaderEpoch) -> i32 {
-    epoch.0.try_into().unwrap_or(i32::MAX)
-}
 
 /// The shard's leader, if a client could reach it.
 pub fn reachable(view: &View, shard: ShardId) -> Option<(Leader, &BrokerInfo)> {

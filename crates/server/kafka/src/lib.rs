@@ -8,17 +8,21 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | one client's socket | `connection`, `security`, `closed` |
-//! | one request | `api`, `frame`, `codec`, `call`, `dispatch` |
+//! | one client's socket | `connection`, `security`, `pass`, `closed` |
+//! | bounds on memory | `budget`, `unsent` |
+//! | one request | `api`, `frame`, `codec`, `response`, `call`, `dispatch` |
 //! | records | `produce`, `producer_id`, `fetch`, `offsets` |
-//! | the other requests | `metadata`, `groups`, `admin` |
+//! | the other requests | `api_versions`, `metadata`, `groups`, `admin` |
 //! | slow work | `routing`, `fairness` |
 //! | Kafka's words for Weir's | `names`, `leaders`, `codes` |
+//! | what some clients need | `quirks` |
 //! | the rest of the broker | `backend` |
 
 mod admin;
 mod api;
+mod api_versions;
 mod backend;
+mod budget;
 mod call;
 mod closed;
 mod codec;
@@ -33,10 +37,14 @@ mod leaders;
 mod metadata;
 mod names;
 mod offsets;
+mod pass;
 mod produce;
 mod producer_id;
+mod quirks;
+mod response;
 mod routing;
 mod security;
+mod unsent;
 
 use std::cell::RefCell;
 use std::net::SocketAddr;
@@ -51,13 +59,14 @@ pub use backend::{Backend, ConnectionId};
 pub use closed::Closed;
 pub use connection::{AdmissionControl, Arrival};
 pub use fairness::Fairness;
-pub use groups::hang_ups::HangUps;
+pub use quirks::hang_ups::HangUps;
 pub use routing::{Forwarded, Routes};
 pub use security::{Security, log_in};
 
-use connection::{Budget, ReadBuffer};
+use budget::Budget;
+use connection::ReadBuffer;
 use fetch::Sessions;
-use produce::Gaps;
+use quirks::gaps::Gaps;
 
 #[derive(Clone, Debug)]
 pub struct WireConfig {

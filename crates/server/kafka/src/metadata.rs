@@ -16,10 +16,11 @@ use weir_catalog::{Command, Topic};
 use weir_node::View;
 use weir_types::{BrokerId, ShardId, Term};
 
-use crate::call::{Call, Response, distinct, finish};
+use crate::call::{Call, distinct};
 use crate::codec::{LONGEST_TOPIC_NAME, Writer};
 use crate::codes::{self, Code};
-use crate::names::{topic_by_uuid, topic_uuid};
+use crate::names::{self, topic_by_uuid, topic_uuid};
+use crate::response::{Response, finish};
 use crate::{Backend, Closed, leaders};
 
 /// Clients need Metadata to fail over, so it does not wait long for a catalog that is down.
@@ -204,7 +205,7 @@ impl Answer<'_> {
             self.writer.i32(index as i32);
             self.writer.i32(shard.leader);
             if self.version >= 7 {
-                self.writer.i32(leaders::epoch(placement_epoch.shift.epoch(shard.term)));
+                self.writer.i32(names::epoch(placement_epoch.shift.epoch(shard.term)));
             }
             self.writer.raw(&shard.rest);
         }

@@ -3,10 +3,9 @@
 use uuid::Uuid;
 use weir_catalog::Topic;
 use weir_node::View;
-use weir_types::{PartitionId, ShardId, TopicId};
+use weir_types::{LeaderEpoch, PartitionId, ShardId, TopicId};
 
 use crate::codes::Code;
-use crate::leaders::epoch;
 
 /// A topic that a request names, or the code for a client that may not use it. That comes first,
 /// since whether a name is taken is itself not for everybody to know.
@@ -48,6 +47,11 @@ pub fn locate_at(
         std::cmp::Ordering::Equal => Ok(partition),
         std::cmp::Ordering::Greater => Err(Code::UnknownLeaderEpoch),
     }
+}
+
+/// A leader epoch must never go back, so it stops at the top rather than wrap.
+pub fn epoch(epoch: LeaderEpoch) -> i32 {
+    epoch.0.try_into().unwrap_or(i32::MAX)
 }
 
 /// Differs between clusters, and between a topic and a later one of the same name.

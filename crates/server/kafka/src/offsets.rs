@@ -24,7 +24,7 @@ use weir_types::{LeaderEpoch, Offset, PartitionId, RecordTime, Timestamp};
 use crate::Backend;
 use crate::call::{Call, distinct, side_by_side};
 use crate::codes::{self, Code};
-use crate::leaders::epoch;
+use crate::names::epoch;
 
 /// Times that stand for something else.
 const LATEST: i64 = -1;

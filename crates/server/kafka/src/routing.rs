@@ -20,9 +20,10 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::api::Api;
-use crate::call::{Call, Client, Response, hold_until_sent};
-use crate::dispatch::start;
+use crate::call::{Call, Client};
+use crate::dispatch::{Running, start};
 use crate::frame::Frame;
+use crate::response::{Response, hold_until_sent};
 use crate::{Backend, Closed, Wire, metadata};
 
 const LARGEST_TRIVIAL: usize = 1 << 10;
@@ -52,7 +53,12 @@ pub struct Forwarded {
     reply: oneshot::Sender<(Box<Client>, Result<Response, Closed>)>,
 }
 
-pub async fn answer<B: Backend>(call: Call<'_, B>) -> Result<Response, Closed> {
+/// Nothing happens, not even decoding, until the result is polled.
+pub fn route<B: Backend>(call: Call<'_, B>) -> Running<'_> {
+    Box::pin(answer(call))
+}
+
+async fn answer<B: Backend>(call: Call<'_, B>) -> Result<Response, Closed> {
     let (routes, api) = (&call.wire.config.routes, call.frame.api);
     let route = if api.is_a_consumers() {
         routes.consumers.as_ref()

@@ -15,7 +15,7 @@ use super::Connection;
 use super::inbox::Inbox;
 use crate::api::Api;
 use crate::call::{Client, user_of};
-use crate::security::Pass;
+use crate::pass::Pass;
 use crate::{Backend, Closed, ConnectionId, Wire};
 
 /// Nothing of it is in flight. Its next request may be in `inbox`.

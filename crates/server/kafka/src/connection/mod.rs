@@ -8,7 +8,6 @@
 
 mod admission;
 mod arrival;
-mod budget;
 mod inbox;
 mod response_queue;
 
@@ -24,17 +23,17 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use admission::AdmissionControl;
 pub use arrival::Arrival;
-pub use budget::{Budget, Headroom};
 pub use inbox::ReadBuffer;
 
 use crate::api::Api;
+use crate::budget::Share;
 use crate::call::{Call, Client};
-use crate::dispatch::{Running, dispatch};
+use crate::dispatch::Running;
 use crate::frame::Frame;
 use crate::produce::{Checking, Producing};
+use crate::routing::route;
 use crate::{Backend, Closed, Wire};
 use admission::AdmissionPermit;
-use budget::Share;
 use inbox::Inbox;
 use response_queue::ResponseQueue;
 
@@ -190,7 +189,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         } else {
             let (api, bytes) = (frame.api, frame.bytes.len());
             self.queued_others += 1;
-            let running = dispatch(Call { wire: self.wire, client: self.client, frame });
+            let running = route(Call { wire: self.wire, client: self.client, frame });
             self.enqueue(Queued::Other(api, running), bytes);
         }
         Ok(())

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use tokio::io::AsyncWrite;
 use tokio::time::{Sleep, sleep};
 
-use crate::call::Response;
+use crate::response::Response;
 
 /// The most memory that an idle connection keeps for its next response.
 const KEPT_BYTES: usize = 1 << 10;

@@ -10,8 +10,8 @@ use weir_types::Limit;
 
 use super::{Limits, Part, Served, take_warm, warm};
 use crate::Backend;
+use crate::budget::Headroom;
 use crate::call::Call;
-use crate::connection::Headroom;
 
 /// Takes the cold reads that are ready. If that leaves the client with nothing, waits for
 /// whichever comes first: one of them, news of a warm partition, or the deadline.

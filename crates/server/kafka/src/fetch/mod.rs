@@ -21,9 +21,10 @@ use weir_types::{Offset, empty_batch_before};
 
 pub use session::{Session, Sessions};
 
-use crate::call::{Call, Client, Response};
+use crate::call::{Call, Client};
 use crate::codes::{self, Code};
 use crate::names::locate_at;
+use crate::response::Response;
 use crate::{Backend, Closed};
 use request::{FetchRequest, TopicKey, Wanted};
 

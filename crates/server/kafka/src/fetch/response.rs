@@ -5,11 +5,12 @@ use bytes::Bytes;
 use super::Part;
 use super::request::TopicKey;
 use crate::Backend;
-use crate::call::{Call, Response, finish};
+use crate::call::Call;
 use crate::codec::{Writer, put_size};
 use crate::codes::Code;
 use crate::frame::Frame;
 use crate::leaders::{Hints, end_partition};
+use crate::response::{Response, finish};
 
 /// Below this, a copy is cheaper than one more piece in a vectored write.
 const COPY_BELOW: usize = 2 << 10;

@@ -16,10 +16,12 @@ use weir_access::Operation;
 use weir_group::{Commit, Committed, GroupRefusal, GroupRequest, Reset, limits};
 use weir_types::{Offset, PartitionId};
 
+use super::ask_each;
 use super::membership::caller;
-use super::{ask_each, kafkajs};
-use crate::call::{Call, Response};
+use crate::call::Call;
 use crate::codes::{self, Code};
+use crate::quirks::kafkajs;
+use crate::response::Response;
 use crate::{Backend, Closed};
 
 const METADATA_AT_ONCE: usize = 256 << 10;

@@ -13,7 +13,6 @@ use weir_group::{
     Leave, Leaver, Protocol, SyncGroup,
 };
 
-use super::unsent::has_room_for;
 use super::{ask, ask_each, authorize};
 use crate::call::{Call, millis, mismatched, text};
 use crate::{Backend, codes};
@@ -45,7 +44,7 @@ pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> 
         return JoinGroupResponse::default().with_error_code(forbidden.code());
     }
     let (code, member) = match call.ask_group(join).await {
-        Ok(GroupReply::Joined(joined)) if !has_room_for(call, joined.bytes()) => {
+        Ok(GroupReply::Joined(joined)) if !call.has_room_for(joined.bytes()) => {
             (codes::TOO_MUCH_UNREAD, text(joined.member))
         }
         Ok(GroupReply::Joined(joined)) => return welcome(joined, call.version()),
@@ -88,7 +87,7 @@ pub async fn sync<B: Backend>(call: &Call<'_, B>, request: SyncGroupRequest) -> 
         assignments: assignments.map(|a| (a.member_id.to_string(), a.assignment)).collect(),
     };
     match ask(call, GroupRequest::Sync(sync)).await {
-        Ok(GroupReply::Synced(synced)) if !has_room_for(call, synced.assignment.len()) => {
+        Ok(GroupReply::Synced(synced)) if !call.has_room_for(synced.assignment.len()) => {
             SyncGroupResponse::default().with_error_code(codes::TOO_MUCH_UNREAD.code())
         }
         Ok(GroupReply::Synced(synced)) => {

@@ -4,11 +4,8 @@
 pub mod admin;
 pub mod commits;
 pub mod find_coordinator;
-pub mod hang_ups;
-pub mod kafkajs;
 pub mod membership;
 pub mod offset_fetch;
-pub mod unsent;
 
 use std::cell::Cell;
 
@@ -40,7 +37,7 @@ impl ResponseSize {
 }
 
 fn make_room<B: Backend>(call: &Call<B>, bytes: usize) -> Result<(), Code> {
-    if unsent::has_room_for(call, bytes) { Ok(()) } else { Err(codes::RESPONSE_FULL) }
+    if call.has_room_for(bytes) { Ok(()) } else { Err(codes::RESPONSE_FULL) }
 }
 
 /// Answers each of the groups that a request names, and lets the thread's other clients in between.

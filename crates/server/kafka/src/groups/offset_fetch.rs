@@ -17,9 +17,10 @@ use weir_node::View;
 use weir_types::PartitionId;
 
 use super::{ResponseSize, authorize, each_group, make_room};
-use crate::call::{Call, Response, distinct, mismatched, text};
+use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
 use crate::names::locate;
+use crate::response::Response;
 use crate::{Backend, Closed};
 
 /// Partitions by topic. `None` asks for all that have an offset.

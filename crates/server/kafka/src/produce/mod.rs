@@ -8,7 +8,6 @@
 //!
 //! Invariant: no batch reaches the node unless the whole frame is well formed and that batch valid.
 
-mod gaps;
 mod inflating;
 mod response;
 
@@ -23,11 +22,10 @@ use weir_catalog::TimestampType;
 use weir_node::{Reply, Request, View};
 use weir_types::{BadBatch, Batch, PartitionId, Timestamp};
 
-pub use gaps::Gaps;
-
 use self::inflating::{Validating, validate_elsewhere, validate_here};
 use crate::call::{Client, mismatched};
 use crate::codec::Malformed;
+use crate::codes::Unfit;
 use crate::frame::Frame;
 use crate::names::{locate, topic_by_uuid};
 use crate::{Backend, Closed, Wire};
@@ -73,16 +71,6 @@ struct Part {
     index: i32,
     batch: Range<usize>,
     validity: Result<TimestampType, Unfit>,
-}
-
-/// Why a batch was not passed on to the node.
-#[derive(Clone, Copy, Debug)]
-pub enum Unfit {
-    UnknownTopicId,
-    UnknownPartition,
-    Forbidden,
-    BadAcks,
-    Batch(BadBatch),
 }
 
 impl Checking {

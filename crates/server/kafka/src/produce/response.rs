@@ -4,12 +4,12 @@ use weir_catalog::TimestampType;
 use weir_node::{Appended, Refusal};
 use weir_types::{BatchView, Offset, Timestamp};
 
-use super::gaps::{Gaps, Pipeline};
-use super::{Part, Produce, TOPIC_IDS_FROM, Unfit};
+use super::{Part, Produce, TOPIC_IDS_FROM};
 use crate::call::Client;
 use crate::codec::{Writer, put_size};
-use crate::codes::{self, Code};
+use crate::codes::{self, Code, Unfit};
 use crate::leaders::{Hints, end_partition};
+use crate::quirks::gaps::{Gaps, Pipeline};
 use crate::{Backend, Wire};
 
 /// The tagged field of a partition that says who leads it.

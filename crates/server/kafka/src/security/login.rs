@@ -17,12 +17,14 @@ use tokio::time::{sleep, timeout};
 use weir_access::{Denied, Hello, Mechanism, Principal, Verifier};
 use weir_node::View;
 
-use super::{Pass, Security};
+use super::Security;
 use crate::api::Api;
-use crate::call::{Response, finish, text};
+use crate::api_versions::api_versions;
+use crate::call::text;
 use crate::codes::Code;
-use crate::dispatch::api_versions;
 use crate::frame::Frame;
+use crate::pass::Pass;
+use crate::response::{Response, finish};
 use crate::{Arrival, Closed, ConnectionId};
 
 const LARGEST_FRAME: usize = 4 << 10;

@@ -3,7 +3,6 @@
 //! Invariant: until it has a pass, a connection never reaches the code that serves requests.
 
 mod login;
-mod pass;
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -18,11 +17,11 @@ use weir_access::{Denied, Gate, Mechanism, Operation, Resource, Verifier};
 use weir_catalog::Catalog;
 
 pub use login::log_in;
-pub use pass::Pass;
 
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::Code;
+use crate::pass::Pass;
 
 const HASHES_AT_ONCE: usize = 2;
 

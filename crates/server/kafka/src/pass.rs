@@ -27,7 +27,7 @@ pub struct Pass {
 }
 
 impl Pass {
-    pub(super) fn new(identity: Principal, host: IpAddr) -> Self {
+    pub fn new(identity: Principal, host: IpAddr) -> Self {
         Self {
             identity,
             host,

@@ -8,8 +8,8 @@ use std::cell::{Cell, RefCell};
 
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::Backend;
-use crate::call::{Call, Response, hold_until_sent};
+use crate::Fairness;
+use crate::response::{Response, hold_until_sent};
 
 /// A connection may leave this much unsent anyway.
 const UNCOUNTED_BYTES: usize = 64 << 10;
@@ -21,23 +21,23 @@ pub struct Unsent {
     room: RefCell<Option<OwnedSemaphorePermit>>,
 }
 
-/// Whether the response may grow by so much.
-pub(super) fn has_room_for<B: Backend>(call: &Call<B>, more: usize) -> bool {
-    let Unsent { bytes, room } = &call.client.unsent;
-    let total = bytes.get() + more;
-    let fits = total <= UNCOUNTED_BYTES
-        || call.wire.config.fairness.group_answers.try_hold(
-            &call.client.user(),
-            &mut room.borrow_mut(),
-            total,
-        );
-    if fits {
-        bytes.set(total);
-    }
-    fits
-}
-
 impl Unsent {
+    /// Whether the response may grow by so much.
+    pub fn try_grow(
+        &self,
+        more: usize,
+        fairness: &Fairness,
+        user: impl FnOnce() -> String,
+    ) -> bool {
+        let total = self.bytes.get() + more;
+        let fits = total <= UNCOUNTED_BYTES
+            || fairness.group_answers.try_hold(&user(), &mut self.room.borrow_mut(), total);
+        if fits {
+            self.bytes.set(total);
+        }
+        fits
+    }
+
     /// The room is given back when the response's last byte has been sent.
     pub fn pass_to(&self, mut response: Response) -> Response {
         self.bytes.set(0);

@@ -66,7 +66,7 @@ impl Budget {
         &self.room
     }
 
-    pub(super) fn share(&self, connection: ConnectionId, patience: Duration) -> Share<'_> {
+    pub fn share(&self, connection: ConnectionId, patience: Duration) -> Share<'_> {
         let overdraft = Overdraft::None;
         Share { budget: self, connection, patience, held: 0, in_flight: 0, overdraft, timer: None }
     }
@@ -77,7 +77,7 @@ impl Budget {
 }
 
 /// One connection's part of the budget.
-pub(super) struct Share<'a> {
+pub struct Share<'a> {
     budget: &'a Budget,
     connection: ConnectionId,
     patience: Duration,

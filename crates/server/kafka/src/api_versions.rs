@@ -1,0 +1,21 @@
+//! Answers ApiVersions, which a client asks before it logs in, and may ask again.
+
+use kafka_protocol::messages::{ApiKey, ApiVersionsRequest};
+
+use crate::Closed;
+use crate::api::Api;
+use crate::codes::Code;
+use crate::frame::Frame;
+use crate::response::Response;
+
+pub fn api_versions(frame: &Frame, is_secured: bool) -> Result<Response, Closed> {
+    let advertised = Api::advertise(is_secured);
+    if Api::ApiVersions.serves(frame.version) {
+        frame.decode::<ApiVersionsRequest>()?;
+        return frame.encode_response(&advertised, frame.version);
+    }
+    // Newer clients open with a version that we lack, and count on this answer to step down.
+    let mut refusal = advertised.with_error_code(Code::UnsupportedVersion.code());
+    refusal.api_keys.retain(|range| range.api_key == ApiKey::ApiVersions as i16);
+    frame.encode_response(&refusal, 0)
+}

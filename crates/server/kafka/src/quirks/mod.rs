@@ -1,0 +1,11 @@
+//! What is done only because some client would otherwise lose, repeat or stop reading records.
+//!
+//! | module | client | what it would do |
+//! |---|---|---|
+//! | `gaps` | librdkafka | write duplicates, if a batch behind a refused one were called out of order |
+//! | `hang_ups` | librdkafka | leave partitions unread, if told that its coordinator has moved |
+//! | `kafkajs` | KafkaJS | skip records after it seeks back |
+
+pub mod gaps;
+pub mod hang_ups;
+pub mod kafkajs;
