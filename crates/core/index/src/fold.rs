@@ -8,9 +8,9 @@ use std::sync::Arc;
 use weir_types::format::encode_versioned;
 use weir_types::{Generation, ShardId};
 
-use crate::history::{Root, RootName};
-use crate::object::{Closed, Draft, Parts};
-use crate::page::{IndexContents, StoredPage, live_children, point_at};
+use crate::history::{Fold, Root};
+use crate::object::{Closed, Draft, IndexContents, Parts};
+use crate::page::{StoredPage, live_children, point_at};
 use crate::table::Table;
 use crate::{Attempt, Extent, History, Kind, ObjectKey, RangeName};
 
@@ -18,19 +18,6 @@ use crate::{Attempt, Extent, History, Kind, ObjectKey, RangeName};
 pub const FANOUT: usize = 64;
 /// Never folded, so that no lookup takes a fourth read. One such root spans weeks at full load.
 const TOP_LEVEL: u8 = 3;
-
-/// An uploaded index object, for the catalog to record.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Fold {
-    pub(crate) inputs: Vec<RootName>,
-    pub(crate) root: Root,
-}
-
-impl Fold {
-    pub fn generation(&self) -> Generation {
-        self.root.name.range.generation
-    }
-}
 
 /// The shard's next index object, if some level has `fanout` roots. The fold may be recorded only
 /// once that object is in the bucket.

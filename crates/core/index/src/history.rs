@@ -12,10 +12,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use weir_types::{LogIndex, Offset, PartitionId, Position, ShardId, Term};
+use weir_types::{Generation, LogIndex, Offset, PartitionId, Position, ShardId, Term};
 
 use crate::table::Table;
-use crate::{Attempt, Extent, Fold, ObjectKey, ObjectRef, RangeName, Seal};
+use crate::{Attempt, Extent, ObjectKey, ObjectRef, RangeName, Seal};
 
 /// Older ones are forgotten, which leaves them to be found as orphans.
 const SUPERSEDED_CHECKPOINTS: usize = 256;
@@ -66,6 +66,19 @@ pub struct Holding {
     /// Extents that end at or before this keep no object alive, and a sweep has seen to it.
     pub swept: Offset,
     pub end: Offset,
+}
+
+/// An uploaded index object, for the catalog to record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fold {
+    pub(crate) inputs: Vec<RootName>,
+    pub(crate) root: Root,
+}
+
+impl Fold {
+    pub fn generation(&self) -> Generation {
+        self.root.name.range.generation
+    }
 }
 
 /// What the history may forget after a sweep.

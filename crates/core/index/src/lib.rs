@@ -6,7 +6,7 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | what is in the bucket | `key`, `object`, `extent`, `packed_extent`, `format` |
+//! | what is in the bucket | `key`, `place`, `object`, `extent`, `packed_extent`, `format` |
 //! | writing a range | `layout`, `seal` |
 //! | the index | `table`, `history`, `fold`, `page` |
 //! | what can go wrong | `error` |
@@ -26,17 +26,19 @@ mod layout;
 mod object;
 mod packed_extent;
 mod page;
+mod place;
 mod seal;
 mod table;
 
 pub use error::{BucketError, ReadFailure};
 pub use extent::Extent;
-pub use fold::{FANOUT, Fold, fold_roots, next_fold};
+pub use fold::{FANOUT, fold_roots, next_fold};
 pub use format::columns::{pack_partitions, rows_in, unpack_partitions};
-pub use history::{History, HistoryRejection, Holding, Root, RootName, Swept};
+pub use history::{Fold, History, HistoryRejection, Holding, Root, RootName, Swept};
 pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName, SPREAD};
 pub use layout::{Chunk, ExtentDraft, FinishedRun, Layout};
-pub use object::{Closed, Draft, ObjectRef, Parts, Place};
-pub use page::{Child, IndexContents, Page, live_children, open_index, open_page};
+pub use object::{Child, Closed, Draft, IndexContents, ObjectRef, Parts};
+pub use page::{Page, live_children, open_index, open_page};
+pub use place::Place;
 pub use seal::{Fate, Pace, Progress, Seal, Upload, UploadListing};
 pub use table::Table;

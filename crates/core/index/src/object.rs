@@ -10,46 +10,15 @@
 //! (`tier.proto`). The trailer is the place of the contents, as three little-endian `u32`s,
 //! then `WEIR`. So an object can be understood, and checked to its last byte, with nothing else.
 
-use std::ops::Range;
-
 use bytes::{BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, Digest};
 use weir_types::format::{Decoded, decode_versioned, encode_versioned};
-use weir_types::{ClusterVersion, Medium, crc32c};
+use weir_types::{ClusterVersion, Medium};
 
-use crate::{Extent, IndexContents, ObjectKey, ReadFailure};
+use crate::{Extent, ObjectKey, Place, ReadFailure};
 
 const MAGIC: &[u8; 4] = b"WEIR";
 const TRAILER_BYTES: u64 = 16;
-
-/// Where a part lies in its object, and the CRC32C of what must be there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Place {
-    pub position: u32,
-    pub length: u32,
-    pub checksum: u32,
-}
-
-impl Place {
-    pub fn range(self) -> Range<u64> {
-        let position = u64::from(self.position);
-        position..position + u64::from(self.length)
-    }
-
-    pub fn holds(self, bytes: &[u8]) -> bool {
-        bytes.len() == self.length as usize && crc32c(bytes) == self.checksum
-    }
-
-    /// This place's bytes, unchecked, out of those fetched from `start` on. Empty if they are not
-    /// all there.
-    pub fn slice(self, fetched: &Bytes, start: u64) -> Bytes {
-        let Range { start: from, end } = self.range();
-        if from < start || end - start > fetched.len() as u64 {
-            return Bytes::new();
-        }
-        fetched.slice((from - start) as usize..(end - start) as usize)
-    }
-}
 
 /// Names an object and, through the checksum of its contents, every byte of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +37,21 @@ pub enum Parts {
     Data(Vec<Extent>),
     Checkpoint(Place),
     Index(IndexContents),
+}
+
+/// The contents of an index object.
+pub struct IndexContents {
+    /// The objects that its pages point into, oldest first.
+    pub children: Vec<Child>,
+    pub pages: Vec<Place>,
+}
+
+/// An object under an index object, and one of its extents. While that extent is live so is the
+/// object, which spares the search for orphans from reading the pages.
+#[derive(Clone, Copy)]
+pub struct Child {
+    pub object: ObjectRef,
+    pub witness: Extent,
 }
 
 /// An object being put together. It holds its parts without copying them.

@@ -13,7 +13,7 @@ use weir_types::format::decode_versioned;
 
 use crate::object::{Parts, decode_part};
 use crate::table::Table;
-use crate::{Extent, History, ObjectKey, ObjectRef, Place, ReadFailure};
+use crate::{Child, Extent, History, ObjectKey, Place, ReadFailure};
 
 /// One partition's extents under a pointer, in the order of their offsets.
 pub type Page = Arc<[Extent]>;
@@ -21,21 +21,6 @@ pub type Page = Arc<[Extent]>;
 /// A [`Page`] as a part of its object. It is read without the object's contents, so it has a version
 /// of its own.
 pub(crate) struct StoredPage(pub Vec<Extent>);
-
-/// The contents of an index object.
-pub struct IndexContents {
-    /// The objects that its pages point into, oldest first.
-    pub children: Vec<Child>,
-    pub pages: Vec<Place>,
-}
-
-/// An object under an index object, and one of its extents. While that extent is live so is the
-/// object, which spares the search for orphans from reading the pages.
-#[derive(Clone, Copy)]
-pub struct Child {
-    pub object: ObjectRef,
-    pub witness: Extent,
-}
 
 /// The table's objects that no sweep has finished with.
 pub fn live_children(history: &History, table: &Table) -> Vec<Child> {

@@ -4,22 +4,16 @@
 
 use std::future::pending;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use weir_bucket::read_once;
-use weir_index::{BucketError, Extent, ObjectKey, ReadFailure};
+use weir_index::{Extent, ObjectKey, ReadFailure};
 
 use crate::budget::Reservation;
 use crate::cache::{Outcome, weight};
+use crate::retry::{TRIES, back_off, within_timeout};
 use crate::shared::Shared;
-
-/// Few, because the client is waiting, and will ask again by itself.
-pub(crate) const TRIES: u32 = 4;
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-/// A GET that hangs would otherwise keep its memory and its consumers.
-const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// `extents` lie end to end in one object.
 pub(crate) async fn download(
@@ -66,18 +60,6 @@ fn cover(
         None => Ok(block.slice_ref(&part?)),
     };
     parts.into_iter().zip(own_shares).map(covered).collect()
-}
-
-pub(crate) async fn back_off(failures: u32) {
-    sleep(FIRST_PAUSE * 4u32.pow(failures - 1)).await;
-}
-
-pub(crate) async fn within_timeout<T>(
-    object: ObjectKey,
-    read: impl Future<Output = Result<T, ReadFailure>>,
-) -> Result<T, ReadFailure> {
-    let silence = || BucketError::Unavailable(format!("no answer in {TIMEOUT:?}"));
-    timeout(TIMEOUT, read).await.unwrap_or_else(|_| Err(ReadFailure::Bucket(object, silence())))
 }
 
 /// One GET, and a second beside it (a *hedge*) if the first is slow.

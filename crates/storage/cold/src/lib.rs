@@ -35,6 +35,7 @@ mod error;
 mod pages;
 mod read_ahead;
 mod reader;
+mod retry;
 mod schedule;
 mod shared;
 mod stats;
@@ -42,6 +43,7 @@ mod throttle;
 mod time_search;
 
 pub use config::ColdConfig;
+pub use consumer::ConsumerId;
 pub use error::ColdError;
-pub use reader::{ColdReader, ConsumerId};
+pub use reader::ColdReader;
 pub use stats::ColdStats;

@@ -9,7 +9,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use weir_bucket::{Bucket, IndexSource, read_page};
 use weir_index::{Extent, Page, ReadFailure};
 
-use crate::download::{TRIES, back_off, within_timeout};
+use crate::retry::{TRIES, back_off, within_timeout};
 use crate::stats::Counter;
 
 const CONCURRENT_READS: usize = 32;

@@ -1,9 +1,8 @@
-//! What the broker calls: reads by offset, and searches by time.
+//! What the broker calls: reads by offset. Its searches are in `time_search`.
 //!
 //! A read asks the schedule for its batches. If they have not arrived, it wakes the driver, waits
 //! for news and asks again.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,13 +11,12 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use weir_bucket::Bucket;
 use weir_index::History;
-use weir_types::{Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::{Offset, PartitionId, RecordTime};
 
 use crate::pages::{CachedOnly, Pages};
 use crate::schedule::{Read, Served};
 use crate::shared::Shared;
-use crate::time_search::TimeSearch;
-use crate::{ColdConfig, ColdError, ColdStats, driver};
+use crate::{ColdConfig, ColdError, ColdStats, ConsumerId, driver};
 
 /// Reads sealed records. All its work stops when the last clone and future are dropped.
 #[derive(Clone)]
@@ -27,15 +25,6 @@ pub struct ColdReader {
     runtime: Handle,
     searches: Handle,
     _driver: Arc<JoinSet<()>>,
-}
-
-/// One connection. Consumers get equal shares, however many partitions each reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConsumerId(pub u64);
-
-impl ConsumerId {
-    /// All searches by time together count as one consumer, which never reads ahead.
-    pub(crate) const SEARCHES: Self = Self(u64::MAX);
 }
 
 impl ColdReader {
@@ -70,29 +59,6 @@ impl ColdReader {
             this.shared.metrics.served_bytes.add(batches.iter().map(|b| b.len() as u64).sum());
             Ok(batches)
         }
-    }
-
-    /// The first record among `offsets` whose timestamp is at least `time`.
-    pub fn find_time(
-        &self,
-        history: Arc<History>,
-        partition: PartitionId,
-        offsets: Range<Offset>,
-        time: Timestamp,
-    ) -> impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static + use<> {
-        let search = TimeSearch { reader: self.clone(), history, partition, offsets };
-        self.clone().run_search(search.find_time(time))
-    }
-
-    /// The first record among `offsets` that has their highest timestamp.
-    pub fn newest(
-        &self,
-        history: Arc<History>,
-        partition: PartitionId,
-        offsets: Range<Offset>,
-    ) -> impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static + use<> {
-        let search = TimeSearch { reader: self.clone(), history, partition, offsets };
-        self.clone().run_search(search.newest())
     }
 
     /// While sealing is behind, fewer downloads run and none is hedged.
@@ -145,7 +111,7 @@ impl ColdReader {
     }
 
     /// A search inflates batches, so it does not run on its caller's thread. It ends with its future.
-    async fn run_search(
+    pub(crate) async fn run_search(
         self,
         search: impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static,
     ) -> Result<Option<RecordTime>, ColdError> {

@@ -14,15 +14,40 @@ use weir_types::{BatchView, Offset, PartitionId, RecordTime, Timestamp, batches}
 use crate::schedule::Read;
 use crate::{ColdError, ColdReader, ConsumerId};
 
-pub(crate) struct TimeSearch {
-    pub reader: ColdReader,
-    pub history: Arc<History>,
-    pub partition: PartitionId,
-    pub offsets: Range<Offset>,
+impl ColdReader {
+    /// The first record among `offsets` whose timestamp is at least `time`.
+    pub fn find_time(
+        &self,
+        history: Arc<History>,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+        time: Timestamp,
+    ) -> impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static + use<> {
+        let search = TimeSearch { reader: self.clone(), history, partition, offsets };
+        self.clone().run_search(search.find_time(time))
+    }
+
+    /// The first record among `offsets` that has their highest timestamp.
+    pub fn newest(
+        &self,
+        history: Arc<History>,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+    ) -> impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static + use<> {
+        let search = TimeSearch { reader: self.clone(), history, partition, offsets };
+        self.clone().run_search(search.newest())
+    }
+}
+
+struct TimeSearch {
+    reader: ColdReader,
+    history: Arc<History>,
+    partition: PartitionId,
+    offsets: Range<Offset>,
 }
 
 impl TimeSearch {
-    pub async fn find_time(self, time: Timestamp) -> Result<Option<RecordTime>, ColdError> {
+    async fn find_time(self, time: Timestamp) -> Result<Option<RecordTime>, ColdError> {
         self.check_reach()?;
         let (pages, mut from) = (self.reader.pages(), self.offsets.start);
         while from < self.offsets.end
@@ -40,7 +65,7 @@ impl TimeSearch {
         Ok(None)
     }
 
-    pub async fn newest(self) -> Result<Option<RecordTime>, ColdError> {
+    async fn newest(self) -> Result<Option<RecordTime>, ColdError> {
         self.check_reach()?;
         let rank = |record: &RecordTime| (record.timestamp, Reverse(record.offset));
         let (pages, offsets) = (self.reader.pages(), self.offsets.clone());

@@ -20,8 +20,8 @@ use weir_types::format::{Decoded, Format, live, required};
 use weir_types::format_as_inner;
 
 use self::columns::{pack_places, pack_rows, unpack_places, unpack_rows};
-use crate::object::{Contents, Parts};
-use crate::page::{Child, IndexContents, StoredPage};
+use crate::object::{Child, Contents, IndexContents, Parts};
+use crate::page::StoredPage;
 use crate::table::Row;
 use crate::{Attempt, Extent, Kind, ObjectKey, ObjectRef, Place, RangeName};
 

@@ -7,8 +7,8 @@ use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::*;
 
 use crate::history::{Holding, Root, RootName, ShardHistory};
-use crate::object::{Contents, Draft, Parts};
-use crate::page::{Child, IndexContents, StoredPage};
+use crate::object::{Child, Contents, Draft, IndexContents, Parts};
+use crate::page::StoredPage;
 use crate::table::Table;
 use crate::*;
 

@@ -21,8 +21,9 @@ use x509_cert::Certificate;
 use x509_cert::der::Decode;
 use x509_cert::time::Validity;
 
-use super::{Tls, cryptography};
+use super::cryptography;
 use crate::node_thread::NodeHandle;
+use crate::settings::Tls;
 use crate::socket::{Socket, Tcp};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);

@@ -1,17 +1,12 @@
-//! Who gets in: the settings that say so, and the keys that come from the files they name.
-//!
-//! Invariant: a secret is only ever in a file of its own. Settings name such files, so they can be
-//! shown, logged and given as arguments.
+//! Who gets in: the keys that come from the files that the settings name.
 
 mod certificate;
 
-use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rustls::crypto::CryptoProvider;
-use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use weir_access::{Gate, Secret};
 use weir_kafka::Security;
@@ -20,59 +15,7 @@ pub(crate) use certificate::ClientTls;
 
 use crate::Settings;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Auth {
-    /// A file with the cluster's secret, the same on every broker. With it, clients must log in,
-    /// ACLs apply, and brokers and admin calls must prove that they hold it.
-    pub secret_file: Option<PathBuf>,
-    /// A file with the password of the super user `admin`, who makes the first of the others.
-    pub admin_password_file: Option<PathBuf>,
-    /// More users who need no ACL.
-    pub super_users: Vec<String>,
-    /// Has no effect: with a secret, all traffic between brokers is encrypted.
-    pub encrypt_peers: bool,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Tls {
-    /// A PEM file with the certificate chain for Kafka clients. It is read again when it changes.
-    pub certificate: Option<PathBuf>,
-    /// A PEM file with that certificate's private key.
-    pub key: Option<PathBuf>,
-}
-
 impl Settings {
-    pub(crate) fn check_security(&self) -> Result<()> {
-        let Self { auth, tls, .. } = self;
-        ensure!(
-            tls.certificate.is_some() == tls.key.is_some(),
-            "set both tls.certificate and tls.key"
-        );
-        let has_super_user = auth.admin_password_file.is_some() || !auth.super_users.is_empty();
-        if auth.secret_file.is_some() {
-            ensure!(
-                has_super_user,
-                "nobody could make the first user; set auth.admin_password_file"
-            );
-            return Ok(());
-        }
-        ensure!(
-            !has_super_user && !auth.encrypt_peers,
-            "the other auth settings need auth.secret_file"
-        );
-        let is_exposed = |address: &SocketAddr| !address.ip().to_canonical().is_loopback();
-        for address in [self.kafka_address(), self.peer_address(), self.admin_address()] {
-            ensure!(
-                self.insecure || !is_exposed(&address),
-                "anybody who can reach {address} could read and destroy all data; set \
-                 auth.secret_file (see docs/security.md), or accept that with `insecure = true`"
-            );
-        }
-        Ok(())
-    }
-
     pub(crate) fn secret(&self) -> Result<Option<Secret>> {
         self.auth.secret_file.as_deref().map(read_secret).transpose()
     }

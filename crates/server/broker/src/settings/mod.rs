@@ -2,6 +2,7 @@
 
 mod overrides;
 mod reference;
+mod security;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -18,7 +19,7 @@ use weir_types::{BootId, BrokerId, ClusterVersion};
 pub use overrides::Overrides;
 pub use reference::settings_reference;
 
-use crate::security::{Auth, Tls};
+pub use self::security::{Auth, Tls};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -10,7 +10,7 @@ use crate::Settings;
 /// Every file that defines a part of the settings.
 const SOURCES: [&str; 3] = [
     include_str!("mod.rs"),
-    include_str!("../security/mod.rs"),
+    include_str!("security.rs"),
     include_str!("../../../../storage/bucket/src/client/s3.rs"),
 ];
 
