@@ -157,3 +157,50 @@ async fn download_seed(bucket: &dyn Bucket, checkpoint: &ObjectRef) -> Result<By
     Shard::first_checkpoint_after(&sealed)
         .map_err(|why| ReadFailure::Unreadable(checkpoint.key, why))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::{Instant, sleep};
+    use weir_bucket::MemoryBucket;
+    use weir_index::{Attempt, Pace, RangeName};
+    use weir_types::{ClusterId, Generation, Incarnation, LogIndex, Term};
+
+    use super::*;
+
+    /// Of an upload of shard 1 that is to take 8 s, if this shard's is hurried after 1 s.
+    async fn seconds_to_upload(hurried: ShardId) -> u64 {
+        let range = RangeName {
+            cluster: ClusterId(1),
+            generation: Generation(0),
+            shard: ShardId(1),
+            incarnation: Incarnation(0),
+            from: LogIndex(0),
+            to: LogIndex(9),
+        };
+        let upload = BucketJob::Upload {
+            term: Term(1),
+            upload: Upload::new(range, Term(1), Attempt(1)),
+            runs: Vec::new(),
+            age: None,
+            since_cut: None,
+            checkpoint: vec![0; 4 << 20].into(),
+            pace: Some(Pace { bytes: 4 << 20, over: Duration::from_secs(8) }),
+        };
+        let (jobs, bucket, began) = (BucketJobs::default(), MemoryBucket::new(1), Instant::now());
+        let upload = jobs.admit(upload).unwrap().run(&bucket, Timestamp(0));
+        let hurry = async {
+            sleep(Duration::from_secs(1)).await;
+            assert!(jobs.admit(BucketJob::HurryUpload(hurried)).is_none());
+        };
+        tokio::join!(upload, hurry);
+        began.elapsed().as_secs_f64().round() as u64
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_keeps_its_pace_until_its_own_shard_hurries_it() {
+        assert_eq!(seconds_to_upload(ShardId(2)).await, 8);
+        assert_eq!(seconds_to_upload(ShardId(1)).await, 1);
+    }
+}
