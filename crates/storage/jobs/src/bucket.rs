@@ -164,8 +164,8 @@ mod tests {
 
     use tokio::time::{Instant, sleep};
     use weir_bucket::MemoryBucket;
-    use weir_index::{Attempt, Pace, RangeName};
-    use weir_types::{ClusterId, Generation, Incarnation, LogIndex, Term};
+    use weir_index::{Attempt, Chunk, FinishedRun, Pace, RangeName};
+    use weir_types::*;
 
     use super::*;
 
@@ -179,13 +179,16 @@ mod tests {
             from: LogIndex(0),
             to: LogIndex(9),
         };
+        let (bytes, partition) = (vec![0; 4 << 20].into(), PartitionId::new(TopicId(0), 0));
+        let chunk = Chunk { bytes, base: Offset(0), end: Offset(1), max_timestamp: Timestamp(0) };
         let upload = BucketJob::Upload {
             term: Term(1),
             upload: Upload::new(range, Term(1), Attempt(1)),
-            runs: Vec::new(),
+            runs: vec![FinishedRun { partition, retention_class: 0, chunks: vec![chunk] }],
+            version: ClusterVersion::FIRST,
             age: None,
             since_cut: None,
-            checkpoint: vec![0; 4 << 20].into(),
+            checkpoint: Bytes::new(),
             pace: Some(Pace { bytes: 4 << 20, over: Duration::from_secs(8) }),
         };
         let (jobs, bucket, began) = (BucketJobs::default(), MemoryBucket::new(1), Instant::now());
