@@ -9,6 +9,8 @@ mod remains;
 mod requests;
 mod status;
 mod superseding;
+#[cfg(test)]
+mod tests;
 
 use bytes::Bytes;
 use weir_log::{Checkpoint, Recovered, Standing, Vote};
