@@ -14,3 +14,5 @@ mod messages;
 pub mod outline;
 #[cfg(test)]
 mod samples;
+#[cfg(test)]
+mod tests;

@@ -73,6 +73,7 @@ impl SegmentWriter {
             self.choose_spare();
         }
         let next = self.manifest.spare.take().ok_or_else(|| self.out_of_space())?;
+        assert_ne!(Some(next), self.active, "the newest manifest is not written over");
         self.volume.segment_map().reuse(next);
         self.active = Some(next);
         self.at = 0;

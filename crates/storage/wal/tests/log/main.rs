@@ -1,6 +1,7 @@
 //! The log, through its public interface.
 
 mod checkpoints;
+mod corners;
 mod damage;
 mod files;
 mod formats;

@@ -1,0 +1,176 @@
+//! Rules that only an odd size, a failing call or a hostile record puts to use.
+
+use std::io;
+use std::sync::atomic::AtomicBool;
+
+use weir_log::Standing;
+use weir_wal::{Disk, DiskFile, FileDisk, LogError};
+
+use super::*;
+
+const ENTRY_HEADER: usize = 23;
+const BLOCK: usize = 4096;
+
+fn open_with(disk: &MemoryDisk, capacity: u64) -> (Log, BTreeMap<LogId, Recovered>) {
+    Log::open(Arc::new(disk.clone()), config(capacity)).unwrap()
+}
+
+#[test]
+fn a_log_whose_capacity_is_no_round_number_is_found_again() {
+    let disk = MemoryDisk::new(0);
+    seed(&mut open_with(&disk, CAPACITY + 7777).0);
+    assert_eq!(open_with(&disk, CAPACITY + 7777).1[&A].standing, Standing::Current);
+}
+
+#[test]
+fn a_part_of_a_checkpoint_may_be_larger_than_a_segment() {
+    let (disk, mut log) = seeded();
+    let large = checkpoint(9, 40_000);
+    for change in parts_of(&large, 20_000).into_iter().chain([Change::Reset(large.clone())]) {
+        log.write(&[(A, change)]).unwrap();
+    }
+    assert!(open(&disk).1[&A].checkpoint == large);
+}
+
+/// If a client could work a header out, its record could pass for an entry after damage.
+#[test]
+fn one_entry_has_a_different_header_in_each_log() {
+    let headers = [seeded(), seeded()].map(|(disk, mut log)| {
+        append(&mut log, A, 1, 1..=1, 100);
+        let (name, at) = disk.find(label(A, 1, 1).as_bytes()).unwrap();
+        let mut start = vec![0; (at as usize).next_multiple_of(BLOCK)];
+        disk.open(&name).unwrap().read_at(0, &mut start).unwrap();
+        start[at as usize - ENTRY_HEADER..at as usize].to_vec()
+    });
+    assert_ne!(headers[0], headers[1]);
+}
+
+#[test]
+fn the_scrubber_checks_the_header_of_a_frame_that_has_no_neighbour() {
+    let (disk, mut log) = seeded();
+    append(&mut log, A, 1, 1..=1, 100);
+    let is_intact = || log.reader().scrub(A, LogIndex(1), 1000).damage.is_empty();
+    assert!(is_intact());
+    let (name, at) = disk.find(label(A, 1, 1).as_bytes()).unwrap();
+    disk.flip_bit(&name, at - ENTRY_HEADER as u64 - 20);
+    assert!(!is_intact());
+}
+
+/// Votes are in the manifest alone, so a segment with nothing live in it may hold the only copy.
+#[test]
+fn the_segment_with_the_newest_manifest_is_neither_written_over_nor_given_up() {
+    let (disk, mut log) = seeded();
+    append(&mut log, B, 1, 1..=300, 2000);
+    log.write(&[(B, Change::Remove)]).unwrap();
+    let (mut log, _) = open_with(&disk, CAPACITY / 4);
+    for term in 1..200 {
+        log.write(&[(A, vote(term))]).unwrap();
+        tidy(&mut log);
+    }
+    let found = &open_with(&disk, CAPACITY / 4).1[&A];
+    assert_eq!((found.vote.term, found.standing), (Term(199), Standing::Current));
+}
+
+#[test]
+fn a_manifest_that_grows_much_in_one_write_still_fits_it() {
+    for size in (0..16_000).step_by(250) {
+        let (disk, mut log) = seeded();
+        let shards = (2..60).map(|shard| LogId::Shard(ShardId(shard), Incarnation(0)));
+        let entries = (A, Change::Append(entries(A, 1, 1..=1, size)));
+        let votes = shards.map(|id| (id, vote(9)));
+        log.write(&Vec::from_iter([entries].into_iter().chain(votes))).unwrap();
+        assert_eq!(open(&disk).1[&A].last, position(1, 1));
+    }
+}
+
+#[test]
+fn a_large_membership_fits_the_manifest_of_its_write() {
+    let (disk, mut log) = seeded();
+    let mut membership = entries(A, 1, 1..=1, 1000);
+    membership[0].kind = EntryKind::Membership;
+    log.write(&[(A, Change::Append(membership.clone()))]).unwrap();
+    assert_eq!(open(&disk).1[&A].membership_entries, membership);
+}
+
+/// A disk on which time passes, as on a real one, so that the log may wait for space.
+struct Patient(MemoryDisk, AtomicBool);
+
+impl Disk for Patient {
+    fn wait_for_space(&self) -> bool {
+        !self.1.swap(true, Ordering::Relaxed)
+    }
+    fn location(&self) -> &str {
+        self.0.location()
+    }
+    fn block_size(&self) -> usize {
+        self.0.block_size()
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.open(name)
+    }
+    fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.allocate(name, size)
+    }
+    fn free_bytes(&self) -> u64 {
+        self.0.free_bytes()
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>> {
+        self.0.load_mark(broker)
+    }
+    fn store_mark(&self, broker: BrokerId, mark: &[u8]) -> io::Result<()> {
+        self.0.store_mark(broker, mark)
+    }
+}
+
+#[test]
+fn a_write_that_fails_other_than_for_space_is_not_tried_again() {
+    let (disk, _) = seeded();
+    let patient = Patient(disk.clone(), AtomicBool::new(false));
+    let (mut log, _) = Log::open(Arc::new(patient), config(CAPACITY)).unwrap();
+    disk.fail_next_sync();
+    assert!(matches!(log.write(&[(A, vote(2))]), Err(LogError::SyncFailed { .. })));
+}
+
+fn real_disk() -> (tempfile::TempDir, FileDisk) {
+    let root = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(root.path(), Some(root.path())).unwrap();
+    (root, disk)
+}
+
+#[test]
+fn a_file_that_was_made_ahead_of_need_is_given_only_to_whoever_asks_for_just_that() {
+    let (root, disk) = real_disk();
+    for (foreseen, foreseen_size, name) in [("a", 8192, "b"), ("c", 4096, "c")] {
+        disk.foresee(foreseen, foreseen_size);
+        assert_eq!(disk.allocate(name, 8192).unwrap().size().unwrap(), 8192);
+        assert!(root.path().join(name).exists());
+    }
+    disk.foresee("d", 4096);
+    ["a", "b"].into_iter().for_each(|name| disk.remove(name).unwrap());
+    assert_eq!(disk.list().unwrap(), ["c"]);
+}
+
+#[test]
+fn what_lies_past_the_end_of_a_real_file_reads_as_zeros() {
+    let (root, _) = real_disk();
+    let path = root.path().join("short");
+    std::fs::write(&path, [1; 2 * BLOCK]).unwrap();
+    let mut read = vec![2; 2 * BLOCK];
+    std::fs::File::open(path).unwrap().read_at(BLOCK as u64, &mut read).unwrap();
+    assert!(read == [[1; BLOCK], [0; BLOCK]].concat());
+}
+
+/// This device refuses a sync, which shows that one was asked for.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_real_file_is_really_synced_and_its_errors_are_passed_on() {
+    let device = std::fs::File::options().write(true).open("/dev/null").unwrap();
+    assert!(device.sync().is_err());
+    assert!(device.read_at(0, &mut [0; BLOCK]).is_err());
+}
