@@ -191,3 +191,20 @@ fn download(cx: &mut Context, log: LogId, info: &ShardInfo) -> Step {
     cx.out.transfer(BucketJob::DownloadSeed { log, checkpoint });
     Step::Downloading
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_types::ShardId;
+
+    use super::*;
+
+    #[test]
+    fn only_a_claim_whose_fate_is_unknown_may_have_been_granted() {
+        let log = LogId::Shard(ShardId(0), Incarnation(0));
+        for (claim, may_be_granted) in [(Claim::Rejected, false), (Claim::FateUnknown, true)] {
+            let mut seeds = Seeds::default();
+            seeds.not_granted(Moment::START, log, claim);
+            assert_eq!(seeds.perhaps_granted.contains(&log), may_be_granted);
+        }
+    }
+}

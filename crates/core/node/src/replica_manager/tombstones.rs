@@ -47,3 +47,21 @@ impl Tombstones {
         replaced.for_each(|(log, _)| out.remove(log));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_types::{Incarnation, LogIndex, ShardId, Term};
+
+    use super::*;
+
+    #[test]
+    fn how_far_a_dropped_log_was_committed_is_written_before_the_log_goes() {
+        let log = LogId::Shard(ShardId(0), Incarnation(0));
+        let position = Position { term: Term(3), index: LogIndex(70) };
+        let (mut tombstones, mut out) = (Tombstones::default(), Output::default());
+        tombstones.bury(log, position, &mut out);
+        let changes = out.outbox.flush.unwrap().changes;
+        assert!(matches!(changes[0], (_, Change::Dismiss(at)) if at == position));
+        assert_eq!(tombstones.take(log), Some(position));
+    }
+}

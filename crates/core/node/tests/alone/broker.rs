@@ -30,6 +30,10 @@ pub struct Broker {
     replies: BTreeMap<Ticket, Reply>,
     /// No upload ends, and no read of the log.
     pub jobs_hang: bool,
+    /// No flush ends from the first that writes to this log.
+    pub flushes_hang_at: Option<LogId>,
+    /// Without one, each job finds an empty bucket.
+    pub bucket: Option<Arc<MemoryBucket>>,
     has_archived: bool,
     /// What the node is told in place of the log's own word.
     pub pretended_space: Option<Space>,
@@ -112,6 +116,8 @@ impl Broker {
             written: Vec::new(),
             replies: BTreeMap::new(),
             jobs_hang: false,
+            flushes_hang_at: None,
+            bucket: None,
             has_archived: false,
             pretended_space: None,
             held_uploads: None,
@@ -133,7 +139,9 @@ impl Broker {
         if let Some(flush) = outbox.flush {
             self.log.write(&flush.changes).unwrap();
             self.written.extend(flush.changes);
-            self.node.handle(self.now, Event::Flushed(flush.id));
+            if self.flushes_hang_at.is_none_or(|at| self.written.iter().all(|it| it.0 != at)) {
+                self.node.handle(self.now, Event::Flushed(flush.id));
+            }
         }
         if (self.now - Moment::START).as_millis().is_multiple_of(250) {
             self.log.look_at_disk().unwrap();
@@ -157,9 +165,10 @@ impl Broker {
 
     async fn upload(&mut self, job: AdmittedJob) {
         // An archive that is only pretended must not be looked for.
-        let (bucket, denied) = (MemoryBucket::new(1), self.has_archived && !job.is_upload());
+        let denied = self.has_archived && !job.is_upload();
+        let bucket = self.bucket.clone().unwrap_or_else(|| Arc::new(MemoryBucket::new(1)));
         bucket.set_faults(Faults { denied, ..Faults::default() });
-        self.node.handle(self.now, Event::Done(job.run(&bucket, Timestamp(0)).await));
+        self.node.handle(self.now, Event::Done(job.run(&*bucket, Timestamp(0)).await));
     }
 
     /// The oldest that is held.
@@ -207,6 +216,10 @@ impl Broker {
         if let Reply::Catalog(Ok(Err(Rejection::WrongSegment { next }))) = reply {
             self.ask(archived(next)).await;
         }
+    }
+
+    pub fn hear(&mut self, from: BrokerId, message: PeerMessage) {
+        self.node.handle(self.now, Event::Message(from, message));
     }
 
     /// Nobody waits for the reply.

@@ -4,6 +4,7 @@ mod broker;
 mod checkpoints;
 mod gaps;
 mod old_disks;
+mod placement;
 mod producers;
 mod reading;
 mod room;

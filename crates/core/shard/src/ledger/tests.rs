@@ -1,3 +1,6 @@
+mod limits;
+mod moves;
+
 use weir_catalog::{MoveRole, PartitionAssignment};
 use weir_group::{Committed, GroupChange};
 use weir_types::{BatchBuilder, ProducerId, Sequence, Timestamp, UNSEALED_OFFSET_LIMIT};

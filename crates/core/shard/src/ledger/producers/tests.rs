@@ -1,3 +1,5 @@
+mod attempts;
+
 use super::SequenceCheck::{Duplicate, New, Refused};
 use super::*;
 

@@ -1,0 +1,142 @@
+//! When a broker may start a shard's log with a vote, and when it may drop one (P1, P9).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use prost::Message;
+use weir_bucket::MemoryBucket;
+use weir_catalog::{BrokerInfo, Command};
+use weir_log::{Change, Checkpoint};
+use weir_node::*;
+use weir_proto::node as proto;
+use weir_types::format::Format;
+use weir_types::*;
+
+use crate::broker::*;
+
+const LOG: LogId = LogId::Shard(SHARD, Incarnation(0));
+const OTHER: BrokerId = BrokerId(1);
+
+fn writes_to(log: LogId, broker: &Broker) -> impl Iterator<Item = &Change> {
+    broker.written.iter().filter(move |(to, _)| *to == log).map(|(_, change)| change)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seed_is_not_claimed_before_it_is_on_the_disk() {
+    let claim = Command::ClaimSeed { shard: SHARD, incarnation: Incarnation(0), broker: ME };
+    let claim = claim.to_proto().encode_to_vec();
+    let is_claim = |change: &Change| {
+        let Change::Append(entries) = change else { return false };
+        entries.iter().any(|entry| entry.data.windows(claim.len()).any(|bytes| bytes == claim))
+    };
+    for flushes_hang_at in [None, Some(LOG)] {
+        let mut broker = Broker::new(founded_disk(), BootId(2));
+        broker.flushes_hang_at = flushes_hang_at;
+        broker.run().await;
+        assert_eq!(writes_to(LogId::Catalog, &broker).any(is_claim), flushes_hang_at.is_none());
+    }
+}
+
+/// The grant may have gone to another disk, so this one must not vote on the strength of it.
+#[tokio::test(start_paused = true)]
+async fn a_seed_that_an_earlier_process_wrote_rejoins_before_it_votes() {
+    let mut broker = Broker::found().await;
+    let seed = writes_to(LOG, &broker).take(3).map(|change| (LOG, change.clone()));
+    let seed = Vec::from_iter(seed);
+    assert!(matches!(seed[2], (_, Change::Prove)));
+    broker.log.write(&[(LOG, Change::Remove)]).unwrap();
+    broker.log.write(&seed).unwrap();
+
+    let mut broker = Broker::start(broker.disk, BootId(3)).await;
+    let first = writes_to(LOG, &broker).next();
+    assert!(matches!(first, Some(Change::Identify(_))), "{first:?}");
+    assert_eq!(broker.produce().await, Ok(Offset(0)));
+}
+
+/// A replica that is dropped and started again must not pass for its former self. Its boot id shows
+/// in the id that it draws for its disk.
+#[tokio::test(start_paused = true)]
+async fn each_replica_that_a_process_starts_has_a_boot_id_of_its_own() {
+    let mut broker = Broker::found().await;
+    broker.ask(Request::Catalog(Command::AddShards { total: 2, among: BTreeSet::new() })).await;
+    broker.run_and_archive().await;
+    broker.disk.power_loss();
+    let broker = Broker::start(broker.disk, BootId(3)).await;
+    let ids = broker.written.iter().filter_map(|written| match written {
+        (LogId::Shard(..), Change::Identify(disk)) => Some(disk.id),
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(ids).len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tombstone_is_kept_though_the_catalog_has_not_heard_of_its_incarnation() {
+    let (mut broker, later) = (Broker::found().await, LogId::Shard(SHARD, Incarnation(1)));
+    let (position, membership, state) = Default::default();
+    let tombstone = Change::Reset(Checkpoint { position, membership, state });
+    broker.log.write(&[(later, tombstone)]).unwrap();
+    assert_eq!(writes_to(later, &Broker::start(broker.disk, BootId(3)).await).count(), 0);
+}
+
+/// The other broker says that it leads the shard, and is its only member.
+fn heartbeat() -> PeerMessage {
+    let (leader, members) = (Some(OTHER), vec![OTHER]);
+    let report = LogReport { leader, term: Term(9), members, ..LogReport::default() };
+    let heartbeat = proto::BrokerHeartbeat {
+        broker: Some(BrokerReport::default().to_proto()),
+        leading: vec![proto::LedLog { log: Some(LOG.to_proto()), report: Some(report.to_proto()) }],
+        ..Default::default()
+    };
+    let body = Some(proto::peer_message::Body::Heartbeat(heartbeat));
+    let head = proto::PeerMessage { body }.encode_to_vec();
+    let lengths = [ClusterVersion::NEWEST.0, head.len() as u32].map(u32::to_le_bytes);
+    PeerMessage::decode([lengths.concat(), head].concat().into()).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_is_not_dropped_on_the_word_of_the_catalog_or_of_a_brokers_heartbeat() {
+    let mut broker = Broker::found().await;
+    let register = Command::Register {
+        broker: OTHER,
+        info: BrokerInfo { knows: ClusterVersion::NEWEST, ..BrokerInfo::default() },
+    };
+    for command in [register, Command::Place { shard: SHARD, replicas: vec![OTHER] }] {
+        let reply = broker.ask(Request::Catalog(command)).await;
+        assert!(matches!(reply, Reply::Catalog(Ok(Ok(_)))), "{reply:?}");
+    }
+    assert_eq!(broker.produce().await, Ok(Offset(0)));
+
+    broker.hear(OTHER, heartbeat());
+    broker.run().await;
+    let view = broker.view.as_ref().unwrap();
+    assert_eq!((view.replicas(SHARD), view.term(SHARD)), (&[OTHER][..], Term(9)));
+    assert!(!writes_to(LOG, &broker).any(|it| matches!(it, Change::Dismiss(_) | Change::Remove)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_healthy_shard_is_not_said_to_be_beyond_repair() {
+    let view = Broker::found().await.view.unwrap();
+    assert!(!view.brokers[&ME].holdings[&LOG].remains.is_beyond_repair);
+}
+
+/// If the catalog were lost now, only the log would still know of the range (I6).
+#[tokio::test(start_paused = true)]
+async fn damage_does_not_make_a_replica_drop_a_range_whose_seal_is_not_archived() {
+    let bucket = Some(Arc::new(MemoryBucket::new(1)));
+    let mut broker = Broker::new(founded_disk(), BootId(2));
+    broker.bucket = bucket.clone();
+    broker.run().await;
+    broker.create("scans", 1).await;
+    let batch = BatchBuilder::default().record(Timestamp(1), b"to be damaged").build();
+    assert_eq!(broker.send(batch).await, Ok(Offset(0)));
+    assert!(broker.view.unwrap().catalog.recorded_end(SHARD) > LogIndex(0));
+
+    let (file, at) = broker.disk.find(b"to be damaged").unwrap();
+    broker.disk.flip_bit(&file, at);
+    let mut broker = Broker::new(broker.disk, BootId(3));
+    broker.bucket = bucket;
+    broker.run().await;
+    assert!(
+        !writes_to(LOG, &broker).any(|it| matches!(it, Change::Truncate(_) | Change::Reset(_)))
+    );
+}

@@ -1,0 +1,47 @@
+//! When the attempts at a batch that skips ahead stop adding up, and how long their rows last.
+
+use super::*;
+
+#[test]
+fn attempts_in_one_epoch_do_not_count_for_the_next() {
+    let mut partition = Partition::default();
+    assert_eq!(partition.hears([5]), [UNKNOWN]);
+    partition.epoch = 1;
+    assert_eq!(partition.hears([5, 5]), [UNKNOWN, New]);
+}
+
+#[test]
+fn attempts_are_counted_afresh_once_a_missing_batch_has_come() {
+    let mut partition = Partition::default();
+    partition.write(0..1);
+    partition.change_leader();
+    partition.write(1..2);
+    assert_eq!(partition.hears([4, 4, 2]), [OVERTAKING, OVERTAKING, New]);
+    assert_eq!(partition.hears([4, 4, 4]), [OVERTAKING, OVERTAKING, OUT_OF_ORDER]);
+}
+
+#[test]
+fn an_attempt_takes_a_row_until_no_client_can_still_be_retrying() {
+    let mut partition = Partition::default();
+    assert_eq!(partition.hears([5]), [UNKNOWN]);
+    partition.wait(600);
+    assert_eq!(partition.producers.rows().temporary, 1);
+    partition.wait(1);
+    assert_eq!(partition.producers.rows().temporary, 0);
+}
+
+#[test]
+fn attempts_and_an_old_leaders_batches_share_one_bound() {
+    let mut partition = Partition::default();
+    partition.write(0..1);
+    partition.change_leader();
+    partition.write(1..2);
+    partition.id = 1;
+    assert_eq!(partition.hears([5]), [UNKNOWN]);
+    partition.producers.keep_only(Rows { known: 1, temporary: 1 });
+    let mut rows = partition.producers.rows();
+    assert_eq!(rows, Rows { known: 1, temporary: 1 });
+
+    partition.producers.passed_over(ProducerId(1), &mut rows);
+    assert_eq!(rows, Rows { known: 1, temporary: 0 });
+}
