@@ -7,12 +7,13 @@
 //! ```text
 //! replica     holds one role at a time, and takes each event to the part that it is for
 //!    │
-//!    ├─ leader       proposals, replication, leadership transfer and changes of membership
-//!    ├─ following    what is done with a leader's messages
-//!    ├─ snapshot     downloads a large checkpoint, for whichever part is to have it
-//!    ├─ election     when to campaign, and when to vote
-//!    ├─ repair       how damaged entries are fetched again from any peer (I14)
-//!    └─ rejoin       how a mute replica earns its voice (I12)
+//!    ├─ leader          proposals, replication, leadership transfer and changes of membership
+//!    ├─ following       what is done with a leader's messages
+//!    ├─ follower_reads  asks the leader how far a reader must be shown the log (I4)
+//!    ├─ snapshot        downloads a large checkpoint, for whichever part is to have it
+//!    ├─ election        when to campaign, and when to vote
+//!    ├─ repair          how damaged entries are fetched again from any peer (I14)
+//!    └─ rejoin          how a mute replica earns its voice (I12)
 //!         │
 //! raft_core   what every role works with: the log, its disk, raft-rs and the way to the peers
 //! ```
@@ -29,6 +30,7 @@
 mod config;
 mod effect;
 mod election;
+mod follower_reads;
 mod following;
 mod format;
 mod leader;

@@ -62,6 +62,16 @@ pub(crate) enum Rpc {
         checkpoint: Snapshot,
     },
 
+    /// How far is the log committed? Since cluster version 2.
+    ReadIndexRequest {
+        term: Term,
+        round: ReadRound,
+    },
+    ReadIndexResponse {
+        round: ReadRound,
+        commit: LogIndex,
+    },
+
     /// What does your disk hold?
     RecoveryRequest(Nonce),
     RecoveryResponse(Nonce, RecoveryResponse),
@@ -333,6 +343,8 @@ impl Rpc {
                 | Self::AppendAccepted { .. }
                 | Self::AppendRejected(_)
                 | Self::InstallSnapshot { .. }
+                | Self::ReadIndexRequest { .. }
+                | Self::ReadIndexResponse { .. }
                 | Self::NotAVoter(_)
         )
     }

@@ -71,6 +71,14 @@ impl Rpc {
                     snapshot: Some(checkpoint.to_proto()),
                 })
             }
+            Self::ReadIndexRequest { term, round } => {
+                let (term, read_round) = (term.to_proto(), round.0);
+                Kind::ReadIndexRequest(proto::ReadIndexRequest { term, read_round })
+            }
+            Self::ReadIndexResponse { round, commit } => {
+                let (read_round, commit_index) = (round.0, commit.to_proto());
+                Kind::ReadIndexResponse(proto::ReadIndexResponse { read_round, commit_index })
+            }
 
             Self::Challenge(challenge) => Kind::Challenge(challenge.0),
             Self::ChallengeResponse(challenge) => Kind::ChallengeResponse(challenge.0),
@@ -170,6 +178,13 @@ impl Rpc {
                 require(checkpoint.position.term <= term)?;
                 Self::InstallSnapshot { term, checkpoint }
             }
+            Kind::ReadIndexRequest(it) => {
+                Self::ReadIndexRequest { term: term(it.term)?, round: ReadRound(it.read_round) }
+            }
+            Kind::ReadIndexResponse(it) => Self::ReadIndexResponse {
+                round: ReadRound(it.read_round),
+                commit: live(it.commit_index)?,
+            },
 
             Kind::Challenge(count) => Self::Challenge(Challenge(count)),
             Kind::ChallengeResponse(count) => Self::ChallengeResponse(Challenge(count)),

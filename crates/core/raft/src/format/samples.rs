@@ -109,6 +109,8 @@ fn bodies() -> Vec<Rpc> {
         Rpc::RepairRefused(wanted, NoCopy::MaybeLost),
         Rpc::PartRequest(SnapshotPart { offer, offset: 1000, bytes: Bytes::new() }),
         Rpc::PartResponse(SnapshotPart { offer, offset: 1000, bytes: "part".into() }),
+        Rpc::ReadIndexRequest { term, round },
+        Rpc::ReadIndexResponse { round, commit },
     ]
 }
 

@@ -6,6 +6,7 @@ mod inflights;
 mod membership;
 mod membership_queries;
 mod quota;
+mod read_index_requests;
 mod replication;
 mod transfer;
 
@@ -18,11 +19,12 @@ use weir_types::{BrokerId, LogIndex, Moment, Position, format};
 use self::followers::{Followers, is_quorum};
 use self::membership::MembershipStep;
 use self::membership_queries::MembershipQueries;
+use self::read_index_requests::ReadIndexRequests;
 use self::replication::Replication;
 use self::transfer::LeadershipTransfer;
 use crate::config::LEADER_BACKLOG_BYTES;
 use crate::raft_core::RaftCore;
-use crate::{RaftEvent, TransferReason};
+use crate::{RaftEvent, ReadRound, TransferReason};
 
 /// The entry was not taken, and never will be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,6 +40,7 @@ pub(crate) struct LeaderState {
     waiting_at: Option<(LogIndex, Moment)>,
     transfer: Option<LeadershipTransfer>,
     membership_queries: MembershipQueries,
+    read_index_requests: ReadIndexRequests,
 }
 
 impl LeaderState {
@@ -56,6 +59,7 @@ impl LeaderState {
             waiting_at: None,
             transfer: None,
             membership_queries: MembershipQueries::default(),
+            read_index_requests: ReadIndexRequests::default(),
         }
     }
 
@@ -102,7 +106,13 @@ impl LeaderState {
         self.membership_queries.add(raft, peer);
     }
 
+    pub fn on_read_index_request(&mut self, raft: &mut RaftCore, peer: BrokerId, round: ReadRound) {
+        let is_settled = self.replication.is_settled(raft);
+        self.read_index_requests.add(raft, peer, round, is_settled);
+    }
+
     pub fn on_new_boot(&mut self, raft: &mut RaftCore, peer: BrokerId) {
+        self.read_index_requests.withdraw(peer);
         self.membership_queries.withdraw(peer);
         self.replication.on_new_boot(raft, peer);
     }
@@ -152,6 +162,7 @@ impl LeaderState {
         self.replication.replicate(raft);
         raft.apply_committed();
         self.run_read_index(raft);
+        self.read_index_requests.answer_confirmed(raft);
         if self.replication.is_settled(raft) {
             self.membership_queries.answer(raft);
         }
@@ -208,8 +219,9 @@ impl LeaderState {
 
     /// Returns when to look again.
     fn tell_commit(&mut self, raft: &mut RaftCore) -> Moment {
-        let (last, lull) = (raft.store().last.index, raft.config.timing.round_trip());
-        let due = self.commit_notice.due(raft.now, last, lull);
+        let has_readers = self.read_index_requests.has_readers(raft.now);
+        let lull = raft.config.timing.round_trip() / if has_readers { 5 } else { 1 };
+        let due = self.commit_notice.due(raft.now, raft.store().last.index, lull);
         if raft.now < due {
             return due;
         }
@@ -263,7 +275,8 @@ fn assert_is_safe_change(raft: &RaftCore, next: &Membership) {
 }
 
 /// When followers are told of a commit. On a busy log the next append does it at no cost, so it is
-/// put off for a lull. On a quiet one, a heartbeat does it at once.
+/// put off for a lull, a short one if followers have readers. On a quiet one, a heartbeat does it at
+/// once.
 struct CommitNotice {
     /// The end of the log as of the last poll, and when it last grew.
     last: LogIndex,

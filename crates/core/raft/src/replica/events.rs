@@ -93,9 +93,18 @@ impl Replica {
             {
                 leader.replication.on_append_rejected(raft, from, rejected);
             }
+            (Rpc::ReadIndexRequest { term, round }, Role::Leader(leader))
+                if term == raft.term() =>
+            {
+                leader.on_read_index_request(raft, from, round);
+            }
+            (Rpc::ReadIndexResponse { round, commit }, _) => {
+                self.follower_reads.on_response(round, commit);
+            }
             // An answer to a leader that it is not. Only the term may be news.
             (
                 Rpc::HeartbeatResponse(HeartbeatResponse { term, .. })
+                | Rpc::ReadIndexRequest { term, .. }
                 | Rpc::AppendAccepted { term, .. }
                 | Rpc::AppendRejected(AppendRejected { term, .. }),
                 _,

@@ -21,6 +21,7 @@ pub use self::remains::Remains;
 
 use self::damage::DamageCount;
 use crate::election::Election;
+use crate::follower_reads::FollowerReads;
 use crate::leader::LeaderState;
 use crate::raft_core::{LogStore, RaftCore};
 use crate::raft_event::{MuteReason, StepDownReason};
@@ -34,6 +35,7 @@ pub struct Replica {
     raft: RaftCore,
     role: Role,
     election: Election,
+    follower_reads: FollowerReads,
     copiers: Copiers,
     repair: Repairer,
     donor: Donor,
@@ -118,6 +120,7 @@ impl Replica {
         Self {
             role: if is_current { Role::Follower } else { Role::Mute(Rejoin::new(&raft)) },
             election: Election::new(&raft.config, raft.now),
+            follower_reads: FollowerReads::default(),
             copiers: Copiers::default(),
             repair: Repairer::default(),
             donor: Donor::default(),
@@ -150,6 +153,8 @@ impl Replica {
         wake = wake.min(self.run_election());
         self.raft.apply_committed();
         wake = wake.min(self.run_leader()).min(self.raft.hint_if_idle());
+        let is_follower = matches!(self.role, Role::Follower);
+        wake = wake.min(self.follower_reads.run(&mut self.raft, is_follower));
         let replicated = self.as_leader().and_then(|it| it.replicated_everywhere(&self.raft));
         self.raft.shrink_cache(replicated.unwrap_or(self.raft.store().last.index));
         self.wake = wake.min(self.raft.now + self.raft.config.timing.heartbeat);

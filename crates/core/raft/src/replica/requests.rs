@@ -30,6 +30,15 @@ impl Replica {
         self.raft.request_read_index()
     }
 
+    /// ReadIndex on a follower. Every broker must be at cluster version 2.
+    ///
+    /// Once `confirmed_by_leader()` reaches the round returned, this replica has applied all that
+    /// was committed before this call. That may never happen.
+    pub fn ask_leader_for_read_index(&mut self) -> ReadRound {
+        self.is_stirred = true;
+        self.follower_reads.ask()
+    }
+
     /// Replaces the log up to `through`, which has been applied, with the state as of then.
     /// If the disk has no room for that, it happens as soon as there is.
     pub fn truncate(&mut self, through: Position, state: Bytes) {

@@ -28,6 +28,24 @@ impl Replica {
         self.raft.read_index.confirmed()
     }
 
+    pub fn confirmed_by_leader(&self) -> ReadRound {
+        self.follower_reads.confirmed()
+    }
+
+    /// It has a voice and a leader, and is neither damaged nor applying from its disk. So it can
+    /// expect a prompt answer to `ask_leader_for_read_index`.
+    pub fn is_a_sound_follower(&self) -> bool {
+        matches!(self.role, Role::Follower)
+            && self.leader().is_some()
+            && self.damage().is_empty()
+            && !self.raft.is_applying_from_disk()
+    }
+
+    /// The disk holds the log this far. A follower may have applied more.
+    pub fn persisted(&self) -> LogIndex {
+        self.raft.writes.persisted()
+    }
+
     /// On a leader, the voters that are keeping up and not shutting down, and itself.
     pub fn in_sync(&self, now: Moment) -> Vec<BrokerId> {
         self.as_leader().map_or(Vec::new(), |leader| leader.in_sync(&self.raft, now))

@@ -18,14 +18,19 @@ struct Chaos {
     images: Vec<Disk>,
     /// The one broker whose disk has been harmed and not yet made whole: a minority.
     harmed: Option<usize>,
+    followers_read: bool,
 }
 
 impl Chaos {
     fn run(seed: u64) -> Tally {
+        Self::run_with(seed, false)
+    }
+
+    fn run_with(seed: u64, followers_read: bool) -> Tally {
         let founders: &[usize] = if seed.is_multiple_of(4) { &[0] } else { &[0, 1, 2] };
         let cluster = Cluster::new(seed, BROKERS, founders);
         let wanted = membership(&[0, 1, 2], &[3]);
-        let mut chaos = Self { cluster, wanted, images: Vec::new(), harmed: None };
+        let mut chaos = Self { cluster, wanted, images: Vec::new(), harmed: None, followers_read };
         chaos.cluster.want(chaos.wanted.clone());
         // Until the log has grown, a single disk is a majority and must not be harmed.
         chaos.storm(1500);
@@ -63,6 +68,9 @@ impl Chaos {
         let broker = cluster.rng.random_range(0..BROKERS);
         if cluster.is_up(broker) && cluster.rng.random_ratio(1, 300) {
             cluster.truncate(broker);
+        }
+        if self.followers_read && cluster.is_up(broker) {
+            cluster.ask_leader_for_read_index(broker);
         }
     }
 
@@ -159,11 +167,20 @@ impl Chaos {
 
 #[test]
 fn no_committed_entry_is_lost_no_read_index_is_stale_and_calm_brings_progress() {
+    run_seeds(false);
+}
+
+#[test]
+fn no_follower_is_confirmed_while_it_is_stale() {
+    run_seeds(true);
+}
+
+fn run_seeds(followers_read: bool) {
     let seeds = std::env::var("WEIR_SEEDS").unwrap_or_else(|_| "0..200".into());
     let (from, to) = seeds.split_once("..").expect("WEIR_SEEDS looks like 0..1000");
     let (mut failed, mut reads, mut read_rounds) = (Vec::new(), 0, 0);
     for seed in from.parse().unwrap()..to.parse().unwrap() {
-        match catch_unwind(|| Chaos::run(seed)) {
+        match catch_unwind(|| Chaos::run_with(seed, followers_read)) {
             Ok(tally) => {
                 (reads, read_rounds) = (reads + tally.reads, read_rounds + tally.read_rounds)
             }

@@ -51,6 +51,7 @@ pub struct Broker {
     inbox: VecDeque<(usize, Bytes)>,
     /// Each with how far anyone had applied when it was asked for.
     rounds: VecDeque<(ReadRound, LogIndex)>,
+    rounds_of_leaders: VecDeque<(ReadRound, LogIndex)>,
 }
 
 /// Chances for each message.
@@ -176,6 +177,12 @@ impl Cluster {
     pub fn request_read_index(&mut self, broker: usize) -> ReadRound {
         let (round, end) = (self.replica(broker).request_read_index(), self.ledger.end());
         self.brokers[broker].rounds.push_back((round, end));
+        round
+    }
+
+    pub fn ask_leader_for_read_index(&mut self, broker: usize) -> ReadRound {
+        let (round, end) = (self.replica(broker).ask_leader_for_read_index(), self.ledger.end());
+        self.brokers[broker].rounds_of_leaders.push_back((round, end));
         round
     }
 
@@ -307,13 +314,15 @@ impl Cluster {
             replica.poll(now, &mut effects);
         }
         replica.leading().inspect(|&term| self.ledger.note_leader(term, id(at)));
-        let confirmed = replica.confirmed();
+        let confirmed = [replica.confirmed(), replica.confirmed_by_leader()];
         effects.into_iter().for_each(|effect| self.perform(at, effect));
 
-        let broker = &mut self.brokers[at];
-        while let Some((_, end)) = broker.rounds.pop_front_if(|(round, _)| *round <= confirmed) {
-            assert!(broker.machine.position.index >= end, "broker {at} was confirmed while stale");
-            self.tally.read_rounds += 1;
+        let Broker { rounds, rounds_of_leaders, machine, .. } = &mut self.brokers[at];
+        for (rounds, confirmed) in [rounds, rounds_of_leaders].into_iter().zip(confirmed) {
+            while let Some((_, end)) = rounds.pop_front_if(|(round, _)| *round <= confirmed) {
+                assert!(machine.position.index >= end, "broker {at} was confirmed while stale");
+                self.tally.read_rounds += 1;
+            }
         }
     }
 

@@ -6,6 +6,7 @@ mod cluster;
 mod coming_back;
 mod damage;
 mod disk;
+mod follower_reads;
 mod framing;
 mod late_messages;
 mod leading;
