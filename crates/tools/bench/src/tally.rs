@@ -42,6 +42,9 @@ pub struct Flow {
     pub fetch_requests: u64,
     pub read_bytes: u64,
     pub replayed_bytes: u64,
+    /// Whole batches, as they were fetched by members that stand in a rack; and from another one.
+    pub fetched_bytes_in_racks: u64,
+    pub fetched_bytes_across_racks: u64,
 }
 
 impl Flow {
@@ -56,6 +59,8 @@ impl Flow {
         self.fetch_requests += other.fetch_requests;
         self.read_bytes += other.read_bytes;
         self.replayed_bytes += other.replayed_bytes;
+        self.fetched_bytes_in_racks += other.fetched_bytes_in_racks;
+        self.fetched_bytes_across_racks += other.fetched_bytes_across_racks;
     }
 }
 

@@ -124,6 +124,8 @@ pub struct Consumers {
     pub partition_max_bytes: i32,
     /// Whether to ask for fetch sessions, as Java does and librdkafka does not.
     pub fetch_sessions: bool,
+    /// Members are dealt to the brokers' racks in turn. This is whether they set `client.rack`.
+    pub client_rack: bool,
     pub replay: Option<Replay>,
 }
 
@@ -139,6 +141,7 @@ impl Default for Consumers {
             fetch_max_bytes: 50 << 20,
             partition_max_bytes: 1 << 20,
             fetch_sessions: true,
+            client_rack: false,
             replay: None,
         }
     }

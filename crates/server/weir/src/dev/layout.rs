@@ -1,5 +1,6 @@
 //! Where `weir dev` puts each process's files and ports.
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -79,7 +80,12 @@ impl Layout {
     }
 
     /// What an earlier run was told with `--set` stays in force.
-    pub fn write_configs(&self, assignments: &[String]) -> Result<Vec<Settings>> {
+    pub fn write_configs(
+        &self,
+        assignments: &[String],
+        racks: Option<u16>,
+    ) -> Result<Vec<Settings>> {
+        let racks = racks.or_else(|| self.racks_so_far());
         let mut shared = match self.config(0).exists() {
             true => Overrides::read(&self.config(0))?,
             false => self.defaults()?,
@@ -105,6 +111,9 @@ impl Layout {
         let write = |id: u16| {
             let mut own = shared.clone();
             own.set("id", i64::from(id))?;
+            if let Some(racks) = racks {
+                own.set("rack", format!("rack-{}", id % racks))?;
+            }
             own.set("data_dir", text(&self.dir.join(format!("broker-{id}")))?)?;
             own.set("kafka.listen", self.address(Block::Kafka, id).to_string())?;
             own.set("peer.listen", self.address(Block::Peer, id).to_string())?;
@@ -115,6 +124,13 @@ impl Layout {
             Ok(settings)
         };
         (0..self.brokers).map(write).collect()
+    }
+
+    /// How many racks an earlier run dealt the brokers to, if that was several.
+    fn racks_so_far(&self) -> Option<u16> {
+        let rack = |id| Overrides::read(&self.config(id)).ok()?.settings().ok()?.rack;
+        let racks: BTreeSet<_> = (0..).map_while(rack).collect();
+        (racks.len() > 1).then_some(racks.len() as u16)
     }
 
     fn defaults(&self) -> Result<Overrides> {

@@ -37,6 +37,9 @@ pub struct Args {
     /// For a new cluster [default: one for each broker]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     shards: Option<u16>,
+    /// Deals the brokers to rack-0, rack-1 and so on [default: as before, or no racks]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    racks: Option<u16>,
     /// Where everything is kept. It is used again at the next start
     #[arg(long, default_value = ".weir")]
     dir: PathBuf,
@@ -72,7 +75,7 @@ pub async fn run(args: Args) -> Result<()> {
 async fn serve(args: &Args, layout: &Layout, children: &mut Children) -> Result<()> {
     layout.check_ports()?;
     ClusterFile::remove(&layout.dir)?;
-    let settings = layout.write_configs(&args.set)?;
+    let settings = layout.write_configs(&args.set, args.racks)?;
 
     let bucket = start_bucket(layout, children).await?;
     begin(args, layout, &settings).await?;

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a partition's epoch never goes back, so a deposed broker's Metadata misleads no one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
@@ -46,6 +46,7 @@ pub struct Leaders {
 #[derive(Default)]
 struct Known {
     addresses: BTreeMap<BrokerId, Address>,
+    racks: BTreeMap<BrokerId, String>,
     leaders: BTreeMap<Partition, Leader>,
     controller: BrokerId,
 }
@@ -66,6 +67,17 @@ impl Leaders {
 
     pub fn address(&self, broker: BrokerId) -> Option<Address> {
         self.known().addresses.get(&broker).cloned()
+    }
+
+    pub fn rack(&self, broker: BrokerId) -> Option<String> {
+        self.known().racks.get(&broker).cloned()
+    }
+
+    /// The brokers' racks, one after the other, round and round.
+    pub fn rack_in_turn(&self, turn: usize) -> Option<String> {
+        let known = self.known();
+        let racks: BTreeSet<_> = known.racks.values().collect();
+        racks.iter().nth(turn.checked_rem(racks.len())?).map(|&rack| rack.clone())
     }
 
     pub fn controller(&self) -> Option<Address> {
@@ -120,6 +132,10 @@ impl Leaders {
         {
             let mut known = self.known.write().expect("no holder panics");
             known.addresses.extend(addresses);
+            let racks = metadata.brokers.iter();
+            known
+                .racks
+                .extend(racks.filter_map(|it| Some((it.node_id, it.rack.as_ref()?.to_string()))));
             known.controller = metadata.controller_id;
         }
 

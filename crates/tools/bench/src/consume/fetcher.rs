@@ -1,7 +1,7 @@
-//! Fetches a member's partitions from their leaders, one request at a time to each.
+//! Fetches a member's partitions from their `sources`, one request at a time to each.
 //!
 //! Invariant: a partition has at most one fetcher, and a fetcher's partitions never change. When
-//! a leader moves, the fetchers that it touches are replaced, along with their sessions.
+//! a source changes, the fetchers that it touches are replaced, along with their sessions.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -14,14 +14,15 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::error::ParseResponseErrorCode;
 use kafka_protocol::messages::FetchRequest;
 use tokio::task::{JoinHandle, spawn_local};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::Reader;
 use super::cursor::{Cursor, Pace};
 use super::request::{Answer, Position, Request};
+use super::sources::Sources;
 use crate::check::{Offset, Wrong};
 use crate::client::{
-    BACK_OFF, BrokerId, Connection, Leader, OVERDUE, REQUEST_TIMEOUT, admin, unless_refused,
+    BACK_OFF, BrokerId, Connection, OVERDUE, REQUEST_TIMEOUT, admin, unless_refused,
 };
 use crate::clock::Time;
 use crate::layout::{GroupNo, Partition};
@@ -31,14 +32,16 @@ const PATROL_EVERY: Duration = Duration::from_millis(100);
 
 pub type Cursors = BTreeMap<Partition, Rc<RefCell<Cursor>>>;
 
-/// Keeps a fetcher running for each leader of `cursors`, until it is dropped.
+/// Keeps a fetcher running for each source of `cursors`, until it is dropped.
 pub async fn fetch_all(
     reader: &Rc<Reader>,
     group: GroupNo,
+    place: usize,
     pace: Option<Pace>,
     cursors: &Cursors,
 ) -> Infallible {
     let leaders = &reader.bench.leaders;
+    let sources = Rc::new(Sources::new(leaders.rack_in_turn(place)));
     let overdue = reader.bench.group(group).class.fetch_max_wait + OVERDUE;
     let mut changes = leaders.changes();
     let mut running = BTreeMap::<BrokerId, Running>::new();
@@ -46,23 +49,32 @@ pub async fn fetch_all(
         changes.mark_unchanged();
         let mut wanted = BTreeMap::<BrokerId, Vec<_>>::new();
         for &partition in cursors.keys() {
-            if let Some(Leader { broker, epoch }) = leaders.of(partition) {
-                wanted.entry(broker).or_default().push((partition, epoch));
+            if let Some(leader) = leaders.of(partition) {
+                let broker = sources.of(partition, leader);
+                wanted.entry(broker).or_default().push((partition, leader.epoch));
             }
         }
         running.retain(|broker, fetcher| wanted.get(broker) == Some(&fetcher.led));
         for (broker, led) in wanted {
-            running
-                .entry(broker)
-                .or_insert_with(|| Running::start(reader, group, pace, broker, led, cursors));
+            running.entry(broker).or_insert_with(|| {
+                Running::start(reader, group, pace, broker, led, cursors, &sources)
+            });
         }
 
-        while timeout(PATROL_EVERY, changes.changed()).await.is_err() {
+        loop {
+            tokio::select! {
+                _ = changes.changed() => break,
+                () = sources.changed.notified() => break,
+                () = sleep(PATROL_EVERY) => {}
+            }
             let (now, before) = (Time::now(), running.len());
             if running.values().any(|fetcher| now - fetcher.asked_at.get() > overdue) {
                 leaders.doubt();
             }
-            running.retain(|_, fetcher| now - fetcher.asked_at.get() < REQUEST_TIMEOUT);
+            let is_timed_out = |_: &_, it: &mut Running| now - it.asked_at.get() >= REQUEST_TIMEOUT;
+            for (_, fetcher) in running.extract_if(.., is_timed_out) {
+                fetcher.led.iter().for_each(|&(partition, _)| sources.back_to_leader(partition));
+            }
             if running.len() < before {
                 reader.tally.borrow_mut().retry("fetch: timed out");
                 break;
@@ -86,6 +98,7 @@ impl Running {
         broker: BrokerId,
         led: Vec<(Partition, i32)>,
         cursors: &Cursors,
+        sources: &Rc<Sources>,
     ) -> Running {
         let slots = led.iter().map(|&(partition, epoch)| Slot {
             partition,
@@ -99,6 +112,8 @@ impl Running {
             group,
             pace,
             broker,
+            sources: sources.clone(),
+            is_in_another_rack: reader.bench.leaders.rack(broker) != sources.rack,
             slots: slots.collect(),
             asked_at: asked_at.clone(),
         };
@@ -117,6 +132,8 @@ struct Fetcher {
     group: GroupNo,
     pace: Option<Pace>,
     broker: BrokerId,
+    sources: Rc<Sources>,
+    is_in_another_rack: bool,
     /// Sorted by partition.
     slots: Vec<Slot>,
     asked_at: Rc<Cell<Time>>,
@@ -141,6 +158,7 @@ impl Fetcher {
             self.reader.tally.borrow_mut().retry(&cause);
             self.reader.bench.leaders.doubt();
             sleep(BACK_OFF).await;
+            self.slots.iter().for_each(|slot| self.sources.back_to_leader(slot.partition));
         }
     }
 
@@ -152,6 +170,7 @@ impl Fetcher {
         let mut connection = Connection::open(&address).await?;
         let version = connection.version::<FetchRequest>()?;
         let mut request = Request::new(version, class);
+        request.rack = self.sources.rack.clone().filter(|_| class.client_rack).unwrap_or_default();
 
         let mut round = 0;
         loop {
@@ -180,24 +199,33 @@ impl Fetcher {
         let bench = &self.reader.bench;
         let now = Time::now();
         self.reader.tally.borrow_mut().flow.fetch_requests += 1;
-        let mut refusals = Vec::new();
+        let (mut refusals, mut is_redirected) = (Vec::new(), false);
         for answer in answers {
             let at = self.slots.binary_search_by_key(&answer.partition, |slot| slot.partition);
             let slot = &self.slots[at.ok().context("fetched a partition not asked for")?];
-            match answer.error_code.err() {
-                None => self.take(slot, answer, now),
-                Some(code) => refusals.push((slot, code, answer.hint)),
+            match (answer.error_code.err(), answer.preferred) {
+                (None, None) => self.take(slot, answer, now),
+                (None, Some(replica)) => {
+                    self.sources.prefer(slot.partition, replica, slot.epoch);
+                    is_redirected = true;
+                }
+                (Some(code), _) => refusals.push((slot, code, answer.hint)),
             }
+        }
+        if is_redirected {
+            // It is about to be replaced, and must not ask for those partitions again.
+            sleep(BACK_OFF).await;
         }
         if refusals.is_empty() {
             return Ok(());
         }
-        for (slot, code, hint) in refusals {
+        for &(slot, code, hint) in &refusals {
             bench.leaders.learn(hint.map(|hint| (slot.partition, hint)));
             self.on_refusal(slot, code).await?;
         }
         bench.leaders.doubt();
         sleep(BACK_OFF).await;
+        refusals.iter().for_each(|(slot, ..)| self.sources.back_to_leader(slot.partition));
         Ok(())
     }
 
@@ -233,6 +261,12 @@ impl Fetcher {
         }
         let Cursor { reading, fresh_from, reached, is_stuck } = &mut *slot.cursor.borrow_mut();
         let mut tally = self.reader.tally.borrow_mut();
+        if self.sources.rack.is_some() {
+            tally.flow.fetched_bytes_in_racks += records.len() as u64;
+        }
+        if self.is_in_another_rack {
+            tally.flow.fetched_bytes_across_racks += records.len() as u64;
+        }
         let checked =
             reading.read(records, &mut self.reader.unpacked.borrow_mut(), |offset, stamp| {
                 *reached = stamp.due;

@@ -85,8 +85,9 @@ impl Member {
             match self.join().await {
                 Ok(group_is_full) => {
                     let (reader, cursors) = (self.reader.clone(), self.cursors.clone());
+                    let Seat { group, place, .. } = self.seat;
                     tokio::select! {
-                        _ = fetch_all(&reader, self.seat.group, self.pace, &cursors) => {}
+                        _ = fetch_all(&reader, group, place, self.pace, &cursors) => {}
                         () = self.stay(group_is_full) => {}
                     }
                     // Often refused, if the generation has moved on; the next owner then rereads.

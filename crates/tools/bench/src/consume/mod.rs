@@ -1,13 +1,14 @@
 //! Consumer groups that behave like Java's on its defaults, and check all that they read.
 //!
 //! A thread runs many `member`s. Each talks to its group's `coordinator`, and has a `fetcher` for
-//! each broker that leads any of its partitions, which sends one `request` after another.
+//! each broker that serves any of its partitions, which sends one `request` after another.
 
 mod coordinator;
 mod cursor;
 mod fetcher;
 mod member;
 mod request;
+mod sources;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -47,6 +48,8 @@ pub enum Progress {
 /// A member to run, and where it says how far it has got.
 pub struct Seat {
     pub group: GroupNo,
+    /// Its place among all members, by which they are dealt to the racks.
+    pub place: usize,
     pub progress: watch::Sender<Progress>,
 }
 

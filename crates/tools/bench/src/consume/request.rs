@@ -2,7 +2,7 @@
 //! which cost a reader as much as checking the records did.
 
 use crate::check::Offset;
-use crate::client::Leader;
+use crate::client::{BrokerId, Leader};
 use crate::layout::Partition;
 use crate::primitives::{Encoding, Input};
 use crate::topic_names::TopicNames;
@@ -17,6 +17,8 @@ pub struct Request<'a> {
     pub listed: Vec<(Partition, Position)>,
     /// What its session should stop fetching.
     pub forgotten: Vec<(Partition, ())>,
+    /// Empty if it names none.
+    pub rack: String,
     version: i16,
     class: &'a Consumers,
     session_id: i32,
@@ -42,13 +44,15 @@ pub struct Answer<'a> {
     pub end: Option<Offset>,
     pub records: &'a [u8],
     pub hint: Option<Leader>,
+    /// The replica to read from instead.
+    pub preferred: Option<BrokerId>,
 }
 
 impl<'a> Request<'a> {
     pub fn new(version: i16, class: &'a Consumers) -> Request<'a> {
         let session_epoch = if class.fetch_sessions && version >= 7 { 0 } else { NONE };
-        let (listed, forgotten) = Default::default();
-        Request { listed, forgotten, version, class, session_id: 0, session_epoch }
+        let (listed, forgotten, rack) = Default::default();
+        Request { listed, forgotten, rack, version, class, session_id: 0, session_epoch }
     }
 
     fn encoding(&self) -> Encoding {
@@ -86,7 +90,7 @@ impl<'a> Request<'a> {
             topics.put_nested(out, encoding, &self.forgotten, |_, ()| {});
         }
         if self.version >= 11 {
-            encoding.put_string(out, ""); // No rack.
+            encoding.put_string(out, &self.rack);
         }
         encoding.put_no_tags(out);
     }
@@ -130,13 +134,19 @@ impl<'a> Request<'a> {
         for _ in 0..encoding.count(input)? {
             let _aborted_transaction = (input.i64()?, input.i64()?, encoding.skip_tags(input)?);
         }
-        if self.version >= 11 {
-            let _preferred_replica = input.i32()?;
-        }
+        let preferred = if self.version >= 11 { input.i32()? } else { NONE };
+        let preferred = (preferred != NONE).then_some(BrokerId(preferred));
         let length = encoding.count(input)?;
         let records = input.bytes(length)?;
         let hint = Leader::from_hint(encoding.tagged(input, CURRENT_LEADER_TAG)?);
-        Some(Answer { partition, error_code, end: Offset::from_wire(end), records, hint })
+        Some(Answer {
+            partition,
+            error_code,
+            end: Offset::from_wire(end),
+            records,
+            hint,
+            preferred,
+        })
     }
 }
 
@@ -150,7 +160,6 @@ mod tests {
     use kafka_protocol::protocol::Encodable;
 
     use super::*;
-    use crate::client::BrokerId;
     use crate::workload::Workload;
 
     fn peak() -> (Consumers, TopicNames) {
@@ -164,6 +173,7 @@ mod tests {
         for version in 4..=12 {
             let mut ours = Request::new(version, &class);
             ours.follow(31);
+            ours.rack = "west".into();
             ours.listed.push((Partition(205), Position { offset: Offset(77), leader_epoch: 8 }));
             ours.forgotten.push((Partition(3), ()));
 
@@ -184,6 +194,10 @@ mod tests {
                 (theirs.session_id, theirs.session_epoch) = (31, 1);
             }
 
+            if version >= 11 {
+                theirs.rack_id = "west".into();
+            }
+
             let (mut written, mut expected) = (Vec::new(), Vec::new());
             ours.write(&mut written, &topics);
             theirs.encode(&mut expected, version).unwrap();
@@ -197,7 +211,9 @@ mod tests {
         for version in 4..=12 {
             let hint = (version >= 12).then_some(Leader { broker: BrokerId(4), epoch: 8 });
             let session_id = if version >= 7 { 31 } else { 0 };
+            let preferred = (version >= 11).then_some(BrokerId(2));
             let mut entry = PartitionData::default()
+                .with_preferred_read_replica(preferred.unwrap_or(BrokerId(NONE)))
                 .with_partition_index(5)
                 .with_error_code(6)
                 .with_high_watermark(77)
@@ -218,7 +234,10 @@ mod tests {
             let read = request.read_response(&body, &topics).unwrap();
             let (partition, end, records) = (Partition(205), Some(Offset(77)), &b"batches"[..]);
             assert_eq!(read.session_id, session_id);
-            assert_eq!(read.answers, [Answer { partition, error_code: 6, end, records, hint }]);
+            assert_eq!(
+                read.answers,
+                [Answer { partition, error_code: 6, end, records, hint, preferred }]
+            );
             for cut in 0..body.len() {
                 assert!(request.read_response(&body[..cut], &topics).is_none());
             }

@@ -40,6 +40,8 @@ pub struct Report {
     acked_records_per_s: f64,
     shed_records: u64,
     read_mb_per_s: f64,
+    /// Of the fetched bytes, if the brokers have racks.
+    share_across_racks: Option<f64>,
     produce_requests_per_s: f64,
     batches_per_s: f64,
     fetch_requests_per_s: f64,
@@ -105,6 +107,9 @@ impl Report {
             acked_records_per_s: outcome.rate(flow.acked_records),
             shed_records: outcome.seconds.iter().map(|second| second.flow.shed_records).sum(),
             read_mb_per_s: outcome.rate(flow.read_bytes) / MB,
+            share_across_racks: (flow.fetched_bytes_in_racks > 0).then(|| {
+                flow.fetched_bytes_across_racks as f64 / flow.fetched_bytes_in_racks as f64
+            }),
             produce_requests_per_s: outcome.rate(flow.produce_requests),
             batches_per_s: outcome.rate(flow.batches),
             fetch_requests_per_s: outcome.rate(flow.fetch_requests),

@@ -32,16 +32,17 @@ impl Readers {
             let groups = run.bench.layout.groups.iter();
             let groups = groups.filter(|group| group.class.replay.is_some() == replays);
             let members = groups.flat_map(|group| (0..group.class.members).map(move |_| group));
-            let members: Vec<_> = run.part.share(members).collect();
+            let (places, members): (Vec<_>, Vec<_>) = run.part.share(members.enumerate()).unzip();
             let wanted = run.args.reader_threads.map(usize::from);
             let of = wanted.unwrap_or_else(|| sizing::readers(&run.bench, &members));
             for index in 0..of.min(members.len()) {
-                let seats = Part { index, of }.share(&members).map(|group| {
+                let seats = Part { index, of }.share(members.iter().zip(&places));
+                let seats = seats.map(|(group, &place)| {
                     let (progress, watcher) = watch::channel(Progress::Joining);
                     if !replays {
                         readers.progress.push(watcher);
                     }
-                    Seat { group: group.no, progress }
+                    Seat { group: group.no, place, progress }
                 });
                 let seats = seats.collect();
                 let (bench, orders) = (run.bench.clone(), readers.orders.subscribe());
