@@ -39,6 +39,7 @@ pub trait Backend: 'static {
     /// The first record among `offsets` whose timestamp is at least `time`.
     fn find_time_cold(
         &self,
+        user: &str,
         partition: PartitionId,
         offsets: Range<Offset>,
         time: Timestamp,
@@ -47,6 +48,7 @@ pub trait Backend: 'static {
     /// The first record among `offsets` that has their highest timestamp.
     fn newest_cold(
         &self,
+        user: &str,
         partition: PartitionId,
         offsets: Range<Offset>,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static;

@@ -23,7 +23,8 @@ pub struct Fairness {
     inflating_for: PerUser<1>,
     /// A search by time holds unsealed batches until they have been opened.
     pub(crate) unsealed_searches: PerUser<4>,
-    pub(crate) cold_searches: PerUser<128>,
+    /// A search that waits takes little memory, and those that wait together share their downloads.
+    pub(crate) cold_searches: PerUser<8192>,
     /// At the thread for admin requests.
     pub(crate) answering: PerUser<1>,
     pub(crate) large_requests: PerUser<1>,

@@ -31,7 +31,8 @@ const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 const NEWEST: i64 = -3;
 
-const SEARCHES_AT_ONCE: usize = 32;
+/// Enough for a topic, whose partitions lie side by side in the bucket, and can share GETs.
+const SEARCHES_AT_ONCE: usize = 128;
 /// The node answers each with a batch or two, which stay in memory until they have been opened.
 const UNSEALED_SEARCHES_AT_ONCE: usize = 16;
 
@@ -189,8 +190,9 @@ async fn with_sealed<B: Backend>(
     deadline: Instant,
 ) -> Result<Answer, Code> {
     let search = async {
-        let _turn = call.wire.config.fairness.cold_searches.turn(&call.client.user()).await;
-        search(&call.wire.backend, partition, lookup, unsealed).await
+        let user = call.client.user();
+        let _turn = call.wire.config.fairness.cold_searches.turn(&user).await;
+        search(&call.wire.backend, &user, partition, lookup, unsealed).await
     };
     let record = timeout_at(deadline, search).await.ok().flatten();
     Ok(Answer { record: record.ok_or(codes::COLD_SEARCH_FAILED)?, ..unsealed })
@@ -199,6 +201,7 @@ async fn with_sealed<B: Backend>(
 /// Completes the node's answer with the sealed part of the partition. `None` if that failed.
 async fn search(
     backend: &impl Backend,
+    user: &str,
     partition: PartitionId,
     lookup: Lookup,
     found: Answer,
@@ -213,10 +216,10 @@ async fn search(
         Lookup::Bounds => None,
         _ if sealed.is_empty() => found.record,
         Lookup::Time(time) => {
-            backend.find_time_cold(partition, sealed, time).await?.or(found.record)
+            backend.find_time_cold(user, partition, sealed, time).await?.or(found.record)
         }
         Lookup::Newest => {
-            let cold = backend.newest_cold(partition, sealed).await?;
+            let cold = backend.newest_cold(user, partition, sealed).await?;
             // Of equals this takes the last, which is the one with the lower offset.
             found.record.into_iter().chain(cold).max_by_key(|record| record.timestamp)
         }

@@ -4,8 +4,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use weir_index::{Extent, ObjectRef, Page, ReadFailure, Table, open_index, open_page};
 
+use crate::Bucket;
 use crate::read::{read_patiently, read_whole};
-use crate::{Bucket, read_once};
 
 /// Where lookups get their pages. A page never changes, so it can be cached by its pointer.
 #[async_trait]
@@ -22,11 +22,6 @@ impl IndexSource for Uncached<'_> {
         let open = |bytes: Bytes| open_page(pointer, &bytes);
         read_patiently(self.0, pointer.object, Some(pointer.range()), open).await
     }
-}
-
-/// One ranged GET, tried once.
-pub async fn read_page(bucket: &dyn Bucket, pointer: &Extent) -> Result<Page, ReadFailure> {
-    open_page(pointer, &read_once(bucket, pointer.object, pointer.range()).await?)
 }
 
 /// Reads all the pages of an index object, with one GET.

@@ -25,14 +25,22 @@ impl Budget {
     }
 
     pub fn reserve(self: &Arc<Self>, bytes: u64) -> Option<Reservation> {
-        // Something larger than the whole budget goes alone, or it would never go.
-        let take = |used| (used == 0 || used + bytes <= self.limit).then_some(used + bytes);
+        let take = |used| self.fits(used, bytes).then_some(used + bytes);
         self.used.fetch_update(Relaxed, Relaxed, take).ok()?;
         Some(Reservation { budget: self.clone(), bytes })
     }
 
     pub fn used(&self) -> u64 {
         self.used.load(Relaxed)
+    }
+
+    pub fn has_room(&self, bytes: u64) -> bool {
+        self.fits(self.used(), bytes)
+    }
+
+    /// Something larger than the whole budget goes alone, or it would never go.
+    fn fits(&self, used: u64, bytes: u64) -> bool {
+        used == 0 || used + bytes <= self.limit
     }
 }
 

@@ -88,6 +88,12 @@ impl Cache {
         self.places.contains_key(extent)
     }
 
+    /// The extent's batches, if they have arrived. They stay for as long as they are held.
+    pub fn peek(&self, extent: &Extent) -> Option<&Outcome> {
+        let (id, position) = self.places.get(extent)?;
+        self.blocks[id].outcomes.get(*position)
+    }
+
     /// Evicts what it must, longest unused first.
     pub fn reserve(&mut self, bytes: u64) -> Option<Reservation> {
         loop {
@@ -108,6 +114,10 @@ impl Cache {
         self.pinned += weight(&extents);
         self.blocks.insert(id, Block { extents, holds: 1, ..Block::default() });
         id
+    }
+
+    pub fn extents(&self, id: BlockId) -> &[Extent] {
+        &self.blocks[&id].extents
     }
 
     /// A failure reaches those who claimed the extent. Whoever asks next gets a new GET.

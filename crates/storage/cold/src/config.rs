@@ -49,6 +49,11 @@ impl ColdConfig {
         self.block_bytes() / 2
     }
 
+    /// Searches by time stop here. The rest is for consumers.
+    pub(crate) fn search_bytes(&self) -> u64 {
+        self.block_bytes() / 4 * 3
+    }
+
     /// Joining stops here. A longer GET keeps its first extent waiting, and is freed only whole.
     pub(crate) fn joined_bytes(&self) -> u64 {
         (self.block_bytes() / 16).min(4 << 20)

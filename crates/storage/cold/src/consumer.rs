@@ -14,11 +14,6 @@ use crate::cursor::{Cursor, Need};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConsumerId(pub u64);
 
-impl ConsumerId {
-    /// All searches by time together count as one consumer, which never reads ahead.
-    pub(crate) const SEARCHES: Self = Self(u64::MAX);
-}
-
 /// A cursor is known by the offset that it will serve next, so two reads of one partition at
 /// different places do not disturb each other.
 pub(crate) type CursorKey = (PartitionId, Offset);

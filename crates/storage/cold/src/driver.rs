@@ -7,8 +7,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_bucket::locate;
 
+use crate::UserId;
 use crate::cache::stored_bytes;
 use crate::download::download;
+use crate::pages::PagesFor;
 use crate::schedule::{Grant, Lookup};
 use crate::shared::Shared;
 
@@ -18,24 +20,34 @@ const GATHER: Duration = Duration::from_millis(1);
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 /// More lookups than this wait in the schedule.
 const CONCURRENT_LOOKUPS: usize = 1024;
+const CONCURRENT_PAGE_GETS: usize = 32;
 
 pub(crate) async fn drive(shared: Arc<Shared>) {
-    let (mut downloads, mut lookups) = (JoinSet::new(), JoinSet::new());
+    let (mut downloads, mut lookups, mut pages) = (JoinSet::new(), JoinSet::new(), JoinSet::new());
     let mut next_tidy = Instant::now();
     loop {
         // A task counts as running until it has been joined.
         while downloads.try_join_next().is_some() {}
         while lookups.try_join_next().is_some() {}
+        while pages.try_join_next().is_some() {}
         let now = Instant::now();
         if next_tidy <= now {
             next_tidy = now + TIDY_INTERVAL;
             let cursors = shared.schedule().close_abandoned(now);
             shared.metrics.cursors.set(cursors as u64);
+            shared.schedule().searches.forget_the_gone();
+            shared.pages.forget_the_gone();
         }
         while lookups.len() < CONCURRENT_LOOKUPS
             && let Some(lookup) = shared.next_lookup()
         {
             lookups.spawn(run_lookup(shared.clone(), lookup));
+        }
+        while pages.len() < CONCURRENT_PAGE_GETS
+            && let Some(pointers) = shared.pages.next_get()
+        {
+            let shared = shared.clone();
+            pages.spawn(async move { shared.pages.download(&pointers).await });
         }
         while let Some(grant) = next_grant(&shared, downloads.len(), now) {
             downloads.spawn(run_download(shared.clone(), grant));
@@ -50,6 +62,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
             () = shared.work.notified() => {}
             Some(_) = downloads.join_next() => {}
             Some(_) = lookups.join_next() => {}
+            Some(_) = pages.join_next() => {}
             () = sleep_until(opens_at), if opens_at > now => {}
             () = sleep_until(next_tidy), if has_cursors => {}
         }
@@ -72,10 +85,11 @@ fn next_grant(shared: &Shared, running: usize, now: Instant) -> Option<Grant> {
 
 async fn run_download(shared: Arc<Shared>, grant: Grant) {
     let outcomes = download(&shared, &grant.extents, grant.reservation).await;
-    shared.schedule().cache.arrive(grant.block, outcomes);
+    shared.schedule().arrive(grant.block, outcomes, grant.share);
 }
 
 async fn run_lookup(shared: Arc<Shared>, lookup: Lookup) {
-    let found = locate(&lookup.history, &shared.pages, lookup.partition, lookup.from).await;
+    let pages = PagesFor(&shared.pages, UserId::CURSORS);
+    let found = locate(&lookup.history, &pages, lookup.partition, lookup.from).await;
     shared.schedule().finish_lookup(&lookup, found);
 }

@@ -15,6 +15,9 @@
 //! 4. The driver has it fetched and checked (`download`), and puts the block in the `cache`.
 //! 5. That wakes the read. The cursor serves its batches, and notes how far to `read_ahead`.
 //!
+//! A `time_search` has no cursor. It waits for its pages and then for its extent, each on a
+//! `waiting_list`, where one GET answers all who want the same bytes or their neighbours.
+//!
 //! Invariants:
 //! - A read gives exactly the sealed batches from the offset asked for, or fails (I9).
 //! - No GET starts before its memory is reserved, and the reservation lasts until the last
@@ -41,9 +44,11 @@ mod shared;
 mod stats;
 mod throttle;
 mod time_search;
+mod waiting_list;
 
 pub use config::ColdConfig;
 pub use consumer::ConsumerId;
 pub use error::ColdError;
 pub use reader::ColdReader;
 pub use stats::ColdStats;
+pub use waiting_list::UserId;

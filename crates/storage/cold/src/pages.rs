@@ -1,29 +1,36 @@
 //! A cache of the index's pages. A page never changes, so none is ever stale.
+//!
+//! An index object has its pages in the order of their partitions. So the partitions of one request,
+//! which want the same stretch of history, get theirs with one GET for each level.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use async_trait::async_trait;
 use rustc_hash::FxHashMap;
-use tokio::sync::{OnceCell, Semaphore};
-use weir_bucket::{Bucket, IndexSource, read_page};
-use weir_index::{Extent, Page, ReadFailure};
+use tokio::sync::Notify;
+use weir_bucket::{Bucket, IndexSource, read_once};
+use weir_index::{Extent, Page, ReadFailure, open_page};
 
+use crate::UserId;
 use crate::retry::{TRIES, back_off, within_timeout};
 use crate::stats::Counter;
+use crate::waiting_list::WaitingList;
 
-const CONCURRENT_READS: usize = 32;
 /// An extent in memory is at most about this many times the size that it has in the bucket.
 const INFLATION: u64 = 5;
 /// The memory that it takes to keep track of a page.
 const PAGE_OVERHEAD: u64 = 512;
+/// The pages of one GET may weigh this share of the cache.
+const SHARE_OF_A_GET: u64 = 16;
 
 /// Reads what it does not have, once for all who ask. Only for the cold threads.
 pub(crate) struct Pages {
     bucket: Arc<dyn Bucket>,
     limit: u64,
     shelf: Mutex<Shelf>,
-    turns: Semaphore,
+    /// Wakes the driver, which starts the GETs.
+    work: Arc<Notify>,
     pub reads: Counter,
     pub bytes: Counter,
 }
@@ -31,69 +38,107 @@ pub(crate) struct Pages {
 /// First in, first out: a replay uses each page for a while, and then never again.
 #[derive(Default)]
 struct Shelf {
-    pages: FxHashMap<Extent, Arc<OnceCell<Page>>>,
+    pages: FxHashMap<Extent, Page>,
     order: VecDeque<Extent>,
     bytes: u64,
+    waiting: WaitingList<Result<Page, ReadFailure>>,
 }
+
+/// Waits in this user's line for what is not cached.
+pub(crate) struct PagesFor<'a>(pub &'a Pages, pub UserId);
 
 /// Never waits for anything: a search through it is ready at its first poll, or never.
 pub(crate) struct CachedOnly<'a>(pub &'a Pages);
 
 impl Pages {
-    pub fn new(bucket: Arc<dyn Bucket>, limit: u64) -> Self {
-        Self {
-            bucket,
-            limit,
-            shelf: Mutex::default(),
-            turns: Semaphore::new(CONCURRENT_READS),
-            reads: Counter::default(),
-            bytes: Counter::default(),
-        }
+    pub fn new(bucket: Arc<dyn Bucket>, limit: u64, work: Arc<Notify>) -> Self {
+        let (reads, bytes) = Default::default();
+        Self { bucket, limit, shelf: Mutex::default(), work, reads, bytes }
     }
 
-    /// Where the page is, or will be once somebody has read it. Older pages make room.
-    fn cell_for(&self, pointer: &Extent) -> Arc<OnceCell<Page>> {
-        let mut shelf = self.shelf.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(cell) = shelf.pages.get(pointer) {
-            return cell.clone();
-        }
-        shelf.bytes += weight(pointer);
-        while shelf.bytes > self.limit
-            && let Some(oldest) = shelf.order.pop_front()
-        {
-            shelf.pages.remove(&oldest);
-            shelf.bytes -= weight(&oldest);
-        }
-        self.bytes.set(shelf.bytes);
-        shelf.order.push_back(*pointer);
-        shelf.pages.entry(*pointer).or_default().clone()
+    /// The pointers to pages that are wanted and lie end to end. They must be [downloaded](Self::download).
+    pub fn next_get(&self) -> Option<Vec<Extent>> {
+        let waiting = &mut self.shelf().waiting;
+        let turn = waiting.next_turn(self.limit / SHARE_OF_A_GET, weight)?;
+        waiting.take(&turn);
+        Some(turn.extents)
     }
 
-    async fn download(&self, pointer: &Extent) -> Result<Page, ReadFailure> {
-        let _turn = self.turns.acquire().await;
+    /// Pages succeed or fail one by one, so damage to one never stops its neighbours.
+    pub async fn download(&self, pointers: &[Extent]) {
         self.reads.add(1);
-        let read = || within_timeout(pointer.object, read_page(&*self.bucket, pointer));
+        let mut pages = self.read(pointers).await;
         for failures in 1..TRIES {
-            if let Ok(page) = read().await {
-                return Ok(page);
+            if pages.iter().all(Result::is_ok) {
+                break;
             }
             back_off(failures).await;
+            let again = self.read(pointers).await;
+            pages = pages.into_iter().zip(again).map(|(page, again)| page.or(again)).collect();
         }
-        read().await
+        let mut shelf = self.shelf();
+        for (pointer, page) in pointers.iter().zip(pages) {
+            if let Ok(page) = &page {
+                shelf.add(pointer, page.clone(), self.limit);
+            }
+            shelf.waiting.answer(pointer, || page);
+        }
+        self.bytes.set(shelf.bytes);
+    }
+
+    pub fn forget_the_gone(&self) {
+        self.shelf().waiting.forget_the_gone();
+    }
+
+    async fn read(&self, pointers: &[Extent]) -> Vec<Result<Page, ReadFailure>> {
+        let (object, start) = (pointers[0].object, pointers[0].range().start);
+        let range = start..pointers[pointers.len() - 1].range().end;
+        let fetched = within_timeout(object, read_once(&*self.bucket, object, range)).await;
+        let open = |it: &Extent| open_page(it, &it.place.slice(&fetched.clone()?, start));
+        pointers.iter().map(open).collect()
+    }
+
+    fn shelf(&self) -> MutexGuard<'_, Shelf> {
+        self.shelf.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Shelf {
+    /// Older pages make room.
+    fn add(&mut self, pointer: &Extent, page: Page, limit: u64) {
+        self.bytes += weight(pointer);
+        while self.bytes > limit
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.pages.remove(&oldest);
+            self.bytes -= weight(&oldest);
+        }
+        self.order.push_back(*pointer);
+        let earlier = self.pages.insert(*pointer, page);
+        assert!(earlier.is_none(), "a page that is cached is not read again");
     }
 }
 
 #[async_trait]
-impl IndexSource for Pages {
+impl IndexSource for PagesFor<'_> {
     async fn page(&self, pointer: &Extent) -> Result<Page, ReadFailure> {
-        self.cell_for(pointer).get_or_try_init(|| self.download(pointer)).await.cloned()
+        let Self(pages, user) = self;
+        let arrival = {
+            let mut shelf = pages.shelf();
+            if let Some(page) = shelf.pages.get(pointer) {
+                return Ok(page.clone());
+            }
+            shelf.waiting.wait(*user, *pointer)
+        };
+        pages.work.notify_one();
+        arrival.await.expect("the list keeps a waiter until it is answered or has gone")
     }
 }
 
 #[async_trait]
 impl IndexSource for CachedOnly<'_> {
     async fn page(&self, pointer: &Extent) -> Result<Page, ReadFailure> {
-        let cached = || self.0.shelf.try_lock().ok()?.pages.get(pointer)?.get().cloned();
+        let cached = || self.0.shelf.try_lock().ok()?.pages.get(pointer).cloned();
         match cached() {
             Some(page) => Ok(page),
             None => std::future::pending().await,

@@ -13,7 +13,7 @@ use weir_bucket::Bucket;
 use weir_index::History;
 use weir_types::{Offset, PartitionId, RecordTime};
 
-use crate::pages::{CachedOnly, Pages};
+use crate::pages::CachedOnly;
 use crate::schedule::{Read, Served};
 use crate::shared::Shared;
 use crate::{ColdConfig, ColdError, ColdStats, ConsumerId, driver};
@@ -21,7 +21,7 @@ use crate::{ColdConfig, ColdError, ColdStats, ConsumerId, driver};
 /// Reads sealed records. All its work stops when the last clone and future are dropped.
 #[derive(Clone)]
 pub struct ColdReader {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     runtime: Handle,
     searches: Handle,
     _driver: Arc<JoinSet<()>>,
@@ -86,11 +86,7 @@ impl ColdReader {
         self.shared.metrics.alarm(now(&self.runtime))
     }
 
-    pub(crate) fn pages(&self) -> &Pages {
-        &self.shared.pages
-    }
-
-    pub(crate) async fn wait_for(&self, read: &Read) -> Result<Vec<Bytes>, ColdError> {
+    async fn wait_for(&self, read: &Read) -> Result<Vec<Bytes>, ColdError> {
         loop {
             let Some(served) = self.try_read(read) else {
                 self.shared.wait_out_a_jam(&self.runtime).await;

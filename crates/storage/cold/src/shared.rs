@@ -16,7 +16,7 @@ use crate::ColdConfig;
 use crate::budget::{Budget, Reservation};
 use crate::cache::Cache;
 use crate::pages::Pages;
-use crate::schedule::{Lookup, Schedule};
+use crate::schedule::{Lookup, Schedule, Searches};
 use crate::stats::ColdMetrics;
 use crate::throttle::Throttle;
 
@@ -44,9 +44,10 @@ impl Shared {
     pub fn new(bucket: Arc<dyn Bucket>, config: ColdConfig, now: Instant) -> Self {
         let work = Arc::new(Notify::new());
         let budget = Budget::new(config.block_bytes(), work.clone());
+        let searches = Searches::new(Budget::new(config.search_bytes(), work.clone()));
         Self {
-            pages: Pages::new(bucket.clone(), config.page_bytes()),
-            schedule: Mutex::new(Schedule::new(config, Cache::new(budget.clone()))),
+            pages: Pages::new(bucket.clone(), config.page_bytes(), work.clone()),
+            schedule: Mutex::new(Schedule::new(config, Cache::new(budget.clone()), searches)),
             throttle: Mutex::new(Throttle::new(config.bytes_per_s, now)),
             metrics: ColdMetrics::default(),
             is_sealing_behind: AtomicBool::new(false),

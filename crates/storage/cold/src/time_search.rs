@@ -6,24 +6,25 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use weir_bucket::{find_newest, find_time};
 use weir_index::{Extent, History};
 use weir_types::{BatchView, Offset, PartitionId, RecordTime, Timestamp, batches};
 
-use crate::schedule::Read;
-use crate::{ColdError, ColdReader, ConsumerId};
+use crate::pages::PagesFor;
+use crate::shared::Shared;
+use crate::{ColdError, ColdReader, UserId};
 
 impl ColdReader {
     /// The first record among `offsets` whose timestamp is at least `time`.
     pub fn find_time(
         &self,
         history: Arc<History>,
+        user: UserId,
         partition: PartitionId,
         offsets: Range<Offset>,
         time: Timestamp,
     ) -> impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static + use<> {
-        let search = TimeSearch { reader: self.clone(), history, partition, offsets };
+        let search = TimeSearch { shared: self.shared.clone(), history, user, partition, offsets };
         self.clone().run_search(search.find_time(time))
     }
 
@@ -31,16 +32,18 @@ impl ColdReader {
     pub fn newest(
         &self,
         history: Arc<History>,
+        user: UserId,
         partition: PartitionId,
         offsets: Range<Offset>,
     ) -> impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static + use<> {
-        let search = TimeSearch { reader: self.clone(), history, partition, offsets };
+        let search = TimeSearch { shared: self.shared.clone(), history, user, partition, offsets };
         self.clone().run_search(search.newest())
     }
 }
 
 struct TimeSearch {
-    reader: ColdReader,
+    shared: Arc<Shared>,
+    user: UserId,
     history: Arc<History>,
     partition: PartitionId,
     offsets: Range<Offset>,
@@ -49,15 +52,15 @@ struct TimeSearch {
 impl TimeSearch {
     async fn find_time(self, time: Timestamp) -> Result<Option<RecordTime>, ColdError> {
         self.check_reach()?;
-        let (pages, mut from) = (self.reader.pages(), self.offsets.start);
+        let (pages, mut from) = (&PagesFor(&self.shared.pages, self.user), self.offsets.start);
         while from < self.offsets.end
             && let Some(extent) =
                 find_time(&self.history, pages, self.partition, from, time).await?
             && extent.base < self.offsets.end
         {
-            let bytes = self.load(&extent).await?;
             let start = self.offsets.start;
-            if let Some(found) = batches(&bytes).find_map(|batch| batch.find_time(start, time)) {
+            let look = |bytes: &[u8]| batches(bytes).find_map(|batch| batch.find_time(start, time));
+            if let Some(found) = self.open(extent, look).await? {
                 return Ok(Some(found).filter(|found| found.offset < self.offsets.end));
             }
             from = extent.end;
@@ -67,22 +70,10 @@ impl TimeSearch {
 
     async fn newest(self) -> Result<Option<RecordTime>, ColdError> {
         self.check_reach()?;
-        let rank = |record: &RecordTime| (record.timestamp, Reverse(record.offset));
-        let (pages, offsets) = (self.reader.pages(), self.offsets.clone());
+        let (pages, offsets) = (&PagesFor(&self.shared.pages, self.user), self.offsets.clone());
         let mut newest = None;
         for extent in find_newest(&self.history, pages, self.partition, offsets).await? {
-            let bytes = self.load(&extent).await?;
-            // Opening a batch may mean inflating it. The best comes first, so that its record rules
-            // out the others by their headers.
-            let at_best = |it: &BatchView| (it.max_timestamp(), Reverse(it.base_offset()));
-            let mut wanted = Vec::from_iter(batches(&bytes).filter(|it| self.overlaps(*it)));
-            wanted.sort_unstable_by_key(|batch| Reverse(at_best(batch)));
-            for batch in wanted {
-                if newest.is_none_or(|newest| at_best(&batch) > rank(&newest)) {
-                    let found = batch.newest_among(self.offsets.clone());
-                    newest = found.into_iter().chain(newest).max_by_key(rank);
-                }
-            }
+            newest = self.open(extent, |bytes| self.newest_in(bytes, newest)).await?;
         }
         Ok(newest)
     }
@@ -96,15 +87,32 @@ impl TimeSearch {
         Ok(())
     }
 
-    async fn load(&self, extent: &Extent) -> Result<Bytes, ColdError> {
-        let read = Read {
-            history: self.history.clone(),
-            consumer: ConsumerId::SEARCHES,
-            partition: self.partition,
-            offset: extent.base.max(self.offsets.start),
-            max_bytes: extent.bytes as usize,
+    /// Waits for the extent, and then for the user's turn to `look` into it.
+    async fn open<T>(&self, extent: Extent, look: impl FnOnce(&[u8]) -> T) -> Result<T, ColdError> {
+        let (delivery, opener) = {
+            let mut schedule = self.shared.schedule();
+            (schedule.load(self.user, extent), schedule.searches.opener(self.user))
         };
-        Ok(self.reader.wait_for(&read).await?.swap_remove(0))
+        self.shared.work.notify_one();
+        let delivery = delivery.await.map_err(|_| ColdError::Stopped)?;
+        let _turn = opener.lock().await;
+        Ok(look(delivery.batches.as_ref().map_err(Clone::clone)?))
+    }
+
+    /// Opening a batch may mean inflating it. The best comes first, so that its record rules out the
+    /// others by their headers.
+    fn newest_in(&self, bytes: &[u8], mut newest: Option<RecordTime>) -> Option<RecordTime> {
+        let rank = |record: &RecordTime| (record.timestamp, Reverse(record.offset));
+        let at_best = |it: &BatchView| (it.max_timestamp(), Reverse(it.base_offset()));
+        let mut wanted = Vec::from_iter(batches(bytes).filter(|it| self.overlaps(*it)));
+        wanted.sort_unstable_by_key(|batch| Reverse(at_best(batch)));
+        for batch in wanted {
+            if newest.is_none_or(|newest| at_best(&batch) > rank(&newest)) {
+                let found = batch.newest_among(self.offsets.clone());
+                newest = found.into_iter().chain(newest).max_by_key(rank);
+            }
+        }
+        newest
     }
 
     fn overlaps(&self, batch: BatchView) -> bool {

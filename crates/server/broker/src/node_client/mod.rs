@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_local;
-use weir_cold::{ColdReader, ConsumerId};
+use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_index::History;
 use weir_kafka::{Backend, ConnectionId};
 use weir_node::{Event, Reply, Request, View};
@@ -198,20 +198,23 @@ impl Backend for NodeClient {
 
     fn find_time_cold(
         &self,
+        user: &str,
         partition: PartitionId,
         offsets: Range<Offset>,
         time: Timestamp,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
-        let search = self.cold.find_time(self.history(), partition, offsets, time);
+        let search =
+            self.cold.find_time(self.history(), UserId::of(user), partition, offsets, time);
         async { search.await.ok() }
     }
 
     fn newest_cold(
         &self,
+        user: &str,
         partition: PartitionId,
         offsets: Range<Offset>,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
-        let search = self.cold.newest(self.history(), partition, offsets);
+        let search = self.cold.newest(self.history(), UserId::of(user), partition, offsets);
         async { search.await.ok() }
     }
 }

@@ -254,6 +254,7 @@ impl Backend for Fake {
 
     fn find_time_cold(
         &self,
+        _: &str,
         _: PartitionId,
         offsets: Range<Offset>,
         _: Timestamp,
@@ -264,10 +265,11 @@ impl Backend for Fake {
 
     fn newest_cold(
         &self,
+        user: &str,
         partition: PartitionId,
         offsets: Range<Offset>,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
-        self.find_time_cold(partition, offsets, Timestamp::MIN)
+        self.find_time_cold(user, partition, offsets, Timestamp::MIN)
     }
 }
 

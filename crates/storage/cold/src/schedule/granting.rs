@@ -3,12 +3,14 @@
 //! Invariant: the first in line is never passed over for want of memory, so a large extent cannot
 //! starve.
 
+use std::sync::Arc;
+
 use weir_index::Extent;
 
-use super::Schedule;
+use super::{Delivery, Schedule, Searches};
 use crate::ConsumerId;
 use crate::budget::Reservation;
-use crate::cache::{BlockId, peak_weight, weight};
+use crate::cache::{BlockId, Outcome, peak_weight, weight};
 use crate::coalesced_get::{CoalescedGet, GetLimits};
 use crate::consumer::{CursorKey, Rank};
 use crate::cursor::Need;
@@ -18,18 +20,59 @@ pub(crate) struct Grant {
     pub block: BlockId,
     pub extents: Vec<Extent>,
     pub reservation: Reservation,
+    /// Of the memory that searches may hold, if it is for them.
+    pub share: Option<Reservation>,
 }
 
+/// The next GET has to wait until some is given back.
+struct NoMemory;
+
 impl Schedule {
-    /// The next GET, unless there is none to make or no memory for it.
+    /// The next GET, unless there is none to make or no memory for it. Searches and consumers that
+    /// are waiting take turns, and both go before reading ahead.
     pub fn grant(&mut self, may_read_ahead: bool) -> Option<Grant> {
-        loop {
-            let &(Rank { need, .. }, id) = self.line.first()?;
+        let a_consumer_waits = self.line.first().is_some_and(|(rank, _)| rank.need == Need::Now);
+        if (self.is_turn_of_searches || !a_consumer_waits)
+            && let Some(grant) = self.grant_to_searches().ok()?
+        {
+            self.is_turn_of_searches = false;
+            return Some(grant);
+        }
+        let grant = self.grant_to_a_consumer(may_read_ahead).ok()?;
+        self.is_turn_of_searches = true;
+        // Those that waited may all have found their extents in the cache.
+        grant.or_else(|| self.grant_to_searches().ok()?)
+    }
+
+    /// Puts a block in the cache, and wakes all who wait for it.
+    pub fn arrive(&mut self, block: BlockId, outcomes: Vec<Outcome>, share: Option<Reservation>) {
+        let share = share.map(Arc::new);
+        for (extent, outcome) in self.cache.extents(block).iter().zip(&outcomes) {
+            let delivery = || Delivery { batches: outcome.clone(), _share: share.clone() };
+            self.searches.waiting.answer(extent, delivery);
+        }
+        self.cache.arrive(block, outcomes);
+    }
+
+    fn grant_to_searches(&mut self) -> Result<Option<Grant>, NoMemory> {
+        let Searches { waiting, share, .. } = &mut self.searches;
+        let turn = waiting.next_turn(self.config.joined_bytes(), |extent| weight(&[*extent]));
+        let Some(turn) = turn else { return Ok(None) };
+        if !share.has_room(weight(&turn.extents)) {
+            return Ok(None);
+        }
+        let grant = self.start(turn.extents.clone())?;
+        self.searches.waiting.take(&turn);
+        Ok(Some(Grant { share: self.searches.share.reserve(weight(&turn.extents)), ..grant }))
+    }
+
+    fn grant_to_a_consumer(&mut self, may_read_ahead: bool) -> Result<Option<Grant>, NoMemory> {
+        while let Some(&(Rank { need, .. }, id)) = self.line.first() {
             let consumer = &self.consumers[&id];
-            let (key, extent) = consumer.first_in_line()?;
+            let (key, extent) = consumer.first_in_line().expect("it is in line");
             let ahead_room = self.config.ahead_bytes().saturating_sub(self.cache.pinned());
             if need == Need::Ahead && (!may_read_ahead || weight(&[extent]) > ahead_room) {
-                return None;
+                break;
             }
             if self.cache.has(&extent) {
                 self.claim_for(id, &[key]);
@@ -37,11 +80,18 @@ impl Schedule {
             }
             let limits = GetLimits { any: self.config.joined_bytes(), reading_ahead: ahead_room };
             let get = CoalescedGet::around(consumer, key, extent, &self.cache, limits);
-            let reservation = self.cache.reserve(peak_weight(&get.extents))?;
-            let block = self.cache.expect(get.extents.clone());
+            let grant = self.start(get.extents)?;
             self.claim_for(id, &get.claimants);
-            return Some(Grant { block, extents: get.extents, reservation });
+            return Ok(Some(grant));
         }
+        Ok(None)
+    }
+
+    /// From now on the cache expects these extents, and nobody else asks for them.
+    fn start(&mut self, extents: Vec<Extent>) -> Result<Grant, NoMemory> {
+        let reservation = self.cache.reserve(peak_weight(&extents)).ok_or(NoMemory)?;
+        self.searches.waiting.note_started(&extents);
+        Ok(Grant { block: self.cache.expect(extents.clone()), extents, reservation, share: None })
     }
 
     /// Each of these cursors claims its next extent, and goes to the back of the line.

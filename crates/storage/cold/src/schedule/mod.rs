@@ -1,13 +1,15 @@
 //! Every consumer's cursors, and the line in which they wait for a GET. No I/O.
 //!
 //! A read goes to `serving`, which has `planning` find its extents. If those have not arrived, its
-//! consumer joins the line, and `granting` says when it is that one's turn.
+//! consumer joins the line, and `granting` says when it is that one's turn. Searches by time wait in
+//! a line of their own (`searching`).
 //!
 //! Invariant: memory comes back without anyone needing more of it. A claim ends when its bytes are
 //! served, or when its consumer has been away for too long. So there is no deadlock.
 
 mod granting;
 mod planning;
+mod searching;
 mod serving;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,6 +19,7 @@ use tokio::time::Instant;
 
 pub(crate) use granting::Grant;
 pub(crate) use planning::Lookup;
+pub(crate) use searching::{Delivery, Searches};
 pub(crate) use serving::{Read, Served};
 
 use crate::cache::Cache;
@@ -29,6 +32,8 @@ const ABANDONED: Duration = Duration::from_secs(10);
 pub(crate) struct Schedule {
     config: ColdConfig,
     pub cache: Cache,
+    pub searches: Searches,
+    is_turn_of_searches: bool,
     consumers: BTreeMap<ConsumerId, Consumer>,
     /// The consumers that want a GET, in the order in which they will get one.
     line: BTreeSet<(Rank, ConsumerId)>,
@@ -41,10 +46,12 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(config: ColdConfig, cache: Cache) -> Self {
+    pub fn new(config: ColdConfig, cache: Cache, searches: Searches) -> Self {
         Self {
             config,
             cache,
+            searches,
+            is_turn_of_searches: true,
             consumers: BTreeMap::new(),
             line: BTreeSet::new(),
             turns: 0,

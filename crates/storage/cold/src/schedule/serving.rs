@@ -98,10 +98,8 @@ impl Schedule {
         // Another read of the same offset must now open a cursor of its own.
         cursor.news.notify_waiters();
         cursor.turn = self.next_turn();
-        if read.consumer != ConsumerId::SEARCHES {
-            cursor.read_ahead.note(now, read.offset, batches.iter().map(|b| b.len() as u64).sum());
-            self.plan(read, cursor, pages);
-        }
+        cursor.read_ahead.note(now, read.offset, batches.iter().map(|b| b.len() as u64).sum());
+        self.plan(read, cursor, pages);
         Ok(Served::Now(batches))
     }
 }

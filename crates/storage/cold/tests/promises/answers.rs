@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 use weir_bucket::{Faults, MemoryBucket};
-use weir_cold::{ColdConfig, ColdError};
+use weir_cold::{ColdConfig, ColdError, UserId};
 use weir_index::ReadFailure;
 use weir_types::{Offset, RecordTime, Timestamp};
 
@@ -120,6 +120,7 @@ async fn a_read_inside_a_hole_continues_at_its_end() {
 async fn searches_by_time_agree_with_looking_at_every_record() {
     let Stage { cold, history, .. } = Stage::new(31, &[(SCANS, 1300)], ColdConfig::default()).await;
     let (mut rng, end) = (StdRng::seed_from_u64(2), history.sealed_end(SCANS).0);
+    let user = UserId::default();
     for _ in 0..2000 {
         let (start, longest) = (rng.random_range(0..=end), [3, 30, end][rng.random_range(0..3)]);
         let stop = (start + rng.random_range(0..longest)).min(end);
@@ -128,11 +129,17 @@ async fn searches_by_time_agree_with_looking_at_every_record() {
             .map(Offset)
             .map(|offset| RecordTime { offset, timestamp: time_of(offset) });
         let first = records.clone().find(|record| record.timestamp >= time);
-        assert_eq!(cold.find_time(history.clone(), SCANS, offsets.clone(), time).await, Ok(first));
+        assert_eq!(
+            cold.find_time(history.clone(), user, SCANS, offsets.clone(), time).await,
+            Ok(first)
+        );
         let newest = records.max_by_key(|record| (record.timestamp, Reverse(record.offset)));
-        assert_eq!(cold.newest(history.clone(), SCANS, offsets).await, Ok(newest));
+        assert_eq!(cold.newest(history.clone(), user, SCANS, offsets).await, Ok(newest));
     }
     let (beyond, lag) = (Offset(0)..Offset(end + 1), Err(ColdError::NotSealed(SCANS, Offset(end))));
-    assert_eq!(cold.find_time(history.clone(), SCANS, beyond.clone(), Timestamp(9999)).await, lag);
-    assert_eq!(cold.newest(history, SCANS, beyond).await, lag);
+    assert_eq!(
+        cold.find_time(history.clone(), user, SCANS, beyond.clone(), Timestamp(9999)).await,
+        lag
+    );
+    assert_eq!(cold.newest(history, user, SCANS, beyond).await, lag);
 }

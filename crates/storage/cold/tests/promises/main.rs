@@ -3,5 +3,6 @@
 mod answers;
 mod packed;
 mod sealed;
+mod searches;
 mod sharing;
 mod stage;

@@ -38,7 +38,10 @@ async fn a_search_by_time_sees_to_the_end_of_a_packed_extent() {
     let stage = upgraded(&[(SCANS, 100_000)], 64 * MIB).await;
     let end = stage.history.sealed_end(SCANS);
     let time = time_of(Offset(end.0 - 1));
-    let found = stage.cold.find_time(stage.history.clone(), SCANS, Offset(0)..end, time).await;
+    let found = stage
+        .cold
+        .find_time(stage.history.clone(), Default::default(), SCANS, Offset(0)..end, time)
+        .await;
     let first = (0..end.0).map(Offset).find(|&offset| time_of(offset) >= time);
     assert_eq!(found.unwrap().map(|found| found.offset), first);
 }

@@ -102,6 +102,7 @@ impl Backend for Broker {
 
     fn find_time_cold(
         &self,
+        _: &str,
         _: PartitionId,
         _: Range<Offset>,
         _: Timestamp,
@@ -111,6 +112,7 @@ impl Backend for Broker {
 
     fn newest_cold(
         &self,
+        _: &str,
         _: PartitionId,
         _: Range<Offset>,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_cold::ConsumerId;
+use weir_cold::{ConsumerId, UserId};
 use weir_node::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply, Request};
 use weir_types::{Offset, PartitionId, Timestamp};
 
@@ -72,14 +72,18 @@ pub async fn look_up(world: &Rc<World>, partition: PartitionId, lookup: Lookup) 
 
         let catalog = broker.node_client.view().catalog.clone();
         let (history, sealed) = (catalog.history().clone(), found.start..found.sealed_end);
+        let user = UserId::default();
         let record = match lookup {
             Lookup::Bounds => return Some(found),
             _ if sealed.is_empty() => unsealed,
-            Lookup::Time(time) => {
-                broker.cold.find_time(history, partition, sealed, time).await.ok()?.or(unsealed)
-            }
+            Lookup::Time(time) => broker
+                .cold
+                .find_time(history, user, partition, sealed, time)
+                .await
+                .ok()?
+                .or(unsealed),
             Lookup::Newest => {
-                let cold = broker.cold.newest(history, partition, sealed).await.ok()?;
+                let cold = broker.cold.newest(history, user, partition, sealed).await.ok()?;
                 unsealed.into_iter().chain(cold).max_by_key(|record| record.timestamp)
             }
         };
