@@ -50,13 +50,14 @@ One of 900 seeds then stuck. We took it for a truncation that never came, and it
 shards recorded their backlogs within half a second, while the archive's PUT still sat out its pause. One voter's disk was full. The seals took
 its last room, so `Archived` could not be committed, and without that no log could be emptied.
 
-| option | |
-|---|---|
-| keep room for `Archived` in the catalog's log | Entries commit in order, so it would still wait behind the seals that do not fit. |
-| keep more room for the catalog | A backlog has no bound but the shards' quotas. |
-| **at most 8 of a shard's seals wait for the archive** | Chosen. A seal that is not archived frees nothing, and only 8 ranges upload at once. |
+It is rare by chance: the code before the change passed 600 seeds of that story. So we added one in which the archive comes back five seconds after the rest of the bucket.
 
-The bound does not follow the room that the catalog has, so enough shards on a small enough disk could still do this.
+| option | seeds that stick | |
+|---|---|---|
+| no bound | 27 of 100 | |
+| keep room for `Archived` in the catalog's log | not built | Entries commit in order, so it would still wait behind the seals that do not fit. |
+| at most 8 of a shard's seals wait for the archive | 2 of 100 | Our first fix (ae04c10). It does not follow the room that the catalog has, and a lower number would slow every drain. |
+| **no seal is taken while a sixteenth of the catalog's quota waits for the archive** | 0 of 300 | Chosen. The quota is that of the voter with the least. From a log of 2 GB on, the backlog's own bound of 8 MiB comes first. |
 
 ## Circles of imports
 

@@ -64,6 +64,10 @@ impl Backlog {
         self.bytes + charge(command) <= limit
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn push(&mut self, applied: Applied, reveals: Reveals) {
         self.bytes += charge(&applied.command);
         match self.pieces.back_mut().filter(|piece| piece.len() < PIECE_COMMANDS) {

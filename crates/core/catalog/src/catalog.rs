@@ -242,6 +242,11 @@ impl Catalog {
         self.backlog.newest()
     }
 
+    /// What the commands that wait to be archived are charged.
+    pub fn unarchived_bytes(&self) -> u64 {
+        self.backlog.bytes() as u64
+    }
+
     pub fn archive_end(&self) -> ArchiveEnd {
         self.archive
     }

@@ -18,9 +18,6 @@ use crate::{Range, Shard, ShardCommand, Tail};
 
 /// A backlog drains several ranges at a time, within two ranges' worth of memory.
 const UPLOADS_AT_ONCE: usize = 8;
-/// So many of a shard's seals may wait for the archive. They free nothing until then, and a whole
-/// backlog of them could take the last room in the catalog's log, which `Archived` needs (I11).
-const RECORDED_AHEAD: usize = 8;
 /// A small range takes as long as a large one, the slowest of its PUTs, so more must go at once.
 const LEAST_UPLOAD_MEMORY: u64 = 4 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -185,14 +182,12 @@ impl Sealer {
             return Some(SealStep::Hurry);
         }
         let mut memory = 0;
-        let may_record =
-            shard.unsealed().get(RECORDED_AHEAD - 1).is_none_or(|it| it.to.index > recorded);
         let unrecorded = shard.unsealed().iter().filter(|range| range.to.index > recorded);
         for range in unrecorded.take(UPLOADS_AT_ONCE) {
             let (to, checkpoint) = (range.to.index, range.after.as_ref()?);
             let runs = match self.stages.get_mut(&to) {
                 Some(Stage::Uploaded { seal, record_at }) => {
-                    if may_record && range.from == recorded && now >= *record_at {
+                    if range.from == recorded && now >= *record_at {
                         *record_at = now + RETRY_AFTER;
                         return Some(SealStep::Record(seal.clone()));
                     }

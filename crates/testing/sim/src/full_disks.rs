@@ -2,6 +2,8 @@
 //! drain all the same (I11).
 
 use std::rc::Rc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use weir_bucket::Faults;
 use weir_types::ShardId;
@@ -25,7 +27,7 @@ pub async fn drain(world: &Rc<World>) {
 
 /// One broker's disk is full while the others' logs grow. Then one of those dies for good, and the
 /// rest restart, so that no leader can commit anything until its log has been emptied.
-pub async fn need_a_full_voter(world: &Rc<World>) {
+pub async fn need_a_full_voter(world: &Rc<World>, archive_is_late_by: Option<Duration>) {
     let (cluster, dead) = (world.cluster(), lasting::choose_a_minority(world).await);
     let others = Vec::from_iter(cluster.machines.iter().filter(|it| it.id != dead.id).cloned());
     world.dice.pick(&others).disk.set_full(true);
@@ -39,6 +41,10 @@ pub async fn need_a_full_voter(world: &Rc<World>) {
     }
     world.rest(0..=3000).await;
     world.bucket.heal();
+    if let Some(lag) = archive_is_late_by {
+        world.bucket.refuses_the_archive.store(true, Ordering::Relaxed);
+        world.after(lag, |world| world.bucket.heal());
+    }
     lasting::demand_progress(world).await;
     faults::calm(world);
 }

@@ -81,6 +81,8 @@ pub enum Act {
     DrainOnFullDisks,
     /// A broker dies for good, just when one whose disk is full has fallen behind.
     NeedAFullVoter,
+    /// Likewise, and the bucket takes ranges again some seconds before it takes the archive.
+    NeedAFullVoterAndALateArchive,
     /// Two voters cannot reach each other, and the third has a full disk.
     LinkVotersByAFullOne,
     /// Every broker is killed, one after the other, and started without its mark.

@@ -41,7 +41,10 @@ pub async fn play(world: Rc<World>) {
             Act::Endure(illness) => lasting::endure(&world, illness).await,
             Act::FillTheDisks => full_disks::fill_all(&world),
             Act::DrainOnFullDisks => full_disks::drain(&world).await,
-            Act::NeedAFullVoter => full_disks::need_a_full_voter(&world).await,
+            Act::NeedAFullVoter => full_disks::need_a_full_voter(&world, None).await,
+            Act::NeedAFullVoterAndALateArchive => {
+                full_disks::need_a_full_voter(&world, Some(Duration::from_secs(5))).await
+            }
             Act::LinkVotersByAFullOne => full_disks::link_voters_by_a_full_one(&world).await,
             Act::RebootInTurn => lasting::reboot_in_turn(&world).await,
             Act::Rot => rot::spread(&world).await,

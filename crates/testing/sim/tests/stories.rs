@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use weir_node::SealRules;
 use weir_sim::Act::{LoseTheCatalog, Recover, Restore, Revive, Strike};
 use weir_sim::{Act, Counts, Fate, Fault, Illness, Plan, run};
 
@@ -268,4 +269,14 @@ fn a_shard_drains_though_its_majority_needs_a_voter_that_has_no_room() {
         ..story(seed, &[Act::NeedAFullVoter])
     };
     tell(TELLINGS, plan);
+}
+
+#[test]
+fn a_backlog_of_seals_leaves_a_full_voter_the_room_to_commit_that_they_are_archived() {
+    let plan = |seed| {
+        let plan = story(seed, &[Recover, Act::NeedAFullVoterAndALateArchive]);
+        let seal = SealRules { size: 16 << 10, ..plan.seal };
+        Plan { brokers: 3, shards: 4, log_capacity: 1 << 20, seal, ..plan }
+    };
+    tell(2 * TELLINGS, plan);
 }

@@ -11,7 +11,7 @@ pub(crate) mod proposals;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_catalog::{Catalog, Founding, Outcome, Rejection};
+use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection};
 use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote, footprint};
 use weir_raft::Replica;
 use weir_types::{
@@ -35,6 +35,10 @@ const MOST_TERMS_AND_MEMBERSHIPS: u64 = 32;
 const DECODES_AT_ONCE: u64 = 256 << 10;
 /// A share of the quota. The rest is left for changes of membership and of leader.
 const TAKES_COMMANDS_BELOW: f64 = 0.9;
+/// No seal is taken while more than one part in this many of the quota waits for the archive. A seal
+/// frees nothing until it is archived, and a backlog of them could take the last room on a voter's
+/// disk, which `Archived` needs (I11).
+const UNARCHIVED_PARTS: u64 = 16;
 
 /// Why a proposal was made, and what came of it: the catalog's answer, or why there is none.
 pub(crate) type Settled = (Purpose, Result<Result<Outcome, Rejection>, Refusal>);
@@ -192,16 +196,23 @@ impl CatalogCopy {
         let Forwarded { term, id, entry, .. } = forwarded;
         let leads = self.leading == Some(term) && self.replica.leading() == Some(term);
         // An entry that could not be decoded would stop every broker, again at each restart.
-        let is_sound = || format::decode::<Proposal>(&entry).is_ok();
+        let is_welcome = || match format::decode::<Proposal>(&entry).map(|it| it.command) {
+            Ok(Command::Seal(_)) => self.has_room_for_a_seal(),
+            command => command.is_ok(),
+        };
         let has_room = self.replica.fullness() < TAKES_COMMANDS_BELOW;
         if leads
             && has_room
             && is_new
-            && is_sound()
+            && is_welcome()
             && let Ok(at) = self.replica.propose(entry)
         {
             self.taken.insert(at.index, id);
         }
+    }
+
+    fn has_room_for_a_seal(&self) -> bool {
+        self.catalog.unarchived_bytes() <= self.replica.quota_for_ranges() / UNARCHIVED_PARTS
     }
 
     pub fn encoded(&mut self, at: Position, state: Bytes, out: &mut Output) {

@@ -127,20 +127,3 @@ async fn no_partition_is_added_while_checkpoints_crowd_the_log() {
         assert!(matches!(broker.ask(Request::Catalog(command)).await, Reply::Catalog(Ok(Ok(_)))));
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn seals_do_not_pile_up_in_the_catalog_while_its_archive_is_behind() {
-    let mut broker = Broker::found().await;
-    let recorded = |broker: &Broker| {
-        let history = broker.view.as_ref().unwrap().catalog.history();
-        history.roots(SHARD).len()
-    };
-    // Each of these is a range.
-    for _ in 0..10 {
-        let batch = BatchBuilder::default().record(Timestamp(1), &[7; 45_000]).build();
-        broker.send(batch).await.unwrap();
-    }
-    assert_eq!(recorded(&broker), 8);
-    broker.run_and_archive().await;
-    assert_eq!(recorded(&broker), 10);
-}
