@@ -37,6 +37,10 @@ impl PeerMessage {
     pub fn decode(mut bytes: Bytes) -> Decoded<Self> {
         // Every protocol that there will ever be begins so.
         let version = ClusterVersion(bytes.try_get_u32_le().map_err(|_| Malformed)?);
+        // There will never be so many, and garbage must not pass for a reason to stop.
+        if version.0 > u16::MAX.into() {
+            return Err(Malformed);
+        }
         if version > ClusterVersion::NEWEST {
             return Ok(Self { version, body: Body::Unread });
         }
