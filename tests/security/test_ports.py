@@ -236,8 +236,9 @@ def test_users_and_acls_survive_a_restore_from_a_bucket_that_holds_no_secret(own
         shutil.rmtree(broker.data_dir)
     cluster.start("--restore")
     assert cluster.client(van).list_topics(timeout=60).topics.keys() == {topic}
-    assert weir("resume", "--dir", cluster.dir).returncode == 1
-    assert weir("resume", "--dir", cluster.dir, "--secret-file", cluster.secrets / "secret").returncode == 0
+    resume = ["resume", f"--admin={cluster.brokers[0].admin}"]
+    assert weir(*resume).returncode == 1
+    assert weir(*resume, "--secret-file", cluster.secrets / "secret").returncode == 0
 
 
 def bench(cluster, bootstrap):
