@@ -7,6 +7,7 @@
 //
 // While the file $BAD_DISKS/slow-PID exists, a synced write takes 50 ms more, and goes at 50 MB/s.
 // While $BAD_DISKS/stall-PID exists, it does not end.
+// While $BAD_DISKS/iops-PID exists, the queue takes 100 requests a second, of up to 256 KiB each.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -52,6 +53,8 @@ static void start(void) {
     if (file >= 0) close(file);
 }
 
+static int is_struck(const char *fault) { return access(own_file(fault), F_OK) == 0; }
+
 // Puts a request at the end of the queue, and says when it will be done.
 static int64_t enqueue(enum direction direction, size_t size) {
     struct timespec time;
@@ -60,6 +63,7 @@ static int64_t enqueue(enum direction direction, size_t size) {
     clock_gettime(CLOCK_MONOTONIC, &time);
     int64_t now = time.tv_sec * NS_PER_S + time.tv_nsec;
     int64_t takes = size * ns_per_byte > least_ns ? size * ns_per_byte : least_ns;
+    if (is_struck("iops")) takes = NS_PER_S / 100 * (1 + (size - 1) / (256 << 10));
     int64_t leaves_at = queue_ends_at = (queue_ends_at > now ? queue_ends_at : now) + takes;
     counts->bytes[direction] += size;
     counts->requests[direction]++;
@@ -80,8 +84,6 @@ static ssize_t perform(enum direction direction, int file, const void *bytes, si
 }
 
 static int is_log(int file) { return fcntl(file, F_GETFL) & O_DSYNC; }
-
-static int is_struck(const char *fault) { return access(own_file(fault), F_OK) == 0; }
 
 ssize_t pread64(int file, void *bytes, size_t size, off64_t at) {
     if (!is_log(file)) return syscall(SYS_pread64, file, bytes, size, at);

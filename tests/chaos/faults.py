@@ -69,6 +69,26 @@ def pause(nemesis):
 
 
 @fault(2)
+def stutter(nemesis):
+    """Stops that are too short for an election, and leave a fifth of the time."""
+    is_over = threading.Event()
+
+    def keep_stopping(victim):
+        while not is_over.wait(0.02):
+            with victim.paused():
+                time.sleep(0.08)
+
+    with nemesis.take(1) as [victim]:
+        stopping = threading.Thread(target=keep_stopping, args=[victim])
+        stopping.start()
+        try:
+            yield {victim.id}
+        finally:
+            is_over.set()
+            stopping.join()
+
+
+@fault(2)
 def reboot(nemesis):
     with nemesis.take(1) as [victim], down([victim]):
         victim.lose_marks()
@@ -267,6 +287,17 @@ def slow_network(nemesis):
     nemesis.note(delays=dict(nemesis.stage.network.delays))
     yield set()
     nemesis.stage.network.delays.pop(slow, None)
+
+
+@fault(2)
+def limping_link(nemesis):
+    """One broker's link is thin, loses packets, or passes only small ones. Its heartbeats get through."""
+    [slow] = nemesis.some(1)
+    limp = nemesis.random.choice([{"bytes_per_s": 100_000}, {"loss": 0.05}, {"mtu": 1400}])
+    nemesis.note(limping=slow, **limp)
+    nemesis.stage.network.limps[slow] = limp
+    yield {slow}
+    nemesis.stage.network.limps.pop(slow, None)
 
 
 # The operator, whose changes go on in the background while other faults strike

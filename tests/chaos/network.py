@@ -8,6 +8,7 @@ import asyncio
 import collections
 import contextlib
 import os
+import random
 import threading
 from pathlib import Path
 
@@ -18,6 +19,7 @@ class Network:
     def __init__(self):
         self.cuts = collections.Counter()  # (from, to): how many faults cut that direction.
         self.delays = {}  # Sender: seconds added to all it sends.
+        self.limps = {}  # Sender: its link's `bytes_per_s`, `loss` or `mtu`.
         self.connections = {}  # Task: its two ends.
         self.servers = []
         self.loop = asyncio.new_event_loop()
@@ -47,11 +49,22 @@ class Network:
         while self.cuts[sender, receiver]:
             await asyncio.sleep(0.05)
 
+    async def limp(self, sender, size):
+        """Holds bytes for as long as TCP would take to get them over the sender's link."""
+        limp = self.limps.get(sender, {})
+        if "bytes_per_s" in limp:
+            await asyncio.sleep(size / limp["bytes_per_s"])
+        if random.random() < limp.get("loss", 0):
+            await asyncio.sleep(0.2)
+        while size > self.limps.get(sender, {}).get("mtu", size):
+            await asyncio.sleep(0.05)
+
     async def carry(self, reader, writer, sender, receiver):
         with contextlib.suppress(OSError):
             while data := await reader.read(1 << 20):
                 if delay := self.delays.get(sender):
                     await asyncio.sleep(delay)
+                await self.limp(sender, len(data))
                 await self.until_open(sender, receiver)
                 writer.write(data)
                 await writer.drain()
