@@ -70,6 +70,7 @@ pub(crate) struct NodeOrders {
     pub is_leaving: bool,
     /// Any other voter should lead in its place.
     pub avoids_leading: bool,
+    pub limping: BTreeSet<BrokerId>,
 }
 
 /// These only decide when something is tried. No setting of them is unsafe.
@@ -109,6 +110,16 @@ impl Timing {
     /// Where room is short, they may have waited for it already.
     pub(crate) fn commit_patience(&self, is_a_voter_full: bool) -> Duration {
         self.stall * if is_a_voter_full { 10 } else { 15 }
+    }
+
+    /// How long a leader that limps has in which to give way by itself.
+    pub(crate) fn ouster_grace(&self) -> Duration {
+        self.heartbeat * 2
+    }
+
+    /// From one attempt to replace it to the next.
+    pub(crate) fn ouster_pause(&self) -> Duration {
+        self.election_max * 4
     }
 
     /// Ample for a write to a healthy disk.

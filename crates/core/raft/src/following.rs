@@ -80,7 +80,7 @@ fn report(raft: &RaftCore) -> FollowerReport {
         may_vote_as: (raft.standing == Standing::Current).then(|| raft.disks.own()),
         disk_lag: raft.writes.lag(raft.now),
         is_leaving: raft.orders.is_leaving,
-        avoids_leading: raft.orders.avoids_leading,
+        avoids_leading: raft.avoids_leading(),
         is_applying_from_disk: raft.is_applying_from_disk(),
         is_damaged: !raft.store().damage.is_empty(),
     }

@@ -38,6 +38,7 @@ pub enum CampaignReason {
     NoLeader,
     LeaderSilent(BrokerId),
     SocketClosed(BrokerId),
+    LeaderLimps(BrokerId),
     WonPreVote,
     Transfer(BrokerId),
 }
@@ -68,6 +69,7 @@ pub enum TransferReason {
     /// Its broker cannot answer clients.
     Unfit,
     Removed,
+    Limping,
     DiskStalled,
     LogFull,
     /// Its broker could neither seal nor serve history.
@@ -155,6 +157,7 @@ impl Display for CampaignReason {
             Self::SocketClosed(leader) => {
                 write!(f, "the connection to its leader, broker {leader}, has closed")
             }
+            Self::LeaderLimps(leader) => write!(f, "its leader, broker {leader}, limps"),
             Self::WonPreVote => f.write_str("a majority granted its pre-vote"),
             Self::Transfer(leader) => write!(f, "broker {leader} transfers leadership to it"),
         }
@@ -198,6 +201,7 @@ impl Display for TransferReason {
             Self::Stopping => "this broker is stopping",
             Self::Unfit => "this broker cannot serve clients",
             Self::Removed => "this replica is to be removed",
+            Self::Limping => "the other voters find this broker clearly slower than each other",
             Self::DiskStalled => "this broker's disk has stalled",
             Self::LogFull => "this replica's log is full",
             Self::WrongBucket => "this broker has the wrong bucket",

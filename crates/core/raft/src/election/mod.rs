@@ -6,11 +6,13 @@
 //!
 //! Invariant (I12): only a replica whose disk is current campaigns or votes.
 
+mod ouster;
 mod timer;
 
 use weir_log::{Standing, footprint};
 use weir_types::{BrokerId, Moment, Term};
 
+pub(crate) use self::ouster::{Ouster, OusterStep};
 use self::timer::Timer;
 use crate::message::{Campaign, VoteRequest, VoteResponse};
 use crate::raft_core::{RaftCore, RaftInput};
@@ -22,12 +24,13 @@ const LATE_TURNS: u32 = 10;
 
 pub(crate) struct Election {
     pub timer: Timer,
+    pub ouster: Ouster,
     greet_at: Moment,
 }
 
 impl Election {
     pub fn new(config: &ReplicaConfig, now: Moment) -> Self {
-        Self { timer: Timer::new(config, now), greet_at: now }
+        Self { timer: Timer::new(config, now), ouster: Ouster::default(), greet_at: now }
     }
 
     /// Voters get to know each other's boot ids ahead of need, so that no election waits for that.
@@ -50,6 +53,9 @@ impl Election {
     /// Gives up on the leader. Returns whether this replica could campaign in its place.
     pub fn time_out(&mut self, raft: &mut RaftCore) -> bool {
         let why = match (self.timer.suspected(), raft.raft_rs.leader()) {
+            (_, Some(leader)) if self.ouster.shuns(raft, leader) => {
+                CampaignReason::LeaderLimps(leader)
+            }
             (Some(leader), Some(_)) => CampaignReason::SocketClosed(leader),
             (None, Some(leader)) => CampaignReason::LeaderSilent(leader),
             (_, None) => CampaignReason::NoLeader,
@@ -57,7 +63,7 @@ impl Election {
         self.timer.restart(raft.now);
         // If it never campaigned, a log would stay without a leader when no other is as long as its
         // own.
-        let lets_others_lead = raft.orders.avoids_leading
+        let lets_others_lead = raft.avoids_leading()
             && raft.store().voters().len() > 1
             && !self.timer.has_long_heard_no_leader(raft.now);
         let campaigns = may_campaign(raft) && !lets_others_lead;
@@ -80,11 +86,17 @@ impl Election {
         if !raft.is_voter() {
             return self.timer.wait(raft.now);
         }
-        let ahead = raft.store().voters().range(..me).filter(|&&voter| voter != peer).count();
+        self.campaign_in_turn(raft, peer);
+        raft.challenge(peer);
+    }
+
+    /// Prepares to replace the leader, after the voters with lower ids have tried.
+    pub fn campaign_in_turn(&mut self, raft: &RaftCore, leader: BrokerId) {
+        let me = raft.config.me;
+        let ahead = raft.store().voters().range(..me).filter(|&&voter| voter != leader).count();
         // One that could not serve at once lets all the others go first.
         let delay = if raft.is_applying_from_disk() { LATE_TURNS } else { 0 };
-        self.timer.suspect(raft.now, peer, ahead as u32 + delay);
-        raft.challenge(peer);
+        self.timer.suspect(raft.now, leader, ahead as u32 + delay);
     }
 
     /// The peer has a new boot id, so if it led, it no longer does.

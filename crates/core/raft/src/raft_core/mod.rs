@@ -132,6 +132,10 @@ impl RaftCore {
         self.raft_rs.vote().term
     }
 
+    pub fn avoids_leading(&self) -> bool {
+        self.orders.avoids_leading || self.orders.limping.contains(&self.config.me)
+    }
+
     pub fn is_voter(&self) -> bool {
         self.store().voters().contains(&self.config.me)
     }

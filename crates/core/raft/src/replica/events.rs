@@ -60,6 +60,8 @@ impl Replica {
             (Rpc::VoteResponse(response), _) => election.on_vote_response(raft, from, response),
             (Rpc::TimeoutNow { term }, _) => election.on_timeout_now(raft, from, term),
 
+            (Rpc::HeartbeatRequest(_) | Rpc::AppendRequest(_) | Rpc::InstallSnapshot { .. }, _)
+                if election.ouster.shuns(raft, from) => {}
             (Rpc::HeartbeatRequest(heartbeat), _) => {
                 if following::on_heartbeat(raft, from, heartbeat) {
                     self.heard_from_leader(from);

@@ -20,7 +20,7 @@ pub use self::damage::DamageNews;
 pub use self::remains::Remains;
 
 use self::damage::DamageCount;
-use crate::election::Election;
+use crate::election::{Election, OusterStep};
 use crate::follower_reads::FollowerReads;
 use crate::leader::LeaderState;
 use crate::raft_core::{LogStore, RaftCore};
@@ -28,7 +28,7 @@ use crate::raft_event::{MuteReason, StepDownReason};
 use crate::rejoin::{self, Copiers, Probation, Rejoin};
 use crate::repair::{Donor, Repairer};
 use crate::snapshot::Snapshots;
-use crate::{Effect, RaftEvent, ReplicaConfig};
+use crate::{Effect, RaftEvent, ReplicaConfig, TransferReason};
 
 /// One member of one Raft log. Call `poll` after every batch of other calls, and at `next_wake`.
 pub struct Replica {
@@ -150,6 +150,7 @@ impl Replica {
         let mut wake = self.run_repair().min(self.run_rejoin());
         self.end_probation();
         self.go_mute_if_another_was_promoted();
+        self.run_ouster();
         wake = wake.min(self.run_election());
         self.raft.apply_committed();
         wake = wake.min(self.run_leader()).min(self.raft.hint_if_idle());
@@ -197,6 +198,14 @@ impl Replica {
             self.role = Role::Follower;
             self.raft.prove();
             self.raft.tell(RaftEvent::Rejoined { last: self.raft.store().last.index });
+        }
+    }
+
+    fn run_ouster(&mut self) {
+        match self.election.ouster.run(&self.raft) {
+            Some(OusterStep::Transfer) => self.transfer_leadership(None, TransferReason::Limping),
+            Some(OusterStep::Shun(leader)) => self.election.campaign_in_turn(&self.raft, leader),
+            None => {}
         }
     }
 

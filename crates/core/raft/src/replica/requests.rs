@@ -83,6 +83,13 @@ impl Replica {
         self.raft.orders.avoids_leading = avoids;
     }
 
+    /// The voters that a majority finds clearly slower than the rest. If the leader is one, it gives
+    /// way or is replaced. If this replica is one, it avoids leading.
+    pub fn set_limping(&mut self, voters: BTreeSet<BrokerId>) {
+        self.is_stirred |= voters != self.raft.orders.limping;
+        self.raft.orders.limping = voters;
+    }
+
     /// The operator says that this mute replica's disk is current. It starts without the answers
     /// that are missing, but still takes a better log from a voter that does answer.
     ///

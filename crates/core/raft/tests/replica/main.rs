@@ -11,6 +11,7 @@ mod framing;
 mod late_messages;
 mod leading;
 mod ledger;
+mod limping;
 mod members;
 mod promotion;
 mod replaced;

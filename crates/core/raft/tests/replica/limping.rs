@@ -1,0 +1,78 @@
+//! A leader that the node says is limping. Times are simulated.
+
+use weir_raft::Lane;
+
+use crate::cluster::{A, B, C, Cluster, id};
+
+fn say_it_limps(cluster: &mut Cluster, limping: usize, to: &[usize]) {
+    to.iter().for_each(|&broker| cluster.replica(broker).set_limping([id(limping)].into()));
+}
+
+fn has_new_leader(cluster: &mut Cluster) -> bool {
+    cluster.leader().is_some_and(|leader| leader != A)
+}
+
+#[test]
+fn a_leader_that_limps_gives_way_and_loses_no_proposal() {
+    let mut cluster = Cluster::of_three();
+    let position = cluster.propose(A, 10).unwrap();
+    say_it_limps(&mut cluster, A, &[A, B, C]);
+    cluster.run_until(30, has_new_leader);
+    cluster.run_until(100, |cluster| cluster.has_applied(A, position));
+}
+
+#[test]
+fn a_leader_whose_heartbeats_arrive_and_whose_entries_do_not_is_made_to() {
+    for seed in 0..100 {
+        let mut cluster = Cluster::new(seed, 3, &[A, B, C]);
+        // Either follower may have the longer log.
+        cluster.cuts.insert((A, B + seed as usize % 2));
+        cluster.commit(10);
+        cluster.cuts.clear();
+        cluster.lost_lane = Some(Lane::Data);
+        cluster.propose(A, 10);
+        // Whether it hears of that or not.
+        say_it_limps(&mut cluster, A, if seed % 4 < 2 { &[A, B, C] } else { &[B, C] });
+        cluster.run_until(250, has_new_leader);
+        cluster.lost_lane = None;
+        cluster.commit(10);
+    }
+}
+
+#[test]
+fn one_follower_alone_ousts_nobody() {
+    let mut cluster = Cluster::of_three();
+    let term = cluster.replica(A).term();
+    say_it_limps(&mut cluster, A, &[B]);
+    for _ in 0..50 {
+        cluster.commit(10);
+        cluster.run(100);
+    }
+    assert_eq!(cluster.leaders(), [(term, A)]);
+}
+
+#[test]
+fn a_leader_that_limps_goes_on_committing_if_nobody_can_take_over() {
+    let mut cluster = Cluster::of_three();
+    cluster.kill(C);
+    cluster.replica(B).leave();
+    say_it_limps(&mut cluster, A, &[A, B]);
+    let mut committed = 0;
+    for _ in 0..100 {
+        let position = cluster.propose(A, 10);
+        cluster.run(100);
+        committed += u32::from(position.is_some_and(|it| cluster.has_applied(A, it)));
+    }
+    assert!(committed > 75, "{committed}");
+}
+
+#[test]
+fn a_follower_that_limps_lets_the_other_lead() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 3, &[A, B, C]);
+        say_it_limps(&mut cluster, B, &[A, B, C]);
+        cluster.run(100);
+        cluster.kill(A);
+        cluster.run_until(100, |cluster| cluster.leader() == Some(C));
+    }
+}
