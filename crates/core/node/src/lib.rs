@@ -21,6 +21,7 @@
 //! | `catalog_copy` | this broker's copy of the catalog, and what it asks of it |
 //! | `planner` | where the catalog's leader wants everything to be |
 //! | `peer_table` | who is up, and who leads |
+//! | `health` | who limps, and who is fit to lead |
 //! | `advice`, `revival` | what to do about a log that has lost its majority, and doing it |
 //! | `bucket_check` | whether this broker's bucket is the cluster's |
 //! | `metrics` | what the operator is shown |
@@ -34,6 +35,7 @@ mod clean_stop;
 mod commits;
 mod context;
 mod format;
+mod health;
 mod interface;
 mod metrics;
 mod node;
@@ -53,6 +55,7 @@ pub use advice::{Advice, Holding, Remedy};
 pub use bucket_check::{BucketReport, BucketStanding};
 pub use catalog_copy::first_changes;
 pub use clean_stop::{NoProof, Proofs};
+pub use health::Health;
 pub use interface::config::NodeConfig;
 pub use interface::event::Event;
 pub use interface::job::{self, BlockingJob, BucketJob, Done};

@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 
+use weir_health::Activity;
 use weir_log::{Change, Checkpoint, Entry};
 use weir_raft::{DamageNews, Effect, Replica, WriteId};
 use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, Ticket};
@@ -15,6 +16,8 @@ use crate::{BlockingJob, BucketJob, Flush, FlushId, NodeMetrics, Outbox, PeerMes
 pub(crate) struct Output {
     pub outbox: Outbox,
     pub metrics: NodeMetrics,
+    /// Since the last probes were sent.
+    pub activity: Activity,
     /// What is written and sent may be of this cluster version, and of no later one.
     pub version: ClusterVersion,
     last_flush: FlushId,
@@ -127,7 +130,14 @@ impl Output {
         let Unflushed { log, write, asked, .. } =
             self.unflushed.pop_front_if(|write| write.flush <= through)?;
         self.metrics.log_write.record(now - asked, 1);
+        self.activity.wrote(now - asked);
         Some((log, write))
+    }
+
+    /// A write that has yet to end counts for as long as it has taken.
+    pub fn take_activity(&mut self, now: Moment) -> Activity {
+        self.unflushed.front().inspect(|write| self.activity.wrote(now - write.asked));
+        std::mem::take(&mut self.activity)
     }
 
     pub fn is_flushed(&self, flush: FlushId) -> bool {

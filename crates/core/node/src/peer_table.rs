@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use weir_types::{BrokerId, Incarnation, LogId, Moment};
 
-use crate::{BrokerReport, BucketStanding, Leader, LogReport};
+use crate::{BrokerReport, BucketStanding, Health, Leader, LogReport};
 
 pub(crate) const BROKER_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
 const DOWN_AFTER: Duration = Duration::from_millis(1500);
@@ -32,6 +32,7 @@ pub(crate) struct PeerTable {
     pub brokers: BTreeMap<BrokerId, BrokerReport>,
     /// See [`View::lingering`](crate::View::lingering).
     pub lingering: BTreeSet<BrokerId>,
+    pub health: Health,
     /// Something changed, so a new view should be published at once.
     pub has_news: bool,
     last_heard: BTreeMap<BrokerId, Moment>,
@@ -43,7 +44,9 @@ impl PeerTable {
         self.last_heard.insert(from, now);
         self.awaited_by.insert(from, heartbeat.awaited);
         self.lingering.remove(&from);
-        self.has_news |= self.brokers.insert(from, heartbeat.broker).is_none();
+        let known = self.brokers.get(&from);
+        self.has_news |= known.is_none_or(|known| known.suspects != heartbeat.broker.suspects);
+        self.brokers.insert(from, heartbeat.broker);
         self.forget_leader(from, |log| !heartbeat.leading.contains_key(&log));
         for (log, report) in heartbeat.leading {
             let known = self.logs.entry(log).or_default();

@@ -72,6 +72,7 @@ impl Acceptor {
 
         let acceptor = Arc::new(self);
         tokio::spawn(acceptor.clone().watch_evictions());
+        tokio::spawn(acceptor.clone().hang_up_when_told());
         for id in (0..).map(ConnectionId) {
             let Ok((stream, from)) = listener.accept().await else {
                 sleep(descriptors::ACCEPT_AGAIN_AFTER).await;
@@ -116,8 +117,19 @@ impl Acceptor {
     async fn admit(&self, mut arrival: Arrival<Socket>, id: ConnectionId, from: SocketAddr) {
         let slot = self.clients.take(id, arrival.user()).await;
         arrival.stream.tcp().last_heard = Some(slot.last_heard.clone());
+        arrival.stream.tcp().must_reset = Some(slot.must_reset.clone());
         let thread = &self.threads[id.0 as usize % self.threads.len()];
         let _ = thread.send(LoggedIn { arrival, from, slot }).await;
+    }
+
+    /// See [`Health::hang_ups`](weir_node::Health::hang_ups).
+    async fn hang_up_when_told(self: Arc<Self>) {
+        loop {
+            let done = self.node.view().health.hang_ups;
+            self.node.wait_for(|view| view.health.hang_ups > done).await;
+            tracing::info!("resets its clients' connections: it limps, and others have taken over");
+            self.clients.hang_up();
+        }
     }
 
     async fn watch_evictions(self: Arc<Self>) {

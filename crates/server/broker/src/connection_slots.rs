@@ -7,8 +7,8 @@
 //! Invariant: a connection's own thread takes no lock here. It only notes when it last heard anything.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, LazyLock, Mutex, Weak};
 use std::time::Duration;
 
@@ -42,11 +42,14 @@ struct Occupant {
     last_heard: LastHeard,
     /// Dropping this ends the connection.
     stay: oneshot::Sender<()>,
+    must_reset: Arc<AtomicBool>,
 }
 
 /// Counts toward the limit until it is dropped.
 pub(crate) struct ConnectionSlot {
     pub last_heard: LastHeard,
+    /// The socket is to be reset when it is dropped, not closed behind what it has yet to send.
+    pub must_reset: Arc<AtomicBool>,
     evicted: oneshot::Receiver<()>,
     _user: Arc<User>,
     _permit: OwnedSemaphorePermit,
@@ -82,9 +85,23 @@ impl ConnectionSlots {
         if self.is_over_half(known) {
             *largest_user = known.clone();
         }
-        let occupant = Occupant { user: known.clone(), last_heard: last_heard.clone(), stay };
+        let must_reset = Arc::<AtomicBool>::default();
+        let occupant = Occupant {
+            user: known.clone(),
+            last_heard: last_heard.clone(),
+            stay,
+            must_reset: must_reset.clone(),
+        };
         by_idleness.insert((last_heard.get(), id), occupant);
-        ConnectionSlot { last_heard, evicted, _user: user, _permit: permit }
+        ConnectionSlot { last_heard, must_reset, evicted, _user: user, _permit: permit }
+    }
+
+    /// Resets every connection.
+    pub fn hang_up(&self) {
+        let mut occupants = self.occupants.lock().expect("nothing panics while it is locked");
+        for occupant in std::mem::take(&mut occupants.by_idleness).into_values() {
+            occupant.must_reset.store(true, Relaxed);
+        }
     }
 
     fn is_over_half(&self, user: &Weak<User>) -> bool {

@@ -7,7 +7,10 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -26,6 +29,7 @@ pub(crate) struct Tcp {
     watched: Option<TcpStream>,
     unwatched: Option<std::net::TcpStream>,
     pub last_heard: Option<LastHeard>,
+    pub must_reset: Option<Arc<AtomicBool>>,
 }
 
 impl Socket {
@@ -39,7 +43,7 @@ impl Socket {
 
 impl Tcp {
     pub fn new(stream: TcpStream) -> Self {
-        Self { watched: Some(stream), unwatched: None, last_heard: None }
+        Self { watched: Some(stream), unwatched: None, last_heard: None, must_reset: None }
     }
 
     /// The next thread to use it will watch it.
@@ -56,6 +60,17 @@ impl Tcp {
             self.watched = self.unwatched.take().map(TcpStream::from_std).transpose()?;
         }
         self.watched.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl Drop for Tcp {
+    fn drop(&mut self) {
+        if self.must_reset.as_ref().is_some_and(|it| it.load(Ordering::Relaxed))
+            && let Some(stream) = &self.watched
+        {
+            // If this fails the socket is closed in the usual way.
+            let _ = socket2::SockRef::from(stream).set_linger(Some(Duration::ZERO));
+        }
     }
 }
 

@@ -132,6 +132,7 @@ fn start(me: BrokerId, boot_id: BootId, founding: Option<Founding>) -> (Node, Lo
         log_capacity: CAPACITY,
         seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
         timing: Timing::default(),
+        tolerated_delay: Duration::from_millis(10),
         plan: PlanRules::default(),
         group_expiry: weir_node::ExpiryRules::default(),
         entry_pace: Duration::ZERO,

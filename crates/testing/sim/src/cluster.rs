@@ -95,6 +95,8 @@ impl Cluster {
             process.is_some_and(|process| has_rejoined(process.id, &process.node_client.view()))
                 && catalog.brokers().contains_key(&machine.id)
                 && !catalog.is_draining(machine.id)
+                // The planner might replace it at any moment.
+                && self.serving().all(|it| !it.node_client.view().health.limps(machine.id))
         };
         self.duplicate.borrow().is_none()
             && self.machines.iter().all(is_well)

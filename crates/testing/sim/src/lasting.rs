@@ -80,7 +80,7 @@ impl Illness {
                 strike.sever(|from, to| pair.contains(&from) && pair.contains(&to));
             }
             Self::Paused => strike.machine.process().iter().for_each(|process| process.pause()),
-            Self::Stuttering => strike.stutter(),
+            Self::Stuttering => strike.stutter(190, 10),
             Self::DiskStalled => strike.machine.stalled_until.set(Instant::now() + strike.lasts),
             Self::DiskFull => strike.machine.disk.set_full(true),
             Self::WrongBucket => strike.give_the_wrong_bucket(),
@@ -104,12 +104,7 @@ pub async fn endure(world: &Rc<World>, illness: Illness) {
     }
     wait_for_leaders_to_rest(world, ill).await;
     demand_progress(world).await;
-    // One that stutters is never silent for a timeout, so it may go on leading the catalog. Seals
-    // then take 200 ms each, and a full log slows its producers to that rate without emptying.
-    // It must still empty once they hold off.
-    world.clients_hold_off.set(illness == Illness::Stuttering);
     storm::catch_up(world).await;
-    world.clients_hold_off.set(false);
     world.counts.borrow_mut().illnesses_endured += 1;
     faults::calm(world);
 }
@@ -203,16 +198,18 @@ impl Strike<'_> {
         cuts.values_mut().for_each(|cut| cut.holds_messages = false);
     }
 
-    pub fn stutter(self) {
-        stutter_until(self.world, self.machine, Instant::now() + self.lasts);
+    pub fn stutter(self, stops_ms: u64, runs_ms: u64) {
+        let rhythm = [stops_ms, runs_ms].map(Duration::from_millis);
+        stutter_until(self.world, self.machine, rhythm, Instant::now() + self.lasts);
     }
 }
 
-fn stutter_until(world: &Rc<World>, machine: Rc<Machine>, end: Instant) {
+fn stutter_until(world: &Rc<World>, machine: Rc<Machine>, rhythm: [Duration; 2], end: Instant) {
     let Some(process) = machine.process().filter(|_| Instant::now() < end) else { return };
+    let [stops, runs] = rhythm;
     process.pause();
-    world.after(Duration::from_millis(190), move |world| {
+    world.after(stops, move |world| {
         process.resume();
-        world.after(Duration::from_millis(10), move |world| stutter_until(world, machine, end));
+        world.after(runs, move |world| stutter_until(world, machine, rhythm, end));
     });
 }

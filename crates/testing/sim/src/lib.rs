@@ -21,6 +21,7 @@ mod full_disks;
 mod harm;
 mod identity;
 mod lasting;
+mod limping;
 mod lost_majority;
 mod machine;
 mod maintenance;
@@ -39,6 +40,7 @@ mod wrong_bucket;
 
 pub use faults::Fault;
 pub use lasting::Illness;
+pub use limping::Limp;
 pub use lost_majority::Fate;
 pub use plan::{Act, Plan};
 pub use run::{Run, run, run_many};

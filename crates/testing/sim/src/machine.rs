@@ -15,6 +15,7 @@ use weir_wal::{DiskImage, Log, LogConfig, LogError, MemoryDisk};
 
 use crate::bucket::WatchedBucket;
 use crate::cluster::Cluster;
+use crate::limping::Limping;
 use crate::network::Inbound;
 use crate::process::Process;
 use crate::world::World;
@@ -31,6 +32,7 @@ pub struct Machine {
     /// What a rollback goes back to.
     pub backups: RefCell<Vec<DiskImage>>,
     pub stalled_until: Cell<Instant>,
+    pub limping: Cell<Option<Limping>>,
     /// The write at which the process dies is cut short by a power loss.
     pub is_losing_power: Cell<bool>,
     /// Or has yet to have any. Only such a log may fail for want of space.
@@ -54,6 +56,7 @@ impl Machine {
             is_scrapped: Cell::new(false),
             backups: RefCell::default(),
             stalled_until: Cell::new(Instant::now()),
+            limping: Cell::default(),
             is_losing_power: Cell::new(false),
             wall_skew_ms: Arc::default(),
             wrong_bucket: RefCell::default(),

@@ -41,6 +41,9 @@ struct Plans {
     /// Ends every run with a broker that falls ill for good
     #[arg(long)]
     lasting: bool,
+    /// Adds machines that are slow without being silent
+    #[arg(long)]
+    limping: bool,
     /// Loses the catalog's majority in every run, and perhaps twice
     #[arg(long)]
     survivors: bool,
@@ -55,6 +58,7 @@ impl Plans {
         let plan = if self.survivors { plan.with_survivors() } else { plan };
         let plan = if self.rotting { plan.rotting() } else { plan };
         let plan = if self.lasting { plan.lasting() } else { plan };
+        let plan = if self.limping { plan.limping() } else { plan };
         if self.lopsided { plan.lopsided() } else { plan }
     }
 }

@@ -44,7 +44,8 @@ pub struct Cut {
 pub struct Inbound(BTreeMap<(Instant, u64), (BrokerId, Bytes)>);
 
 impl Network {
-    pub fn send(&self, world: &World, from: BrokerId, to: &Machine, message: PeerMessage) {
+    pub fn send(&self, world: &World, sender: &Machine, to: &Machine, message: PeerMessage) {
+        let (from, lane) = (sender.id, message.lane());
         world.note(format_args!("{from} > {} {message:?}", to.id));
         let mut parts = Vec::new();
         message.encode(&mut parts);
@@ -57,6 +58,7 @@ impl Network {
             Some(_) => return,
             None => now,
         };
+        let Some(limp) = sender.delay_to(world, to, lane, bytes.len()) else { return };
         let copies =
             if dice.chance(weather.loss) { 0 } else { 1 + u8::from(dice.chance(weather.repeat)) };
         for copy in 0..copies {
@@ -65,7 +67,7 @@ impl Network {
                 false => Duration::ZERO,
             };
             self.sent.update(|sent| sent + 1);
-            let place = (leaves + world.plan.network_latency + delay, self.sent.get());
+            let place = (leaves + world.plan.network_latency + limp + delay, self.sent.get());
             to.inbound.borrow_mut().0.insert(place, (from, bytes.clone()));
         }
         to.process().inspect(|process| process.node_client.work.notify_one());

@@ -9,7 +9,7 @@ use weir_node::{ExpiryRules, PlanRules, SealRules};
 use weir_types::BrokerId;
 
 use crate::dice::Dice;
-use crate::{Fate, Fault, Illness};
+use crate::{Fate, Fault, Illness, Limp};
 
 /// It repairs and balances within the few seconds that a run lasts.
 const HASTY_PLANNER: PlanRules = PlanRules {
@@ -75,6 +75,8 @@ pub enum Act {
     Recover,
     /// One broker falls ill for good, and the others must do all the work without it.
     Endure(Illness),
+    /// One broker limps until the others have taken over all that it led.
+    Outlast(Limp),
     /// Something else takes all the free space of every disk, until faults end.
     FillTheDisks,
     /// Faults end, but every disk is full, and the cluster must work all the same.
@@ -192,6 +194,16 @@ impl Plan {
         let dice = Dice::new(self.seed.rotate_left(32) ^ 3);
         let illness = Act::Endure(dice.pick(&Illness::ALL));
         self.acts.push(if dice.chance(0.8) { illness } else { Act::NeedAFullVoter });
+        self
+    }
+
+    /// The same plan with machines that limp: half of its faults, and one more at its end.
+    pub fn limping(mut self) -> Self {
+        let dice = Dice::new(self.seed.rotate_left(32) ^ 9);
+        self.faults.extend(vec![Fault::Limp; self.faults.len()]);
+        // A machine limps only beside quicker ones.
+        self.longest_fsync_ms = self.longest_fsync_ms.min(4);
+        self.acts.push(Act::Outlast(dice.pick(&Limp::ALL)));
         self
     }
 

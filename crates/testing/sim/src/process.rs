@@ -88,6 +88,7 @@ impl Process {
             scrub_rate: world.plan.scrub_rate,
             seal: world.plan.seal,
             timing: Timing::default(),
+            tolerated_delay: Duration::from_millis(10),
             plan: world.plan.planner,
             group_expiry: world.plan.group_expiry,
             entry_pace: world.dice.millis(0..=2),
@@ -233,7 +234,7 @@ impl Threads {
         }
         for (to, message) in outbox.messages.drain(..) {
             if let Some(to) = cluster.route(machine, to) {
-                cluster.network.send(world, machine.id, &to, message);
+                cluster.network.send(world, machine, &to, message);
             }
         }
         if let Some(view) = outbox.view.take() {
@@ -321,7 +322,8 @@ impl Threads {
         while self.machine.stalled_until.get() > Instant::now() {
             sleep_until(self.machine.stalled_until.get().min(Instant::now() + STALL_STEP)).await;
         }
-        sleep(self.world.dice.millis(0..=self.world.plan.longest_fsync_ms)).await;
+        let usual = self.world.dice.millis(0..=self.world.plan.longest_fsync_ms);
+        sleep(usual + self.machine.disk_delay()).await;
     }
 }
 

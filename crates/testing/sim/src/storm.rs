@@ -13,8 +13,8 @@ use crate::bucket::healthy;
 use crate::cluster::Cluster;
 use crate::world::World;
 use crate::{
-    Act, Fault, audit, clients, disaster, faults, full_disks, lasting, lost_majority, operator,
-    reshaping, rot,
+    Act, Fault, audit, clients, disaster, faults, full_disks, lasting, limping, lost_majority,
+    operator, reshaping, rot,
 };
 
 pub async fn play(world: Rc<World>) {
@@ -39,6 +39,7 @@ pub async fn play(world: Rc<World>) {
             Act::LoseTheBucket => world.bucket.store.set_faults(Faults { down: true, ..healthy() }),
             Act::Recover => recover(&world).await,
             Act::Endure(illness) => lasting::endure(&world, illness).await,
+            Act::Outlast(limp) => limping::outlast(&world, limp).await,
             Act::FillTheDisks => full_disks::fill_all(&world),
             Act::DrainOnFullDisks => full_disks::drain(&world).await,
             Act::NeedAFullVoter => full_disks::need_a_full_voter(&world, None).await,

@@ -35,8 +35,6 @@ pub struct World {
     pub drains: Rc<RefCell<Drains>>,
     /// Clients finish what they are doing, and start nothing new.
     pub is_closing: Cell<bool>,
-    /// Likewise, but only for now.
-    pub clients_hold_off: Cell<bool>,
     /// How often all faults have been called off. A fault that ends later undoes nothing.
     calms: Cell<u64>,
     hash: RefCell<FxHasher>,
@@ -65,6 +63,7 @@ pub struct Counts {
     pub partitions_moved: u64,
     pub brokers_replaced: u64,
     pub illnesses_endured: u64,
+    pub limps_outlasted: u64,
     pub acknowledged: u64,
     pub refused_as_full: u64,
     /// Batches that were acknowledged only after five later ones of the same producer.
@@ -92,7 +91,6 @@ impl World {
             counts: RefCell::default(),
             drains: Rc::default(),
             is_closing: Cell::new(false),
-            clients_hold_off: Cell::new(false),
             calms: Cell::new(0),
             hash: RefCell::default(),
             is_traced,
@@ -194,6 +192,7 @@ impl AddAssign for Counts {
         self.partitions_moved += more.partitions_moved;
         self.brokers_replaced += more.brokers_replaced;
         self.illnesses_endured += more.illnesses_endured;
+        self.limps_outlasted += more.limps_outlasted;
         self.acknowledged += more.acknowledged;
         self.refused_as_full += more.refused_as_full;
         self.late_retries += more.late_retries;

@@ -53,6 +53,24 @@ fn every_promise_holds_when_one_broker_has_a_smaller_log() {
 }
 
 #[test]
+fn every_promise_holds_while_machines_limp() {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    let threads = available_parallelism().map_or(1, usize::from);
+    run_many(
+        0..SEEDS / 8,
+        threads,
+        |seed| Plan::of(seed).limping(),
+        |run| {
+            counts += run.counts;
+            failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+        },
+    );
+    let failures = failures.join("\n");
+    assert!(failures.is_empty(), "`weir-sim replay --limping SEED` shows each:\n{failures}");
+    assert_eq!(counts.limps_outlasted, SEEDS / 8);
+}
+
+#[test]
 fn an_operator_who_follows_the_advice_loses_nothing_that_a_survivor_had() {
     let (mut failures, mut counts) = (Vec::new(), Counts::default());
     let threads = available_parallelism().map_or(1, usize::from);

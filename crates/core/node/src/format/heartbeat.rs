@@ -10,6 +10,7 @@ use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{PartitionId, format_as_enum};
 
 use super::each;
+use super::probe::{suspects_from_proto, suspects_to_proto};
 use crate::bucket_check::jobs::Marker;
 use crate::bucket_check::{BucketReport, Question};
 use crate::peer_table::BrokerHeartbeat;
@@ -133,6 +134,7 @@ impl Format for BrokerReport {
             troubles,
             holdings,
             reviving,
+            suspects,
         } = self;
         let holdings =
             holdings.iter().map(|(log, Holding { remains, unsealed_bytes })| proto::Holding {
@@ -153,6 +155,7 @@ impl Format for BrokerReport {
             troubles: troubles.clone(),
             holdings: holdings.collect(),
             reviving: reviving.collect(),
+            suspects: suspects_to_proto(suspects),
         }
     }
 
@@ -166,6 +169,7 @@ impl Format for BrokerReport {
             troubles: proto.troubles,
             holdings: each(proto.holdings, |it| Ok((required(it.log)?, holding_from_proto(it)?)))?,
             reviving: each(proto.reviving, |it| Ok((required(it.log)?, it.obstacle)))?,
+            suspects: suspects_from_proto(proto.suspects)?,
         })
     }
 }

@@ -1,6 +1,7 @@
 //! Converts peers' messages and the catalog's entries to and from their messages in `node.proto`.
 
 mod heartbeat;
+mod probe;
 #[cfg(test)]
 mod samples;
 
@@ -63,6 +64,8 @@ impl PeerMessage {
                 Body::AskEnds(required(log)?, request)
             }
             Some(Kind::BoundsResponse(response)) => Body::Ends(live(response)?),
+            Some(Kind::Probe(it)) => Body::Probe(probe::probe_from_proto(it)),
+            Some(Kind::ProbeAnswer(it)) => Body::ProbeAnswer(probe::answer_from_proto(it)),
             None => Body::Unread,
         };
         Ok(Self { version, body })
@@ -85,6 +88,8 @@ fn head_of(body: &Body) -> Kind {
             })
         }
         Body::Ends(response) => Kind::BoundsResponse(response.to_proto()),
+        Body::Probe(it) => Kind::Probe(probe::probe_to_proto(*it)),
+        Body::ProbeAnswer(it) => Kind::ProbeAnswer(probe::answer_to_proto(*it)),
         Body::Unread => unreachable!("it is only ever received"),
     }
 }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use prost::Message as _;
 use weir_catalog::Command;
+use weir_health::{Probe, ProbeAnswer, ProbeSize, Symptom, Vitals};
 use weir_log::Standing;
 use weir_proto::node as proto;
 use weir_raft::{Effect, Remains, Replica, ReplicaConfig, Timing};
@@ -53,6 +54,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         troubles: vec!["disk: it has 0 MiB free".into()],
         holdings: [(LOG, Holding { remains, unsealed_bytes: 5000 })].into(),
         reviving: [(LogId::Catalog, None), (LOG, Some("the bucket is down".into()))].into(),
+        suspects: [(BrokerId(2), Symptom::SlowDisk)].into(),
     };
     let report = LogReport {
         leader: Some(BrokerId(1)),
@@ -121,6 +123,12 @@ fn every_message_encodes_as_its_sample_does() {
     let bounds = vec![(PARTITION, Offset(10), Offset(2000))];
     let response = EndsResponse { id, bounds, is_complete: true, is_read_only: true };
     check_frame("bounds-response", Body::Ends(response));
+
+    check_frame("probe", Body::Probe(Probe { size: ProbeSize::Small, number: 7 }));
+    let probe = Probe { size: ProbeSize::Large, number: 8 };
+    let [write, pause] = [1500, 80_000].map(std::time::Duration::from_micros);
+    let vitals = Vitals { write, pause, surge: 60_000_000, is_strained: true };
+    check_frame("probe-answer", Body::ProbeAnswer(ProbeAnswer { probe, vitals }));
 
     check_frame("broker-heartbeat", Body::Heartbeat(heartbeat(BucketStanding::Confirmed)));
 }

@@ -21,6 +21,8 @@ pub struct NodeConfig {
     pub scrub_rate: u64,
     pub seal: SealRules,
     pub timing: Timing,
+    /// A peer that takes no longer over a round trip and a write never limps, however quick the rest.
+    pub tolerated_delay: Duration,
     pub plan: PlanRules,
     pub group_expiry: ExpiryRules,
     /// A busy shard proposes an entry at most this often. An idle one does not wait.

@@ -2,6 +2,7 @@
 //!
 //! The transport may drop, delay, repeat and reorder these. It adds the length and the checksum.
 
+use weir_health::{Probe, ProbeAnswer, ProbeSize};
 use weir_raft::{Lane, Message};
 use weir_types::{ClusterVersion, Incarnation, LogId};
 
@@ -24,6 +25,8 @@ pub(crate) enum Body {
     Ends(EndsResponse),
     Heartbeat(BrokerHeartbeat),
     Propose(Forwarded),
+    Probe(Probe),
+    ProbeAnswer(ProbeAnswer),
     /// It is of a version or a kind that this build does not know.
     Unread,
 }
@@ -35,6 +38,10 @@ impl PeerMessage {
             Body::Heartbeat(_) | Body::Unread => Lane::Control,
             Body::AskEnds(..) | Body::Ends(_) => Lane::Data,
             Body::Propose(_) => Lane::Data,
+            Body::Probe(probe) | Body::ProbeAnswer(ProbeAnswer { probe, .. }) => match probe.size {
+                ProbeSize::Small => Lane::Control,
+                ProbeSize::Large => Lane::Data,
+            },
         }
     }
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use weir_catalog::Catalog;
+use weir_health::Suspects;
 use weir_log::Membership;
 use weir_raft::Replica;
 use weir_types::{
@@ -14,7 +15,7 @@ use weir_types::{
     ShardId, Term,
 };
 
-use crate::{BucketReport, BucketStanding, Holding, Traffic};
+use crate::{BucketReport, BucketStanding, Health, Holding, Traffic};
 
 #[derive(Clone)]
 pub struct View {
@@ -36,6 +37,7 @@ pub struct View {
     /// before they have connected to another broker. A silent broker does not linger, because
     /// trying it would cost a client a timeout.
     pub lingering: BTreeSet<BrokerId>,
+    pub health: Health,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +81,7 @@ pub struct BrokerReport {
     pub holdings: BTreeMap<LogId, Holding>,
     /// The logs that it is reviving, each with what holds that up, if anything does.
     pub reviving: BTreeMap<LogId, Option<String>>,
+    pub suspects: Suspects,
 }
 
 impl LogReport {

@@ -37,6 +37,18 @@ impl Node {
         self.scrub(now);
     }
 
+    /// Probes its peers, and passes the verdicts on to its replicas.
+    pub(super) fn watch_health(&mut self, now: Moment) {
+        if now < self.health.next_wake() && !self.peer_table.has_news {
+            return;
+        }
+        self.health.probe(now, &self.copy.catalog, &self.peer_table, &mut self.out);
+        let health = self.health.judge(now, &self.copy.catalog, &self.peer_table);
+        self.replicas().for_each(|(log, replica)| replica.set_limping(health.limping_in(log)));
+        self.peer_table.has_news |= health != self.peer_table.health;
+        self.peer_table.health = health;
+    }
+
     fn scrub(&mut self, now: Moment) {
         let shards = self.replica_manager.replicas.values().map(|replica| replica.log());
         self.scrubber.poll(now, shards.chain([LogId::Catalog]), &mut self.out);

@@ -22,6 +22,7 @@ use crate::catalog_copy::proposals::Purpose;
 use crate::catalog_copy::{CatalogCopy, Settled};
 use crate::commits::Commits;
 use crate::context::Context;
+use crate::health::HealthMonitor;
 use crate::interface::message::Body;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
@@ -41,6 +42,7 @@ pub struct Node {
     replica_manager: ReplicaManager,
     quotas: Quotas,
     peer_table: PeerTable,
+    health: HealthMonitor,
     bucket_check: BucketCheck,
     produces: Produces,
     reads: Reads,
@@ -81,6 +83,7 @@ impl Node {
             replica_manager: ReplicaManager::open(now, &config, recovered, &mut out),
             quotas: Quotas::new(config.log_capacity),
             peer_table: PeerTable::default(),
+            health: HealthMonitor::new(now, &config),
             bucket_check: BucketCheck::new(config.me, config.boot_id),
             scrubber: Scrubber::new(now, config.scrub_rate),
             produces: Produces::default(),
@@ -129,6 +132,7 @@ impl Node {
             }
             Event::PeerClosed(peer) => {
                 self.peer_table.socket_closed(peer);
+                self.health.detector.on_peer_closed(peer);
                 self.replicas().for_each(|(_, replica)| replica.peer_closed(now, peer));
             }
             Event::Flushed(through) => {
@@ -184,6 +188,7 @@ impl Node {
         if self.copy.has_news || now >= self.housekeeping_at {
             self.housekeeping(now);
         }
+        self.watch_health(now);
         self.poll_commits(now);
         let (manager, mut cx) = self.manager_and_context(now);
         manager.replicas.values_mut().for_each(|replica| replica.poll(&mut cx));
@@ -203,7 +208,12 @@ impl Node {
             return Moment::NEVER;
         }
         let replicas = self.replica_manager.replicas.values().map(|replica| replica.next_wake(now));
-        let own = [self.housekeeping_at, self.reads.next_wake(), self.copy.replica.next_wake()];
+        let own = [
+            self.housekeeping_at,
+            self.health.next_wake(),
+            self.reads.next_wake(),
+            self.copy.replica.next_wake(),
+        ];
         replicas.chain(own).chain([self.commits.next_wake()]).min().unwrap_or(Moment::NEVER)
     }
 
@@ -238,6 +248,10 @@ impl Node {
             }
             Body::Ends(response) => self.commits.answered(now, response),
             Body::Propose(forwarded) => self.copy.take(forwarded),
+            Body::Probe(probe) => {
+                self.out.send(from, Body::ProbeAnswer(self.health.detector.answer(probe)));
+            }
+            Body::ProbeAnswer(answer) => self.health.detector.on_answer(now, from, answer),
             Body::Unread => {}
         }
     }

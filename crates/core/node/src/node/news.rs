@@ -16,6 +16,7 @@ impl Node {
         let announced = leader.filter(|it| it.broker == self.config.me).map(|it| it.term);
         let mut is_due = now >= self.announce_at || announced != self.copy.leading;
         is_due |= std::mem::take(&mut self.bucket_check.has_news);
+        is_due |= std::mem::take(&mut self.health.has_news);
         for replica in self.replica_manager.replicas.values_mut() {
             is_due |= std::mem::take(&mut replica.has_news);
         }
@@ -39,6 +40,7 @@ impl Node {
             logs: self.peer_table.logs.clone(),
             brokers: self.peer_table.brokers.clone(),
             lingering: self.peer_table.lingering.clone(),
+            health: self.peer_table.health.clone(),
         }
     }
 
@@ -54,6 +56,7 @@ impl Node {
                 troubles: self.troubles(),
                 holdings: self.holdings(),
                 reviving: self.revivals.under_way(),
+                suspects: self.health.detector.suspects(),
             },
             incarnation: self.copy.incarnation(),
             leading: self.reports(now),

@@ -30,7 +30,7 @@ const STEADY_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug)]
 pub struct PlanRules {
-    /// How long a broker is gone before its replicas are rebuilt elsewhere.
+    /// How long a broker is gone, or limps, before its replicas are rebuilt elsewhere.
     pub repair_after: Duration,
     pub moves_partitions: bool,
     /// How long a broker carries too much before partitions are moved.
@@ -63,10 +63,10 @@ pub(crate) struct Planner {
 
 /// The registered brokers, by what they are good for.
 #[derive(Default)]
-struct Health {
-    /// Ready and not draining: it can be given a replica that must go somewhere.
+struct BrokerStates {
+    /// Ready, and neither limping nor draining: it can be given a replica that must go somewhere.
     fit: BTreeSet<BrokerId>,
-    /// Not ready for `repair_after`.
+    /// Not ready, or limping, for `repair_after`.
     gone: BTreeSet<BrokerId>,
     /// Some broker has lately come or gone, so what looks uneven now may soon look otherwise.
     is_unsteady: bool,
@@ -115,9 +115,9 @@ impl Planner {
         steps
     }
 
-    fn health(&mut self, now: Moment, view: &View) -> Health {
+    fn health(&mut self, now: Moment, view: &View) -> BrokerStates {
         let catalog = &view.catalog;
-        let mut health = Health::default();
+        let mut health = BrokerStates::default();
         self.readiness.retain(|broker, _| catalog.brokers().contains_key(broker));
         for &broker in catalog.brokers().keys() {
             let is_ready = view.brokers.get(&broker).is_some_and(|report| report.ready);
@@ -127,7 +127,12 @@ impl Planner {
                 *since = now;
             }
             let age = now - *since;
-            if is_ready {
+            health.is_unsteady |= !view.health.is_fit_to_lead(broker) && view.is_up(broker);
+            if let Some(limping_for) = view.health.limping_for(now, broker) {
+                if limping_for >= self.rules.repair_after {
+                    health.gone.insert(broker);
+                }
+            } else if is_ready {
                 if !catalog.is_draining(broker) {
                     health.fit.insert(broker);
                 }

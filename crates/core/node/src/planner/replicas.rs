@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_catalog::Command;
 use weir_types::{BrokerId, LogId};
 
-use super::Health;
+use super::BrokerStates;
 use crate::{LogReport, View};
 
 /// Each copies the unsealed tail of a shard, beside the live traffic.
@@ -23,7 +23,7 @@ const SPREAD_BELOW_FULLNESS: f32 = 0.5;
 pub(super) struct Layout<'a> {
     pub steps: Vec<Command>,
     view: &'a View,
-    health: &'a Health,
+    health: &'a BrokerStates,
     /// Those that have a leader. The others have no majority, and could not change anyway.
     logs: Vec<PlannedLog<'a>>,
     /// How many shard replicas each broker should have.
@@ -48,7 +48,7 @@ impl PlannedLog<'_> {
 }
 
 impl<'a> Layout<'a> {
-    pub fn of(view: &'a View, health: &'a Health) -> Self {
+    pub fn of(view: &'a View, health: &'a BrokerStates) -> Self {
         let catalog = &view.catalog;
         let replicas = catalog.founding().replicas.into();
         let shards = catalog.shards().iter().map(|(&id, info)| {
@@ -108,8 +108,10 @@ impl<'a> Layout<'a> {
     /// One of the log's brokers that is gone, or else one that is draining.
     fn must_leave(&self, log: &PlannedLog) -> Option<BrokerId> {
         // The log's own leader must miss the broker too: only our link to it may be broken.
-        let is_lost =
-            |it: &BrokerId| self.health.gone.contains(it) && !log.report.in_sync.contains(it);
+        let is_missed = |it: &BrokerId| !log.report.in_sync.contains(it);
+        let is_lost = |it: &BrokerId| {
+            self.health.gone.contains(it) && (is_missed(it) || self.view.health.limps(*it))
+        };
         let is_draining = |it: &BrokerId| self.view.catalog.is_draining(*it);
         let members = || log.wanted.iter().copied();
         members().find(is_lost).or_else(|| members().find(is_draining))

@@ -1,8 +1,9 @@
 use weir_catalog::{BrokerInfo, Catalog, Founding};
+use weir_health::{Condition, Symptom};
 use weir_types::{ClusterId, ClusterVersion, LogId, PartitionId, ShardId, TopicId};
 
 use super::*;
-use crate::{BrokerReport, LogReport, Traffic};
+use crate::{BrokerReport, Health, LogReport, Traffic};
 
 const REPAIR_AFTER: u64 = 60;
 const BALANCE_AFTER: u64 = 120;
@@ -15,6 +16,7 @@ struct Stage {
     down: BTreeSet<u16>,
     /// Up, and heard by everyone but the planner.
     unheard: BTreeSet<u16>,
+    health: Health,
     /// Each partition's shard and rate. Moves take effect here.
     partitions: Vec<(ShardId, u64)>,
 }
@@ -34,8 +36,8 @@ impl Stage {
             ..PlanRules::default()
         };
         let (catalog, planner) = (Catalog::found(founding), Planner::new(BrokerId(0), rules));
-        let (now, down, unheard, partitions) = Default::default();
-        let mut stage = Self { catalog, planner, now, down, unheard, partitions };
+        let (now, down, unheard, health, partitions) = Default::default();
+        let mut stage = Self { catalog, planner, now, down, unheard, health, partitions };
         (0..brokers).for_each(|broker| stage.join(broker, broker % racks));
         stage
     }
@@ -71,6 +73,7 @@ impl Stage {
         let heard = self.catalog.brokers().keys().filter(is_heard);
         let ready = || BrokerReport { ready: true, ..BrokerReport::default() };
         View {
+            health: self.health.clone(),
             superseded: false,
             too_old_for: None,
             awaits_clean_stop: false,
@@ -158,6 +161,23 @@ fn a_cluster_as_it_was_founded_is_left_alone() {
     for (brokers, racks, shards) in [(1, 1, 4), (3, 1, 3), (5, 1, 7), (9, 3, 10), (90, 3, 100)] {
         assert!(Stage::new(brokers, racks, shards).run(10).is_empty(), "{brokers} brokers");
     }
+}
+
+#[test]
+fn a_broker_that_limps_for_long_is_replaced_and_gets_nothing_back_in_quarantine() {
+    let (mut stage, ill) = (Stage::new(9, 3, 10), BrokerId(1));
+    let condition = Condition { symptom: Some(Symptom::SlowDisk), since: stage.now };
+    stage.health.unfit.insert(ill, condition);
+    assert!(stage.run(REPAIR_AFTER - 1).is_empty());
+    stage.run(10);
+    stage.assert_whole(3);
+    assert!(!stage.catalog.relies_on(ill));
+
+    stage.health.unfit.insert(ill, Condition { symptom: None, ..condition });
+    assert!(stage.run(100).is_empty());
+    stage.health.unfit.clear();
+    stage.run(30);
+    stage.assert_even(3);
 }
 
 #[test]

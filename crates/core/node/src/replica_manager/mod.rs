@@ -24,6 +24,8 @@ use crate::{BucketStanding, NodeConfig, quotas};
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
 const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
+/// Brokers that start together become ready within this of each other.
+const BECOMES_READY_WITHIN: Duration = Duration::from_millis(500);
 /// Each new leader reads a range back from its disk, so shards are handed back one at a time.
 const BETWEEN_LEADERSHIP_TRANSFERS: Duration = Duration::from_secs(1);
 
@@ -95,8 +97,12 @@ impl ReplicaManager {
             if let Some(preferred) = ready_preferred_leader(cx, replica) {
                 replica.raft.transfer_leadership(Some(preferred), why);
             }
-            // This does nothing if the leadership transfer above has begun.
-            replica.raft.transfer_leadership(None, why);
+            // This does nothing if the transfer above has begun.
+            if why == TransferReason::Stopping {
+                replica.raft.transfer_leadership(None, why);
+            } else if let Some(voter) = ready_stand_in(cx, replica) {
+                replica.raft.transfer_leadership(Some(voter), why);
+            }
         }
     }
 
@@ -240,12 +246,23 @@ fn ready_preferred_leader(cx: &Context, replica: &ShardReplica) -> Option<Broker
     let preferred = *cx.catalog.shards().get(&replica.id)?.replicas.first()?;
     let is_ready = preferred != cx.config.me
         && cx.peer_table.is_ready(preferred)
+        && cx.peer_table.health.is_fit_to_lead(preferred)
         && (cx.peer_table.reaches_catalog(preferred)
             || !cx.peer_table.reaches_catalog(cx.config.me))
         && cx.peer_table.bucket_standing(preferred) != BucketStanding::Checking
         && replica.raft.is_fit_to_lead(preferred, cx.now)
         && !replica.raft.has_a_shorter_disk(preferred);
     is_ready.then_some(preferred)
+}
+
+/// A voter that can answer clients, for a leader that cannot. When all brokers have just started,
+/// the lead would otherwise go round among them as fast as they can vote.
+fn ready_stand_in(cx: &Context, replica: &ShardReplica) -> Option<BrokerId> {
+    replica.leading_since().filter(|&since| cx.now - since >= BECOMES_READY_WITHIN)?;
+    let is_ready = |&voter: &BrokerId| {
+        cx.peer_table.is_ready(voter) && replica.raft.is_fit_to_lead(voter, cx.now)
+    };
+    replica.raft.in_sync(cx.now).into_iter().find(is_ready)
 }
 
 /// A broker that lost its disk while a shard was moving away from it may still be a voter there.

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use weir_types::Position;
+use weir_types::{Moment, Position};
 
 use crate::Refusal;
 use crate::context::Context;
@@ -33,6 +33,11 @@ impl InFlight {
         self.0.iter().map(|own| own.bytes).sum()
     }
 
+    /// When its oldest batch arrived.
+    pub fn waits_since(&self) -> Option<Moment> {
+        self.0.front().map(|own| own.proposed.since)
+    }
+
     pub fn push(&mut self, own: OwnEntry) {
         assert!(
             self.0.back().is_none_or(|last| last.position < own.position),
@@ -51,6 +56,7 @@ impl InFlight {
             return Vec::new();
         };
         cx.out.metrics.committed(cx.now, own.proposed, own.slots.len(), own.bytes);
+        cx.out.activity.committed(cx.now - own.proposed.since, own.bytes);
         own.slots
     }
 

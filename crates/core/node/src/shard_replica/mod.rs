@@ -149,6 +149,7 @@ impl ShardReplica {
             self.apply_committed(cx);
         }
         self.refuse_the_overdue(cx);
+        self.in_flight.waits_since().inspect(|&since| cx.out.activity.waited(cx.now - since));
     }
 
     pub fn next_wake(&self, now: Moment) -> Moment {

@@ -99,6 +99,7 @@ impl Broker {
             log_capacity: CAPACITY,
             seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
             timing: Timing::default(),
+            tolerated_delay: Duration::from_millis(10),
             plan: weir_node::PlanRules::default(),
             group_expiry: ExpiryRules::default(),
             entry_pace: Duration::ZERO,

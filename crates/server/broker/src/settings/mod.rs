@@ -100,7 +100,7 @@ pub struct Cold {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RepairSettings {
-    /// How long a broker is gone before its replicas are rebuilt elsewhere.
+    /// How long a broker is gone, or limps, before its replicas are rebuilt elsewhere.
     #[serde(with = "humantime_serde")]
     pub after: Duration,
 }
@@ -158,6 +158,10 @@ pub struct Tuning {
     /// them stretch it, up to four times.
     #[serde(with = "humantime_serde")]
     pub fetch_pace: Duration,
+    /// A broker that takes no longer than this over a round trip and a write never counts as limping,
+    /// however quick the others are. Raise it if one broker is meant to be far from the rest.
+    #[serde(with = "humantime_serde")]
+    pub tolerated_delay: Duration,
     /// The most idempotent producers that a shard remembers, each counted once for every partition
     /// that it writes to. Each takes about 100 bytes of memory. A small log lowers it.
     pub max_producers: u32,
@@ -213,6 +217,7 @@ impl Default for Tuning {
             client_nap: Duration::from_micros(500),
             entry_pace: Duration::from_micros(900),
             fetch_pace: Duration::from_millis(8),
+            tolerated_delay: Duration::from_millis(10),
             max_producers: 500_000,
             chore_interval: Duration::from_secs(10),
             newest_version: None,
@@ -273,6 +278,7 @@ impl Settings {
             scrub_rate: self.log.scrub_rate.0,
             seal: SealRules { size: self.seal.size.0, interval: self.seal.interval },
             timing: Timing::default(),
+            tolerated_delay: self.tuning.tolerated_delay,
             plan: PlanRules {
                 repair_after: self.repair.after,
                 moves_partitions: self.balance.partitions,

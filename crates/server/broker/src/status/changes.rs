@@ -73,6 +73,11 @@ pub(super) fn in_words(view: &View) -> Vec<String> {
             false => format!("shard {id} moves from broker {leaving} to {coming}"),
         });
     }
+    let recovering =
+        view.health.unfit.keys().filter(|&&it| view.is_up(it) && !view.health.limps(it));
+    changes.extend(recovering.map(|broker| {
+        format!("broker {broker} has limped, and leads again once it has stayed well for a while")
+    }));
     changes.extend(upgrade(catalog));
     changes.extend(moves(view).iter().map(MoveStatus::to_string));
     changes

@@ -177,6 +177,9 @@ impl Status {
         for broker in self.brokers.iter().filter(|broker| !broker.up) {
             troubles.push(format!("broker {} is down or cut off", broker.id));
         }
+        for (broker, condition) in &view.health.unfit {
+            troubles.extend(condition.symptom.map(|it| format!("broker {broker} limps: {it}")));
+        }
         if self.catalog.leader.is_none() {
             troubles.push(
                 "the catalog has no leader: topics cannot change, and nothing is sealed".into(),

@@ -86,6 +86,7 @@ impl Fake {
             BTreeMap::from(ids.map(|id| (id, BrokerReport { ready: true, ..Default::default() })));
         let fake = Self(Rc::new(State {
             view: RefCell::new(Arc::new(View {
+                health: Default::default(),
                 catalog: Arc::new(catalog),
                 caught_up: true,
                 superseded: false,

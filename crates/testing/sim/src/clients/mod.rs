@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::task::{JoinHandle, spawn_local};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use weir_catalog::Catalog;
 use weir_types::{PartitionId, ShardId};
 
@@ -51,9 +51,6 @@ pub fn start_stray(world: &Rc<World>, survivors: Rc<Cluster>) {
 /// Rests, and says whether to go on.
 async fn next_turn(world: &World) -> bool {
     world.rest(1..=world.plan.client_rest_ms).await;
-    while world.clients_hold_off.get() {
-        sleep(Duration::from_millis(100)).await;
-    }
     !world.is_closing.get()
 }
 

@@ -14,7 +14,7 @@ use self::bucket::{bucket_errors, dead_bucket, slow_bucket};
 use crate::cluster::Cluster;
 use crate::machine::Machine;
 use crate::world::World;
-use crate::{reshaping, wrong_bucket};
+use crate::{Limp, reshaping, wrong_bucket};
 
 const LONGEST_FAULT_MS: u64 = 5000;
 pub const LONGEST_FAULT: Duration = Duration::from_millis(LONGEST_FAULT_MS);
@@ -28,6 +28,8 @@ pub enum Fault {
     Pause,
     /// The process runs for 10 ms in every 200.
     Stutter,
+    /// Any kind of [`Limp`], for up to four times as long as other faults.
+    Limp,
     PauseAfterUpload,
     KillAfterUpload,
     Wipe,
@@ -146,7 +148,8 @@ impl Fault {
             Self::PowerLoss => strike.crash(true),
             Self::PowerLossEverywhere => strike.black_out(),
             Self::Pause => strike.pause(),
-            Self::Stutter => strike.stutter(),
+            Self::Stutter => strike.stutter(190, 10),
+            Self::Limp => Strike { lasts: lasts * 4, ..strike }.limp(dice.pick(&Limp::ALL)),
             Self::PauseAfterUpload => strike.cluster.trap.set(Some(Trap::Pause)),
             Self::KillAfterUpload => strike.cluster.trap.set(Some(Trap::Kill)),
             Self::Wipe => strike.harm_disk(false, Strike::wipe),
@@ -216,6 +219,7 @@ pub fn calm(world: &Rc<World>) {
                 machine.kill(world, cluster);
             }
             machine.disk.disarm();
+            machine.limping.take();
             machine.disk.set_full(false);
             machine.stalled_until.set(Instant::now());
             machine.start(world, cluster);

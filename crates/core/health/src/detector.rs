@@ -1,0 +1,139 @@
+//! One broker's opinion of its peers.
+//!
+//! A peer's *delay* is a probe's round trip and the peer's longest write, which is what an entry
+//! would take. It is *late* if that is clearly worse than both the other peers' and this broker's own.
+//!
+//! Invariant: a broker that is slow itself, or whose peers all are, suspects nobody.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use weir_types::{BrokerId, Moment};
+
+use crate::peak::Peak;
+use crate::probe::Prober;
+use crate::slow_score::SlowScore;
+use crate::symptom::Breakdown;
+use crate::vitals::VitalsGauge;
+use crate::{Activity, Probe, ProbeAnswer, ProbeSize, Suspects, Symptom, Vitals};
+
+/// How often to call [`Detector::tick`].
+pub const TICK: Duration = Duration::from_millis(50);
+/// A late peer takes this many times as long as the others do at their worst.
+const CLEARLY_SLOWER: u32 = 3;
+
+pub struct Detector {
+    /// No shorter delay is ever late.
+    tolerated: Duration,
+    gauge: VitalsGauge,
+    peers: BTreeMap<BrokerId, WatchedPeer>,
+    ticks: u64,
+}
+
+#[derive(Default)]
+struct WatchedPeer {
+    small: Prober,
+    large: Prober,
+    /// From its latest answer.
+    vitals: Vitals,
+    /// In this tick, and lately.
+    delay: Duration,
+    peak: Peak,
+    breakdown: Breakdown,
+    score: SlowScore,
+    /// As of the last tick in which it was late.
+    symptom: Symptom,
+}
+
+impl Detector {
+    pub fn new(tolerated: Duration) -> Self {
+        Self { tolerated, gauge: VitalsGauge::default(), peers: BTreeMap::new(), ticks: 0 }
+    }
+
+    /// Judges the tick that has ended, and returns the probes for the next. `watched` are the
+    /// brokers that are up, and vote in a log with this one.
+    pub fn tick(
+        &mut self,
+        now: Moment,
+        activity: Activity,
+        watched: &BTreeSet<BrokerId>,
+    ) -> Vec<(BrokerId, Probe)> {
+        self.gauge.tick(now, activity);
+        self.peers.retain(|id, _| watched.contains(id));
+        self.peers.values_mut().for_each(|peer| peer.measure(now));
+        self.judge();
+
+        self.ticks += 1;
+        let size = if self.ticks.is_multiple_of(2) { ProbeSize::Small } else { ProbeSize::Large };
+        let probe = |&id: &BrokerId| {
+            let number = self.peers.entry(id).or_default().prober(size).send(now, self.ticks)?;
+            Some((id, Probe { size, number }))
+        };
+        watched.iter().filter_map(probe).collect()
+    }
+
+    pub fn answer(&self, probe: Probe) -> ProbeAnswer {
+        ProbeAnswer { probe, vitals: self.gauge.vitals() }
+    }
+
+    pub fn on_answer(&mut self, now: Moment, from: BrokerId, answer: ProbeAnswer) {
+        let ProbeAnswer { probe, vitals } = answer;
+        if let Some(peer) = self.peers.get_mut(&from)
+            && peer.prober(probe.size).on_answer(now, probe.number)
+        {
+            peer.vitals = vitals;
+        }
+    }
+
+    /// A socket to the peer has closed. The probes that were lost with it say nothing of its speed.
+    pub fn on_peer_closed(&mut self, peer: BrokerId) {
+        self.peers.remove(&peer);
+    }
+
+    pub fn suspects(&self) -> Suspects {
+        let suspects = self.peers.iter().filter(|(_, peer)| peer.score.is_suspect());
+        suspects.map(|(&id, peer)| (id, peer.symptom)).collect()
+    }
+
+    fn judge(&mut self) {
+        let limits = Vec::from_iter(self.peers.keys().map(|&id| self.limit_for(id)));
+        for (peer, limit) in self.peers.values_mut().zip(limits) {
+            if limit.is_some_and(|limit| peer.score.weigh(peer.delay, limit)) {
+                peer.symptom = peer.breakdown.symptom();
+            }
+        }
+    }
+
+    /// The delay beyond which that peer is late. `None` under overload, when connections stall at
+    /// random and a delay says nothing for or against anybody.
+    fn limit_for(&self, id: BrokerId) -> Option<Duration> {
+        let others = || self.peers.iter().filter(|(other, _)| **other != id).map(|(_, it)| it);
+        let mut peaks = Vec::from_iter(others().map(|other| other.peak.get()));
+        peaks.sort_unstable();
+        let Some(&median) = peaks.get(peaks.len() / 2) else { return Some(Duration::MAX) };
+        if self.gauge.is_outworked_by(self.peers[&id].vitals) {
+            return Some(Duration::MAX);
+        }
+        let quick = median.max(self.gauge.own_delay());
+        let limit = (quick * CLEARLY_SLOWER).max(self.gauge.own_ack()).max(self.tolerated);
+        let strained = others().filter(|other| other.vitals.is_strained).count();
+        let is_overloaded = self.gauge.vitals().is_strained || strained * 2 >= peaks.len();
+        (!is_overloaded || self.peers[&id].delay <= self.tolerated).then_some(limit)
+    }
+}
+
+impl WatchedPeer {
+    fn prober(&mut self, size: ProbeSize) -> &mut Prober {
+        match size {
+            ProbeSize::Small => &mut self.small,
+            ProbeSize::Large => &mut self.large,
+        }
+    }
+
+    fn measure(&mut self, now: Moment) {
+        let (small, large) = (self.small.take_delay(now), self.large.take_delay(now));
+        self.delay = small.max(large) + self.vitals.write;
+        self.peak.note(self.delay);
+        self.breakdown.note(small, large, self.vitals);
+    }
+}

@@ -1,0 +1,251 @@
+//! Three brokers that probe each other, a millisecond at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use weir_health::*;
+use weir_types::{BrokerId, Moment};
+
+const VOTERS: [BrokerId; 3] = [BrokerId(0), BrokerId(1), BrokerId(2)];
+const VICTIM: BrokerId = BrokerId(1);
+
+/// How one broker's machine behaves. Times are in milliseconds.
+#[derive(Clone, Copy)]
+struct Machine {
+    /// Added to all that it sends.
+    delay: u64,
+    /// One message in this many waits 40 ms to be sent again.
+    loses_one_in: u64,
+    drops_large: bool,
+    /// It is stopped for this much of every 100 ms.
+    stops: u64,
+    write: u64,
+    ack: u64,
+    mb_per_s: u64,
+}
+
+const WELL: Machine = Machine {
+    delay: 0,
+    loses_one_in: u64::MAX,
+    drops_large: false,
+    stops: 0,
+    write: 1,
+    ack: 3,
+    mb_per_s: 20,
+};
+
+enum Message {
+    Probe(Probe),
+    Answer(ProbeAnswer),
+}
+
+struct Cluster {
+    millis: u64,
+    machines: [Machine; 3],
+    /// Two brokers whose link alone takes 100 ms.
+    bad_link: Option<[usize; 2]>,
+    detectors: [Detector; 3],
+    ticked_at: [u64; 3],
+    /// By when each arrives, with its sender and its receiver.
+    network: Vec<(u64, usize, usize, Message)>,
+    sent: [u64; 3],
+    quarantines: Quarantines,
+}
+
+impl Cluster {
+    fn settled() -> Self {
+        let mut cluster = Self {
+            millis: 0,
+            machines: [WELL; 3],
+            bad_link: None,
+            detectors: VOTERS.map(|_| Detector::new(Duration::from_millis(10))),
+            ticked_at: [0, 17, 31],
+            network: Vec::new(),
+            sent: [0; 3],
+            quarantines: Quarantines::default(),
+        };
+        assert_eq!(cluster.first_verdict(10_000), None);
+        cluster
+    }
+
+    fn now(&self) -> Moment {
+        Moment::START + Duration::from_millis(self.millis)
+    }
+
+    fn send(&mut self, from: usize, to: usize, size: ProbeSize, message: Message) {
+        let machine = self.machines[from];
+        self.sent[from] += 1;
+        let is_on_bad_link = self.bad_link.is_some_and(|it| it.contains(&from) && it.contains(&to));
+        // Spread so that no kind of message is hit more than another.
+        let is_lost =
+            (self.sent[from].wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) % machine.loses_one_in == 1;
+        let takes = machine.delay + 40 * u64::from(is_lost) + 100 * u64::from(is_on_bad_link);
+        if !(machine.drops_large && size == ProbeSize::Large) {
+            self.network.push((self.millis + takes, from, to, message));
+        }
+    }
+
+    fn turn(&mut self, me: usize) {
+        let (now, millis, machine) = (self.now(), self.millis, self.machines[me]);
+        let arrived: Vec<_> =
+            self.network.extract_if(.., |it| it.0 <= millis && it.2 == me).collect();
+        for (_, from, _, message) in arrived {
+            match message {
+                Message::Probe(probe) => {
+                    let answer = self.detectors[me].answer(probe);
+                    self.send(me, from, probe.size, Message::Answer(answer));
+                }
+                Message::Answer(answer) => self.detectors[me].on_answer(now, VOTERS[from], answer),
+            }
+        }
+        if millis >= self.ticked_at[me] + 50 {
+            let elapsed = millis - std::mem::replace(&mut self.ticked_at[me], millis);
+            let activity = Activity {
+                longest_write: Duration::from_millis(machine.write),
+                longest_ack: Duration::from_millis(machine.ack),
+                produced_bytes: machine.mb_per_s * 1000 * elapsed,
+            };
+            let others = BTreeSet::from_iter(VOTERS.into_iter().filter(|&it| it != VOTERS[me]));
+            for (to, probe) in self.detectors[me].tick(now, activity, &others) {
+                self.send(me, to.0.into(), probe.size, Message::Probe(probe));
+            }
+        }
+    }
+
+    fn step(&mut self) -> Suspects {
+        self.millis += 1;
+        for me in 0..3 {
+            if self.millis % 100 >= self.machines[me].stops {
+                self.turn(me);
+            }
+        }
+        let suspects = self.detectors.each_ref().map(Detector::suspects);
+        let limping =
+            limping_among(&VOTERS.into(), &VOTERS, |broker| suspects.get(usize::from(broker.0)));
+        self.quarantines.update(self.now(), &limping, |_| true);
+        limping
+    }
+
+    /// And how many milliseconds it took.
+    fn first_verdict(&mut self, within: u64) -> Option<(Suspects, u64)> {
+        (0..within).map(|took| (self.step(), took)).find(|(limping, _)| !limping.is_empty())
+    }
+
+    fn run(&mut self, victim: Machine, millis: u64) {
+        self.machines[1] = victim;
+        (0..millis).for_each(|_| drop(self.step()));
+    }
+
+    fn is_fit(&self) -> bool {
+        !self.quarantines.conditions().contains_key(&VICTIM)
+    }
+
+    fn millis_until_fit(&mut self) -> u64 {
+        let began = self.millis;
+        while !self.is_fit() {
+            self.run(WELL, 1);
+        }
+        self.millis - began
+    }
+}
+
+#[test]
+fn a_broker_that_limps_is_named_with_its_symptom_and_the_sooner_the_worse_it_is() {
+    let faults = [
+        (Machine { drops_large: true, ..WELL }, Symptom::SlowLargeMessages, 450),
+        (Machine { delay: 100, ack: 103, ..WELL }, Symptom::SlowAnswers, 600),
+        (Machine { stops: 80, ack: 80, ..WELL }, Symptom::Pauses, 1000),
+        (Machine { write: 20, ..WELL }, Symptom::SlowDisk, 1500),
+        (Machine { loses_one_in: 10, ..WELL }, Symptom::SlowAnswers, 5000),
+    ];
+    for (machine, symptom, within) in faults {
+        let mut cluster = Cluster::settled();
+        cluster.machines[1] = machine;
+        let verdict = cluster.first_verdict(within).map(|(limping, _)| limping);
+        assert_eq!(verdict, Some(BTreeMap::from([(VICTIM, symptom)])), "within {within} ms");
+    }
+}
+
+#[test]
+fn nobody_limps_when_all_are_slow() {
+    let slow = [Machine { delay: 100, ..WELL }, Machine { write: 90, ..WELL }];
+    for machine in slow {
+        let mut cluster = Cluster::settled();
+        cluster.machines = [machine; 3];
+        assert_eq!(cluster.first_verdict(20_000), None);
+    }
+}
+
+#[test]
+fn the_slowest_does_not_limp_while_the_others_producers_wait_longer_still() {
+    let mut cluster = Cluster::settled();
+    cluster.machines = [Machine { ack: 900, ..WELL }; 3];
+    cluster.machines[1].delay = 100;
+    assert_eq!(cluster.first_verdict(20_000), None);
+}
+
+#[test]
+fn nobody_limps_under_an_overload_in_which_connections_stall_at_random() {
+    let mut cluster = Cluster::settled();
+    for ack in [300, 5, 150, 5].repeat(5) {
+        cluster.machines = [Machine { ack, ..WELL }; 3];
+        cluster.machines[1].drops_large = true;
+        assert_eq!(cluster.first_verdict(1000), None);
+    }
+}
+
+#[test]
+fn a_broker_that_is_slow_for_its_greater_load_does_not_limp() {
+    let mut cluster = Cluster::settled();
+    cluster.machines[1] = Machine { delay: 60, ack: 900, mb_per_s: 60, ..WELL };
+    assert_eq!(cluster.first_verdict(20_000), None);
+}
+
+#[test]
+fn a_broker_limps_under_a_greater_load_that_it_used_to_cope_with() {
+    let mut cluster = Cluster::settled();
+    cluster.run(Machine { mb_per_s: 60, ..WELL }, 10_000);
+    cluster.machines[1] = Machine { delay: 60, ack: 63, mb_per_s: 60, ..WELL };
+    assert!(cluster.first_verdict(1000).is_some());
+}
+
+#[test]
+fn one_bad_link_makes_nobody_limp() {
+    let mut cluster = Cluster::settled();
+    cluster.bad_link = Some([0, 1]);
+    assert_eq!(cluster.first_verdict(20_000), None);
+}
+
+#[test]
+fn a_hiccup_now_and_then_is_no_limp() {
+    let mut cluster = Cluster::settled();
+    for _ in 0..20 {
+        cluster.run(Machine { stops: 100, ..WELL }, 150);
+        cluster.run(WELL, 3011);
+        assert!(cluster.is_fit());
+    }
+}
+
+#[test]
+fn a_fault_that_comes_and_goes_is_sat_out() {
+    let mut cluster = Cluster::settled();
+    for _ in 0..6 {
+        cluster.run(Machine { delay: 100, ..WELL }, 10_000);
+        cluster.run(WELL, 10_000);
+        assert!(!cluster.is_fit());
+    }
+    assert!(cluster.millis_until_fit() < 120_000);
+}
+
+#[test]
+fn each_relapse_doubles_the_quarantine_until_the_broker_has_long_been_well() {
+    let mut cluster = Cluster::settled();
+    let relapse = |cluster: &mut Cluster| {
+        cluster.run(Machine { delay: 100, ..WELL }, 1000);
+        cluster.millis_until_fit()
+    };
+    let waits = [(); 3].map(|()| relapse(&mut cluster));
+    assert!(waits[0] > 3000 && waits.is_sorted_by(|a, b| *b > a * 3 / 2), "{waits:?}");
+    cluster.run(WELL, 301_000);
+    assert!(relapse(&mut cluster) < waits[1]);
+}

@@ -1,0 +1,148 @@
+//! Which brokers are fit to lead, as this one sees it. `weir_health` says how that is judged.
+//!
+//! Invariant: no probe is sent before every broker can answer one. An older build would drop it,
+//! and so seem to limp.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use weir_catalog::Catalog;
+use weir_health::{Condition, Detector, Quarantines, Suspects, TICK, limping_among};
+use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
+
+use crate::NodeConfig;
+use crate::interface::message::Body;
+use crate::output::Output;
+use crate::peer_table::PeerTable;
+
+/// When a limping broker hangs up on its clients, after it last led a shard. By the first, the others
+/// know its successor and it has answered what it could. The second is for those that came straight back.
+const HANG_UP_AFTER: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(1000)];
+
+/// The verdicts, as the rest of the broker reads them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Health {
+    /// The brokers that limp, or have and are still in quarantine.
+    pub unfit: BTreeMap<BrokerId, Condition>,
+    /// The voters that a majority of each log suspects. Only these lose a lead that they have.
+    limping: BTreeMap<LogId, BTreeSet<BrokerId>>,
+    /// Each time that this rises, the broker resets its clients' connections. A request that is
+    /// stuck on a bad link gets no answer, so nothing else would make a client look for the new leader.
+    pub hang_ups: u64,
+}
+
+pub(crate) struct HealthMonitor {
+    pub detector: Detector,
+    /// Its suspects have changed, and the other brokers should hear of that at once.
+    pub has_news: bool,
+    me: BrokerId,
+    quarantines: Quarantines,
+    tick_at: Moment,
+    /// When this broker last led a shard, and how often it has hung up since.
+    led: Option<(Moment, usize)>,
+}
+
+impl Health {
+    pub fn is_fit_to_lead(&self, broker: BrokerId) -> bool {
+        !self.unfit.contains_key(&broker)
+    }
+
+    pub fn limps(&self, broker: BrokerId) -> bool {
+        self.unfit.get(&broker).is_some_and(|condition| condition.symptom.is_some())
+    }
+
+    /// How long ago the broker was last fit, if it limps now.
+    pub(crate) fn limping_for(&self, now: Moment, broker: BrokerId) -> Option<Duration> {
+        self.limps(broker).then(|| now - self.unfit[&broker].since)
+    }
+
+    pub(crate) fn limping_in(&self, log: LogId) -> BTreeSet<BrokerId> {
+        self.limping.get(&log).cloned().unwrap_or_default()
+    }
+}
+
+impl HealthMonitor {
+    pub fn new(now: Moment, config: &NodeConfig) -> Self {
+        Self {
+            detector: Detector::new(config.tolerated_delay),
+            has_news: false,
+            me: config.me,
+            quarantines: Quarantines::default(),
+            tick_at: now,
+            led: None,
+        }
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        self.tick_at
+    }
+
+    /// Probes the brokers that vote in a log with this one, if that is due.
+    pub fn probe(&mut self, now: Moment, catalog: &Catalog, peers: &PeerTable, out: &mut Output) {
+        if now < self.tick_at {
+            return;
+        }
+        self.tick_at = now + TICK;
+        let shared = juries(catalog, peers).filter(|jury| jury.voters.contains(&self.me));
+        let can_answer =
+            |&it: &BrokerId| peers.is_ready(it) && out.version >= ClusterVersion::SECOND;
+        let watched = shared.flat_map(|jury| jury.members).filter(|&it| it != self.me);
+        let watched = watched.filter(can_answer).collect();
+
+        let before = self.detector.suspects();
+        for (peer, probe) in self.detector.tick(now, out.take_activity(now), &watched) {
+            out.send(peer, Body::Probe(probe));
+        }
+        self.has_news |= !before.keys().eq(self.detector.suspects().keys());
+    }
+
+    /// Works out the verdicts from what every broker has said.
+    pub fn judge(&mut self, now: Moment, catalog: &Catalog, peers: &PeerTable) -> Health {
+        let suspects_of = |broker| peers.brokers.get(&broker).map(|report| &report.suspects);
+        let (mut limping, mut everywhere) = (BTreeMap::new(), Suspects::new());
+        if peers.brokers.values().any(|report| !report.suspects.is_empty()) {
+            for Jury { log, voters, members } in juries(catalog, peers) {
+                let here = limping_among(&members, &voters, suspects_of);
+                limping.insert(log, here.keys().copied().collect());
+                everywhere.extend(here);
+            }
+        }
+        self.quarantines.update(now, &everywhere, |broker| peers.is_ready(broker));
+        let hangs_up = self.is_hang_up_due(now, everywhere.contains_key(&self.me), peers);
+        let hang_ups = peers.health.hang_ups + u64::from(hangs_up);
+        Health { unfit: self.quarantines.conditions(), limping, hang_ups }
+    }
+
+    fn is_hang_up_due(&mut self, now: Moment, limps: bool, peers: &PeerTable) -> bool {
+        let mut shards = peers.logs.iter().filter(|(log, _)| **log != LogId::Catalog);
+        if shards.any(|(_, report)| report.leader == Some(self.me)) {
+            self.led = Some((now, 0));
+        }
+        let Some((led_at, hang_ups)) = &mut self.led else { return false };
+        let is_due = HANG_UP_AFTER.get(*hang_ups).is_some_and(|&after| now - *led_at >= after);
+        *hang_ups += usize::from(is_due);
+        is_due && limps
+    }
+}
+
+/// Who judges whom in one log.
+struct Jury {
+    log: LogId,
+    /// As the catalog wants them.
+    voters: Vec<BrokerId>,
+    /// Those, and any that are on their way out. One that limps may well be, and can lead until it is.
+    members: BTreeSet<BrokerId>,
+}
+
+fn juries(catalog: &Catalog, peers: &PeerTable) -> impl Iterator<Item = Jury> {
+    let shards = catalog.shards().iter().map(|(&id, info)| {
+        let log = LogId::Shard(id, info.incarnation);
+        let present = peers.logs.get(&log).into_iter().flat_map(|report| &report.members);
+        let members = present.chain(&info.replicas).copied().collect();
+        Jury { log, voters: info.replicas.clone(), members }
+    });
+    // Every broker is a member of the catalog's log, so only its leader is added.
+    let mut members = catalog.voters();
+    members.extend(peers.leader(LogId::Catalog).map(|leader| leader.broker));
+    shards.chain([Jury { log: LogId::Catalog, voters: Vec::from_iter(catalog.voters()), members }])
+}
