@@ -57,6 +57,9 @@ enum Command {
     /// Run the local S3-like store
     #[command(after_help = "Example:\n  weir bucket --dir /tmp/bucket --listen 127.0.0.1:9000")]
     Bucket(weir_local_s3::Args),
+    /// Serve several of those stores as one
+    #[command(after_help = "Example:\n  weir bucket-gateway --stores store-a:9000,store-b:9000")]
+    BucketGateway(weir_local_s3::GatewayArgs),
     /// Show brokers, shards, sealing and what is wrong
     #[command(after_help = "Example:\n  weir status --admin http://127.0.0.1:9142")]
     Status(status::Args),
@@ -128,6 +131,7 @@ fn run(command: Command) -> Result<()> {
             Ok(())
         }
         Command::Bucket(args) => weir_local_s3::run(args),
+        Command::BucketGateway(args) => weir_local_s3::run_gateway(args),
         Command::Status(args) => block_on(status::run(args)),
         Command::Drain(args) => block_on(reshape::drain(args)),
         Command::AddShards(args) => block_on(reshape::add_shards(args)),

@@ -147,14 +147,23 @@ impl Default for Consumers {
     }
 }
 
-/// Groups that start when the warm-up ends, and seek by time into what it wrote.
+/// Groups that seek by time into what the run has written, and read on from there.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Replay {
     /// Seconds of history read in a second.
     pub pace: f64,
-    /// The groups' starting points are spread over this first share of the warm-up.
+    /// The groups' starting points are spread over this first share of the history.
     pub seek_within: f64,
+    /// When they start, counted from the warm-up's end.
+    #[serde(default, with = "humantime_serde")]
+    pub after: Duration,
+    /// How long they read. To the end of the run, if absent.
+    #[serde(default, with = "humantime_serde")]
+    pub lasts: Option<Duration>,
+    /// How far back the history goes when they start. To the start of the run, if absent.
+    #[serde(default, with = "humantime_serde")]
+    pub history: Option<Duration>,
 }
 
 impl Workload {

@@ -1,7 +1,8 @@
 //! The local bucket: real S3 over HTTP on a local disk, with faults that can be switched on.
 //!
 //! A request passes through `front` (faults, and the `/_weir/*` controls), then `s3s` (signatures
-//! and XML), `operations` (what S3 means by each call) and `store` (files).
+//! and XML), `operations` (what S3 means by each call) and `store` (files). A `gateway` spreads
+//! the keys over several such buckets.
 //!
 //! Invariant: an object is visible whole or not at all, and is on disk before its PUT is answered.
 
@@ -9,7 +10,9 @@ mod checksums;
 mod download;
 mod faults;
 mod front;
+mod gateway;
 mod listing;
+mod merged_listing;
 mod operations;
 mod server;
 mod staging;
@@ -18,6 +21,7 @@ mod store;
 mod trash;
 
 pub use faults::{Faults, Latency};
+pub use gateway::{Gateway, GatewayArgs, run_gateway};
 pub use server::{Args, LocalS3, run};
 pub use stats::Stats;
 

@@ -35,6 +35,7 @@ impl Cursor {
 #[derive(Clone, Copy)]
 pub struct Pace {
     pub begins: Time,
+    pub ends: Time,
     pub seek: Time,
     speed: f64,
 }
@@ -42,11 +43,16 @@ pub struct Pace {
 impl Pace {
     pub fn of(group: &Group, schedule: Schedule) -> Option<Pace> {
         let replay = group.class.replay?;
-        let history = schedule.measure_from - schedule.start;
-        let stagger = STAGGER.min((schedule.stop - schedule.measure_from) / 10);
+        let first_begins = (schedule.measure_from + replay.after).min(schedule.stop);
+        let ends = replay.lasts.map_or(schedule.stop, |it| schedule.stop.min(first_begins + it));
+        let written = first_begins - schedule.start;
+        let history = replay.history.map_or(written, |history| history.min(written));
+        let oldest = schedule.start + (written - history);
+        let stagger = STAGGER.min((ends - first_begins) / 10);
         Some(Pace {
-            begins: schedule.measure_from + stagger.mul_f64(group.place),
-            seek: schedule.start + history.mul_f64(replay.seek_within * group.place),
+            begins: first_begins + stagger.mul_f64(group.place),
+            ends,
+            seek: oldest + history.mul_f64(replay.seek_within * group.place),
             speed: replay.pace,
         })
     }

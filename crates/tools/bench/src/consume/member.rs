@@ -56,9 +56,10 @@ impl Member {
         if group.class.replay.is_some() {
             let Some(schedule) = reader.schedule().await else { return };
             self.pace = Pace::of(group, schedule);
-            // Its pace is judged when the load stops, and it has no need to read on from there.
-            let _ = timeout(schedule.stop - Time::now(), self.take_part()).await;
-            self.report_pace(schedule.stop);
+            // Its pace is judged at the end of its time, and it has no need to read on from there.
+            let ends = self.pace.map_or(schedule.stop, |pace| pace.ends);
+            let _ = timeout(ends - Time::now(), self.take_part()).await;
+            self.report_pace(ends);
         } else {
             tokio::select! {
                 _ = self.take_part() => {}

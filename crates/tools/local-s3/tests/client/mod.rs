@@ -39,10 +39,14 @@ impl Bucket {
 }
 
 pub fn client(server: &LocalS3, secret_key: &str) -> AmazonS3 {
+    client_of(&server.url(), secret_key)
+}
+
+pub fn client_of(url: &str, secret_key: &str) -> AmazonS3 {
     #[allow(deprecated, reason = "reqwest insists on a TLS provider, which plain HTTP never uses")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     AmazonS3Builder::new()
-        .with_endpoint(server.url())
+        .with_endpoint(url)
         .with_allow_http(true)
         .with_bucket_name(BUCKET)
         .with_access_key_id(ACCESS_KEY)
