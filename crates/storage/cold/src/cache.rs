@@ -3,7 +3,6 @@
 //! Invariants: a block is evicted only when it has arrived and no cursor claims it, so nothing is
 //! fetched twice for one consumer. An extent has at most one place, so consumers share a GET.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,6 +11,7 @@ use tokio::sync::Notify;
 use weir_index::{Extent, ReadFailure};
 
 use crate::budget::{Budget, Reservation};
+use crate::eviction::{Eviction, Ticket};
 
 /// The memory that it takes to keep track of an extent. It matters for tiny ones.
 const EXTENT_OVERHEAD: u64 = 512;
@@ -23,9 +23,9 @@ pub(crate) struct Cache {
     blocks: FxHashMap<BlockId, Block>,
     /// Each extent's block, and its position there.
     places: FxHashMap<Extent, (BlockId, usize)>,
-    /// The blocks that may be evicted, by when they became so.
-    idle: BTreeMap<u64, BlockId>,
-    /// Counts up, to name blocks and to order the idle ones.
+    /// The blocks that may be evicted.
+    pub idle: Eviction<BlockId>,
+    /// Counts up, to name blocks.
     clock: u64,
     /// The weight of all other blocks.
     pinned: u64,
@@ -49,7 +49,8 @@ struct Block {
     watchers: Vec<Arc<Notify>>,
     /// Claims, and one for the GET while it lasts.
     holds: usize,
-    idle_since: u64,
+    /// While it has no holds.
+    ticket: Ticket,
 }
 
 /// The memory that a block of these extents takes once it has arrived.
@@ -74,7 +75,7 @@ impl Cache {
             budget,
             blocks: FxHashMap::default(),
             places: FxHashMap::default(),
-            idle: BTreeMap::new(),
+            idle: Eviction::new(),
             clock: 0,
             pinned: 0,
         }
@@ -94,13 +95,20 @@ impl Cache {
         self.blocks[id].outcomes.get(*position)
     }
 
-    /// Evicts what it must, longest unused first.
+    /// Evicts what it must.
     pub fn reserve(&mut self, bytes: u64) -> Option<Reservation> {
         loop {
             if let Some(reservation) = self.budget.reserve(bytes) {
                 return Some(reservation);
             }
-            let (_, id) = self.idle.pop_first()?;
+            let id = self.idle.evict()?;
+            self.remove(id);
+        }
+    }
+
+    /// Call it every second.
+    pub fn age(&mut self) {
+        for id in self.idle.age() {
             self.remove(id);
         }
     }
@@ -140,7 +148,7 @@ impl Cache {
         let &(id, position) = self.places.get(extent)?;
         let block = self.blocks.get_mut(&id)?;
         if block.holds == 0 {
-            self.idle.remove(&block.idle_since);
+            self.idle.remove(block.ticket);
             self.pinned += weight(&block.extents);
         }
         block.holds += 1;
@@ -173,9 +181,7 @@ impl Cache {
         if block.outcomes.iter().all(Result::is_err) {
             self.remove(id);
         } else {
-            self.clock += 1;
-            block.idle_since = self.clock;
-            self.idle.insert(self.clock, id);
+            block.ticket = self.idle.add(id, &block.extents, weight(&block.extents));
         }
     }
 

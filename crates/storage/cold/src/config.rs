@@ -49,6 +49,12 @@ impl ColdConfig {
         self.block_bytes() / 2
     }
 
+    /// From here on a consumer gets one GET at a time. Otherwise those that ask for many partitions
+    /// and come back rarely would have all the memory, and set everybody's pace.
+    pub(crate) fn asked_for_bytes(&self) -> u64 {
+        self.block_bytes() / 4 * 3
+    }
+
     /// Searches by time stop here. The rest is for consumers.
     pub(crate) fn search_bytes(&self) -> u64 {
         self.block_bytes() / 4 * 3

@@ -3,6 +3,7 @@
 //! Invariant: a cursor is changed only between `take` and `put`, which keep the sums and the queue.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use weir_index::Extent;
 use weir_types::{Offset, PartitionId};
@@ -13,6 +14,9 @@ use crate::cursor::{Cursor, Need};
 /// One connection. Consumers get equal shares, however many partitions each reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConsumerId(pub u64);
+
+/// In a search for one to close, which runs on a client's thread.
+const MOST_LOOKED_AT: usize = 64;
 
 /// A cursor is known by the offset that it will serve next, so two reads of one partition at
 /// different places do not disturb each other.
@@ -33,6 +37,11 @@ pub(crate) struct Consumer {
     /// The cursors that want another extent.
     queue: BTreeSet<Queued>,
     claimed_bytes: u64,
+    answers_coming: usize,
+    /// Each of its reads holds this for as long as it waits.
+    pub presence: Arc<()>,
+    /// Its fetch was seen to have ended, and it has not asked since.
+    pub is_away: bool,
     weight: u64,
 }
 
@@ -51,6 +60,7 @@ impl Consumer {
             self.queue.remove(&Queued { need, turn: cursor.turn, key });
         }
         self.claimed_bytes -= cursor.claimed_bytes();
+        self.answers_coming -= usize::from(cursor.has_answer_coming());
         self.weight -= cursor.weight();
         Some(cursor)
     }
@@ -62,6 +72,7 @@ impl Consumer {
             self.queue.insert(Queued { need, turn: cursor.turn, key });
         }
         self.claimed_bytes += cursor.claimed_bytes();
+        self.answers_coming += usize::from(cursor.has_answer_coming());
         self.weight += cursor.weight();
         self.cursors.insert(key, cursor);
     }
@@ -96,6 +107,20 @@ impl Consumer {
         cursors.find(|(_, cursor)| matches(cursor)).map(|(key, _)| *key)
     }
 
+    /// Looks at a few cursors only, backward from `key` and round to the last.
+    pub fn find_near(
+        &self,
+        key: CursorKey,
+        matches: impl Fn(&Cursor) -> bool,
+    ) -> Option<CursorKey> {
+        let near = self.cursors_before(key).chain(self.cursors.range(key..).rev());
+        near.take(MOST_LOOKED_AT).find(|(_, cursor)| matches(cursor)).map(|(key, _)| *key)
+    }
+
+    pub fn has_a_read_waiting(&self) -> bool {
+        Arc::strong_count(&self.presence) > 1
+    }
+
     pub fn weight(&self) -> u64 {
         self.weight
     }
@@ -103,7 +128,9 @@ impl Consumer {
     /// `None` if no cursor wants anything.
     pub fn rank(&self) -> Option<Rank> {
         let first = self.queue.first()?;
-        Some(Rank { need: first.need, claimed_bytes: self.claimed_bytes, turn: first.turn })
+        let is_held_up = self.answers_coming == 0 && !self.is_away;
+        let need = if is_held_up { first.need } else { first.need.max(Need::Soon) };
+        Some(Rank { need, claimed_bytes: self.claimed_bytes, turn: first.turn })
     }
 
     /// The cursor whose turn it is, and the extent that it wants.

@@ -10,9 +10,10 @@ use bytes::Bytes;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use weir_index::{Extent, ReadFailure};
-use weir_types::{BatchView, Limit, Offset, batches};
+use weir_types::{BatchView, Limit, Offset, PartitionId, batches};
 
 use crate::cache::{Cache, Claim};
+use crate::eviction::Standpoint;
 use crate::read_ahead::ReadAhead;
 
 /// How many extents a plan holds when memory is short.
@@ -25,6 +26,8 @@ pub(crate) const LONGEST_PLAN: usize = 256;
 const CURSOR_OVERHEAD: usize = 512;
 
 pub(crate) struct Cursor {
+    /// It moves by whole extents.
+    standpoint: Standpoint,
     plan: VecDeque<Extent>,
     claims: VecDeque<Claim>,
     claimed_bytes: u64,
@@ -54,12 +57,23 @@ pub(crate) enum LookupState {
 pub(crate) enum Need {
     /// A consumer is waiting.
     Now,
+    /// It has asked, but has had other records or has some coming. It may not be back for seconds.
+    Soon,
     Ahead,
 }
 
 impl Cursor {
-    pub fn new(offset: Offset, read_ahead: ReadAhead, turn: u64, now: Instant) -> Self {
+    pub fn new(
+        cache: &mut Cache,
+        (partition, offset): (PartitionId, Offset),
+        read_ahead: ReadAhead,
+        turn: u64,
+        now: Instant,
+    ) -> Self {
+        let standpoint = Standpoint { partition, offset, cursor: turn };
+        cache.idle.cursors.insert(standpoint);
         Self {
+            standpoint,
             plan: VecDeque::new(),
             claims: VecDeque::new(),
             claimed_bytes: 0,
@@ -158,6 +172,16 @@ impl Cursor {
             .is_some_and(|last| (last..=self.planned_end).contains(&offset))
     }
 
+    /// Whether what it was asked for is on its way, or has arrived since.
+    pub fn has_answer_coming(&self) -> bool {
+        self.is_awaited && !self.claims.is_empty()
+    }
+
+    /// Closing it would waste no download.
+    pub fn holds_nothing(&self) -> bool {
+        self.claims.is_empty()
+    }
+
     pub fn has_plan(&self) -> bool {
         !self.plan.is_empty()
     }
@@ -190,6 +214,7 @@ impl Cursor {
     }
 
     pub fn close(self, cache: &mut Cache) {
+        cache.idle.cursors.remove(&self.standpoint);
         for claim in self.claims {
             cache.unclaim(claim);
         }
@@ -202,6 +227,9 @@ impl Cursor {
             && let Some(claim) = self.claims.pop_front()
         {
             self.claimed_bytes -= extent.bytes;
+            cache.idle.cursors.remove(&self.standpoint);
+            self.standpoint.offset = extent.end;
+            cache.idle.cursors.insert(self.standpoint);
             cache.unclaim(claim);
         }
     }

@@ -16,7 +16,7 @@ use crate::shared::Shared;
 
 /// A fetch asks for its partitions one after another. Waiting for the last lets them share a GET.
 const GATHER: Duration = Duration::from_millis(1);
-/// How often abandoned cursors are looked for.
+/// How often abandoned cursors and unused blocks are looked for.
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 /// More lookups than this wait in the schedule.
 const CONCURRENT_LOOKUPS: usize = 1024;
@@ -37,6 +37,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
             shared.metrics.cursors.set(cursors as u64);
             shared.schedule().searches.forget_the_gone();
             shared.pages.forget_the_gone();
+            shared.schedule().cache.age();
         }
         while lookups.len() < CONCURRENT_LOOKUPS
             && let Some(lookup) = shared.next_lookup()
@@ -55,7 +56,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
 
         let cursor_bytes = shared.schedule().weight();
         shared.metrics.cursor_bytes.set(cursor_bytes);
-        let has_cursors = cursor_bytes > 0 || shared.metrics.cursors.get() > 0;
+        let holds_anything = cursor_bytes + shared.metrics.cursors.get() + shared.budget.used() > 0;
         let opens_at = shared.throttle().opens_at();
         tokio::select! {
             biased;
@@ -64,7 +65,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
             Some(_) = lookups.join_next() => {}
             Some(_) = pages.join_next() => {}
             () = sleep_until(opens_at), if opens_at > now => {}
-            () = sleep_until(next_tidy), if has_cursors => {}
+            () = sleep_until(next_tidy), if holds_anything => {}
         }
         sleep(GATHER).await;
     }

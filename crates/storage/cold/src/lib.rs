@@ -35,6 +35,7 @@ mod cursor;
 mod download;
 mod driver;
 mod error;
+mod eviction;
 mod pages;
 mod read_ahead;
 mod reader;

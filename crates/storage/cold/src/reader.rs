@@ -95,7 +95,7 @@ impl ColdReader {
             self.shared.work.notify_one();
             match served? {
                 Served::Now(batches) => return Ok(batches),
-                Served::After(news) => news.await,
+                Served::After { news, presence: _held } => news.await,
             }
         }
     }

@@ -31,7 +31,7 @@ impl Schedule {
     /// The next GET, unless there is none to make or no memory for it. Searches and consumers that
     /// are waiting take turns, and both go before reading ahead.
     pub fn grant(&mut self, may_read_ahead: bool) -> Option<Grant> {
-        let a_consumer_waits = self.line.first().is_some_and(|(rank, _)| rank.need == Need::Now);
+        let a_consumer_waits = self.line.first().is_some_and(|(rank, _)| rank.need < Need::Ahead);
         if (self.is_turn_of_searches || !a_consumer_waits)
             && let Some(grant) = self.grant_to_searches().ok()?
         {
@@ -69,9 +69,18 @@ impl Schedule {
     fn grant_to_a_consumer(&mut self, may_read_ahead: bool) -> Result<Option<Grant>, NoMemory> {
         while let Some(&(Rank { need, .. }, id)) = self.line.first() {
             let consumer = &self.consumers[&id];
+            if need == Need::Now && !consumer.has_a_read_waiting() {
+                self.with_consumer(id, |_, consumer| consumer.is_away = true);
+                continue;
+            }
             let (key, extent) = consumer.first_in_line().expect("it is in line");
             let ahead_room = self.config.ahead_bytes().saturating_sub(self.cache.pinned());
-            if need == Need::Ahead && (!may_read_ahead || weight(&[extent]) > ahead_room) {
+            let must_wait = match need {
+                Need::Now => false,
+                Need::Soon => self.cache.pinned() > self.config.asked_for_bytes(),
+                Need::Ahead => !may_read_ahead || weight(&[extent]) > ahead_room,
+            };
+            if must_wait {
                 break;
             }
             if self.cache.has(&extent) {

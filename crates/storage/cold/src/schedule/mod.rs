@@ -37,6 +37,8 @@ pub(crate) struct Schedule {
     consumers: BTreeMap<ConsumerId, Consumer>,
     /// The consumers that want a GET, in the order in which they will get one.
     line: BTreeSet<(Rank, ConsumerId)>,
+    /// The consumers by how many cursors they have.
+    by_cursors: BTreeSet<(usize, ConsumerId)>,
     /// Counts up, so that a cursor that has had its turn goes behind all others.
     turns: u64,
     /// The weight of all cursors.
@@ -54,6 +56,7 @@ impl Schedule {
             is_turn_of_searches: true,
             consumers: BTreeMap::new(),
             line: BTreeSet::new(),
+            by_cursors: BTreeSet::new(),
             turns: 0,
             weight: 0,
             lookups: VecDeque::new(),
@@ -107,6 +110,7 @@ impl Schedule {
         if let Some(rank) = consumer.rank() {
             self.line.remove(&(rank, id));
         }
+        self.by_cursors.remove(&(consumer.cursors().len(), id));
         let weight_before = consumer.weight();
         let result = change(self, &mut consumer);
         self.weight = self.weight - weight_before + consumer.weight();
@@ -114,6 +118,7 @@ impl Schedule {
             self.line.insert((rank, id));
         }
         if consumer.cursors().len() > 0 {
+            self.by_cursors.insert((consumer.cursors().len(), id));
             self.consumers.insert(id, consumer);
         }
         result

@@ -9,7 +9,7 @@ use weir_index::History;
 use weir_types::{Offset, PartitionId};
 
 use super::Schedule;
-use crate::consumer::Consumer;
+use crate::consumer::{Consumer, CursorKey};
 use crate::cursor::{Cursor, LookupState};
 use crate::pages::CachedOnly;
 use crate::read_ahead::ReadAhead;
@@ -25,8 +25,11 @@ pub(crate) struct Read {
 
 pub(crate) enum Served {
     Now(Vec<Bytes>),
-    /// Ask again after this.
-    After(OwnedNotified),
+    /// Ask again after the news. Holding the presence says that somebody still waits.
+    After {
+        news: OwnedNotified,
+        presence: Arc<()>,
+    },
 }
 
 impl Schedule {
@@ -43,8 +46,16 @@ impl Schedule {
                 None => this.open(now, read, consumer)?,
             };
             cursor.last_asked = now;
+            consumer.is_away = false;
             let mut offset = read.offset;
             let served = this.serve(now, read, &mut cursor, &mut offset, pages);
+            let served = served.map(|batches| match batches {
+                Some(batches) => Served::Now(batches),
+                None => Served::After {
+                    news: cursor.news.clone().notified_owned(),
+                    presence: consumer.presence.clone(),
+                },
+            });
             // A cursor that has read all that is sealed is worth only its window, which says how
             // far to read ahead once there is more. So it goes if memory is short.
             let is_in_the_way =
@@ -65,7 +76,7 @@ impl Schedule {
         read: &Read,
         consumer: &mut Consumer,
     ) -> Result<Cursor, ColdError> {
-        let mut read_ahead = ReadAhead::default();
+        let (key, mut read_ahead) = ((read.partition, read.offset), ReadAhead::default());
         let left_behind = consumer.find(read.partition, |cursor| !cursor.is_awaited);
         if let Some(old) = left_behind.and_then(|key| consumer.take(key)) {
             if old.is_near(read.offset) {
@@ -73,11 +84,33 @@ impl Schedule {
             }
             old.close(&mut self.cache);
         } else if self.weight() >= self.config.cursor_bytes() {
-            return Err(ColdError::Crowded);
+            self.make_room(key, consumer).ok_or(ColdError::Crowded)?;
         }
-        Ok(Cursor::new(read.offset, read_ahead, self.next_turn(), now))
+        let turn = self.next_turn();
+        Ok(Cursor::new(&mut self.cache, key, read_ahead, turn, now))
     }
 
+    /// Closes a cursor of the consumer that has most, or else an idle one of this consumer's own. So
+    /// consumers end up with equal shares, and each one's partitions take turns at its share. Without
+    /// this, whoever came last would wait until the others had finished their replay.
+    fn make_room(&mut self, key: CursorKey, consumer: &mut Consumer) -> Option<()> {
+        let &(most, largest) = self.by_cursors.last().unwrap_or(&(0, ConsumerId(0)));
+        if most > consumer.cursors().len() + 1 {
+            let closed = self.with_consumer(largest, |this, largest| {
+                let spare = largest.find_near(key, Cursor::holds_nothing);
+                spare.map(|spare| largest.close(spare, &mut this.cache))
+            });
+            if closed.is_some() {
+                return closed;
+            }
+        }
+        let idle =
+            consumer.find_near(key, |cursor| cursor.holds_nothing() && !cursor.is_awaited)?;
+        consumer.close(idle, &mut self.cache);
+        Some(())
+    }
+
+    /// `None` if nothing has arrived yet.
     fn serve(
         &mut self,
         now: Instant,
@@ -85,7 +118,7 @@ impl Schedule {
         cursor: &mut Cursor,
         offset: &mut Offset,
         pages: &CachedOnly,
-    ) -> Result<Served, ColdError> {
+    ) -> Result<Option<Vec<Bytes>>, ColdError> {
         self.plan(read, cursor, pages);
         let batches = cursor.serve(&mut self.cache, offset, read.max_bytes)?;
         cursor.is_awaited = batches.is_empty();
@@ -93,13 +126,13 @@ impl Schedule {
             if !cursor.has_plan() && cursor.lookup == LookupState::Idle {
                 return Err(ColdError::NotSealed(read.partition, read.offset));
             }
-            return Ok(Served::After(cursor.news.clone().notified_owned()));
+            return Ok(None);
         }
         // Another read of the same offset must now open a cursor of its own.
         cursor.news.notify_waiters();
         cursor.turn = self.next_turn();
         cursor.read_ahead.note(now, read.offset, batches.iter().map(|b| b.len() as u64).sum());
         self.plan(read, cursor, pages);
-        Ok(Served::Now(batches))
+        Ok(Some(batches))
     }
 }

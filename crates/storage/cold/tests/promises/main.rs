@@ -2,6 +2,7 @@
 
 mod answers;
 mod packed;
+mod replays;
 mod sealed;
 mod searches;
 mod sharing;
