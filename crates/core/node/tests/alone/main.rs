@@ -10,4 +10,5 @@ mod reading;
 mod room;
 mod stale_catalog;
 mod survivor;
+mod unsealed;
 mod versions;

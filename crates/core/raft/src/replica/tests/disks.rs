@@ -1,5 +1,7 @@
 //! The two fences of I12: only a peer's latest process is heard, and only from its registered disk.
 
+use std::collections::BTreeSet;
+
 use weir_log::{OwnDisk, Registration};
 
 use super::*;
@@ -108,4 +110,21 @@ fn a_replica_that_must_catch_up_again_waits_for_a_leaders_word() {
     assert!(follower.replica.caught_up());
     follower.replica.catch_up_again();
     assert!(!follower.replica.caught_up());
+}
+
+/// A peer that shows the same digest is not sent the registry.
+#[test]
+fn registries_that_differ_in_one_bit_have_different_digests() {
+    assert_eq!(crate::random::scramble(0), 0xe220_a839_7b1d_cdaf, "SplitMix64's first number");
+    let digest_with = |bit: u32| {
+        let mut disk = disk(THREE);
+        disk.registry.raise(BrokerId(1), Registration::default().next(DiskId(1 << bit)));
+        let mut effects = Vec::new();
+        Replica::open(config(), Some(disk), Moment::START).poll(Moment::START, &mut effects);
+        effects.into_iter().find_map(|effect| match effect {
+            Effect::Send(_, message) => Some(message.credentials.digest),
+            _ => None,
+        })
+    };
+    assert_eq!(BTreeSet::from_iter((0..32).map(digest_with)).len(), 32);
 }

@@ -45,3 +45,11 @@ fn attempts_and_an_old_leaders_batches_share_one_bound() {
     partition.producers.passed_over(ProducerId(1), &mut rows);
     assert_eq!(rows, Rows { known: 1, temporary: 0 });
 }
+
+#[test]
+fn a_producer_that_has_sent_this_leader_few_batches_may_have_more_with_the_old_one() {
+    let mut partition = Partition::default();
+    partition.change_leader();
+    partition.write(0..1);
+    assert_eq!(partition.hears([3]), [OVERTAKING]);
+}
