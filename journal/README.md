@@ -94,6 +94,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Faults that do not end](faults-that-do-not-end.md): demanding progress of the majority, and what "ready" means.
 - [Planted bugs](planted-bugs.md): 25 of them, what caught each, and what a look at the checks turned up.
 - [Testing the fsync](testing-the-fsync.md): a preloaded volatile disk, assertions, and logs that explain an election.
+- [Mutation testing](mutation-testing.md): 4,358 mutants, the guards that no test would have missed, and why the rest may live.
 - [Fuzzing](fuzzing.md): ten decoders, and what broke them.
 - [Real-process tests](real-process-tests.md): what the binary showed that no crate had.
 - [The independent check](chaos.md): real clients, real faults, and the duplicates they found.
