@@ -1,18 +1,23 @@
 """Replay takes only the memory that it is given, and shares it."""
 
 import json
+import subprocess
 
 import pytest
 
-from cluster import weir
+from cluster import WEIR
 from traffic import MB
 
 WARMUP_S = 20
+REST_S = 6
+REPLAY_S = 12
 WANTED_MB_PER_S = 80
 
+# The producers stop first. On a busy machine their backlog comes and goes by more than is measured here.
 WORKLOAD = f"""
 warmup = "{WARMUP_S}s"
-duration = "12s"
+duration = "{REST_S + REPLAY_S}s"
+only_reads = true
 
 [topics]
 count = 40
@@ -27,7 +32,7 @@ linger = "5ms"
 [consumers.replay]
 groups = 200
 topics_each = 1
-replay = {{ pace = 1.0, seek_within = 0.4 }}
+replay = {{ pace = 1.0, seek_within = {0.4 * WARMUP_S / (WARMUP_S + REST_S)}, after = "{REST_S}s" }}
 """
 
 
@@ -40,14 +45,22 @@ def test_200_groups_replay_within_cold_memory_and_none_is_starved(
     cluster = start_cluster(brokers=1, settings=settings | {"cold.memory": memory})
     cluster.bucket.set_faults(latency_ms={"p50": 20, "p99": 100})
     (tmp_path / "replay.toml").write_text(WORKLOAD)
-    bench = ["bench", tmp_path / "replay.toml", f"--cluster={cluster.dir}", "--json"]
-    report = json.loads(weir(*bench, f"--save={tmp_path}/outcome.json"))
-    seconds = json.loads((tmp_path / "outcome.json").read_text())["seconds"]
-    before_the_replay = max(second["broker_rss_bytes"] for second in seconds[:WARMUP_S])
-    grown = cluster.brokers[0].peak_memory() - before_the_replay
+    bench = [WEIR, "bench", tmp_path / "replay.toml", f"--cluster={cluster.dir}", "--json"]
+    (broker,) = cluster.brokers
+    with subprocess.Popen(bench, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as load:
+        next(line for line in load.stderr if line.split()[0] == f"{WARMUP_S + 1}s")
+        cluster.wait_sealed()
+        # A new process has nothing left over from the producers that the replay could use unseen.
+        broker.kill()
+        broker.restart()
+        cluster.wait_in_sync()
+        before_the_replay = broker.peak_memory()
+        report, complaint = load.communicate(timeout=300)
+    assert load.returncode == 0, complaint
+    report, grown = json.loads(report), broker.peak_memory() - before_the_replay
 
     assert report["bucket"]["get_bytes"] > 2 * allowed, "too little came from the bucket to tell"
     assert grown < allowed
     # The groups are alike, so a starved one falls far below the mean, however slow the machine.
-    mean_pace = report["replay"]["mb_per_s"] / WANTED_MB_PER_S
+    mean_pace = report["replay"]["mb_per_s"] * (REST_S + REPLAY_S) / REPLAY_S / WANTED_MB_PER_S
     assert report["replay"]["slowest_pace"] > mean_pace / 4

@@ -32,6 +32,9 @@ pub struct Workload {
     /// Of `random` data: the share of each value that is random. The rest repeats, and so compresses.
     #[serde(default = "wholly")]
     pub random_share: f64,
+    /// The producers stop when the warm-up ends, so that a replay is measured alone.
+    #[serde(default)]
+    pub only_reads: bool,
     pub topics: Topics,
     pub producers: BTreeMap<String, Producers>,
     #[serde(default)]

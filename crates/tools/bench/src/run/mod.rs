@@ -87,7 +87,8 @@ impl Run<'_> {
         let mut senders = Senders::connect(self, produce_version, ids).await;
         let schedule = self.schedule();
         readers.follow(schedule);
-        senders.follow(schedule);
+        let stop = if bench.workload.only_reads { schedule.measure_from } else { schedule.stop };
+        senders.follow(Schedule { stop, ..schedule });
 
         let (done, is_done) = watch::channel(false);
         let work = async {
