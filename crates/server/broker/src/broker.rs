@@ -24,7 +24,7 @@ use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
 use crate::node_client::Replies;
 use crate::node_thread::{NodeHandle, NodeThread, Outlets};
-use crate::peers::{Peers, Trust};
+use crate::peers::{Links, Peers, PeersConfig, Trust};
 use crate::poll_coalescing::PollCoalescing;
 use crate::security::ClientTls;
 use crate::status::troubles;
@@ -44,7 +44,7 @@ const TASKS_PER_SEARCH_FOR_ORPHANS: u32 = 6;
 
 /// Runs a broker until it is told to stop by SIGTERM or Ctrl-C. `build` is its release and commit.
 pub fn run(settings: &Settings, build: &str) -> Result<()> {
-    let pools = Pools::start()?;
+    let pools = Pools::start(settings)?;
     let entered = pools.background.enter();
 
     let boot_id = BootId(rand::random());
@@ -77,8 +77,9 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     outcome
 }
 
-/// The threads that are not on the way to an acknowledgement.
+/// Only the first is on the way to an acknowledgement.
 struct Pools {
+    workers: Runtime,
     background: Runtime,
     cold: Runtime,
     logins: Runtime,
@@ -90,8 +91,9 @@ struct Pools {
 }
 
 impl Pools {
-    fn start() -> Result<Self> {
+    fn start(settings: &Settings) -> Result<Self> {
         Ok(Self {
+            workers: threads::workers(settings.tuning.worker_threads.into())?,
             background: threads::pool("background", POOL_WORKERS, A_LITTLE_NICER)?,
             cold: threads::pool("cold", POOL_WORKERS, MUCH_NICER)?,
             logins: threads::pool("logins", POOL_WORKERS, A_LITTLE_NICER)?,
@@ -213,14 +215,20 @@ impl<'a> Broker<'a> {
         outlets: Outlets,
         listener: std::net::TcpListener,
     ) -> Result<()> {
-        let (address, boot_id) = (self.config.info.peer.clone(), self.config.boot_id);
-        let join = self.settings.join.clone();
-        let trust = Trust::new(self.settings.secret()?, self.pools.peer_logins.handle().clone());
-        let handle = self.node.clone();
-        threads::dedicated("node".into(), None, move || async move {
+        let (links, workers) = (Links::default(), self.pools.workers.handle());
+        workers.spawn(NodeThread::new(self.node.clone(), outlets, links.clone()).run(node, clock));
+        let config = PeersConfig {
+            address: self.config.info.peer.clone(),
+            boot_id: self.config.boot_id,
+            join: self.settings.join.clone(),
+            trust: Trust::new(self.settings.secret()?, self.pools.peer_logins.handle().clone()),
+            links,
+            node: self.node.clone(),
+            workers: workers.clone(),
+        };
+        threads::dedicated("peers".into(), None, move || async move {
             let listener = TcpListener::from_std(listener).expect("this thread has a reactor");
-            let peers = Peers::start(address, boot_id, listener, join, trust, handle.clone());
-            NodeThread::new(handle, outlets, peers).run(node, clock).await;
+            Peers::run(config, listener).await;
         })?;
         Ok(())
     }

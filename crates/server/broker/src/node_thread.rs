@@ -15,7 +15,7 @@ use weir_wal::LogReader;
 use crate::clock::{self, Clock};
 use crate::mailbox::Mailbox;
 use crate::node_client::{self, Replies};
-use crate::peers::Peers;
+use crate::peers::Links;
 
 /// The node, from any other thread.
 #[derive(Clone)]
@@ -75,7 +75,7 @@ pub(crate) struct Outlets {
 pub(crate) struct NodeThread {
     handle: NodeHandle,
     outlets: Outlets,
-    peers: Peers,
+    peers: Links,
     bucket_jobs: BucketJobs,
     /// Those who wait for the reply to an [`Input::Ask`].
     requesters: Slab<oneshot::Sender<Reply>>,
@@ -84,7 +84,7 @@ pub(crate) struct NodeThread {
 }
 
 impl NodeThread {
-    pub fn new(handle: NodeHandle, outlets: Outlets, peers: Peers) -> Self {
+    pub fn new(handle: NodeHandle, outlets: Outlets, peers: Links) -> Self {
         let replies_by_node_client = outlets.node_clients.iter().map(|_| Vec::new()).collect();
         Self {
             handle,
@@ -97,7 +97,6 @@ impl NodeThread {
     }
 
     pub async fn run(mut self, mut node: Node, clock: Clock) {
-        weir_process::ask_for_short_turns();
         let mut inputs = Vec::new();
         let mut timer = std::pin::pin!(sleep_until(clock.instant(clock.now()).into()));
         loop {
@@ -156,7 +155,6 @@ impl NodeThread {
             self.peers.send(to, message);
         }
         if let Some(view) = outbox.view.take() {
-            self.peers.learn(&view.catalog);
             views.send_replace(view);
         }
         for (ticket, reply) in outbox.replies.drain(..) {

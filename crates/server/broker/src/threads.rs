@@ -25,6 +25,17 @@ pub(crate) fn dedicated<F: Future<Output = ()>>(
     std::thread::Builder::new().name(name).spawn(run).map(drop)
 }
 
+/// The threads that run the state machines and the sockets to peers, each as a task. A worker sleeps
+/// until the others have more than they can do.
+pub(crate) fn workers(count: usize) -> io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .thread_name("workers")
+        .worker_threads(count)
+        .on_thread_start(weir_process::ask_for_short_turns)
+        .enable_all()
+        .build()
+}
+
 /// Threads that yield the processor to the acknowledgement path (I10), the more the `nicer`.
 pub(crate) fn pool(name: &str, workers: usize, nicer: i32) -> io::Result<Runtime> {
     Builder::new_multi_thread()

@@ -1,63 +1,79 @@
-//! One lane to one peer: a bounded queue, and a task that keeps a socket under it.
+//! One lane to one peer: a bounded queue that any thread may send to, and a socket under it.
+//!
+//! A sender only queues its message. The checksum and the system call are a task of their own,
+//! which another thread takes if the sender's is busy.
 
-use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, IoSlice};
-use std::rc::Rc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use weir_node::{Event, Lane, PeerMessage};
 use weir_types::BrokerId;
 
 use super::{Peers, Socket, frame};
+use crate::mailbox::Mailbox;
 
 const QUEUE_BYTES: usize = 128 << 20;
 const REDIAL_AFTER: Duration = Duration::from_millis(250);
 const PARTS_PER_WRITE: usize = 64;
 
+/// The lanes to every peer that has been met.
+#[derive(Clone, Default)]
+pub(crate) struct Links(Arc<RwLock<BTreeMap<BrokerId, [Arc<Link>; 3]>>>);
+
 #[derive(Default)]
-pub(super) struct Link {
-    queue: RefCell<VecDeque<Bytes>>,
-    queued_bytes: Cell<usize>,
-    has_queued: Notify,
+struct Link {
+    /// Each message in its parts, without its frame's header.
+    queue: Mailbox<Vec<Bytes>>,
+    /// Of the queue, and of what has been taken from it but not yet written.
+    unsent_bytes: AtomicUsize,
     hurried: Notify,
 }
 
-impl Link {
-    pub fn spawn(peers: Peers, to: BrokerId, lane: Lane) -> Rc<Self> {
-        let link = Rc::<Self>::default();
-        tokio::task::spawn_local(link.clone().run(peers, to, lane));
-        link
+impl Links {
+    /// Drops the message if the peer is unknown, or its lane is full.
+    pub fn send(&self, to: BrokerId, message: PeerMessage) {
+        let links = self.0.read().expect("a panic ends the process");
+        let Some(link) = links.get(&to).map(|lanes| &lanes[message.lane() as usize]) else {
+            return;
+        };
+        if link.unsent_bytes.load(Relaxed) < QUEUE_BYTES {
+            let mut parts = Vec::new();
+            message.encode(&mut parts);
+            link.unsent_bytes.fetch_add(size(&parts), Relaxed);
+            link.queue.post([parts]);
+        }
     }
 
-    pub fn send(&self, message: PeerMessage) {
-        if self.queued_bytes.get() >= QUEUE_BYTES {
-            return;
-        }
-        let mut parts = Vec::new();
-        message.encode(&mut parts);
-        let mut queue = self.queue.borrow_mut();
-        for part in [frame::header(&parts)].into_iter().chain(parts).filter(|p| !p.is_empty()) {
-            self.queued_bytes.update(|bytes| bytes + part.len());
-            queue.push_back(part);
-        }
-        self.has_queued.notify_one();
+    /// Starts to dial a peer, and goes on for good.
+    pub(super) fn open(&self, peers: &Peers, to: BrokerId) {
+        let lanes = [Lane::Control, Lane::Data, Lane::Bulk].map(|lane| {
+            let link = Arc::<Link>::default();
+            tokio::task::spawn_local(link.clone().keep_connected(peers.clone(), to, lane));
+            link
+        });
+        self.0.write().expect("a panic ends the process").insert(to, lanes);
     }
 
     /// Ends the wait before the next dial.
-    pub fn hurry(&self) {
-        self.hurried.notify_one();
+    pub(super) fn hurry(&self, to: BrokerId) {
+        let links = self.0.read().expect("a panic ends the process");
+        links[&to].iter().for_each(|link| link.hurried.notify_one());
     }
+}
 
-    async fn run(self: Rc<Self>, peers: Peers, to: BrokerId, lane: Lane) {
+impl Link {
+    async fn keep_connected(self: Arc<Self>, peers: Peers, to: BrokerId, lane: Lane) {
         loop {
             // Most pairs of brokers share no shard, and never need their other lanes.
-            while lane != Lane::Control && self.queued_bytes.get() == 0 {
-                self.has_queued.notified().await;
+            if lane != Lane::Control {
+                self.queue.arrival().await;
             }
             let address = peers.shared.known.borrow()[&to].address.clone();
             if !peers.is_switched_off(to)
@@ -65,59 +81,72 @@ impl Link {
                 && answered == to
             {
                 peers.shared.node.tell(Event::PeerUp(to));
-                let why = tokio::select! {
-                    biased;
-                    why = self.carry(stream) => why,
-                    why = peers.replacement_of(to) => why,
-                };
+                let why = peers.run_on_workers(to, stream, |it| self.clone().carry(it)).await;
                 tracing::debug!(peer = %to, ?lane, "lost a connection: {why}");
                 peers.shared.node.tell(Event::PeerClosed(to));
             }
             // What waited for this socket is stale by now, and the node sends it again.
-            self.queue.take();
-            self.queued_bytes.set(0);
+            let mut stale = Vec::new();
+            self.queue.take(&mut stale);
+            self.unsent_bytes.fetch_sub(stale.iter().map(|parts| size(parts)).sum(), Relaxed);
             let _ = timeout(REDIAL_AFTER, self.hurried.notified()).await;
         }
     }
 
     /// Writes the queue to `stream` until that breaks, and returns why it did.
-    async fn carry(&self, stream: Socket) -> io::Error {
-        let (mut reader, mut writer) = tokio::io::split(stream);
-        let write = async {
-            let mut parts = VecDeque::new();
-            loop {
-                parts.append(&mut self.queue.borrow_mut());
-                if parts.is_empty() {
-                    if let Err(error) = writer.flush().await {
-                        return error;
-                    }
-                    self.has_queued.notified().await;
-                    continue;
-                }
-                let slices: Vec<_> =
-                    parts.iter().take(PARTS_PER_WRITE).map(|part| IoSlice::new(part)).collect();
-                match writer.write_vectored(&slices).await {
-                    Ok(written) => self.forget(&mut parts, written),
-                    Err(error) => return error,
-                }
-            }
-        };
+    async fn carry(self: Arc<Self>, stream: Socket) -> io::Error {
+        let (mut reader, writer) = tokio::io::split(stream);
         // The peer never writes here, so a read ends only when the socket does. That is how a
         // follower learns within a millisecond that its leader's process has died.
         tokio::select! {
             biased;
-            error = write => error,
+            Err(error) = self.write_queue(writer) => error,
             read = reader.read_u8() => read.err().unwrap_or(io::ErrorKind::InvalidData.into()),
         }
     }
 
-    fn forget(&self, parts: &mut VecDeque<Bytes>, mut written: usize) {
-        self.queued_bytes.update(|bytes| bytes - written);
-        while let Some(part) = parts.pop_front_if(|part| part.len() <= written) {
-            written -= part.len();
+    async fn write_queue(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+        let (mut messages, mut parts) = (Vec::new(), VecDeque::new());
+        loop {
+            self.queue.arrival().await;
+            self.queue.take(&mut messages);
+            let _taken = Taken { link: self, bytes: messages.iter().map(|it| size(it)).sum() };
+            for message in messages.drain(..) {
+                parts.push_back(frame::header(&message));
+                parts.extend(message.into_iter().filter(|part| !part.is_empty()));
+            }
+            while !parts.is_empty() {
+                let slices: Vec<_> =
+                    parts.iter().take(PARTS_PER_WRITE).map(|part| IoSlice::new(part)).collect();
+                let written = writer.write_vectored(&slices).await?;
+                skip(&mut parts, written);
+            }
+            writer.flush().await?;
         }
-        if let Some(part) = parts.front_mut() {
-            part.advance(written);
-        }
+    }
+}
+
+/// Bytes that count against a lane's bound until they are written, or their socket is given up.
+struct Taken<'a> {
+    link: &'a Link,
+    bytes: usize,
+}
+
+impl Drop for Taken<'_> {
+    fn drop(&mut self) {
+        self.link.unsent_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+fn size(parts: &[Bytes]) -> usize {
+    parts.iter().map(Bytes::len).sum()
+}
+
+fn skip(parts: &mut VecDeque<Bytes>, mut bytes: usize) {
+    while let Some(part) = parts.pop_front_if(|part| part.len() <= bytes) {
+        bytes -= part.len();
+    }
+    if let Some(part) = parts.front_mut() {
+        part.advance(bytes);
     }
 }

@@ -1,4 +1,5 @@
-//! The sockets between brokers. They live on the node's thread, so a message crosses no other.
+//! The sockets between brokers. They are dialled and greeted on a thread of their own, and then
+//! carry their messages on the workers, beside the state machines.
 //!
 //! Each broker dials every other once for each lane, and sends only on what it dialled. Heartbeats
 //! and votes therefore never wait behind entries. A message that cannot be sent is dropped: the
@@ -18,26 +19,28 @@ mod trust;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tokio::io::BufReader;
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_catalog::Catalog;
-use weir_node::{Event, Lane, PeerMessage};
+use weir_node::{Event, PeerMessage};
 use weir_types::{BootId, BrokerId, CatalogVersion};
 
+pub(crate) use self::link::Links;
 pub(crate) use self::trust::Trust;
 
 use self::duplicates::Process;
 use self::frame::FrameReader;
 use self::greeting::Greeting;
 use self::lineage::Lineage;
-use self::link::Link;
 use self::trust::Side;
 use crate::node_thread::NodeHandle;
 use crate::socket::{self, Tcp};
@@ -63,59 +66,66 @@ struct Shared {
     duplicate_seen_at: [Cell<Option<Instant>>; 2],
     catalog_seen: Cell<CatalogVersion>,
     known: RefCell<BTreeMap<BrokerId, Peer>>,
+    links: Links,
     trust: Trust,
     node: NodeHandle,
+    workers: Handle,
 }
 
 struct Peer {
     address: String,
     /// The peer has given its address itself, which counts for more than hearsay.
     is_first_hand: bool,
-    /// One for each lane.
-    links: [Rc<Link>; 3],
     /// Each connection that the peer has dialled holds a clone.
     callers: Rc<()>,
     /// The process that was last let in under its id, and since when.
     process: watch::Sender<Option<(Process, Instant)>>,
 }
 
+/// What the peers' thread is given.
+pub(crate) struct PeersConfig {
+    pub address: String,
+    pub boot_id: BootId,
+    /// Addresses at which to ask for the other brokers.
+    pub join: Vec<String>,
+    pub trust: Trust,
+    pub links: Links,
+    pub node: NodeHandle,
+    pub workers: Handle,
+}
+
 impl Peers {
-    /// `join` holds addresses at which to ask for the other brokers.
-    pub fn start(
-        address: String,
-        boot_id: BootId,
-        listener: TcpListener,
-        join: Vec<String>,
-        trust: Trust,
-        node: NodeHandle,
-    ) -> Self {
+    /// Dials every broker that it hears of, and answers those that dial. It never returns.
+    pub async fn run(config: PeersConfig, listener: TcpListener) {
+        let PeersConfig { address, boot_id, join, trust, links, node, workers } = config;
+        let mut views = node.views.clone();
         let shared = Shared {
             address,
             boot_id,
-            lineage: Cell::new(Lineage::of(&node.view().catalog)),
+            lineage: Cell::default(),
             refused_at: Cell::default(),
             duplicate_seen_at: Default::default(),
             catalog_seen: Cell::default(),
             known: RefCell::default(),
+            links,
             trust,
             node,
+            workers,
         };
         let peers = Self { shared: Rc::new(shared) };
         spawn_local(peers.clone().accept(listener));
         for address in join.into_iter().filter(|address| *address != peers.shared.address) {
             spawn_local(peers.clone().ask_around(address));
         }
-        peers
-    }
-
-    pub fn send(&self, to: BrokerId, message: PeerMessage) {
-        if let Some(peer) = self.shared.known.borrow().get(&to) {
-            peer.links[message.lane() as usize].send(message);
+        loop {
+            let view = views.borrow_and_update().clone();
+            peers.learn(&view.catalog);
+            views.changed().await.expect("the node outlives the other threads");
         }
     }
 
     /// Takes the lineage, and the addresses of brokers, from a new catalog.
-    pub fn learn(&self, catalog: &Catalog) {
+    fn learn(&self, catalog: &Catalog) {
         self.shared.lineage.update(|met| Lineage::of(catalog).or(met));
         if self.shared.catalog_seen.replace(catalog.version()) != catalog.version() {
             for (&broker, info) in catalog.brokers() {
@@ -130,10 +140,9 @@ impl Peers {
         }
         let mut known = self.shared.known.borrow_mut();
         let peer = known.entry(broker).or_insert_with(|| {
-            let lanes = [Lane::Control, Lane::Data, Lane::Bulk];
-            let links = lanes.map(|lane| Link::spawn(self.clone(), broker, lane));
+            self.shared.links.open(self, broker);
             let (callers, process) = Default::default();
-            Peer { address: address.into(), is_first_hand, links, callers, process }
+            Peer { address: address.into(), is_first_hand, callers, process }
         });
         if (is_first_hand || !peer.is_first_hand) && peer.address != address {
             peer.address = address.into();
@@ -241,27 +250,55 @@ impl Peers {
     /// can push out.
     async fn answer(self, mut stream: Socket) -> io::Result<()> {
         let from = self.greet(&mut stream, Side::Answering).await?;
-        let replacement = self.replacement_of(from);
+        let calling = self.shared.known.borrow()[&from].callers.clone();
+        // It is evidently back, so there is no need to wait before dialling it.
+        self.shared.links.hurry(from);
+        let node = self.shared.node.clone();
+        let receiving = self.run_on_workers(from, stream, move |stream| async move {
+            let Err(why) = receive(from, stream, node).await;
+            why
+        });
         spawn_local(async move {
-            tokio::select! {
-                biased;
-                _ = replacement => {}
-                _ = self.receive(from, stream) => {}
-            }
+            receiving.await;
+            drop(calling);
         });
         Ok(())
     }
 
-    async fn receive(self, from: BrokerId, mut stream: Socket) -> io::Result<()> {
-        let _calling = self.shared.known.borrow()[&from].callers.clone();
-        // It is evidently back, so there is no need to wait before dialling it.
-        self.shared.known.borrow()[&from].links.iter().for_each(|link| link.hurry());
-        let mut frames = FrameReader::default();
-        loop {
-            let message = PeerMessage::decode(frames.next(&mut stream).await?);
-            let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
-            self.shared.node.tell(Event::Message(from, message.map_err(io::Error::other)?));
-        }
+    /// Moves a greeted connection to the workers, until it breaks or another process takes the
+    /// peer's id. The result says which.
+    fn run_on_workers<F, T>(
+        &self,
+        peer: BrokerId,
+        mut stream: Socket,
+        traffic: T,
+    ) -> impl Future<Output = io::Error> + use<F, T>
+    where
+        F: Future<Output = io::Error> + Send + 'static,
+        T: FnOnce(Socket) -> F,
+    {
+        let (left, replacement) = (tcp(&mut stream).leave_thread(), self.replacement_of(peer));
+        let traffic = traffic(stream);
+        let task = self.shared.workers.spawn(async move {
+            if let Err(why) = left {
+                return why;
+            }
+            tokio::select! {
+                biased;
+                why = replacement => why,
+                why = traffic => why,
+            }
+        });
+        async { task.await.unwrap_or_else(io::Error::other) }
+    }
+}
+
+async fn receive(from: BrokerId, mut stream: Socket, node: NodeHandle) -> io::Result<Infallible> {
+    let mut frames = FrameReader::default();
+    loop {
+        let message = PeerMessage::decode(frames.next(&mut stream).await?);
+        let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
+        node.tell(Event::Message(from, message.map_err(io::Error::other)?));
     }
 }
 
