@@ -55,6 +55,11 @@ pub(crate) struct VitalsGauge {
 }
 
 impl Activity {
+    pub fn add(&mut self, other: Self) {
+        self.wrote(other.longest_write);
+        self.committed(other.longest_ack, other.produced_bytes);
+    }
+
     pub fn wrote(&mut self, took: Duration) {
         self.longest_write = self.longest_write.max(took);
     }

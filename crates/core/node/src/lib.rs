@@ -1,30 +1,28 @@
-//! One whole broker, with no I/O: events go in, and an [`Outbox`] of things to do comes out.
+//! One whole broker, with no I/O, as a few state machines that speak only by messages.
 //!
-//! A node follows the catalog, hosts the shard replicas that the catalog places on it, and answers
-//! for the shards that it leads. The broker runs it on one thread between real sockets and disks.
-//! The simulator runs the very same code between fake ones.
+//! The [`Node`] follows the catalog, and knows the other brokers. Each shard is a [`ShardMachine`].
+//! A [`Router`] sends each client's request to the one that answers it. Events go into a [`Machine`],
+//! and an [`Outbox`] of things to do comes out. The broker runs them on its threads, between real
+//! sockets and disks. The simulator runs the very same code between fake ones.
 //!
-//! Start with `node`, which routes each [`Event`] and polls the parts. A produce then runs through
-//! `produces`, then `proposing`, `in_flight` and `applying` in `shard_replica`, in that order.
+//! A produce runs through `router`, `shard`, `shard::replica::proposing` and
+//! `shard::replica::applying`, in that order.
 //!
 //! | module | what it holds |
 //! |---|---|
 //! | `interface` | what goes in and out |
-//! | `node` | the whole, and `context` the part of it that a shard's code may touch |
-//! | `output` | the outbox as the parts fill it |
-//! | `format` | what it sends and proposes, as bytes |
-//! | `produces`, `reads`, `commits` | the clients' requests that are waiting |
-//! | `shard_replica` | one shard's replica, and the batches on their way through it |
-//! | `shard_leader` | what only a shard's leader does |
-//! | `replica_manager` | which replicas run here, and how they start and end |
-//! | `quotas` | their shares of the disk |
+//! | `router` | a client thread's requests, until every shard has answered its part |
+//! | `shard` | all that this broker does for one shard |
+//! | `node` | all that it does once, with the modules below |
 //! | `catalog_copy` | this broker's copy of the catalog, and what it asks of it |
-//! | `planner` | where the catalog's leader wants everything to be |
 //! | `peer_table` | who is up, and who leads |
 //! | `health` | who limps, and who is fit to lead |
-//! | `advice`, `revival` | what to do about a log that has lost its majority, and doing it |
+//! | `quotas` | the replicas' shares of the disk |
+//! | `planner` | where the catalog's leader wants everything to be |
+//! | `advice` | what to do about a log that has lost its majority |
 //! | `bucket_check` | whether this broker's bucket is the cluster's |
-//! | `metrics` | what the operator is shown |
+//! | `output`, `format`, `metrics` | a machine's outbox, its messages as bytes, and what it counts |
+//! | `lockstep` | all the machines on one thread, for tests |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -32,24 +30,19 @@ mod advice;
 mod bucket_check;
 mod catalog_copy;
 mod clean_stop;
-mod commits;
-mod context;
 mod format;
 mod health;
 mod interface;
+mod lockstep;
 mod metrics;
 mod node;
 mod output;
 mod peer_table;
 mod planner;
-mod produces;
 mod quotas;
-mod reads;
-mod replica_manager;
-mod revival;
+mod router;
 mod scrubber;
-mod shard_leader;
-mod shard_replica;
+mod shard;
 
 pub use advice::{Advice, Holding, Remedy};
 pub use bucket_check::{BucketReport, BucketStanding};
@@ -59,15 +52,20 @@ pub use health::Health;
 pub use interface::config::NodeConfig;
 pub use interface::event::Event;
 pub use interface::job::{self, BlockingJob, BucketJob, Done};
+pub use interface::machine::{Address, Envelope, Machine};
 pub use interface::message::PeerMessage;
-pub use interface::outbox::{Flush, FlushId, Outbox};
+pub use interface::outbox::{Answers, Flush, FlushId, Outbox, RouterId};
 pub use interface::request::{Fetch, FetchPartition, Fetched, Found, Lookup, Reply, Request};
-pub use interface::view::{BrokerReport, Leader, LogReport, View};
+pub use interface::shard_event::{ShardEvent, ShardNews};
+pub use interface::view::{BrokerReport, Leader, LogReport, OwnState, View};
+pub use lockstep::{Lockstep, Round};
 pub use metrics::sample::{LedShard, Sample};
 pub use metrics::totals::{Histogram, NodeMetrics};
 pub use node::Node;
 pub use planner::PlanRules;
-pub use shard_leader::traffic::Traffic;
+pub use router::{RequestKey, Router};
+pub use shard::ShardMachine;
+pub use shard::leader::traffic::Traffic;
 pub use weir_group::ExpiryRules;
 pub use weir_raft::{Lane, Timing};
 pub use weir_shard::{Appended, Records, Refusal, SealRules, Slices};

@@ -1,25 +1,35 @@
-//! Fills the outbox, and remembers which replica waits for which flush.
+//! Fills one machine's outbox, and remembers which of its writes wait for which flush.
 //!
-//! All that the replicas write in one turn goes into one flush, so that they share one sync.
+//! Invariant: the disk records a cluster version before it holds anything of that version. Each
+//! machine sees to that for its own writes, since another's may reach the log later.
 
 use std::collections::VecDeque;
 
+use weir_catalog::Command;
 use weir_health::Activity;
 use weir_log::{Change, Checkpoint, Entry};
 use weir_raft::{DamageNews, Effect, Replica, WriteId};
-use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, Ticket};
+use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, ShardId, Ticket};
 
+use crate::catalog_copy::proposals::Purpose;
 use crate::interface::message::Body;
+use crate::interface::outbox::ReplySlot;
+use crate::{
+    Address, Answers, Appended, Envelope, Event, Refusal, RouterId, ShardEvent, ShardNews,
+};
 use crate::{BlockingJob, BucketJob, Flush, FlushId, NodeMetrics, Outbox, PeerMessage, Reply};
 
-#[derive(Default)]
 pub(crate) struct Output {
+    me: BrokerId,
+    owner: Address,
     pub outbox: Outbox,
     pub metrics: NodeMetrics,
     /// Since the last probes were sent.
     pub activity: Activity,
     /// What is written and sent may be of this cluster version, and of no later one.
     pub version: ClusterVersion,
+    /// The footprints of all the entries that it has written.
+    pub appended_bytes: u64,
     last_flush: FlushId,
     flushed: FlushId,
     unflushed: VecDeque<Unflushed>,
@@ -42,17 +52,91 @@ pub(crate) enum Committed {
 }
 
 impl Output {
+    /// The disk must have been asked to record `version` already.
+    pub fn new(me: BrokerId, owner: Address, version: ClusterVersion) -> Self {
+        let (outbox, metrics, appended_bytes, last_flush, flushed, unflushed, effects) =
+            Default::default();
+        Self {
+            me,
+            owner,
+            outbox,
+            activity: Activity::default(),
+            metrics,
+            version,
+            appended_bytes,
+            last_flush,
+            flushed,
+            unflushed,
+            effects,
+        }
+    }
+
+    #[cfg(test)]
+    pub fn for_test() -> Self {
+        Self::new(BrokerId(u16::MAX), Address::Node, ClusterVersion::default())
+    }
+
+    pub fn raise_version(&mut self, version: ClusterVersion) {
+        if version > self.version {
+            self.version = version;
+            self.write(LogId::Catalog, Change::Upgrade(version));
+        }
+    }
+
+    /// Tells a producer what became of one batch.
+    #[inline]
+    pub fn answer(&mut self, ReplySlot(ticket): ReplySlot, result: Result<Appended, Refusal>) {
+        if let Err(why) = result {
+            self.metrics.refused(why);
+        }
+        self.answers_for(ticket).batches.push((ticket, result));
+    }
+
+    pub fn refuse(&mut self, slots: impl IntoIterator<Item = ReplySlot>, why: Refusal) {
+        slots.into_iter().for_each(|slot| self.answer(slot, Err(why)));
+    }
+
     pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
         if let Reply::Group(Err(why)) | Reply::Catalog(Err(why)) | Reply::ProducerId(Err(why)) =
             &reply
         {
             self.metrics.refused(*why);
         }
-        self.outbox.replies.push((ticket, reply));
+        self.answers_for(ticket).replies.push((ticket, reply));
     }
 
+    #[inline]
+    fn answers_for(&mut self, ticket: Ticket) -> &mut Answers {
+        let (router, all) = (RouterId::of(ticket), &mut self.outbox.answers);
+        let place = all.iter().position(|(to, _)| *to == router).unwrap_or_else(|| {
+            all.push((router, Answers::default()));
+            all.len() - 1
+        });
+        &mut all[place].1
+    }
+
+    /// `to` may be this broker.
     pub fn send(&mut self, to: BrokerId, body: Body) {
-        self.outbox.messages.push((to, PeerMessage { version: self.version, body }));
+        let message = PeerMessage { version: self.version, body };
+        if to == self.me {
+            self.outbox.mail.push(Envelope::message(to, message));
+        } else {
+            self.outbox.messages.push((to, message));
+        }
+    }
+
+    pub fn tell_shard(&mut self, shard: ShardId, event: ShardEvent) {
+        self.outbox.mail.push(event.to(shard));
+    }
+
+    pub fn tell_node(&mut self, news: ShardNews) {
+        let Address::Shard(shard) = self.owner else { unreachable!("only a shard does this") };
+        self.outbox.mail.push(Event::Shard(shard, news).into());
+    }
+
+    /// A shard's command for the catalog, which the node sees into its log.
+    pub fn propose(&mut self, command: Command, purpose: Purpose) {
+        self.tell_node(ShardNews::Propose(Box::new(command), purpose));
     }
 
     pub fn start(&mut self, job: BlockingJob) {
@@ -145,6 +229,9 @@ impl Output {
     }
 
     pub fn write(&mut self, log: LogId, change: Change) -> FlushId {
+        if let Change::Append(entries) = &change {
+            self.appended_bytes += entries.iter().map(Entry::footprint).sum::<u64>();
+        }
         let flush = self.outbox.flush.get_or_insert_with(|| {
             self.last_flush.0 += 1;
             Flush { id: self.last_flush, changes: Vec::new() }

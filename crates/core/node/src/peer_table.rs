@@ -45,7 +45,9 @@ impl PeerTable {
         self.awaited_by.insert(from, heartbeat.awaited);
         self.lingering.remove(&from);
         let known = self.brokers.get(&from);
-        self.has_news |= known.is_none_or(|known| known.suspects != heartbeat.broker.suspects);
+        self.has_news |= known.is_none_or(|known| {
+            (known.ready, &known.suspects) != (heartbeat.broker.ready, &heartbeat.broker.suspects)
+        });
         self.brokers.insert(from, heartbeat.broker);
         self.forget_leader(from, |log| !heartbeat.leading.contains_key(&log));
         for (log, report) in heartbeat.leading {
@@ -96,16 +98,13 @@ impl PeerTable {
         self.brokers.get(&broker).is_some_and(|report| report.ready)
     }
 
-    pub fn reaches_catalog(&self, broker: BrokerId) -> bool {
-        self.brokers.get(&broker).is_some_and(|report| report.reaches_catalog)
-    }
-
     pub fn bucket_standing(&self, broker: BrokerId) -> BucketStanding {
         self.brokers.get(&broker).map(|report| report.bucket.standing).unwrap_or_default()
     }
 
-    pub fn is_awaited(&self, log: LogId, broker: BrokerId) -> bool {
-        self.awaited_by.values().any(|awaited| awaited.contains(&(log, broker)))
+    pub fn logs_that_await(&self, broker: BrokerId) -> BTreeSet<LogId> {
+        let awaited = self.awaited_by.values().flatten();
+        awaited.filter(|(_, whom)| *whom == broker).map(|&(log, _)| log).collect()
     }
 
     /// Forgets that the broker leads the logs that it `has_left`.

@@ -9,7 +9,11 @@
 //! | `replica/leader/quota.rs` | whose share a leader goes by |
 //! | `shard/room.rs` | how much of it each kind of entry may take |
 //!
-//! Invariant: the room that the replicas are given adds up to no more than the log has.
+//! The shards run apart from the node, so it grants each a credit, which the shard renews many times
+//! a second (`shard::credit`). A credit that was lowered counts in full until the shard asks again,
+//! because only that shows that it has heard.
+//!
+//! Invariant: the credits that may be in use add up to no more than the log has room for.
 
 use std::collections::BTreeMap;
 
@@ -17,9 +21,7 @@ use weir_catalog::Catalog;
 use weir_log::{Space, footprint, quota_pool};
 use weir_raft::{Quota, Replica, Usage};
 use weir_shard::SealRules;
-use weir_types::BrokerId;
-
-use crate::replica_manager::ShardReplicas;
+use weir_types::{BrokerId, ShardId};
 
 /// The catalog is written afresh after a quarter of this at most, and can itself take twice as much.
 const LARGEST_CATALOG_QUOTA: u64 = 1 << 30;
@@ -64,6 +66,42 @@ pub(crate) struct Quotas {
     pub space: Space,
     /// What the log was last told to own at all times.
     room_kept: u64,
+    /// How many shard replicas run here, or are about to.
+    shares: u64,
+    accounts: BTreeMap<ShardId, Account>,
+    /// The most that a shard has lacked since the log was last asked for room.
+    lacked: u64,
+}
+
+/// What a shard says when it renews its credit.
+#[derive(Clone, Copy, Default)]
+pub struct SpaceRequest {
+    pub(crate) usage: Usage,
+    /// The footprints of all the entries that it has ever asked the log to write.
+    pub(crate) appended: u64,
+    /// It is using its credit up, or has done so.
+    pub(crate) is_busy: bool,
+    pub(crate) has_replica: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Grant {
+    /// Without its limit, which follows from `ceiling`.
+    pub(crate) quota: Quota,
+    /// How far `SpaceRequest::appended` may rise.
+    pub(crate) ceiling: u64,
+    /// What the whole log has.
+    pub(crate) room_for_entries: u64,
+}
+
+/// A shard's last request, and what it may take beyond that.
+#[derive(Default)]
+struct Account {
+    usage: Usage,
+    /// Of the last grant.
+    ceiling: u64,
+    /// By the last grant or the one before it, whichever is more.
+    credit: u64,
 }
 
 /// What the shards' replicas add up to, against an even share each.
@@ -71,75 +109,125 @@ pub(crate) struct Quotas {
 struct Totals {
     used: u64,
     unwritten: u64,
+    credit: u64,
     unspent: u64,
 }
 
 impl Quotas {
     pub fn new(log_capacity: u64) -> Self {
         let space = Space { pool: quota_pool(log_capacity), ..Space::default() };
-        Self { log_capacity, space, room_kept: 0 }
+        Self { log_capacity, space, room_kept: 0, shares: 1, accounts: BTreeMap::new(), lacked: 0 }
     }
 
-    /// Call when the log reports, and when a replica starts. `shares` counts those about to start too.
-    pub fn share(&self, catalog: &mut Replica, shards: &mut ShardReplicas, shares: usize) {
-        let (space, shares) = (&self.space, shares.max(1) as u64);
-        let pool = self.pool();
-        let catalogs = self.catalogs_share();
-        let even = (pool - catalogs) / shares;
-        let totals = Totals::of(shards.values().map(|replica| replica.raft.usage()), even);
-        let unwritten = totals.unwritten + catalog.usage().unwritten;
-        let room = space.room_for_entries.saturating_sub(unwritten);
+    pub fn set_shares(&mut self, replicas: usize) {
+        self.shares = replicas.max(1) as u64;
+    }
 
-        // The catalog comes first, as no log can be emptied unless it records the seal. It may even
-        // take from what is held back for checkpoints to grow by.
-        let last_resort =
-            space.room_for_checkpoint.saturating_sub(space.largest_checkpoint + unwritten) / 2;
-        let catalogs_room = room.max(last_resort).min(catalogs).min(space.usable / 16);
-        let configured = for_catalog(self.log_capacity);
-        // Its own checkpoint must leave that too: it swells while seals wait to be archived.
-        let left_to_others = catalogs.min(space.usable / 32);
-        let quota = Quota { configured, available: catalogs, left_to_others, ..Quota::default() };
-        self.grant(catalog, quota, catalogs_room);
+    /// Call when the log reports. The catalog's replica is the node's own, and needs no credit.
+    pub fn share_with_catalog(&self, catalog: &mut Replica) {
+        let (usage, catalogs) = (catalog.usage(), self.catalogs_share());
+        let room = self.catalogs_room(usage.unwritten + self.totals().unwritten);
+        let quota = Quota {
+            configured: for_catalog(self.log_capacity),
+            available: catalogs,
+            ..self.common_quota()
+        };
+        let limit = usage.used + room.max(least_room(quota));
+        catalog.set_quota(Quota { limit, ..quota });
+    }
 
-        let (room, configured) =
-            (room.saturating_sub(catalogs_room), for_shard(self.log_capacity, shares as usize));
+    /// It has no credit.
+    pub fn first_grant(&self) -> Grant {
+        self.grant_of(0, 0)
+    }
+
+    pub fn grant(&mut self, shard: ShardId, request: SpaceRequest, catalog: Usage) -> Grant {
+        let SpaceRequest { usage, appended, is_busy, has_replica } = request;
+        self.lacked = self.lacked.max(usage.lacks);
+        let before = self.accounts.insert(shard, Account { usage, ..Account::default() });
+
+        let totals = self.totals();
+        let unwritten = totals.unwritten + catalog.unwritten;
+        let room =
+            self.space.room_for_entries.saturating_sub(unwritten + self.catalogs_room(unwritten));
+        // One that is over its share may go on, as its majority may need it. It leaves the last
+        // of the room to the catalog, and to those that are not.
+        let last_of_it = self.catalogs_share().min(self.space.usable / 3);
+        let left_alone = if usage.used > self.even_share() { last_of_it } else { 0 };
+        let share = room.saturating_sub(left_alone) / self.shares;
+        // If quiet shards held whole shares, a busy one would starve whenever the room shrank.
+        let wanted = if is_busy { share } else { share / 2 };
+        let credit = if has_replica { wanted.min(room.saturating_sub(totals.credit)) } else { 0 };
+
+        let ceiling = appended + credit;
+        // A shard without a replica has given its credit back, and may never ask again.
+        let before = before.filter(|_| has_replica);
+        let credit = credit.max(before.map_or(0, |it| it.ceiling.saturating_sub(appended)));
+        self.accounts.insert(shard, Account { usage, ceiling, credit });
+        self.grant_of(usage.used, ceiling)
+    }
+
+    /// For a shard whose replica has `used` so much.
+    fn grant_of(&self, used: u64, ceiling: u64) -> Grant {
+        let (even, totals) = (self.even_share(), self.totals());
         // What some hold beyond their shares, the others must do without until it is sealed.
-        let left = (pool - catalogs).saturating_sub(totals.used) as f64;
+        let left = (self.pool() - self.catalogs_share()).saturating_sub(totals.used) as f64;
         let scale = (left / totals.unspent.max(1) as f64).min(1.0);
-        let quota = Quota { configured, left_to_others, ..Quota::default() };
-        for replica in shards.values_mut().map(|replica| &mut replica.raft) {
-            let used = replica.usage().used;
-            let available = used.min(even) + (even.saturating_sub(used) as f64 * scale) as u64;
-            // One that is over its share may go on, as its majority may need it. It leaves the last
-            // of the room to the catalog, and to those that are not.
-            let last_of_it = catalogs.min(space.usable / 3);
-            let room = if used > even { room.saturating_sub(last_of_it) } else { room };
-            self.grant(
-                replica,
-                Quota { available: available.max(even / 4), ..quota },
-                room / shares,
-            );
+        let available = used.min(even) + (even.saturating_sub(used) as f64 * scale) as u64;
+        let quota = Quota {
+            configured: for_shard(self.log_capacity, self.shares as usize),
+            available: available.max(even / 4),
+            ..self.common_quota()
+        };
+        Grant { quota, ceiling, room_for_entries: self.space.room_for_entries }
+    }
+
+    fn common_quota(&self) -> Quota {
+        Quota {
+            largest_checkpoint: self.space.room_for_checkpoint,
+            // The catalog's own checkpoint must leave that too: it swells while seals wait to be archived.
+            left_to_others: self.catalogs_share().min(self.space.usable / 32),
+            ..Quota::default()
         }
     }
 
-    /// The replica may take `room` beyond what it holds.
-    fn grant(&self, replica: &mut Replica, quota: Quota, room: u64) {
-        let largest_checkpoint = self.space.room_for_checkpoint;
-        let least = (ROOM_FOR_ELECTIONS * footprint(0)).min(largest_checkpoint);
-        let limit = replica.usage().used + room.max(least);
-        replica.set_quota(Quota { limit, largest_checkpoint, ..quota });
+    /// The catalog comes first, as no log can be emptied unless it records the seal. It may even
+    /// take from what is held back for checkpoints to grow by.
+    fn catalogs_room(&self, unwritten: u64) -> u64 {
+        let space = &self.space;
+        let room = space.room_for_entries.saturating_sub(unwritten);
+        let last_resort =
+            space.room_for_checkpoint.saturating_sub(space.largest_checkpoint + unwritten) / 2;
+        room.max(last_resort).min(self.catalogs_share()).min(space.usable / 16)
     }
 
-    /// The room to ask of the log, so that a replica's share of it would cover what that `lacks`.
-    pub fn room_to_ask(&self, lacks: u64, shares: usize) -> Option<u64> {
-        (lacks > 0).then(|| lacks * shares.max(1) as u64 + self.space.usable / 8)
+    fn even_share(&self) -> u64 {
+        (self.pool() - self.catalogs_share()) / self.shares
+    }
+
+    fn totals(&self) -> Totals {
+        let even = self.even_share();
+        let mut totals = Totals { unspent: even * self.shares, ..Totals::default() };
+        for Account { usage, credit, .. } in self.accounts.values() {
+            totals.used += usage.used;
+            totals.unwritten += usage.unwritten;
+            totals.credit += credit;
+            totals.unspent = totals.unspent.saturating_sub(usage.used.min(even));
+        }
+        totals
+    }
+
+    /// The room to ask of the log, so that each replica's share of it would cover what it has lacked.
+    pub fn take_room_to_ask(&mut self, catalog_lacks: u64) -> Option<u64> {
+        let lacked = (std::mem::take(&mut self.lacked) * self.shares).max(catalog_lacks);
+        (lacked > 0).then(|| lacked + self.space.usable / 8)
     }
 
     /// What the log should own at all times, if it has not been told so yet. With that, a broker whose
     /// disk is taken still holds a range of each shard and the catalog's entries, and can go on sealing.
-    pub fn take_room_to_keep(&mut self, seal: SealRules, shares: usize) -> Option<u64> {
+    pub fn take_room_to_keep(&mut self, seal: SealRules) -> Option<u64> {
         let pool = self.pool();
-        let ranges = (shards_share(pool) / 16).min(seal.size.saturating_mul(shares as u64));
+        let ranges = (shards_share(pool) / 16).min(seal.size.saturating_mul(self.shares));
         let needed = ranges + ranges / 4 + catalogs_share(pool).min(CATALOG_IN_AN_OUTAGE) * 3 / 2;
         (std::mem::replace(&mut self.room_kept, needed) != needed).then_some(needed)
     }
@@ -154,8 +242,8 @@ impl Quotas {
         self.space.pool.min(quota_pool(self.log_capacity))
     }
 
-    /// `used` is what the shards' replicas hold.
-    pub fn trouble(&self, used: u64) -> Option<String> {
+    pub fn trouble(&self) -> Option<String> {
+        let used = self.totals().used;
         let Space { disk_free, short_at, is_disk_full, checkpoints, pool, .. } = self.space;
         let (free, capacity) = (disk_free >> 20, self.log_capacity >> 20);
         let size = short_at.unwrap_or(self.log_capacity);
@@ -183,12 +271,13 @@ impl Quotas {
     }
 }
 
-impl Totals {
-    fn of(usages: impl Iterator<Item = Usage>, even: u64) -> Self {
-        usages.fold(Self::default(), |sum, it| Self {
-            used: sum.used + it.used,
-            unwritten: sum.unwritten + it.unwritten,
-            unspent: sum.unspent + even.saturating_sub(it.used),
-        })
+impl Grant {
+    /// What a replica may still take, once its shard has `appended` so much.
+    pub(crate) fn room(&self, appended: u64) -> u64 {
+        self.ceiling.saturating_sub(appended).max(least_room(self.quota))
     }
+}
+
+fn least_room(quota: Quota) -> u64 {
+    (ROOM_FOR_ELECTIONS * footprint(0)).min(quota.largest_checkpoint)
 }

@@ -85,7 +85,7 @@ mod tests {
     #[test]
     fn a_log_that_grows_faster_than_it_is_read_does_not_keep_the_others_waiting() {
         let logs = [LogId::Catalog, LogId::Shard(ShardId(0), Incarnation(0))];
-        let (mut scrubber, out) = (Scrubber::new(Moment::START, 1 << 20), &mut Output::default());
+        let (mut scrubber, out) = (Scrubber::new(Moment::START, 1 << 20), &mut Output::for_test());
         let mut begun = Vec::new();
         for step in 1..200 {
             let now = scrubber.due;

@@ -20,7 +20,7 @@ use weir_node::Event;
 use crate::client_threads::{LoggedIn, report};
 use crate::connection_slots::ConnectionSlots;
 use crate::descriptors;
-use crate::node_thread::NodeHandle;
+use crate::node_handle::NodeHandle;
 use crate::security::ClientTls;
 use crate::socket::{Socket, Tcp};
 

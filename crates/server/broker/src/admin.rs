@@ -14,7 +14,7 @@ use weir_node::{Event, Reply, Request};
 use weir_types::{BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, PartitionId, ShardId};
 
 use crate::Status;
-use crate::node_thread::NodeHandle;
+use crate::node_handle::NodeHandle;
 
 /// Longer than an election takes, or than a broker that has just started needs to hear of a leader.
 const LEADERLESS_BEFORE_A_REVIVAL: Duration = Duration::from_secs(1);
@@ -100,7 +100,7 @@ async fn ready(State(node): State<NodeHandle>) -> Answer {
 }
 
 async fn status(State(node): State<NodeHandle>) -> Json<Status> {
-    Json(Status::of(node.me, &node.view()))
+    Json(Status::of(node.me, &*node.fresh_view().await))
 }
 
 async fn resume(State(node): State<NodeHandle>) -> Answer {

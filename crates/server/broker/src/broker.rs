@@ -14,7 +14,7 @@ use weir_archive::MaintenanceConfig;
 use weir_bucket::S3Bucket;
 use weir_cold::{ColdConfig, ColdReader};
 use weir_kafka::{Fairness, Security, WireConfig};
-use weir_node::{Event, LogReport, Node, NodeConfig, SealRules, View};
+use weir_node::{Event, LogReport, Machine, Node, NodeConfig, SealRules, View};
 use weir_types::{BootId, BrokerId};
 use weir_wal::{Log, LogReader};
 
@@ -22,11 +22,12 @@ use crate::accepting::Acceptor;
 use crate::admin_port::{self, Hosts, Logins};
 use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
-use crate::node_client::Replies;
-use crate::node_thread::{NodeHandle, NodeThread, Outlets};
+use crate::driver::{Driver, Outlets};
+use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
 use crate::poll_coalescing::PollCoalescing;
 use crate::security::ClientTls;
+use crate::shard_threads::ShardThreads;
 use crate::status::troubles;
 use crate::{Settings, admin, founding, log_thread, maintenance, observe, stopping, threads};
 
@@ -44,7 +45,7 @@ const TASKS_PER_SEARCH_FOR_ORPHANS: u32 = 6;
 
 /// Runs a broker until it is told to stop by SIGTERM or Ctrl-C. `build` is its release and commit.
 pub fn run(settings: &Settings, build: &str) -> Result<()> {
-    let pools = Pools::start(settings)?;
+    let pools = Pools::start()?;
     let entered = pools.background.enter();
 
     let boot_id = BootId(rand::random());
@@ -57,14 +58,14 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     let mut node = Node::new(clock.now(), config.clone(), recovered);
     let first_view = node.poll(clock.now()).view.clone().expect("a new node has news");
     let views = watch::Sender::new(first_view);
-    let broker = Broker::new(settings, &pools, config, views.subscribe())?;
+    let handle = NodeHandle::new(config.me, clock, views.subscribe());
+    let broker = Broker::new(settings, &pools, config, handle)?;
 
-    let mut node_clients = Vec::new();
-    let acceptor = broker.start_client_threads(&mut node_clients)?;
     let routes = broker.admin_routes(log.reader())?;
     let (hand_back, idle_log) = oneshot::channel();
-    let outlets = broker.outlets(views, node_clients, log, hand_back)?;
-    broker.start_node_thread(node, clock, outlets, ports.peer)?;
+    let outlets = broker.start_machines(node, views, log, hand_back)?;
+    broker.start_peers(&outlets, ports.peer)?;
+    let acceptor = broker.start_client_threads()?;
     broker.start_background();
     broker.start_admin_port(ports.admin, routes)?;
     tracing::info!(broker = %broker.config.me, build, "started");
@@ -77,9 +78,8 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     outcome
 }
 
-/// Only the first is on the way to an acknowledgement.
+/// The threads that are not on the way to an acknowledgement.
 struct Pools {
-    workers: Runtime,
     background: Runtime,
     cold: Runtime,
     logins: Runtime,
@@ -91,9 +91,8 @@ struct Pools {
 }
 
 impl Pools {
-    fn start(settings: &Settings) -> Result<Self> {
+    fn start() -> Result<Self> {
         Ok(Self {
-            workers: threads::workers(settings.tuning.worker_threads.into())?,
             background: threads::pool("background", POOL_WORKERS, A_LITTLE_NICER)?,
             cold: threads::pool("cold", POOL_WORKERS, MUCH_NICER)?,
             logins: threads::pool("logins", POOL_WORKERS, A_LITTLE_NICER)?,
@@ -141,9 +140,8 @@ impl<'a> Broker<'a> {
         settings: &'a Settings,
         pools: &'a Pools,
         config: NodeConfig,
-        views: watch::Receiver<Arc<View>>,
+        node: NodeHandle,
     ) -> Result<Self> {
-        let node = NodeHandle { me: config.me, inbox: Arc::default(), views };
         let bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
         let cold_bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
         let cold_threads = pools.cold.handle().clone();
@@ -153,8 +151,7 @@ impl<'a> Broker<'a> {
         Ok(Self { security, settings, config, pools, node, bucket, cold_bucket, cold })
     }
 
-    /// Adds each thread's node client to `node_clients`.
-    fn start_client_threads(&self, node_clients: &mut Vec<Arc<Replies>>) -> Result<Acceptor> {
+    fn start_client_threads(&self) -> Result<Acceptor> {
         let Self { settings, pools, node, security, .. } = self;
         let fairness = Fairness::new(Some(pools.inflating.handle().clone()));
         let threads = ClientThreads {
@@ -163,7 +160,7 @@ impl<'a> Broker<'a> {
             wire: WireConfig { security: security.clone(), fairness, ..wire_config(settings) },
             coalescing: PollCoalescing(settings.tuning.client_nap),
         };
-        let threads = threads.spawn(settings.tuning.client_threads.into(), node_clients)?;
+        let threads = threads.spawn(settings.tuning.client_threads.into())?;
         let tls = ClientTls::start(&settings.tls, pools.logins.handle(), node.clone())?;
         Ok(Acceptor::new(node.clone(), tls, security.clone(), threads))
     }
@@ -190,41 +187,43 @@ impl<'a> Broker<'a> {
         Ok(())
     }
 
-    /// Starts the log's thread, which is one of them.
-    fn outlets(
-        &self,
-        views: watch::Sender<Arc<View>>,
-        node_clients: Vec<Arc<Replies>>,
-        log: Log,
-        hand_back: oneshot::Sender<Log>,
-    ) -> Result<Outlets> {
-        Ok(Outlets {
-            views,
-            node_clients,
-            reader: log.reader(),
-            log: log_thread::spawn(log, self.node.clone(), hand_back)?,
-            bucket: self.bucket.clone(),
-            background: self.pools.background.handle().clone(),
-        })
-    }
-
-    fn start_node_thread(
+    /// Starts the log's thread and the shard threads, and the node on the first of those.
+    fn start_machines(
         &self,
         node: Node,
-        clock: Clock,
-        outlets: Outlets,
-        listener: std::net::TcpListener,
-    ) -> Result<()> {
-        let (links, workers) = (Links::default(), self.pools.workers.handle());
-        workers.spawn(NodeThread::new(self.node.clone(), outlets, links.clone()).run(node, clock));
+        views: watch::Sender<Arc<View>>,
+        log: Log,
+        hand_back: oneshot::Sender<Log>,
+    ) -> Result<Arc<Outlets>> {
+        let count = self.settings.tuning.shard_threads.into();
+        let outlets = Arc::new(Outlets {
+            node: self.node.clone(),
+            links: Links::default(),
+            views,
+            threads: Arc::new(ShardThreads::start(count, self.node.clock)?),
+            reader: log.reader(),
+            bucket: self.bucket.clone(),
+            bucket_jobs: Default::default(),
+            background: self.pools.background.handle().clone(),
+        });
+        let log = log_thread::spawn(log, self.node.clone(), hand_back)?;
+        let driver =
+            Driver::new(node, self.node.inbox().clone(), outlets.clone(), log, Arc::default());
+        driver.run_on(outlets.threads.first());
+        self.pools.background.spawn(outlets.threads.clone().balance(self.node.clone()));
+        self.pools.background.spawn(self.node.clone().route_rare_requests());
+        Ok(outlets)
+    }
+
+    fn start_peers(&self, outlets: &Outlets, listener: std::net::TcpListener) -> Result<()> {
         let config = PeersConfig {
             address: self.config.info.peer.clone(),
             boot_id: self.config.boot_id,
             join: self.settings.join.clone(),
             trust: Trust::new(self.settings.secret()?, self.pools.peer_logins.handle().clone()),
-            links,
+            links: outlets.links.clone(),
             node: self.node.clone(),
-            workers: workers.clone(),
+            first_thread: outlets.threads.first().clone(),
         };
         threads::dedicated("peers".into(), None, move || async move {
             let listener = TcpListener::from_std(listener).expect("this thread has a reactor");

@@ -8,7 +8,6 @@ use std::cell::Cell;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
@@ -17,8 +16,8 @@ use weir_cold::ColdReader;
 use weir_kafka::{Arrival, Closed, Forwarded, Routes, Wire, WireConfig};
 
 use crate::connection_slots::ConnectionSlot;
-use crate::node_client::{NodeClient, Replies};
-use crate::node_thread::NodeHandle;
+use crate::node_client::NodeClient;
+use crate::node_handle::NodeHandle;
 use crate::poll_coalescing::PollCoalescing;
 use crate::socket::Socket;
 use crate::threads;
@@ -43,59 +42,34 @@ pub(crate) struct LoggedIn {
 }
 
 impl ClientThreads {
-    /// Returns where to send new connections, and adds a node client for each thread to
-    /// `node_clients`.
-    pub fn spawn(
-        &self,
-        pairs: usize,
-        node_clients: &mut Vec<Arc<Replies>>,
-    ) -> io::Result<Vec<mpsc::Sender<LoggedIn>>> {
+    /// Returns where to send new connections.
+    pub fn spawn(&self, pairs: usize) -> io::Result<Vec<mpsc::Sender<LoggedIn>>> {
         let (admin, requests) = mpsc::unbounded_channel();
-        self.spawn_one(
-            "admin-requests".into(),
-            Routes::default(),
-            node_clients,
-            async move |wire| {
-                weir_process::lower_thread_priority(OTHERS_NICER);
-                answer_forwarded(wire, requests).await;
-            },
-        )?;
+        self.spawn_one("admin-requests".into(), Routes::default(), async move |wire| {
+            weir_process::lower_thread_priority(OTHERS_NICER);
+            answer_forwarded(wire, requests).await;
+        })?;
         let routes = Routes { admin: Some(admin), consumers: None };
-        (0..pairs).map(|number| self.spawn_pair(number, &routes, node_clients)).collect()
+        (0..pairs).map(|number| self.spawn_pair(number, &routes)).collect()
     }
 
-    fn spawn_pair(
-        &self,
-        number: usize,
-        routes: &Routes,
-        node_clients: &mut Vec<Arc<Replies>>,
-    ) -> io::Result<mpsc::Sender<LoggedIn>> {
+    fn spawn_pair(&self, number: usize, routes: &Routes) -> io::Result<mpsc::Sender<LoggedIn>> {
         let (to_producers, mut accepted) = mpsc::channel(64);
         let (to_consumers, mut moved) = mpsc::channel(64);
         let (consumers, requests) = mpsc::unbounded_channel();
         let both_routes = Routes { consumers: Some(consumers), ..routes.clone() };
-        self.spawn_one(
-            format!("producers-{number}"),
-            both_routes,
-            node_clients,
-            async move |wire| {
-                while let Some(accepted) = accepted.recv().await {
-                    spawn_local(begin(wire.clone(), accepted, to_consumers.clone()));
-                }
-            },
-        )?;
-        self.spawn_one(
-            format!("consumers-{number}"),
-            routes.clone(),
-            node_clients,
-            async move |wire| {
-                weir_process::lower_thread_priority(OTHERS_NICER);
-                spawn_local(answer_forwarded(wire.clone(), requests));
-                while let Some(moved) = moved.recv().await {
-                    spawn_local(carry_on(wire.clone(), moved));
-                }
-            },
-        )?;
+        self.spawn_one(format!("producers-{number}"), both_routes, async move |wire| {
+            while let Some(accepted) = accepted.recv().await {
+                spawn_local(begin(wire.clone(), accepted, to_consumers.clone()));
+            }
+        })?;
+        self.spawn_one(format!("consumers-{number}"), routes.clone(), async move |wire| {
+            weir_process::lower_thread_priority(OTHERS_NICER);
+            spawn_local(answer_forwarded(wire.clone(), requests));
+            while let Some(moved) = moved.recv().await {
+                spawn_local(carry_on(wire.clone(), moved));
+            }
+        })?;
         Ok(to_producers)
     }
 
@@ -103,18 +77,11 @@ impl ClientThreads {
         &self,
         name: String,
         routes: Routes,
-        node_clients: &mut Vec<Arc<Replies>>,
         main: impl AsyncFnOnce(Rc<Wire<NodeClient>>) + Send + 'static,
     ) -> io::Result<()> {
-        let number = node_clients.len();
-        let replies = Arc::<Replies>::default();
-        node_clients.push(replies.clone());
         let Self { node, cold, wire, coalescing } = self.clone();
         threads::dedicated(name, Some(coalescing), move || {
-            main(Wire::new(
-                NodeClient::open(number, node, replies, cold),
-                WireConfig { routes, ..wire },
-            ))
+            main(Wire::new(NodeClient::open(node, cold), WireConfig { routes, ..wire }))
         })
     }
 }

@@ -1,19 +1,20 @@
-//! A broker process: the threads, sockets, disk and bucket around one [`weir_node::Node`].
+//! A broker process: the threads, sockets, disk and bucket around the machines of [`weir_node`].
 //!
 //! ```text
-//! clients (n pairs of threads) ──► node (1 thread, with the peers' sockets) ──► log (1 thread)
-//!    │                                │
+//! clients (n pairs of threads) ──► shards (1 to m threads) ──► log (1 thread)
+//!    │                                │   the first also has the node and the peers' sockets
 //!    ├► cold reads                    └► background: uploads, log reads, maintenance
 //!    └► admin requests, inflating
 //! ```
 //!
-//! Start with [`run`], which starts every thread, and then `node_thread`.
+//! Start with [`run`], which starts every thread, and then `driver`.
 //!
 //! | subject | modules |
 //! |---|---|
 //! | before it runs, and at its end | `settings`, `founding`, `stopping` |
-//! | a client's way to the node | `accepting`, `client_threads`, `node_client` |
-//! | the node, and where its outbox goes | `node_thread`, `peers`, `log_thread`, `maintenance` |
+//! | a client's way to a shard | `accepting`, `client_threads`, `node_client` |
+//! | the machines, and how they are reached | `driver`, `shard_threads`, `node_handle` |
+//! | where their outboxes go | `peers`, `log_thread`, `maintenance` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
 //! | who gets in, and how many | `security`, `descriptors`, `connection_slots` |
 //! | what threads are made of | `threads`, `socket`, `mailbox`, `poll_coalescing`, `clock` |
@@ -29,17 +30,19 @@ mod client_threads;
 mod clock;
 mod connection_slots;
 mod descriptors;
+mod driver;
 mod founding;
 mod log_thread;
 mod mailbox;
 mod maintenance;
 mod node_client;
-mod node_thread;
+mod node_handle;
 mod observe;
 mod peers;
 mod poll_coalescing;
 mod security;
 mod settings;
+mod shard_threads;
 mod socket;
 mod status;
 pub mod still_running;

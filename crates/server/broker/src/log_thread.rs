@@ -3,24 +3,25 @@
 //! It takes whatever all the replicas have asked for since its last write and makes that durable
 //! with one write. So the slower the disk, the more each fsync carries.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
-use weir_node::{Event, Flush};
+use weir_node::{Address, Event, Flush};
 use weir_wal::{Log, LogError};
 
-use crate::node_thread::{Input, NodeHandle};
+use crate::node_handle::{Input, NodeHandle};
 
 const LOOK_AT_DISK_EVERY: Duration = Duration::from_millis(250);
 
-/// Once the sender is dropped and all that it sent is written, the log goes to `hand_back`.
+/// Once every sender is dropped and all that they sent is written, the log goes to `hand_back`.
 pub(crate) fn spawn(
     mut log: Log,
     node: NodeHandle,
     hand_back: oneshot::Sender<Log>,
-) -> io::Result<Sender<Flush>> {
+) -> io::Result<Sender<(Address, Flush)>> {
     let (sender, flushes) = mpsc::channel();
     node.tell(Event::Space(log.space()));
     std::thread::Builder::new().name("log".into()).spawn(move || {
@@ -35,7 +36,11 @@ pub(crate) fn spawn(
     Ok(sender)
 }
 
-fn run(log: &mut Log, flushes: &Receiver<Flush>, node: &NodeHandle) -> Result<(), LogError> {
+fn run(
+    log: &mut Log,
+    flushes: &Receiver<(Address, Flush)>,
+    node: &NodeHandle,
+) -> Result<(), LogError> {
     let (mut told, mut look_at) = (log.space(), Instant::now());
     loop {
         if Instant::now() >= look_at {
@@ -50,7 +55,7 @@ fn run(log: &mut Log, flushes: &Receiver<Flush>, node: &NodeHandle) -> Result<()
         }
         let patience =
             if has_more_to_tidy { Some(Duration::ZERO) } else { log.repeat_manifest_after() };
-        let mut all = match flushes.recv_timeout(patience.unwrap_or(LOOK_AT_DISK_EVERY)) {
+        let first = match flushes.recv_timeout(patience.unwrap_or(LOOK_AT_DISK_EVERY)) {
             Ok(flush) => flush,
             Err(RecvTimeoutError::Timeout) if has_more_to_tidy || patience.is_none() => continue,
             Err(RecvTimeoutError::Timeout) => {
@@ -59,13 +64,16 @@ fn run(log: &mut Log, flushes: &Receiver<Flush>, node: &NodeHandle) -> Result<()
             }
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         };
-        for flush in flushes.try_iter() {
-            all.id = flush.id;
-            all.changes.extend(flush.changes);
+        let (mut changes, mut last_ids) = (Vec::new(), BTreeMap::new());
+        for (machine, flush) in std::iter::once(first).chain(flushes.try_iter()) {
+            last_ids.insert(machine, flush.id);
+            changes.extend(flush.changes);
         }
-        log.write(&all.changes)?;
+        log.write(&changes)?;
         told = log.space();
-        // Together, so that the node wakes once, and never counts these writes as neither.
-        node.inbox.post([Event::Flushed(all.id), Event::Space(told)].map(Input::Event));
+        // First, or the node could count these writes as neither unwritten nor written. It need not
+        // wake for this, since it shares the space out only when a shard asks.
+        node.inbox().post_quietly(Input::Event(Event::Space(told)));
+        last_ids.into_iter().for_each(|(machine, id)| node.post(machine.flushed(id)));
     }
 }

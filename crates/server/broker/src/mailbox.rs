@@ -31,6 +31,11 @@ impl<T> Mailbox<T> {
         }
     }
 
+    /// For what can wait until the receiver wakes for another reason.
+    pub fn post_quietly(&self, item: T) {
+        self.lock().items.push(item);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.lock().items.is_empty()
     }

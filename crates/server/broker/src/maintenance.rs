@@ -13,7 +13,7 @@ use weir_node::{Event, Reply, Request, View};
 use weir_types::{CatalogVersion, Timestamp};
 
 use crate::clock;
-use crate::node_thread::NodeHandle;
+use crate::node_handle::NodeHandle;
 
 pub(crate) async fn run(
     node: NodeHandle,

@@ -17,7 +17,7 @@ use weir_node::{Event, Proofs, View};
 use weir_types::BootId;
 use weir_wal::Log;
 
-use crate::node_thread::{Input, NodeHandle};
+use crate::node_handle::{Input, NodeHandle};
 
 const TRANSFER_WITHIN: Duration = Duration::from_secs(1);
 /// After transferring leadership, so that clients are told where to go instead of finding a closed
@@ -77,9 +77,9 @@ async fn publish(node: &NodeHandle, bucket: &dyn Bucket, boot_id: BootId) -> Res
     Ok(publish_proof(bucket, &proofs, boot_id).await?)
 }
 
-/// The node must say nothing more, since a copy of the disk may speak for it from now on.
+/// The machines must say nothing more, since a copy of the disk may speak for it from now on.
 async fn close(node: &NodeHandle, log: oneshot::Receiver<Log>, stop: CleanStop) -> Result<()> {
-    node.inbox.post([Input::Halt]);
+    node.inbox().post([Input::Halt]);
     let log = log.await?;
     Ok(spawn_blocking(move || log.close(stop)).await??)
 }

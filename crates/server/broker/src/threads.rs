@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::LocalSet;
 
 use crate::poll_coalescing::PollCoalescing;
@@ -25,15 +25,22 @@ pub(crate) fn dedicated<F: Future<Output = ()>>(
     std::thread::Builder::new().name(name).spawn(run).map(drop)
 }
 
-/// The threads that run the state machines and the sockets to peers, each as a task. A worker sleeps
-/// until the others have more than they can do.
-pub(crate) fn workers(count: usize) -> io::Result<Runtime> {
-    Builder::new_multi_thread()
-        .thread_name("workers")
-        .worker_threads(count)
-        .on_thread_start(weir_process::ask_for_short_turns)
-        .enable_all()
-        .build()
+/// A thread for the node or for shards. It runs the tasks that are spawned on the handle, and tells
+/// when it sleeps and wakes.
+pub(crate) fn for_machines(
+    name: String,
+    falls_asleep: impl Fn() + Send + Sync + 'static,
+    wakes: impl Fn() + Send + Sync + 'static,
+) -> io::Result<Handle> {
+    let mut builder = Builder::new_current_thread();
+    let runtime =
+        builder.on_thread_park(falls_asleep).on_thread_unpark(wakes).enable_all().build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new().name(name).spawn(move || {
+        weir_process::ask_for_short_turns();
+        runtime.block_on(std::future::pending::<()>());
+    })?;
+    Ok(handle)
 }
 
 /// Threads that yield the processor to the acknowledgement path (I10), the more the `nicer`.

@@ -15,7 +15,7 @@ pub const SCANS: PartitionId = PartitionId::new(TopicId(0), 0);
 
 pub struct Brokers {
     pub now: Moment,
-    brokers: Vec<(Node, Log)>,
+    brokers: Vec<(Lockstep<Ticket>, Log)>,
     /// Broker 0's.
     pub view: Option<Arc<View>>,
     /// Each message's sender, receiver and bytes.
@@ -58,20 +58,22 @@ impl Brokers {
     pub fn wipe(&mut self, at: usize, boot_id: BootId) {
         self.brokers[at] = start(BrokerId(at as u16), boot_id, None);
         self.connect();
+        // A request is routed by a view, and the first turn brings one.
+        self.poll(at);
     }
 
     /// Of broker 0. `None` if it takes more than a moment.
     pub fn ask(&mut self, request: Request) -> Option<Reply> {
         self.ticket = self.ticket.next();
-        self.handle(0, Event::Request(self.ticket, request));
+        self.brokers[0].0.ask(self.now, request, self.ticket);
         (0..12).find_map(|_| {
             self.run(1);
             self.replies.remove(&self.ticket)
         })
     }
 
-    pub fn handle(&mut self, at: usize, event: Event) {
-        self.brokers[at].0.handle(self.now, event);
+    pub fn handle(&mut self, at: usize, event: impl Into<Envelope>) {
+        self.brokers[at].0.post(self.now, event);
     }
 
     pub fn run(&mut self, turns: u64) {
@@ -83,25 +85,23 @@ impl Brokers {
     pub fn poll(&mut self, at: usize) {
         self.now = self.now + Duration::from_millis(3);
         let (node, log) = &mut self.brokers[at];
-        let outbox = std::mem::take(node.poll(self.now));
-        self.view = outbox.view.filter(|_| at == 0).or(self.view.take());
-        self.replies.extend(outbox.replies);
-        if let Some(flush) = outbox.flush {
-            if !self.is_sealed_off {
-                log.write(&flush.changes).expect("the disk is perfect");
-            }
-            node.handle(self.now, Event::Flushed(flush.id));
+        let round = node.round(self.now);
+        self.view = node.view.clone().filter(|_| at == 0).or(self.view.take());
+        self.replies.extend(round.replies);
+        if !self.is_sealed_off && !round.changes.is_empty() {
+            log.write(&round.changes).expect("the disk is perfect");
         }
-        node.handle(self.now, Event::Space(log.space()));
-        for job in outbox.blocking_jobs {
-            node.handle(self.now, Event::Done(run_blocking(job, &log.reader())));
+        node.post(self.now, Event::Space(log.space()));
+        round.flushed.into_iter().for_each(|flushed| node.post(self.now, flushed));
+        for (owner, job) in round.blocking_jobs {
+            node.post(self.now, owner.done(run_blocking(job, &log.reader())));
         }
-        for (to, message) in outbox.messages {
+        for (to, message) in round.messages {
             let mut parts = Vec::new();
             message.clone().encode(&mut parts);
             self.said.push((at, to.0.into(), parts.concat()));
             if !self.is_sealed_off {
-                self.handle(to.0.into(), Event::Message(BrokerId(at as u16), message));
+                self.handle(to.0.into(), Envelope::message(BrokerId(at as u16), message));
             }
         }
     }
@@ -115,7 +115,7 @@ impl Brokers {
     }
 }
 
-fn start(me: BrokerId, boot_id: BootId, founding: Option<Founding>) -> (Node, Log) {
+fn start(me: BrokerId, boot_id: BootId, founding: Option<Founding>) -> (Lockstep<Ticket>, Log) {
     let (disk, config) = (
         MemoryDisk::new(0),
         LogConfig { broker: me, capacity: CAPACITY, boot_id, knows: ClusterVersion::NEWEST },
@@ -140,5 +140,5 @@ fn start(me: BrokerId, boot_id: BootId, founding: Option<Founding>) -> (Node, Lo
         max_producers: 100,
         scrub_rate: 0,
     };
-    (Node::new(Moment::START, config, recovered), log)
+    (Lockstep::new(Moment::START, config, recovered), log)
 }

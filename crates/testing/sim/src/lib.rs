@@ -35,6 +35,7 @@ mod reshaping;
 mod rot;
 mod run;
 mod storm;
+mod turns;
 mod world;
 mod wrong_bucket;
 

@@ -1,4 +1,4 @@
-//! Where a running node meets its clients and its maintenance.
+//! Where a running broker meets its clients and its maintenance: its router, and its machines' mailboxes.
 //!
 //! It checks P8's "no hang": every request gets exactly one reply, within a bound.
 
@@ -8,25 +8,31 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
-use weir_node::{Event, Reply, Request, View};
-use weir_types::Ticket;
+use weir_node::{Answers, Envelope, Event, Reply, Request, Router, RouterId, ShardEvent, View};
+use weir_types::{Moment, ShardId};
 
 /// Not counting a time for which the process was paused.
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct NodeClient {
-    /// There may be something for the node to do.
+    /// There may be something for a machine to do.
     pub work: Notify,
     new_view: Notify,
+    started: Instant,
     state: Mutex<State>,
 }
 
 struct State {
-    events: Vec<Event>,
+    mailboxes: Mailboxes,
     view: Arc<View>,
-    last_ticket: Ticket,
-    requesters: BTreeMap<Ticket, Requester>,
-    is_closed: bool,
+    /// `None` once the process has ended.
+    router: Option<Router<Requester>>,
+}
+
+#[derive(Default)]
+pub struct Mailboxes {
+    pub node: Vec<Event>,
+    pub shards: BTreeMap<ShardId, Vec<ShardEvent>>,
 }
 
 struct Requester {
@@ -37,29 +43,24 @@ struct Requester {
 
 impl NodeClient {
     pub fn new(view: Arc<View>) -> Self {
-        let (events, last_ticket, requesters) = Default::default();
-        let state = State { events, view, last_ticket, requesters, is_closed: false };
-        Self { work: Notify::new(), new_view: Notify::new(), state: state.into() }
+        let router = Some(Router::new(RouterId(0)));
+        let state = State { mailboxes: Mailboxes::default(), view, router }.into();
+        Self { work: Notify::new(), new_view: Notify::new(), started: Instant::now(), state }
     }
 
-    pub fn tell(&self, event: Event) {
-        self.state().events.push(event);
+    pub fn tell(&self, envelope: impl Into<Envelope>) {
+        self.state().mailboxes.post(envelope.into());
         self.work.notify_one();
     }
 
     /// The request is sent at once. Its reply is `None` if the process ends first.
     pub fn ask(&self, request: Request) -> impl Future<Output = Option<Reply>> + use<> {
         let (reply, answer) = oneshot::channel();
-        let mut state = self.state();
-        if !state.is_closed {
-            let ticket = state.last_ticket.next();
-            state.last_ticket = ticket;
-            state
-                .requesters
-                .insert(ticket, Requester { reply, what: kind(&request), since: Instant::now() });
-            state.events.push(Event::Request(ticket, request));
-            self.work.notify_one();
-        }
+        let requester = Requester { reply, what: kind(&request), since: Instant::now() };
+        let route = |now, view: &View, router: &mut Router<_>| {
+            router.route(now, &view.catalog, request, requester);
+        };
+        self.with_router(route);
         async { answer.await.ok() }
     }
 
@@ -73,8 +74,8 @@ impl NodeClient {
         }
     }
 
-    pub fn take_events(&self) -> Vec<Event> {
-        std::mem::take(&mut self.state().events)
+    pub fn with_mailboxes<T>(&self, act: impl FnOnce(&mut Mailboxes) -> T) -> T {
+        act(&mut self.state().mailboxes)
     }
 
     pub fn publish(&self, view: Arc<View>) {
@@ -82,32 +83,53 @@ impl NodeClient {
         self.new_view.notify_waiters();
     }
 
-    pub fn answer(&self, ticket: Ticket, reply: Reply) {
-        let requester = self.state().requesters.remove(&ticket);
-        let requester =
-            requester.unwrap_or_else(|| panic!("P8: a second reply to one request: {reply:?}"));
-        drop(requester.reply.send(reply));
+    /// The router panics at an answer that it does not wait for, such as a second one (P8).
+    pub fn answer(&self, answers: Answers) {
+        self.with_router(|now, _, router| router.receive(now, answers));
     }
 
     pub fn check_nobody_hangs(&self, running_since: Instant) {
-        if let Some(Requester { what, since, .. }) = self.state().requesters.values().next() {
+        let state = self.state();
+        let requesters = state.router.iter().flat_map(Router::requesters);
+        if let Some(Requester { what, since, .. }) = requesters.min_by_key(|it| it.since) {
             let waited = running_since.max(*since).elapsed();
             assert!(waited < ANSWER_WITHIN, "P8: {what} has had no reply for {waited:?}");
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.state().requesters.is_empty()
+        self.state().router.iter().flat_map(Router::requesters).next().is_none()
     }
 
     pub fn close(&self) {
-        let mut state = self.state();
-        state.is_closed = true;
-        state.requesters.clear();
+        self.state().router = None;
+    }
+
+    fn with_router(&self, act: impl FnOnce(Moment, &View, &mut Router<Requester>)) {
+        let State { mailboxes, view, router: Some(router) } = &mut *self.state() else { return };
+        act(Moment::START + self.started.elapsed(), view, router);
+        if router.has_mail() {
+            router.take_mail().for_each(|envelope| mailboxes.post(envelope));
+            self.work.notify_one();
+        }
+        router.take_replies().for_each(|(requester, reply)| drop(requester.reply.send(reply)));
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Mailboxes {
+    pub fn post(&mut self, envelope: Envelope) {
+        match envelope {
+            Envelope::Node(event) => self.node.push(event),
+            Envelope::Shard(shard, event) => {
+                if let Some(mailbox) = self.shards.get_mut(&shard) {
+                    mailbox.push(event);
+                }
+            }
+        }
     }
 }
 

@@ -17,17 +17,18 @@ use weir_catalog::{BrokerInfo, Catalog};
 use weir_cold::{ColdConfig, ColdReader};
 use weir_jobs::{BucketJobs, run_blocking};
 use weir_log::Recovered;
-use weir_node::{Event, Flush, Node, NodeConfig, Outbox, Timing};
+use weir_node::{Address, Envelope, Event, Flush, Machine as _, Node, NodeConfig, Outbox, Timing};
 use weir_types::{BootId, BrokerId, LogId, Moment};
 use weir_wal::{Log, LogError, LogReader};
 
 use crate::cluster::Cluster;
 use crate::machine::Machine;
 use crate::node_client::NodeClient;
+use crate::turns::Turns;
 use crate::world::World;
 use crate::{faults, maintenance};
 
-/// A node that asks to be polled again this often in one instant would burn a core.
+/// A machine that asks to be polled again this often in one instant would burn a core.
 const MOST_TURNS_AT_ONCE: u32 = 10_000;
 const PEERS_ARE_HEARD_AFTER: Duration = Duration::from_millis(2);
 const LOOK_AT_DISK_EVERY: Duration = Duration::from_millis(250);
@@ -66,7 +67,7 @@ struct Threads {
     process: Rc<Process>,
     reader: LogReader,
     bucket_jobs: BucketJobs,
-    flushes: UnboundedSender<Flush>,
+    flushes: UnboundedSender<(Address, Flush)>,
 }
 
 impl Process {
@@ -122,7 +123,7 @@ impl Process {
             bucket_jobs: BucketJobs::default(),
             flushes,
         });
-        process.spawn(threads.clone().turn_the_node(node));
+        process.spawn(threads.clone().turn_the_machines(node));
         process.spawn(threads.write_the_log(log, to_flush));
         process.spawn(maintenance::run(
             world.clone(),
@@ -179,37 +180,39 @@ impl Process {
 }
 
 impl Threads {
-    async fn turn_the_node(self: Rc<Self>, mut node: Node) {
+    async fn turn_the_machines(self: Rc<Self>, node: Node) {
         let Self { world, machine, process, .. } = &*self;
         let (started, clock_rate) =
             (Instant::now(), world.dice.pick(&[1.0, 1.0, 1.0, 0.8, FASTEST_CLOCK]));
-        let (mut wake, mut turns) = (Moment::START, (started, 0));
+        let (mut machines, mut turns) = (Turns::new(node, &world.dice), (started, 0));
         let mut alarm = pin!(sleep_until(started));
         loop {
             let instant = Instant::now();
             let uptime = (instant - started).mul_f64(clock_rate) + process.clock_ahead.get();
             let now = Moment::START + uptime;
 
-            let mut events = process.node_client.take_events();
             // Clients may be heard first after a pause, before the news that another leads.
             let hears_at = process.running_since.get() + PEERS_ARE_HEARD_AFTER;
             while instant >= hears_at
                 && let Some((from, message)) = machine.inbound.borrow_mut().take_arrived(instant)
             {
-                events.push(Event::Message(from, message));
+                process
+                    .node_client
+                    .with_mailboxes(|mail| mail.post(Envelope::message(from, message)));
             }
-            if !events.is_empty() || wake <= now {
-                events.into_iter().for_each(|event| node.handle(now, event));
-                self.empty(node.poll(now));
-                process.node_client.check_nobody_hangs(process.running_since.get());
-                wake = node.next_wake(now);
+            while let Some((from, outbox)) = machines.next(now, &process.node_client, world) {
+                self.carry_out(from, outbox);
                 turns = (instant, if turns.0 == instant { turns.1 + 1 } else { 0 });
                 assert!(turns.1 < MOST_TURNS_AT_ONCE, "broker {} never rests", machine.id);
+                // The clients, the log and the other brokers may get in between any two turns.
+                if world.dice.chance(0.25) {
+                    process.node_client.work.notify_one();
+                    yield_now().await;
+                    break;
+                }
             }
-            if wake <= now {
-                yield_now().await;
-                continue;
-            }
+            process.node_client.check_nobody_hangs(process.running_since.get());
+            let wake = machines.next_wake();
             let due = instant + (wake - now).div_f64(clock_rate) + Duration::from_nanos(2);
             let due =
                 machine.inbound.borrow().next_arrival().map_or(due, |at| at.max(hears_at).min(due));
@@ -224,13 +227,13 @@ impl Threads {
         }
     }
 
-    fn empty(self: &Rc<Self>, outbox: &mut Outbox) {
+    fn carry_out(self: &Rc<Self>, from: Address, mut outbox: Outbox) {
         let Self { world, cluster, machine, process, .. } = &**self;
         if let Some(flush) = outbox.flush.take() {
             if !world.plan.waits_for_fsync {
-                process.node_client.tell(Event::Flushed(flush.id));
+                process.node_client.tell(from.flushed(flush.id));
             }
-            drop(self.flushes.send(flush));
+            drop(self.flushes.send((from, flush)));
         }
         for (to, message) in outbox.messages.drain(..) {
             if let Some(to) = cluster.route(machine, to) {
@@ -244,9 +247,10 @@ impl Threads {
             }
             process.node_client.publish(view);
         }
-        for (ticket, reply) in outbox.replies.drain(..) {
-            world.note(format_args!("{} replies {reply:?}", machine.id));
-            process.node_client.answer(ticket, reply);
+        outbox.mail.drain(..).for_each(|envelope| process.node_client.tell(envelope));
+        for (_, answers) in outbox.answers.drain(..) {
+            world.note(format_args!("{} replies {answers:?}", machine.id));
+            process.node_client.answer(answers);
         }
         for job in outbox.blocking_jobs.drain(..) {
             let this = self.clone();
@@ -254,7 +258,7 @@ impl Threads {
                 this.wait_for_the_disk().await;
                 let done = run_blocking(job, &this.reader);
                 this.world.rest(0..=2).await;
-                this.process.node_client.tell(Event::Done(done));
+                this.process.node_client.tell(from.done(done));
             });
         }
         for job in outbox.bucket_jobs.drain(..).filter_map(|job| self.bucket_jobs.admit(job)) {
@@ -265,12 +269,16 @@ impl Threads {
                 if is_upload {
                     faults::spring_trap(&this.world, &this.cluster, &this.machine);
                 }
-                this.process.node_client.tell(Event::Done(done));
+                this.process.node_client.tell(from.done(done));
             });
         }
     }
 
-    async fn write_the_log(self: Rc<Self>, mut log: Log, mut flushes: UnboundedReceiver<Flush>) {
+    async fn write_the_log(
+        self: Rc<Self>,
+        mut log: Log,
+        mut flushes: UnboundedReceiver<(Address, Flush)>,
+    ) {
         let (mut is_untidy, mut look_at) = (true, Instant::now());
         loop {
             self.process.node_client.tell(Event::Space(log.space()));
@@ -300,20 +308,23 @@ impl Threads {
     async fn write_and_tidy(
         &self,
         log: &mut Log,
-        first: Option<Flush>,
-        more: &mut UnboundedReceiver<Flush>,
+        first: Option<(Address, Flush)>,
+        more: &mut UnboundedReceiver<(Address, Flush)>,
     ) -> Result<bool, LogError> {
-        let Some(mut all) = first else {
+        let Some(first) = first else {
             self.wait_for_the_disk().await;
             return log.tidy();
         };
-        while let Ok(flush) = more.try_recv() {
-            all.id = flush.id;
-            all.changes.extend(flush.changes);
+        let (mut changes, mut last_ids) = (Vec::new(), BTreeMap::new());
+        for (from, flush) in [first].into_iter().chain(std::iter::from_fn(|| more.try_recv().ok()))
+        {
+            last_ids.insert(from, flush.id);
+            changes.extend(flush.changes);
         }
         self.wait_for_the_disk().await;
-        log.write(&all.changes)?;
-        self.process.node_client.tell(Event::Flushed(all.id));
+        log.write(&changes)?;
+        self.process.node_client.tell(Event::Space(log.space()));
+        last_ids.into_iter().for_each(|(from, id)| self.process.node_client.tell(from.flushed(id)));
         log.tidy()
     }
 

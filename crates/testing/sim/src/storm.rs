@@ -81,6 +81,7 @@ pub async fn catch_up(world: &World) {
 
 async fn storm(world: &Rc<World>, lasts: Duration) {
     let (end, plan) = (Instant::now() + lasts, &world.plan);
+    world.is_stormy.set(true);
     while Instant::now() < end {
         if plan.faults.contains(&Fault::RollBack) {
             let machine = world.dice.pick(&world.cluster().machines);
@@ -89,4 +90,5 @@ async fn storm(world: &Rc<World>, lasts: Duration) {
         world.rest(0..=plan.fault_gap_ms).await;
         world.dice.pick(&plan.faults).strike(world);
     }
+    world.is_stormy.set(false);
 }

@@ -24,6 +24,8 @@ use crate::reshaping::Drains;
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct World {
+    /// Faults are striking at random.
+    pub is_stormy: Cell<bool>,
     pub plan: Plan,
     pub dice: Dice,
     pub began: Instant,
@@ -94,6 +96,7 @@ impl World {
             calms: Cell::new(0),
             hash: RefCell::default(),
             is_traced,
+            is_stormy: Cell::new(false),
         })
     }
 

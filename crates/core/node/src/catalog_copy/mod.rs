@@ -7,6 +7,7 @@ pub(crate) mod decoding;
 mod incarnations;
 pub(crate) mod producer_ids;
 pub(crate) mod proposals;
+pub(crate) mod revival;
 
 use std::sync::Arc;
 

@@ -42,7 +42,7 @@ pub(crate) struct Forwarded {
 
 /// Who wants to know the outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Purpose {
+pub enum Purpose {
     Client(Ticket),
     ProducerIds,
     Seed(LogId),

@@ -14,7 +14,7 @@ use super::probe::{suspects_from_proto, suspects_to_proto};
 use crate::bucket_check::jobs::Marker;
 use crate::bucket_check::{BucketReport, Question};
 use crate::peer_table::BrokerHeartbeat;
-use crate::shard_leader::traffic::Traffic;
+use crate::shard::leader::traffic::Traffic;
 use crate::{BrokerReport, BucketStanding, Holding, LogReport};
 
 format_as_enum!(BucketStanding, proto::BucketStanding, [Checking, Unconfirmed, Confirmed, Wrong]);

@@ -12,12 +12,12 @@ use weir_proto::node::peer_message::Body as Kind;
 use weir_raft::Message;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::{ClusterVersion, LogId};
+use weir_types::{ClusterVersion, LogId, ShardId};
 
 use crate::PeerMessage;
 use crate::catalog_copy::proposals::{Forwarded, Proposal, ProposalId};
-use crate::commits::{EndsRequest, EndsResponse, RequestId};
 use crate::interface::message::Body;
+use crate::shard::commits::{EndsRequest, EndsResponse, RequestId};
 
 impl PeerMessage {
     /// Appends the frame's parts to `out`. A replica's entries are among them, and are not copied.
@@ -143,20 +143,25 @@ impl Format for Forwarded {
     }
 }
 
+/// A request's number has its asker above these. Every build gives the number back as it came.
+const SERIAL_BITS: u32 = 48;
+
 impl Format for RequestId {
     type Proto = proto::BoundsRequestId;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { boot_id, serial, shard } = *self;
-        proto::BoundsRequestId {
-            boot_id: boot_id.to_proto(),
-            number: serial,
-            shard: shard.to_proto(),
-        }
+        let Self { boot_id, asker, serial, shard } = *self;
+        let number = u64::from(asker.0) << SERIAL_BITS | serial;
+        proto::BoundsRequestId { boot_id: boot_id.to_proto(), number, shard: shard.to_proto() }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        Ok(Self { boot_id: live(proto.boot_id)?, serial: proto.number, shard: live(proto.shard)? })
+        Ok(Self {
+            boot_id: live(proto.boot_id)?,
+            asker: ShardId((proto.number >> SERIAL_BITS) as u16),
+            serial: proto.number % (1 << SERIAL_BITS),
+            shard: live(proto.shard)?,
+        })
     }
 }
 

@@ -14,10 +14,10 @@ use weir_types::*;
 use crate::bucket_check::jobs::Marker;
 use crate::bucket_check::{BucketReport, Question};
 use crate::catalog_copy::proposals::{Forwarded, Proposal, ProposalId};
-use crate::commits::{EndsRequest, EndsResponse, RequestId};
 use crate::interface::message::Body;
 use crate::peer_table::BrokerHeartbeat;
-use crate::shard_leader::traffic::Traffic;
+use crate::shard::commits::{EndsRequest, EndsResponse, RequestId};
+use crate::shard::leader::traffic::Traffic;
 use crate::{BrokerReport, BucketStanding, Holding, LogReport, PeerMessage};
 
 const LOG: LogId = LogId::Shard(ShardId(3), Incarnation(2));
@@ -115,7 +115,7 @@ fn every_message_encodes_as_its_sample_does() {
     let to_catalog = Body::Replica(LogId::Catalog, Incarnation(1), replica_message());
     check_frame("to-catalog-replica", to_catalog);
 
-    let id = RequestId { boot_id: BootId(9), serial: 6, shard: ShardId(3) };
+    let id = RequestId { boot_id: BootId(9), asker: ShardId(0), serial: 6, shard: ShardId(3) };
     check_frame(
         "bounds-request",
         Body::AskEnds(LOG, EndsRequest { id, partitions: vec![PARTITION] }),

@@ -1,13 +1,16 @@
-//! Everything that can happen to a node.
+//! Everything that can happen to the node.
 
+use weir_catalog::Command;
 use weir_log::Space;
-use weir_types::{BrokerId, LogId, Ticket};
+use weir_types::{BrokerId, LogId, ShardId, Ticket};
 
-use crate::{Done, FlushId, PeerMessage, Request};
+use crate::{Done, FlushId, PeerMessage, ShardNews};
 
 pub enum Event {
-    /// The reply will carry the same ticket.
-    Request(Ticket, Request),
+    /// A client's, like the next. The reply will carry the same ticket.
+    Command(Ticket, Command),
+    ProducerId(Ticket),
+    Shard(ShardId, ShardNews),
     Message(BrokerId, PeerMessage),
     /// Messages can now be sent to this peer.
     PeerUp(BrokerId),
@@ -15,7 +18,8 @@ pub enum Event {
     PeerClosed(BrokerId),
     /// Every flush up to this one is durable.
     Flushed(FlushId),
-    /// What the log can take, with every flush that has been reported. Until told, it takes nothing.
+    /// What the log can take, with every flush that any machine has been told of. Until the node is
+    /// told, it takes nothing.
     Space(Space),
     Done(Done),
     /// Something outside the node, named by the first field, has gone wrong or come right.

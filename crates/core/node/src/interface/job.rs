@@ -19,7 +19,7 @@ use weir_types::{BootId, BrokerId, ClusterVersion, LogId, LogIndex, Position, Sh
 pub use crate::bucket_check::Question;
 pub use crate::bucket_check::jobs::{CheckJob, Checked, Marker};
 use crate::clean_stop::Proofs;
-pub use crate::shard_replica::lost_checkpoint::Source;
+pub use crate::shard::replica::lost_checkpoint::Source;
 
 /// The result of either kind of job, and the log that it was for.
 pub struct Done(pub LogId, pub Finished);

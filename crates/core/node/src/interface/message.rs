@@ -7,8 +7,8 @@ use weir_raft::{Lane, Message};
 use weir_types::{ClusterVersion, Incarnation, LogId};
 
 use crate::catalog_copy::proposals::Forwarded;
-use crate::commits::{EndsRequest, EndsResponse};
 use crate::peer_table::BrokerHeartbeat;
+use crate::shard::commits::{EndsRequest, EndsResponse};
 
 #[derive(Clone, Debug)]
 pub struct PeerMessage {

@@ -38,6 +38,29 @@ pub struct View {
     /// trying it would cost a client a timeout.
     pub lingering: BTreeSet<BrokerId>,
     pub health: Health,
+    pub own: OwnState,
+}
+
+/// What this broker's shards need to know of the broker as a whole.
+#[derive(Clone, Default, PartialEq)]
+pub struct OwnState {
+    /// The highest cluster version that the node has heard of.
+    pub(crate) version: ClusterVersion,
+    /// The catalog has been up to date in this boot, so replicas may be started and dropped by it.
+    pub(crate) has_caught_up: bool,
+    /// The catalog has all its voters, so that a grant is not lost with one disk.
+    pub(crate) may_claim_seeds: bool,
+    pub(crate) is_leaving: bool,
+    /// Some peer hears another process under this broker's id.
+    pub(crate) is_duplicate: bool,
+    /// Only then may it upload (I13).
+    pub(crate) is_bucket_confirmed: bool,
+    /// Its bucket is wrong, and some other broker's is not.
+    pub(crate) alone_has_wrong_bucket: bool,
+    /// It is out of touch with the catalog, and some other broker is not.
+    pub(crate) alone_lacks_catalog: bool,
+    /// The logs in which another broker's replica waits for this one's answer or vote.
+    pub(crate) awaited_in: BTreeSet<LogId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +128,11 @@ impl View {
         Some(Leader { broker: report.leader?, term: report.term })
     }
 
+    pub(crate) fn leader_of(&self, log: LogId) -> Option<Leader> {
+        let report = self.logs.get(&log)?;
+        Some(Leader { broker: report.leader?, term: report.term })
+    }
+
     /// The highest term that is known to have had a leader.
     pub fn term(&self, shard: ShardId) -> Term {
         let first = || self.catalog.shards().get(&shard).map(|info| info.incarnation.first_term());
@@ -127,6 +155,18 @@ impl View {
 
     pub fn is_up(&self, broker: BrokerId) -> bool {
         self.brokers.contains_key(&broker)
+    }
+
+    pub(crate) fn is_ready(&self, broker: BrokerId) -> bool {
+        self.brokers.get(&broker).is_some_and(|report| report.ready)
+    }
+
+    pub(crate) fn reaches_catalog(&self, broker: BrokerId) -> bool {
+        self.brokers.get(&broker).is_some_and(|report| report.reaches_catalog)
+    }
+
+    pub(crate) fn bucket_standing(&self, broker: BrokerId) -> BucketStanding {
+        self.brokers.get(&broker).map(|report| report.bucket.standing).unwrap_or_default()
     }
 
     pub fn catalog_leader(&self) -> Option<BrokerId> {

@@ -1,4 +1,4 @@
-//! A copy of what only the node knows, for another thread to make figures from.
+//! A copy of what only the machines know, for another thread to make figures from.
 //!
 //! Taking one holds up acknowledgements, so it does no sums: groups are shared, not copied.
 
@@ -9,8 +9,9 @@ use weir_shard::Room;
 use weir_types::{Offset, PartitionId, ShardId};
 
 use crate::NodeMetrics;
-use crate::replica_manager::ShardReplicas;
+use crate::shard::replica::ShardReplica;
 
+#[derive(Default)]
 pub struct Sample {
     pub metrics: NodeMetrics,
     pub space: Space,
@@ -27,27 +28,35 @@ pub struct LedShard {
 }
 
 impl Sample {
-    pub(crate) fn take(
+    pub(crate) fn of_node(metrics: &NodeMetrics, space: Space) -> Self {
+        Self { metrics: metrics.clone(), space, ..Self::default() }
+    }
+
+    pub(crate) fn of_shard(
         metrics: &NodeMetrics,
-        space: Space,
         catalog: &Catalog,
-        replicas: &mut ShardReplicas,
+        replica: Option<&ShardReplica>,
     ) -> Self {
-        let (mut led, mut ends) = (Vec::new(), Vec::new());
-        for (&id, replica) in replicas {
-            let room =
-                Room::Records.bytes_left(replica.raft.fullness(), replica.raft.smallest_quota());
-            let Some((shard, _)) = replica.led() else { continue };
-            for topic in catalog.topics() {
-                for (index, _) in (0..).zip(&topic.shards).filter(|&(_, &on)| on == id) {
-                    let partition = PartitionId::new(topic.id, index);
-                    if let Some(bounds) = shard.bounds(partition) {
-                        ends.push((partition, bounds.end));
-                    }
-                }
+        let mut sample = Self { metrics: metrics.clone(), ..Self::default() };
+        let Some(replica) = replica.filter(|it| it.leading_since().is_some()) else {
+            return sample;
+        };
+        let (id, raft, shard) = (replica.id, &replica.raft, replica.shard());
+        for topic in catalog.topics() {
+            for (index, _) in (0..).zip(&topic.shards).filter(|&(_, &on)| on == id) {
+                let partition = PartitionId::new(topic.id, index);
+                sample.ends.extend(shard.bounds(partition).map(|bounds| (partition, bounds.end)));
             }
-            led.push(LedShard { id, room, groups: shard.groups().clone() });
         }
-        Self { metrics: metrics.clone(), space, led, ends }
+        let room = Room::Records.bytes_left(raft.fullness(), raft.smallest_quota());
+        sample.led.push(LedShard { id, room, groups: shard.groups().clone() });
+        sample
+    }
+
+    /// The node's sample becomes the broker's once every shard's has been added.
+    pub fn add_shard(&mut self, shard: Self) {
+        self.metrics.add(shard.metrics);
+        self.led.extend(shard.led);
+        self.ends.extend(shard.ends);
     }
 }

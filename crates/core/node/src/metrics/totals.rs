@@ -53,6 +53,37 @@ pub(crate) struct Proposed {
 }
 
 impl NodeMetrics {
+    pub(crate) fn add(&mut self, other: Self) {
+        let Self {
+            intake,
+            commit,
+            ack,
+            log_write,
+            produced_bytes,
+            tail_bytes,
+            elections,
+            scrubbed_bytes,
+            scrub_passes,
+            damage_found,
+            damage_repaired,
+            refusals,
+        } = other;
+        self.intake.add(intake);
+        self.commit.add(commit);
+        self.ack.add(ack);
+        self.log_write.add(log_write);
+        self.produced_bytes += produced_bytes;
+        self.tail_bytes += tail_bytes;
+        self.elections += elections;
+        self.scrubbed_bytes += scrubbed_bytes;
+        self.scrub_passes += scrub_passes;
+        self.damage_found += damage_found;
+        self.damage_repaired += damage_repaired;
+        for (refusal, count) in refusals {
+            *self.refusals.entry(refusal).or_default() += count;
+        }
+    }
+
     pub(crate) fn committed(&mut self, now: Moment, entry: Proposed, batches: usize, bytes: u64) {
         self.intake.record(entry.at - entry.since, batches as u64);
         self.commit.record(now - entry.at, batches as u64);
@@ -72,6 +103,11 @@ impl Histogram {
         100, 250, 500, 750, 1_000, 1_500, 2_000, 3_000, 4_000, 5_000, 7_500, 10_000, 15_000,
         20_000, 30_000, 50_000, 75_000, 100_000, 250_000, 500_000, 1_000_000, 2_500_000, 5_000_000,
     ];
+
+    fn add(&mut self, other: Self) {
+        self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
+        self.seconds += other.seconds;
+    }
 
     pub(crate) fn record(&mut self, took: Duration, weight: u64) {
         let place = Self::BOUNDS_US.partition_point(|&bound| Duration::from_micros(bound) < took);

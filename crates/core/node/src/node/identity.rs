@@ -2,21 +2,19 @@
 //! whole node. Each replica guards its own votes.
 
 use weir_index::BucketError;
+use weir_log::CleanStop;
 use weir_types::Moment;
 
 use super::Node;
-use crate::Proofs;
+use crate::{Proofs, ShardEvent};
 
 impl Node {
     /// If any replica was superseded then so was the whole disk, with its copy of the catalog (P9).
-    pub(super) fn note_supersession(&mut self, now: Moment) {
-        let heard = self.replicas().filter_map(|(log, it)| it.take_superseded().then_some(log));
-        if heard.last().is_some() {
-            (self.caught_up, self.superseded) = (false, true);
-            self.copy.replica.catch_up_again();
-            self.copy.has_news = true;
-            self.announce_at = now;
-        }
+    pub(super) fn was_superseded(&mut self, now: Moment) {
+        (self.caught_up, self.superseded) = (false, true);
+        self.copy.replica.catch_up_again();
+        self.copy.has_news = true;
+        self.announce_at = now;
     }
 
     /// Also once every replica has rejoined: a log with one voter has no peer to shut a copy out.
@@ -29,14 +27,19 @@ impl Node {
             claim.try_if_due(now, proofs, self.config.boot_id, &mut self.out);
         } else if self.bucket_check.trouble().is_some() {
             claim.failure = Some("no other broker is known to have the same bucket".into());
-            self.expect_claim_until(now);
+            let stop = claim.stop;
+            self.expect_claim_until(stop, now);
         }
     }
 
     pub(super) fn clean_stop_claimed(&mut self, now: Moment, claimed: Result<bool, BucketError>) {
         let mut claim = self.clean_stop.take().expect("one claim is under way at a time");
+        let stop = claim.stop;
         match claimed {
-            Ok(true) => self.replicas().for_each(|(_, replica)| replica.claimed(claim.stop)),
+            Ok(true) => {
+                self.copy.replica.claimed(stop);
+                self.tell_shards(|| ShardEvent::Claimed(stop));
+            }
             Ok(false) => tracing::warn!(
                 "the proof of this disk's clean stop is spent, or is in another bucket; it rejoins"
             ),
@@ -45,18 +48,20 @@ impl Node {
                 self.clean_stop = Some(claim);
             }
         }
-        self.expect_claim_until(now);
+        self.expect_claim_until(stop, now);
         self.announce_at = now;
     }
 
-    pub(super) fn expect_claim_until(&mut self, due: Moment) {
-        self.replicas().for_each(|(_, replica)| replica.expect_claim_until(due));
+    pub(super) fn expect_claim_until(&mut self, stop: CleanStop, due: Moment) {
+        self.claim_expected_until = due;
+        self.copy.replica.expect_claim_until(due);
+        self.tell_shards(|| ShardEvent::ExpectClaim(stop, due));
     }
 
     pub(super) fn awaits_clean_stop(&self) -> bool {
         let Some(claim) = &self.clean_stop else { return false };
-        let shards = self.replica_manager.replicas.values().map(|replica| &replica.raft);
-        shards.chain([&self.copy.replica]).any(|replica| replica.awaits_claim_of(claim.stop))
+        self.copy.replica.awaits_claim_of(claim.stop)
+            || self.shard_replicas().any(|it| it.awaits_clean_stop)
     }
 
     pub(super) fn identity_troubles(&self) -> impl Iterator<Item = String> {

@@ -1,48 +1,35 @@
 //! Routes the result of each job to the part that started it.
 
-use weir_types::Moment;
+use weir_types::{LogId, Moment};
 
 use super::Node;
-use crate::Done;
-use crate::interface::job::Finished;
+use crate::interface::job::{Finished, ForRevival};
+use crate::{Done, ShardEvent};
 
 impl Node {
     pub(super) fn finished(&mut self, now: Moment, Done(log, finished): Done) {
         match finished {
             Finished::Freed => {}
-            Finished::CheckpointEncoded(at, state) => {
-                if let Some(replica) = self.replica_manager.replica_of(log) {
-                    replica.checkpoint_encoded(at, state);
-                }
-            }
             Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state, &mut self.out),
             Finished::CatalogDecoded(at, catalog) => self.copy.decoded(at, catalog),
             Finished::CleanStopClaimed(claimed) => self.clean_stop_claimed(now, claimed),
-            Finished::SeedDownloaded(state) => {
-                self.replica_manager.seeds.downloaded(now, log, state)
-            }
             Finished::Checked(checked) => {
                 self.bucket_check.finished(now, checked, &self.copy.catalog, &self.peer_table);
             }
-            Finished::Entries(id, entries) => {
-                if let Some(replica) = self.replica(log) {
-                    replica.read_done(now, id, entries);
-                }
-            }
+            Finished::Entries(id, entries) => self.copy.replica.read_done(now, id, entries),
             Finished::Scrubbed(step) => {
                 self.scrubber.finished(now, log, &step, &mut self.out);
-                if let Some(replica) = self.replica(log).filter(|_| !step.damage.is_empty()) {
-                    replica.report_damage(now, step.damage);
+                match log {
+                    _ if step.damage.is_empty() => {}
+                    LogId::Catalog => self.copy.replica.report_damage(now, step.damage),
+                    LogId::Shard(id, _) => {
+                        self.out.tell_shard(id, ShardEvent::Damage(log, step.damage))
+                    }
                 }
             }
-            Finished::CheckpointDownloaded(source, state) => {
-                if let Some(replica) = self.replica_manager.replica_of(log) {
-                    replica.checkpoint_downloaded(now, source, state);
-                }
-            }
-            Finished::ForRevival(finished) => {
+            Finished::ForRevival(ForRevival::Catalog(revived)) => {
                 self.housekeeping_at = now;
-                if let Some(revived) = self.revivals.finished(now, log, finished)
+                if let Some(revived) = self.revival.finished(now, revived)
                     && revived.incarnation() > self.copy.incarnation()
                     && self.hear_of_version(revived.cluster_version())
                 {
@@ -50,11 +37,7 @@ impl Node {
                     self.copy.replica.set_contacts(self.peers.clone());
                 }
             }
-            Finished::ForLeader(term, finished) => {
-                if let Some(replica) = self.replica_manager.replica_of(log) {
-                    replica.finished(now, term, finished);
-                }
-            }
+            _ => unreachable!("that job is a shard's"),
         }
     }
 }

@@ -1,55 +1,53 @@
-//! The node itself: it routes each event to the part that it concerns, and polls the parts in order.
+//! The node: all that a broker decides once, and not for each shard. It routes each event to the part
+//! that it concerns, and polls the parts in order. No acknowledgement or fetch waits for it.
 
-mod groups;
 mod housekeeping;
 mod identity;
 mod jobs;
 mod news;
 mod readiness;
-mod requests;
+mod shards;
 mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use weir_catalog::Outcome;
+use weir_catalog::{Command, Outcome};
 use weir_log::Recovered;
-use weir_raft::Replica;
-use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment};
+use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
 use crate::bucket_check::BucketCheck;
 use crate::catalog_copy::producer_ids::ProducerIds;
 use crate::catalog_copy::proposals::Purpose;
+use crate::catalog_copy::revival::CatalogRevival;
 use crate::catalog_copy::{CatalogCopy, Settled};
-use crate::commits::Commits;
-use crate::context::Context;
 use crate::health::HealthMonitor;
 use crate::interface::message::Body;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
 use crate::planner::Planner;
-use crate::produces::Produces;
 use crate::quotas::Quotas;
-use crate::reads::Reads;
-use crate::replica_manager::ReplicaManager;
-use crate::replica_manager::seeds::Claim;
-use crate::revival::Revivals;
 use crate::scrubber::Scrubber;
-use crate::{Event, LogReport, NodeConfig, Outbox, PeerMessage, Reply, Sample, clean_stop};
+use crate::shard::status::ShardStatus;
+use crate::{
+    Address, Event, LogReport, Machine, NodeConfig, Outbox, OwnState, PeerMessage, Refusal, Reply,
+    Sample, ShardEvent, View, clean_stop,
+};
 
 pub struct Node {
-    config: NodeConfig,
+    config: Arc<NodeConfig>,
     copy: CatalogCopy,
-    replica_manager: ReplicaManager,
+    /// Every machine that it has started, and what that last said.
+    shards: BTreeMap<ShardId, ShardStatus>,
+    /// As of the last view.
+    own_state: OwnState,
     quotas: Quotas,
     peer_table: PeerTable,
     health: HealthMonitor,
     bucket_check: BucketCheck,
-    produces: Produces,
-    reads: Reads,
-    commits: Commits,
     producer_ids: ProducerIds,
     planner: Planner,
-    revivals: Revivals,
+    revival: CatalogRevival,
     scrubber: Scrubber,
     out: Output,
     peers: BTreeSet<BrokerId>,
@@ -65,8 +63,14 @@ pub struct Node {
     /// The cluster is at a version that this build does not know, so the node does nothing more.
     too_old_for: Option<ClusterVersion>,
     leaving: bool,
+    /// The catalog has the voters that it should have.
+    is_catalog_replicated: bool,
+    claim_expected_until: Moment,
+    next_leadership_transfer: Moment,
     housekeeping_at: Moment,
     announce_at: Moment,
+    /// The term in which it last said that it leads the catalog.
+    announced_leading: Option<Term>,
     register_at: Moment,
     upgrade_at: Moment,
     free_names_at: Moment,
@@ -75,24 +79,21 @@ pub struct Node {
 impl Node {
     /// `recovered` is what the log holds.
     pub fn new(now: Moment, config: NodeConfig, mut recovered: BTreeMap<LogId, Recovered>) -> Self {
-        let mut out = Output::default();
-        out.version = recovered.values().map(|log| log.cluster_version).max().unwrap_or_default();
+        let version = recovered.values().map(|log| log.cluster_version).max().unwrap_or_default();
         let stop = recovered.values().filter_map(|log| log.clean_stop).max_by_key(|it| it.number);
         let mut node = Self {
             copy: CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog)),
-            replica_manager: ReplicaManager::open(now, &config, recovered, &mut out),
+            shards: BTreeMap::new(),
+            own_state: OwnState::default(),
             quotas: Quotas::new(config.log_capacity),
             peer_table: PeerTable::default(),
             health: HealthMonitor::new(now, &config),
             bucket_check: BucketCheck::new(config.me, config.boot_id),
             scrubber: Scrubber::new(now, config.scrub_rate),
-            produces: Produces::default(),
-            reads: Reads::new(config.fetch_pace),
-            commits: Commits::new(config.boot_id),
             producer_ids: ProducerIds::default(),
             planner: Planner::new(config.me, config.plan),
-            revivals: Revivals::default(),
-            out,
+            revival: CatalogRevival::new(config.boot_id),
+            out: Output::new(config.me, Address::Node, version),
             peers: BTreeSet::new(),
             alarms: BTreeMap::new(),
             caught_up: false,
@@ -102,24 +103,43 @@ impl Node {
             clean_stop: stop.map(|stop| clean_stop::Claim::new(stop, now)),
             too_old_for: None,
             leaving: false,
+            is_catalog_replicated: false,
+            claim_expected_until: now,
+            next_leadership_transfer: now,
             housekeeping_at: now,
             announce_at: now,
+            announced_leading: None,
             register_at: now,
             upgrade_at: now,
             free_names_at: now,
-            config,
+            config: Arc::new(config),
         };
-        node.expect_claim_until(now + clean_stop::CLAIM_EXPECTED_WITHIN);
+        if let Some(stop) = stop {
+            node.expect_claim_until(stop, now + clean_stop::CLAIM_EXPECTED_WITHIN);
+        }
+        node.own_state = node.own_state(now);
+        node.start_recovered_shards(now, recovered);
         node
     }
+}
 
-    /// Takes note of an event. Most of the work waits for `poll`, where many events share it.
-    pub fn handle(&mut self, now: Moment, event: Event) {
+impl Machine for Node {
+    type Event = Event;
+
+    fn address(&self) -> Address {
+        Address::Node
+    }
+
+    fn see(&mut self, _its_own: Arc<View>) {}
+
+    fn handle(&mut self, now: Moment, event: Event) {
         if self.too_old_for.is_some() {
             return;
         }
         match event {
-            Event::Request(ticket, request) => self.request(now, ticket, request),
+            Event::Command(ticket, command) => self.command(now, ticket, command),
+            Event::ProducerId(ticket) => self.producer_ids.ask(ticket, &mut self.out),
+            Event::Shard(id, news) => self.hear_from_shard(now, id, news),
             Event::Message(from, PeerMessage { version, body }) => {
                 if self.believes_version(from, version) && self.hear_of_version(version) {
                     self.receive(now, from, body);
@@ -133,18 +153,17 @@ impl Node {
             Event::PeerClosed(peer) => {
                 self.peer_table.socket_closed(peer);
                 self.health.detector.on_peer_closed(peer);
-                self.replicas().for_each(|(_, replica)| replica.peer_closed(now, peer));
+                self.copy.replica.peer_closed(now, peer);
+                self.tell_shards(|| ShardEvent::PeerClosed(peer));
             }
             Event::Flushed(through) => {
-                while let Some((log, write)) = self.out.next_flushed(now, through) {
-                    if let Some(replica) = self.replica(log) {
-                        replica.written(now, write);
-                    }
+                while let Some((_, write)) = self.out.next_flushed(now, through) {
+                    self.copy.replica.written(now, write);
                 }
             }
             Event::Space(space) => {
                 self.quotas.space = space;
-                self.share_space();
+                self.quotas.share_with_catalog(&mut self.copy.replica);
             }
             Event::Done(done) => self.finished(now, done),
             Event::Alarm(source, Some(trouble)) => {
@@ -158,14 +177,17 @@ impl Node {
                 self.announce_at = now;
             }
             Event::Vouch(only) => {
-                for (log, replica) in self.replicas() {
-                    if only.is_none_or(|only| only == log) {
-                        replica.vouch();
-                    }
+                if only.is_none_or(|only| only == LogId::Catalog) {
+                    self.copy.replica.vouch();
                 }
+                self.tell_shards(|| ShardEvent::Vouch(only));
             }
             Event::Revive(log) => {
-                self.revivals.ask(log);
+                tracing::warn!(%log, "the operator has asked for a revival");
+                match log {
+                    LogId::Catalog => self.revival.ask(),
+                    LogId::Shard(id, _) => self.out.tell_shard(id, ShardEvent::Revive(log)),
+                }
                 self.announce_at = now;
             }
             Event::Leave => {
@@ -176,10 +198,11 @@ impl Node {
         }
     }
 
-    /// Does all that is due. Call after each batch of events, and no later than `next_wake`.
-    pub fn poll(&mut self, now: Moment) -> &mut Outbox {
+    fn poll(&mut self, now: Moment) -> &mut Outbox {
         if self.too_old_for.is_none() {
-            self.note_supersession(now);
+            if self.copy.replica.take_superseded() {
+                self.was_superseded(now);
+            }
             self.poll_catalog(now);
         }
         if self.too_old_for.is_some() {
@@ -189,11 +212,6 @@ impl Node {
             self.housekeeping(now);
         }
         self.watch_health(now);
-        self.poll_commits(now);
-        let (manager, mut cx) = self.manager_and_context(now);
-        manager.replicas.values_mut().for_each(|replica| replica.poll(&mut cx));
-        cx.reads.poll(now, cx.catalog, &mut manager.replicas, cx.out);
-
         if let Some(report) = self.peer_table.logs.get(&LogId::Catalog)
             && self.copy.forward(now, report, &mut self.out)
         {
@@ -203,27 +221,29 @@ impl Node {
         &mut self.out.outbox
     }
 
-    pub fn next_wake(&self, now: Moment) -> Moment {
+    fn next_wake(&self, _now: Moment) -> Moment {
         if self.too_old_for.is_some() {
             return Moment::NEVER;
         }
-        let replicas = self.replica_manager.replicas.values().map(|replica| replica.next_wake(now));
-        let own = [
-            self.housekeeping_at,
-            self.health.next_wake(),
-            self.reads.next_wake(),
-            self.copy.replica.next_wake(),
-        ];
-        replicas.chain(own).chain([self.commits.next_wake()]).min().unwrap_or(Moment::NEVER)
+        self.housekeeping_at.min(self.health.next_wake()).min(self.copy.replica.next_wake())
     }
 
-    pub fn sample(&mut self) -> Sample {
-        Sample::take(
-            &self.out.metrics,
-            self.quotas.space,
-            &self.copy.catalog,
-            &mut self.replica_manager.replicas,
-        )
+    fn sample(&mut self) -> Sample {
+        Sample::of_node(&self.out.metrics, self.quotas.space)
+    }
+}
+
+impl Node {
+    fn command(&mut self, now: Moment, ticket: Ticket, command: Command) {
+        let adds_partitions =
+            matches!(command, Command::CreateTopic { .. } | Command::GrowTopic { .. });
+        if self.copy.proposals.is_full() {
+            self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
+        } else if adds_partitions && self.quotas.is_crowded_by_checkpoints() {
+            self.out.reply(ticket, Reply::Catalog(Err(Refusal::LogFull)));
+        } else {
+            self.copy.proposals.propose(now, command, Purpose::Client(ticket));
+        }
     }
 
     fn receive(&mut self, now: Moment, from: BrokerId, body: Body) {
@@ -232,27 +252,17 @@ impl Node {
                 self.follow_catalog(now, incarnation);
                 self.copy.receive(now, from, incarnation, message);
             }
-            Body::Replica(log, _, message) => {
-                if let Some(replica) = self.replica(log) {
-                    replica.receive(now, from, message);
-                }
-            }
             Body::Heartbeat(heartbeat) => {
                 self.follow_catalog(now, heartbeat.incarnation);
                 self.peer_table.hear(now, from, heartbeat);
             }
-            Body::AskEnds(log, request) => {
-                if let Some(replica) = self.replica_manager.replica_of(log) {
-                    replica.tell_ends(now, from, request);
-                }
-            }
-            Body::Ends(response) => self.commits.answered(now, response),
             Body::Propose(forwarded) => self.copy.take(forwarded),
             Body::Probe(probe) => {
                 self.out.send(from, Body::ProbeAnswer(self.health.detector.answer(probe)));
             }
             Body::ProbeAnswer(answer) => self.health.detector.on_answer(now, from, answer),
-            Body::Unread => {}
+            // The rest are addressed to a shard, unless the log that they name makes no sense.
+            Body::Replica(..) | Body::AskEnds(..) | Body::Ends(_) | Body::Unread => {}
         }
     }
 
@@ -273,7 +283,8 @@ impl Node {
         if !self.caught_up
             && is_placed
             && self.copy.caught_up()
-            && self.replicas().any(|(_, replica)| replica.has_met_a_voter())
+            && (self.copy.replica.has_met_a_voter()
+                || self.shard_replicas().any(|it| it.has_met_a_voter))
         {
             (self.caught_up, self.superseded) = (true, false);
             self.copy.has_news = true;
@@ -291,28 +302,16 @@ impl Node {
                 };
                 self.producer_ids.reserved(now, block, &mut self.out);
             }
-            Purpose::Seed(log) => {
-                let claim = match outcome {
-                    Ok(Ok(_)) => Claim::Granted,
-                    Ok(Err(_)) => Claim::Rejected,
-                    Err(_) => Claim::FateUnknown,
-                };
-                let (manager, mut cx) = self.manager_and_context(now);
-                manager.claimed(&mut cx, log, claim);
-                self.share_space();
+            Purpose::Seed(log) | Purpose::Revival(log) => {
+                let LogId::Shard(id, _) = log else { unreachable!("a shard proposed it") };
+                self.out.tell_shard(id, ShardEvent::Settled(purpose, Box::new(outcome)));
             }
-            Purpose::Revival(log) => self.revivals.settled(log, outcome),
             Purpose::Plan | Purpose::Unwatched => {}
         }
     }
 
     fn serves_clients(&self) -> bool {
         self.caught_up && !self.duplicate && !self.is_retired()
-    }
-
-    fn share_space(&mut self) {
-        let shares = self.replica_manager.shares();
-        self.quotas.share(&mut self.copy.replica, &mut self.replica_manager.replicas, shares);
     }
 
     /// A retired broker no longer follows the catalog, and may never get the entry that says so.
@@ -322,40 +321,5 @@ impl Node {
         catalog.is_retired(me)
             || (catalog.is_draining(me)
                 && self.peer_table.logs.get(&LogId::Catalog).is_some_and(is_left_out))
-    }
-
-    fn replica(&mut self, log: LogId) -> Option<&mut Replica> {
-        match log {
-            LogId::Catalog => Some(&mut self.copy.replica),
-            LogId::Shard(..) => {
-                self.replica_manager.replica_of(log).map(|replica| &mut replica.raft)
-            }
-        }
-    }
-
-    fn replicas(&mut self) -> impl Iterator<Item = (LogId, &mut Replica)> {
-        let shards = self
-            .replica_manager
-            .replicas
-            .values_mut()
-            .map(|replica| (replica.log(), &mut replica.raft));
-        shards.chain([(LogId::Catalog, &mut self.copy.replica)])
-    }
-
-    fn manager_and_context(&mut self, now: Moment) -> (&mut ReplicaManager, Context<'_>) {
-        let context = Context {
-            now,
-            config: &self.config,
-            catalog: &self.copy.catalog,
-            quotas: &self.quotas,
-            peer_table: &self.peer_table,
-            bucket_check: &self.bucket_check,
-            proposals: &mut self.copy.proposals,
-            produces: &mut self.produces,
-            reads: &mut self.reads,
-            commits: &mut self.commits,
-            out: &mut self.out,
-        };
-        (&mut self.replica_manager, context)
     }
 }

@@ -1,9 +1,9 @@
-//! What a node tells the other brokers, in broker heartbeats, and its own threads, in views.
+//! What a node tells the other brokers, in broker heartbeats, and its own shards and threads, in views.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_types::{LogId, Moment};
+use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
 use crate::interface::message::Body;
@@ -12,21 +12,20 @@ use crate::{BrokerReport, Holding, LogReport, View};
 
 impl Node {
     pub(super) fn spread_news(&mut self, now: Moment) {
-        let leader = self.peer_table.leader(LogId::Catalog);
-        let announced = leader.filter(|it| it.broker == self.config.me).map(|it| it.term);
-        let mut is_due = now >= self.announce_at || announced != self.copy.leading;
+        let mut is_due = now >= self.announce_at || self.announced_leading != self.copy.leading;
         is_due |= std::mem::take(&mut self.bucket_check.has_news);
         is_due |= std::mem::take(&mut self.health.has_news);
-        for replica in self.replica_manager.replicas.values_mut() {
-            is_due |= std::mem::take(&mut replica.has_news);
-        }
         if is_due {
             self.announce(now);
         }
         let peer_table_changed = std::mem::take(&mut self.peer_table.has_news);
         let catalog_changed = std::mem::take(&mut self.copy.has_news);
-        if peer_table_changed || catalog_changed {
-            self.out.outbox.view = Some(Arc::new(self.view()));
+        let own_state = self.own_state(now);
+        if peer_table_changed || catalog_changed || own_state != self.own_state {
+            self.own_state = own_state;
+            let view = Arc::new(self.view());
+            self.start_new_shards(now, &view);
+            self.out.outbox.view = Some(view);
         }
     }
 
@@ -41,6 +40,7 @@ impl Node {
             brokers: self.peer_table.brokers.clone(),
             lingering: self.peer_table.lingering.clone(),
             health: self.peer_table.health.clone(),
+            own: self.own_state.clone(),
         }
     }
 
@@ -55,29 +55,26 @@ impl Node {
                 bucket: self.bucket_check.report(now),
                 troubles: self.troubles(),
                 holdings: self.holdings(),
-                reviving: self.revivals.under_way(),
+                reviving: self.revivals(),
                 suspects: self.health.detector.suspects(),
             },
             incarnation: self.copy.incarnation(),
             leading: self.reports(now),
-            awaited: self.replica_manager.awaited(),
+            awaited: self.awaited(),
         };
         for &peer in &self.peers {
             self.out.send(peer, Body::Heartbeat(heartbeat.clone()));
         }
         self.peer_table.hear(now, self.config.me, heartbeat);
         self.peer_table.has_news = true;
+        self.announced_leading = self.copy.leading;
         self.announce_at = now + BROKER_HEARTBEAT_EVERY;
     }
 
     /// One for each log that this broker leads.
     fn reports(&self, now: Moment) -> BTreeMap<LogId, LogReport> {
-        let mut reports = BTreeMap::new();
-        for replica in self.replica_manager.replicas.values() {
-            if let Some(report) = replica.report(now, &self.config) {
-                reports.insert(replica.log(), report);
-            }
-        }
+        let shards = self.shard_replicas().filter_map(|it| Some((it.log, it.report.clone()?)));
+        let mut reports = BTreeMap::from_iter(shards);
         if let Some(term) = self.copy.leading {
             let report = LogReport::of(now, self.config.me, term, &self.copy.replica);
             reports.insert(LogId::Catalog, report);
@@ -87,12 +84,19 @@ impl Node {
 
     fn holdings(&self) -> BTreeMap<LogId, Holding> {
         let catalog = Holding { remains: self.copy.replica.remains(), unsealed_bytes: 0 };
-        let shards = self
-            .replica_manager
-            .replicas
-            .values()
-            .map(|replica| (replica.log(), replica.holding()));
+        let shards = self.shard_replicas().map(|it| (it.log, it.holding.clone()));
         shards.chain([(LogId::Catalog, catalog)]).collect()
+    }
+
+    fn revivals(&self) -> BTreeMap<LogId, Option<String>> {
+        let shards = self.shards.values().flat_map(|status| status.reviving.clone());
+        shards.chain(self.revival.under_way()).collect()
+    }
+
+    /// The brokers whose answers or votes this one's shards are waiting for.
+    fn awaited(&self) -> Vec<(LogId, BrokerId)> {
+        let replicas = self.shard_replicas();
+        replicas.flat_map(|it| it.awaited.iter().map(|&broker| (it.log, broker))).collect()
     }
 
     fn troubles(&self) -> Vec<String> {
@@ -101,10 +105,8 @@ impl Node {
             troubles.push(format!("catalog: {trouble}"));
         }
         troubles.extend(self.bucket_check.trouble());
-        troubles.extend(self.replica_manager.troubles());
-        let used =
-            self.replica_manager.replicas.values().map(|replica| replica.raft.usage().used).sum();
-        troubles.extend(self.quotas.trouble(used));
+        troubles.extend(self.shards.values().flat_map(|status| status.troubles.clone()));
+        troubles.extend(self.quotas.trouble());
         troubles.extend(self.alarms.iter().map(|(source, trouble)| format!("{source}: {trouble}")));
         troubles
     }

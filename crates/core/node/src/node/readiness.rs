@@ -7,8 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_raft::Replica;
-use weir_types::{LogId, Moment};
+use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
 
@@ -29,14 +28,13 @@ impl Node {
     pub(super) fn catching_up(&mut self, now: Moment) -> Vec<LogId> {
         let me = self.config.me;
         let mut seen = BTreeMap::new();
-        for (log, replica) in self.logs_that_count_on_it() {
+        for (log, follows) in self.logs_that_count_on_it() {
             let first = Seen { led_at: now, in_sync_at: None };
             let mut last = self.readiness.get(&log).copied().unwrap_or(first);
             if let Some(report) = self.peer_table.logs.get(&log).filter(|it| it.leader.is_some()) {
                 last.led_at = now;
                 // The leader's word alone may be about this broker's last boot.
-                let follows = |it: &Replica| it.caught_up() && it.leader() == report.leader;
-                if report.in_sync.contains(&me) && replica.is_some_and(follows) {
+                if report.in_sync.contains(&me) && follows == report.leader {
                     last.in_sync_at = Some(now);
                 }
             }
@@ -50,19 +48,17 @@ impl Node {
         self.readiness.iter().filter(|(_, seen)| is_behind(seen)).map(|(&log, _)| log).collect()
     }
 
-    /// Those of which the catalog wants it to be a voter, each with its replica if that has started.
-    fn logs_that_count_on_it(&self) -> impl Iterator<Item = (LogId, Option<&Replica>)> {
+    /// Those of which the catalog wants it to be a voter, each with the leader that its replica has
+    /// caught up with.
+    fn logs_that_count_on_it(&self) -> impl Iterator<Item = (LogId, Option<BrokerId>)> {
         let (me, catalog) = (self.config.me, &self.copy.catalog);
         let placed = catalog.shards().iter().filter(move |(_, info)| info.replicas.contains(&me));
         let shards = placed.map(|(id, info)| {
-            let replica = self
-                .replica_manager
-                .replicas
-                .get(id)
-                .filter(|it| it.incarnation == info.incarnation);
-            (LogId::Shard(*id, info.incarnation), replica.map(|replica| &replica.raft))
+            let log = LogId::Shard(*id, info.incarnation);
+            let replica = self.shards.get(id).and_then(|status| status.replica.as_ref());
+            (log, replica.filter(|it| it.log == log).and_then(|it| it.follows))
         });
-        let votes = catalog.voters().contains(&me);
-        shards.chain(votes.then_some((LogId::Catalog, Some(&self.copy.replica))))
+        let follows = self.copy.replica.leader().filter(|_| self.copy.replica.caught_up());
+        shards.chain(catalog.voters().contains(&me).then_some((LogId::Catalog, follows)))
     }
 }

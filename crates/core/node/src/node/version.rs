@@ -3,15 +3,14 @@
 //! A shard's entries can reach a broker before its copy of the catalog says that the version rose.
 //! So every message carries its sender's version, which spreads as Raft's term does.
 //!
-//! Invariant: the disk records a version before it holds anything of that version, and from the
-//! moment that a build hears of a version that it does not know, it changes nothing.
+//! Invariant: no machine acts on a message of a version that this build does not know. The node stops
+//! when it hears of one, and the shards when they see its next view.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use weir_catalog::Command;
-use weir_log::Change;
-use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
+use weir_types::{BrokerId, ClusterVersion, Moment};
 
 use super::Node;
 use crate::catalog_copy::proposals::Purpose;
@@ -36,8 +35,7 @@ impl Node {
         }
         if version > self.out.version {
             tracing::info!(%version, "writes the formats of this cluster version from now on");
-            self.out.version = version;
-            self.out.write(LogId::Catalog, Change::Upgrade(version));
+            self.out.raise_version(version);
         }
         true
     }

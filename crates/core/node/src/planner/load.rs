@@ -11,7 +11,7 @@ use weir_catalog::Command;
 use weir_types::{BrokerId, Moment, PartitionId, ShardId};
 
 use super::PlanRules;
-use crate::shard_leader::traffic::WINDOW;
+use crate::shard::leader::traffic::WINDOW;
 use crate::{Traffic, View};
 
 /// In hundredths of the mean. Evening out starts a little below the 130 that is promised, and goes

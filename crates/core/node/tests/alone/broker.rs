@@ -22,7 +22,7 @@ pub const SCANS: PartitionId = PartitionId::new(TopicId(0), 0);
 pub struct Broker {
     pub disk: MemoryDisk,
     pub log: Log,
-    node: Node,
+    node: Lockstep<Ticket>,
     bucket_jobs: BucketJobs,
     now: Moment,
     pub view: Option<Arc<View>>,
@@ -38,7 +38,7 @@ pub struct Broker {
     /// What the node is told in place of the log's own word.
     pub pretended_space: Option<Space>,
     /// While this is `Some`, the bucket is down, and uploads wait here.
-    pub held_uploads: Option<VecDeque<AdmittedJob>>,
+    pub held_uploads: Option<VecDeque<(Address, AdmittedJob)>>,
 }
 
 pub fn open(disk: &MemoryDisk, boot_id: BootId) -> (Log, BTreeMap<LogId, weir_log::Recovered>) {
@@ -110,7 +110,7 @@ impl Broker {
         Self {
             disk,
             log,
-            node: Node::new(Moment::START, config, recovered),
+            node: Lockstep::new(Moment::START, config, recovered),
             bucket_jobs: BucketJobs::default(),
             now: Moment::START,
             view: None,
@@ -134,53 +134,54 @@ impl Broker {
 
     pub async fn turn(&mut self) {
         self.now = self.now + Duration::from_millis(10);
-        let outbox = std::mem::take(self.node.poll(self.now));
-        self.view = outbox.view.or(self.view.take());
-        self.replies.extend(outbox.replies);
-        if let Some(flush) = outbox.flush {
-            self.log.write(&flush.changes).unwrap();
-            self.written.extend(flush.changes);
-            if self.flushes_hang_at.is_none_or(|at| self.written.iter().all(|it| it.0 != at)) {
-                self.node.handle(self.now, Event::Flushed(flush.id));
-            }
+        let round = self.node.round(self.now);
+        self.view = self.node.view.clone();
+        self.replies.extend(round.replies);
+        if !round.changes.is_empty() {
+            self.log.write(&round.changes).unwrap();
+            self.written.extend(round.changes);
         }
         if (self.now - Moment::START).as_millis().is_multiple_of(250) {
             self.log.look_at_disk().unwrap();
         }
         while self.log.tidy().unwrap() {}
-        self.node.handle(self.now, Event::Space(self.pretended_space.unwrap_or(self.log.space())));
+        self.node.post(self.now, Event::Space(self.pretended_space.unwrap_or(self.log.space())));
+        if self.flushes_hang_at.is_none_or(|at| self.written.iter().all(|it| it.0 != at)) {
+            round.flushed.into_iter().for_each(|flushed| self.node.post(self.now, flushed));
+        }
         if self.jobs_hang {
             return;
         }
-        for job in outbox.blocking_jobs {
-            self.node.handle(self.now, Event::Done(run_blocking(job, &self.log.reader())));
+        for (owner, job) in round.blocking_jobs {
+            self.node.post(self.now, owner.done(run_blocking(job, &self.log.reader())));
         }
-        for job in outbox.bucket_jobs {
+        for (owner, job) in round.bucket_jobs {
             let Some(job) = self.bucket_jobs.admit(job) else { continue };
             match &mut self.held_uploads {
-                Some(held) if job.is_upload() => held.push_back(job),
-                _ => self.upload(job).await,
+                Some(held) if job.is_upload() => held.push_back((owner, job)),
+                _ => self.upload(owner, job).await,
             }
         }
     }
 
-    async fn upload(&mut self, job: AdmittedJob) {
+    async fn upload(&mut self, owner: Address, job: AdmittedJob) {
         // An archive that is only pretended must not be looked for.
         let denied = self.has_archived && !job.is_upload();
         let bucket = self.bucket.clone().unwrap_or_else(|| Arc::new(MemoryBucket::new(1)));
         bucket.set_faults(Faults { denied, ..Faults::default() });
-        self.node.handle(self.now, Event::Done(job.run(&*bucket, Timestamp(0)).await));
+        self.node.post(self.now, owner.done(job.run(&*bucket, Timestamp(0)).await));
     }
 
     /// The oldest that is held.
     pub async fn finish_an_upload(&mut self) {
-        let job = self.held_uploads.as_mut().and_then(VecDeque::pop_front).expect("one is held");
-        self.upload(job).await;
+        let (owner, job) =
+            self.held_uploads.as_mut().and_then(VecDeque::pop_front).expect("one is held");
+        self.upload(owner, job).await;
         self.run().await;
     }
 
     pub async fn revive(&mut self, log: LogId) {
-        self.node.handle(self.now, Event::Revive(log));
+        self.node.post(self.now, Event::Revive(log));
         self.run().await;
     }
 
@@ -220,16 +221,16 @@ impl Broker {
     }
 
     pub fn hear(&mut self, from: BrokerId, message: PeerMessage) {
-        self.node.handle(self.now, Event::Message(from, message));
+        self.node.post(self.now, Envelope::message(from, message));
     }
 
     /// Nobody waits for the reply.
     pub fn tell(&mut self, request: Request) {
-        self.node.handle(self.now, Event::Request(Ticket(1), request));
+        self.node.ask(self.now, request, Ticket(1));
     }
 
     pub async fn turns_to_answer(&mut self, request: Request) -> usize {
-        self.node.handle(self.now, Event::Request(Ticket(0), request));
+        self.node.ask(self.now, request, Ticket(0));
         let mut turns = 0;
         while self.replies.remove(&Ticket(0)).is_none() {
             self.turn().await;
@@ -239,7 +240,7 @@ impl Broker {
     }
 
     pub async fn ask(&mut self, request: Request) -> Reply {
-        self.node.handle(self.now, Event::Request(Ticket(0), request));
+        self.node.ask(self.now, request, Ticket(0));
         self.run().await;
         self.replies.remove(&Ticket(0)).expect("every request is answered")
     }

@@ -157,6 +157,13 @@ impl Replica {
         }
     }
 
+    /// Lowers the quota's limit, if that leaves more than this `room`.
+    pub fn limit_room(&mut self, room: u64) {
+        let space = &self.raft.store().space;
+        let limit = space.quota.limit.min(space.used() + room);
+        self.raft.set_quota(Quota { limit, ..space.quota });
+    }
+
     /// The other members' shares of `log.capacity`, for as long as they have not said themselves.
     pub fn set_configured_quotas(&mut self, quotas: BTreeMap<BrokerId, u64>) {
         self.raft.orders.configured_quotas = quotas;

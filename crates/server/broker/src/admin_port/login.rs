@@ -23,7 +23,7 @@ use weir_access::{Purpose, Secret};
 use weir_kafka::Security;
 
 use super::{HEALTH, LARGEST_BODY};
-use crate::node_thread::NodeHandle;
+use crate::node_handle::NodeHandle;
 
 const AFTER_A_WRONG_PASSWORD: Duration = Duration::from_millis(100);
 const TO_CHANGE: &str =

@@ -29,7 +29,7 @@ use weir_wal::LogReader;
 use self::overview::Overview;
 use self::reading::{Detail, Reading};
 use self::shared_page::SharedPage;
-use crate::node_thread::NodeHandle;
+use crate::node_handle::NodeHandle;
 
 const SAMPLE_LASTS: Duration = Duration::from_millis(250);
 /// Group names are the clients' to choose, so the page may run no script but its own.

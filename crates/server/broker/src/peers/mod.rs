@@ -1,5 +1,5 @@
 //! The sockets between brokers. They are dialled and greeted on a thread of their own, and then
-//! carry their messages on the workers, beside the state machines.
+//! carry their messages on the first shard thread, beside the node.
 //!
 //! Each broker dials every other once for each lane, and sends only on what it dialled. Heartbeats
 //! and votes therefore never wait behind entries. A message that cannot be sent is dropped: the
@@ -31,7 +31,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_catalog::Catalog;
-use weir_node::{Event, PeerMessage};
+use weir_node::{Envelope, Event, PeerMessage};
 use weir_types::{BootId, BrokerId, CatalogVersion};
 
 pub(crate) use self::link::Links;
@@ -42,7 +42,7 @@ use self::frame::FrameReader;
 use self::greeting::Greeting;
 use self::lineage::Lineage;
 use self::trust::Side;
-use crate::node_thread::NodeHandle;
+use crate::node_handle::NodeHandle;
 use crate::socket::{self, Tcp};
 
 type Socket = socket::Socket<BufReader<Tcp>>;
@@ -69,7 +69,7 @@ struct Shared {
     links: Links,
     trust: Trust,
     node: NodeHandle,
-    workers: Handle,
+    first_thread: Handle,
 }
 
 struct Peer {
@@ -91,13 +91,13 @@ pub(crate) struct PeersConfig {
     pub trust: Trust,
     pub links: Links,
     pub node: NodeHandle,
-    pub workers: Handle,
+    pub first_thread: Handle,
 }
 
 impl Peers {
     /// Dials every broker that it hears of, and answers those that dial. It never returns.
     pub async fn run(config: PeersConfig, listener: TcpListener) {
-        let PeersConfig { address, boot_id, join, trust, links, node, workers } = config;
+        let PeersConfig { address, boot_id, join, trust, links, node, first_thread } = config;
         let mut views = node.views.clone();
         let shared = Shared {
             address,
@@ -110,7 +110,7 @@ impl Peers {
             links,
             trust,
             node,
-            workers,
+            first_thread,
         };
         let peers = Self { shared: Rc::new(shared) };
         spawn_local(peers.clone().accept(listener));
@@ -254,7 +254,7 @@ impl Peers {
         // It is evidently back, so there is no need to wait before dialling it.
         self.shared.links.hurry(from);
         let node = self.shared.node.clone();
-        let receiving = self.run_on_workers(from, stream, move |stream| async move {
+        let receiving = self.carry_on_first_thread(from, stream, move |stream| async move {
             let Err(why) = receive(from, stream, node).await;
             why
         });
@@ -265,9 +265,9 @@ impl Peers {
         Ok(())
     }
 
-    /// Moves a greeted connection to the workers, until it breaks or another process takes the
+    /// Moves a greeted connection to the first shard thread, until it breaks or another process takes the
     /// peer's id. The result says which.
-    fn run_on_workers<F, T>(
+    fn carry_on_first_thread<F, T>(
         &self,
         peer: BrokerId,
         mut stream: Socket,
@@ -279,7 +279,7 @@ impl Peers {
     {
         let (left, replacement) = (tcp(&mut stream).leave_thread(), self.replacement_of(peer));
         let traffic = traffic(stream);
-        let task = self.shared.workers.spawn(async move {
+        let task = self.shared.first_thread.spawn(async move {
             if let Err(why) = left {
                 return why;
             }
@@ -298,7 +298,7 @@ async fn receive(from: BrokerId, mut stream: Socket, node: NodeHandle) -> io::Re
     loop {
         let message = PeerMessage::decode(frames.next(&mut stream).await?);
         let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
-        node.tell(Event::Message(from, message.map_err(io::Error::other)?));
+        node.post(Envelope::message(from, message.map_err(io::Error::other)?));
     }
 }
 

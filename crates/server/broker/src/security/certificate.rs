@@ -22,7 +22,7 @@ use x509_cert::der::Decode;
 use x509_cert::time::Validity;
 
 use super::cryptography;
-use crate::node_thread::NodeHandle;
+use crate::node_handle::NodeHandle;
 use crate::settings::Tls;
 use crate::socket::{Socket, Tcp};
 

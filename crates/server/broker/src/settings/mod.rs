@@ -148,8 +148,9 @@ pub struct Logging {
 pub struct Tuning {
     /// Threads for producers, and as many for consumers. By default a quarter of the cores, at most 4.
     pub client_threads: u8,
-    /// Threads for the shards and the sockets to other brokers. By default half of the cores, at most 8.
-    pub worker_threads: u8,
+    /// The most threads that the shards spread over. A small load uses only the first. By default half
+    /// of the cores, at most 8.
+    pub shard_threads: u8,
     /// A busy client thread looks at its sockets at most this often.
     #[serde(with = "humantime_serde")]
     pub client_nap: Duration,
@@ -216,7 +217,7 @@ impl Default for Tuning {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             client_threads: (cores / 4).clamp(1, 4) as u8,
-            worker_threads: (cores / 2).clamp(1, 8) as u8,
+            shard_threads: (cores / 2).clamp(1, 8) as u8,
             client_nap: Duration::from_micros(500),
             entry_pace: Duration::from_micros(900),
             fetch_pace: Duration::from_millis(8),
@@ -256,10 +257,7 @@ impl Settings {
             (1..=64).contains(&self.tuning.client_threads),
             "set tuning.client_threads to 1-64"
         );
-        ensure!(
-            (1..=64).contains(&self.tuning.worker_threads),
-            "set tuning.worker_threads to 1-64"
-        );
+        ensure!((1..=64).contains(&self.tuning.shard_threads), "set tuning.shard_threads to 1-64");
         // With no room to count its attempts, a forgotten producer would be refused for ever.
         ensure!(self.tuning.max_producers >= 100, "set tuning.max_producers to 100 or more");
         ensure!(!self.tuning.chore_interval.is_zero(), "set tuning.chore_interval above zero");

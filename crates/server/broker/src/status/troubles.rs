@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use crate::Status;
-use crate::node_thread::NodeHandle;
+use crate::node_handle::NodeHandle;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 

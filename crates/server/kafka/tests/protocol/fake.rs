@@ -95,6 +95,7 @@ impl Fake {
                 logs,
                 brokers,
                 lingering: Default::default(),
+                own: Default::default(),
             })),
             by_hand: Cell::new(false),
             asked: RefCell::default(),

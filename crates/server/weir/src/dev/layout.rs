@@ -143,7 +143,7 @@ impl Layout {
         defaults.set("seal.interval", "5s")?;
         defaults.set("topics.auto_create", true)?;
         defaults.set("tuning.client_threads", client_threads as i64)?;
-        defaults.set("tuning.worker_threads", (cores_each / 2).clamp(1, 8) as i64)?;
+        defaults.set("tuning.shard_threads", (cores_each / 2).clamp(1, 8) as i64)?;
         defaults.set("bucket.name", BUCKET)?;
         defaults.set("bucket.access_key", ACCESS_KEY)?;
         defaults.set("bucket.secret_key", SECRET_KEY)?;

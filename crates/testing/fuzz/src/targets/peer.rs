@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use weir_catalog::Command;
-use weir_node::{Event, PeerMessage, Request};
+use weir_node::{Envelope, PeerMessage, Request};
 use weir_types::{BootId, BrokerId, Compression};
 
 use crate::Target;
@@ -39,7 +39,7 @@ impl Target for Peers {
     fn feed(&mut self, seed: usize, input: Vec<u8>) -> bool {
         let Ok(message) = PeerMessage::decode(input.into()) else { return false };
         let (from, to, _) = self.0.said[seed];
-        self.0.handle(to, Event::Message(BrokerId(from as u16), message));
+        self.0.handle(to, Envelope::message(BrokerId(from as u16), message));
         self.0.poll(to);
         true
     }

@@ -1,0 +1,68 @@
+//! Everything that can happen to a shard on one broker, and all that it tells the node.
+
+use weir_catalog::{Command, Outcome, Rejection};
+use weir_group::GroupRequest;
+use weir_log::{CleanStop, Damage};
+use weir_types::{
+    Batch, BrokerId, CatalogVersion, ClusterVersion, LogId, Moment, PartitionId, Ticket,
+};
+
+use crate::catalog_copy::proposals::Purpose;
+use crate::interface::outbox::ReplySlot;
+use crate::quotas::{Grant, SpaceRequest};
+use crate::shard::commits::{EndsRequest, EndsResponse};
+use crate::shard::reads::query::Query;
+use crate::shard::status::ShardStatus;
+use crate::{Done, FlushId, PeerMessage, Refusal};
+
+pub enum ShardEvent {
+    // From a router.
+    Produce(Produce),
+    Read(Ticket, Query),
+    /// The fetch is to be answered now, with whatever there is.
+    EndWait(Ticket),
+    Group(Ticket, Box<GroupRequest>),
+
+    // From the driver.
+    Message(BrokerId, PeerMessage),
+    Flushed(FlushId),
+    Done(Done),
+
+    // From the node. Whatever lasts is in the view instead.
+    Grant(Grant),
+    /// What came of a command that this shard proposed to the catalog.
+    Settled(Purpose, Box<Result<Result<Outcome, Rejection>, Refusal>>),
+    PeerClosed(BrokerId),
+    /// It is this shard's turn to go back to its preferred leader.
+    TransferToPreferred,
+    /// The scrubber has found this.
+    Damage(LogId, Damage),
+    /// Until then, a mute replica waits for the proof of this clean stop instead of rejoining.
+    ExpectClaim(CleanStop, Moment),
+    Claimed(CleanStop),
+    Vouch(Option<LogId>),
+    Revive(LogId),
+
+    // Between this broker's shards.
+    /// How far has the replica here applied these partitions? It need not lead.
+    AskApplied(EndsRequest),
+    Applied(EndsResponse),
+}
+
+/// The batches that one router has for one shard.
+pub struct Produce {
+    /// The catalog that put them on this shard.
+    pub(crate) routed_by: CatalogVersion,
+    pub(crate) batches: Vec<(PartitionId, Batch, ReplySlot)>,
+}
+
+/// From a shard to the node.
+pub enum ShardNews {
+    Status(Box<ShardStatus>),
+    NeedsSpace(SpaceRequest),
+    Propose(Box<Command>, Purpose),
+    /// Its replica has heard that another disk has taken this one's place.
+    Superseded,
+    /// A peer's message was of a later cluster version than the shard knew of.
+    Version(BrokerId, ClusterVersion),
+}

@@ -1,0 +1,128 @@
+//! The node's side of this broker's shards: it starts their machines, and answers what they ask.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_log::Recovered;
+use weir_types::{LogId, Moment, ShardId};
+
+use super::Node;
+use crate::interface::view::OwnState;
+use crate::shard::status::{ReplicaStatus, ShardStatus};
+use crate::{BucketStanding, Machine, ShardEvent, ShardMachine, ShardNews, View};
+
+/// Each new leader reads a range back from its disk, so shards are handed back one at a time.
+const BETWEEN_LEADERSHIP_TRANSFERS: Duration = Duration::from_secs(1);
+
+impl Node {
+    /// One for each shard that the disk has a log of. The node has their first status at once, so
+    /// that it never tells the operator that this disk holds nothing.
+    pub(super) fn start_recovered_shards(&mut self, now: Moment, logs: BTreeMap<LogId, Recovered>) {
+        let mut shards = BTreeMap::<ShardId, BTreeMap<_, _>>::new();
+        for (log, recovered) in logs {
+            let LogId::Shard(id, _) = log else { unreachable!("the catalog's was taken out") };
+            shards.entry(id).or_default().insert(log, recovered);
+        }
+        self.quotas.set_shares(shards.len());
+        let view = Arc::new(self.view());
+        for (id, logs) in shards {
+            self.start_shard(now, id, view.clone(), logs);
+        }
+    }
+
+    /// Call before a view is published, since a router may then send to any shard that is in it.
+    pub(super) fn start_new_shards(&mut self, now: Moment, view: &Arc<View>) {
+        for &id in view.catalog.shards().keys() {
+            if !self.shards.contains_key(&id) {
+                self.start_shard(now, id, view.clone(), BTreeMap::new());
+            }
+        }
+    }
+
+    fn start_shard(
+        &mut self,
+        now: Moment,
+        id: ShardId,
+        view: Arc<View>,
+        logs: BTreeMap<LogId, Recovered>,
+    ) {
+        let (config, grant) = (self.config.clone(), self.quotas.first_grant());
+        let mut shard = ShardMachine::new(now, id, config, view, grant, logs);
+        if let Some(claim) = &self.clean_stop {
+            shard.handle(now, ShardEvent::ExpectClaim(claim.stop, self.claim_expected_until));
+        }
+        self.shards.insert(id, shard.status(now));
+        self.out.outbox.new_shards.push(shard);
+    }
+
+    pub(super) fn hear_from_shard(&mut self, now: Moment, id: ShardId, news: ShardNews) {
+        match news {
+            ShardNews::Status(status) => {
+                self.out.activity.add(status.activity);
+                if status.is_news {
+                    self.announce_at = now;
+                }
+                let would_transfer =
+                    status.replica.as_ref().is_some_and(|it| it.would_transfer_to_preferred);
+                if would_transfer && now >= self.next_leadership_transfer {
+                    self.next_leadership_transfer = now + BETWEEN_LEADERSHIP_TRANSFERS;
+                    self.out.tell_shard(id, ShardEvent::TransferToPreferred);
+                }
+                self.shards.insert(id, *status);
+            }
+            ShardNews::NeedsSpace(request) => {
+                let grant = self.quotas.grant(id, request, self.copy.replica.usage());
+                self.out.tell_shard(id, ShardEvent::Grant(grant));
+            }
+            ShardNews::Propose(command, purpose) => {
+                self.copy.proposals.propose(now, *command, purpose)
+            }
+            ShardNews::Superseded => self.was_superseded(now),
+            ShardNews::Version(from, version) => {
+                if self.believes_version(from, version) {
+                    self.hear_of_version(version);
+                }
+            }
+        }
+    }
+
+    pub(super) fn tell_shards(&mut self, event: impl Fn() -> ShardEvent) {
+        self.shards.keys().for_each(|&id| self.out.tell_shard(id, event()));
+    }
+
+    pub(super) fn shard_replicas(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.shards.values().filter_map(|status| status.replica.as_ref())
+    }
+
+    /// The replicas that run here, and those that are about to.
+    pub(super) fn count_shares(&mut self) {
+        let (me, shards) = (self.config.me, self.copy.catalog.shards());
+        let is_here = |&(id, status): &(&ShardId, &ShardStatus)| {
+            let info = shards.get(id).filter(|_| self.caught_up);
+            status.replica.is_some()
+                || info.is_some_and(|it| it.replicas.contains(&me) || it.unseeded.contains(&me))
+        };
+        self.quotas.set_shares(self.shards.iter().filter(is_here).count());
+    }
+
+    /// A broker with the wrong bucket could neither seal nor serve history, and one that is out of
+    /// touch with the catalog could record no seal. If all are so they go on leading, as they would
+    /// if the bucket or the catalog were down.
+    pub(super) fn own_state(&self, now: Moment) -> OwnState {
+        let reports = || self.peer_table.brokers.values();
+        OwnState {
+            version: self.out.version,
+            has_caught_up: self.caught_up,
+            may_claim_seeds: self.is_catalog_replicated,
+            is_leaving: self.leaving,
+            is_duplicate: self.duplicate,
+            is_bucket_confirmed: self.bucket_check.is(BucketStanding::Confirmed),
+            alone_has_wrong_bucket: self.bucket_check.is(BucketStanding::Wrong)
+                && reports().any(|it| it.bucket.standing != BucketStanding::Wrong),
+            alone_lacks_catalog: self.copy.contact.is_lost(now)
+                && reports().any(|it| it.reaches_catalog),
+            awaited_in: self.peer_table.logs_that_await(self.config.me),
+        }
+    }
+}

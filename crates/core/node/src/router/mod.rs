@@ -1,0 +1,266 @@
+//! Sends each client's request to the machines that answer it, and puts their answers together.
+//!
+//! Every thread that serves clients has a router of its own, so no request passes through the node
+//! on its way to a shard. A request that spans shards is split into *parts*.
+//!
+//! Invariants: every request gets exactly one reply. A shard gets a router's batches in the order in
+//! which they were routed. A request's key is free again only when every part has been answered.
+
+mod split_fetch;
+
+use slab::Slab;
+use weir_catalog::Catalog;
+use weir_types::{Batch, CatalogVersion, Moment, PartitionId, ShardId, Ticket};
+
+use self::split_fetch::SplitFetch;
+use crate::interface::outbox::ReplySlot;
+use crate::interface::shard_event::{Produce, ShardEvent};
+use crate::shard::reads::query::Query;
+use crate::{Answers, Envelope, Event, Fetch, Lookup, Refusal, Reply, Request, RouterId};
+
+/// `T` says whom to give a reply to.
+pub struct Router<T> {
+    id: RouterId,
+    open: Slab<Open<T>>,
+    /// The batches that were routed since the last `take_mail`, as one message for each shard.
+    produces: Vec<(ShardId, Produce)>,
+    mail: Vec<Envelope>,
+    replies: Vec<(T, Reply)>,
+}
+
+/// Names a request until its reply has been taken.
+#[derive(Clone, Copy)]
+pub struct RequestKey(usize);
+
+struct Open<T> {
+    requester: T,
+    /// How many parts have yet to be answered. Each batch of a produce is a part.
+    missing: usize,
+    /// What the parts have answered so far. `None` for a request that is sent whole.
+    reply: Option<Reply>,
+    /// For each part of a fetch or a lookup, which of the request's partitions it has.
+    parts: Vec<Part>,
+    split_fetch: Option<Box<SplitFetch>>,
+}
+
+struct Part {
+    shard: ShardId,
+    places: Vec<usize>,
+}
+
+impl<T> Router<T> {
+    pub fn new(id: RouterId) -> Self {
+        Self { id, open: Slab::new(), produces: Vec::new(), mail: Vec::new(), replies: Vec::new() }
+    }
+
+    /// `catalog` must be from a view that the node has published. Then every shard in it is running.
+    pub fn route(
+        &mut self,
+        now: Moment,
+        catalog: &Catalog,
+        request: Request,
+        requester: T,
+    ) -> RequestKey {
+        let whole =
+            Open { requester, missing: 1, reply: None, parts: Vec::new(), split_fetch: None };
+        let key = self.open.insert(whole);
+        let ticket = self.id.ticket(key, 0);
+        match request {
+            Request::Produce(batches) => self.route_batches(key, catalog, batches),
+            Request::Fetch(fetch) => self.route_fetch(now, key, catalog, fetch),
+            Request::Lookup(lookups) => self.route_lookups(key, catalog, lookups),
+            Request::Group(shard, request) if catalog.shards().contains_key(&shard) => {
+                self.mail.push(ShardEvent::Group(ticket, Box::new(request)).to(shard));
+            }
+            Request::Group(..) => self.take_reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
+            Request::Catalog(command) => self.mail.push(Event::Command(ticket, command).into()),
+            Request::ProducerId => self.mail.push(Event::ProducerId(ticket).into()),
+        }
+        self.finish_if_whole(now, key);
+        RequestKey(key)
+    }
+
+    /// Nobody waits for this request any more. A fetch would otherwise be held for its whole wait,
+    /// in no connection's budget (I5). It is still replied to.
+    pub fn abandon(&mut self, RequestKey(key): RequestKey) {
+        if let Some(split) = &mut self.open[key].split_fetch {
+            split.give_up();
+        }
+        if matches!(self.open[key].reply, Some(Reply::Fetched(_))) {
+            self.end_waits(key, None);
+        }
+    }
+
+    pub fn receive(&mut self, now: Moment, answers: Answers) {
+        for (ticket, result) in answers.batches {
+            let (key, batch) = RouterId::key_and_part(ticket);
+            let open = &mut self.open[key];
+            let Some(Reply::Produced(results)) = &mut open.reply else {
+                unreachable!("a batch's ticket names a produce that still waits for it");
+            };
+            results[batch] = result;
+            open.missing -= 1;
+            self.finish_if_whole(now, key);
+        }
+        for (ticket, reply) in answers.replies {
+            self.take_reply(ticket, reply);
+            self.finish_if_whole(now, RouterId::key_and_part(ticket).0);
+        }
+    }
+
+    /// What to post to the machines. Call it after `route`, `abandon` and `receive`.
+    pub fn take_mail(&mut self) -> impl Iterator<Item = Envelope> {
+        let produces = self.produces.drain(..).map(|(shard, it)| ShardEvent::Produce(it).to(shard));
+        produces.chain(self.mail.drain(..))
+    }
+
+    pub fn has_mail(&self) -> bool {
+        !(self.produces.is_empty() && self.mail.is_empty())
+    }
+
+    /// The requests that are done. Call it after `route` and `receive`.
+    pub fn take_replies(&mut self) -> impl Iterator<Item = (T, Reply)> {
+        self.replies.drain(..)
+    }
+
+    /// Those who still wait.
+    pub fn requesters(&self) -> impl Iterator<Item = &T> {
+        self.open.iter().map(|(_, open)| &open.requester)
+    }
+
+    fn route_batches(&mut self, key: usize, catalog: &Catalog, batches: Vec<(PartitionId, Batch)>) {
+        let results = vec![Err(Refusal::UnknownPartition); batches.len()];
+        let mut missing = 0;
+        for (place, (partition, batch)) in batches.into_iter().enumerate() {
+            let Some(shard) = catalog.shard_of(partition) else { continue };
+            let slot = ReplySlot(self.id.ticket(key, place));
+            self.produce_for(shard, catalog.version()).batches.push((partition, batch, slot));
+            missing += 1;
+        }
+        let open = &mut self.open[key];
+        (open.reply, open.missing) = (Some(Reply::Produced(results)), missing);
+    }
+
+    fn produce_for(&mut self, shard: ShardId, routed_by: CatalogVersion) -> &mut Produce {
+        let newest = self.produces.iter().rposition(|(to, _)| *to == shard);
+        let place = newest.filter(|&it| self.produces[it].1.routed_by == routed_by);
+        let place = place.unwrap_or_else(|| {
+            self.produces.push((shard, Produce { routed_by, batches: Vec::with_capacity(128) }));
+            self.produces.len() - 1
+        });
+        &mut self.produces[place].1
+    }
+
+    fn route_fetch(&mut self, now: Moment, key: usize, catalog: &Catalog, mut fetch: Fetch) {
+        let parts = split(catalog, fetch.partitions.iter().map(|wanted| wanted.partition));
+        let routed: usize = parts.iter().map(|part| part.places.len()).sum();
+        let open = &mut self.open[key];
+        open.missing = parts.len();
+        if let [only] = &parts[..]
+            && routed == fetch.partitions.len()
+        {
+            let query = Query::fetch(fetch, None);
+            self.mail.push(ShardEvent::Read(self.id.ticket(key, 0), query).to(only.shard));
+            (open.reply, open.parts) = (Some(Reply::Fetched(Vec::new())), parts);
+            return;
+        }
+        if routed < fetch.partitions.len() {
+            // A refusal is news that should not wait.
+            fetch.min_bytes = 0;
+        }
+        let unknown = vec![Err(Refusal::UnknownPartition); fetch.partitions.len()];
+        (open.reply, open.parts) = (Some(Reply::Fetched(unknown)), parts);
+        open.split_fetch = Some(Box::new(SplitFetch::new(now, fetch)));
+        self.ask_each_shard(now, key);
+    }
+
+    fn ask_each_shard(&mut self, now: Moment, key: usize) {
+        let Open { missing, reply, parts, split_fetch, .. } = &mut self.open[key];
+        let (Some(split), Some(Reply::Fetched(so_far))) = (split_fetch, reply) else {
+            unreachable!("only a split fetch is asked in rounds");
+        };
+        *missing = parts.len();
+        for (number, part) in parts.iter().enumerate() {
+            let query = split.part(now, &part.places, parts.len(), so_far);
+            self.mail.push(ShardEvent::Read(self.id.ticket(key, number), query).to(part.shard));
+        }
+    }
+
+    fn route_lookups(
+        &mut self,
+        key: usize,
+        catalog: &Catalog,
+        lookups: Vec<(PartitionId, Lookup)>,
+    ) {
+        let parts = split(catalog, lookups.iter().map(|&(partition, _)| partition));
+        for (number, part) in parts.iter().enumerate() {
+            let query = Query::lookup(part.places.iter().map(|&place| lookups[place]));
+            self.mail.push(ShardEvent::Read(self.id.ticket(key, number), query).to(part.shard));
+        }
+        let open = &mut self.open[key];
+        open.reply = Some(Reply::Found(vec![Err(Refusal::UnknownPartition); lookups.len()]));
+        (open.missing, open.parts) = (parts.len(), parts);
+    }
+
+    fn take_reply(&mut self, ticket: Ticket, reply: Reply) {
+        let (key, part) = RouterId::key_and_part(ticket);
+        let open = &mut self.open[key];
+        let is_first_of_split = open.split_fetch.is_some() && open.missing == open.parts.len();
+        open.missing -= 1;
+        match (&mut open.reply, reply) {
+            (Some(Reply::Fetched(all)), Reply::Fetched(some)) if open.split_fetch.is_some() => {
+                open.parts[part].scatter(some, all);
+            }
+            (Some(Reply::Found(all)), Reply::Found(some)) => open.parts[part].scatter(some, all),
+            (whole, reply) => *whole = Some(reply),
+        }
+        if is_first_of_split {
+            self.end_waits(key, Some(part));
+        }
+    }
+
+    /// A shard that has answered meanwhile ignores this. It cannot be taken for a later request's,
+    /// which would be behind it in the shard's mailbox.
+    fn end_waits(&mut self, key: usize, except: Option<usize>) {
+        for (number, part) in self.open[key].parts.iter().enumerate() {
+            if Some(number) != except {
+                self.mail.push(ShardEvent::EndWait(self.id.ticket(key, number)).to(part.shard));
+            }
+        }
+    }
+
+    fn finish_if_whole(&mut self, now: Moment, key: usize) {
+        let open = &mut self.open[key];
+        if open.missing > 0 {
+            return;
+        }
+        if let (Some(split), Some(Reply::Fetched(all))) = (&mut open.split_fetch, &mut open.reply) {
+            if split.needs_another_round(now, all) {
+                return self.ask_each_shard(now, key);
+            }
+            split.keep_within_max_bytes(all);
+        }
+        let Open { requester, reply, .. } = self.open.remove(key);
+        self.replies.push((requester, reply.expect("every part has been answered")));
+    }
+}
+
+impl Part {
+    fn scatter<R>(&self, results: Vec<R>, all: &mut [R]) {
+        assert_eq!(results.len(), self.places.len(), "one result for each partition");
+        self.places.iter().zip(results).for_each(|(&place, result)| all[place] = result);
+    }
+}
+
+/// A partition that the catalog does not know is in no part.
+fn split(catalog: &Catalog, partitions: impl Iterator<Item = PartitionId>) -> Vec<Part> {
+    let mut parts = Vec::<Part>::new();
+    for (place, partition) in partitions.enumerate() {
+        let Some(shard) = catalog.shard_of(partition) else { continue };
+        match parts.iter_mut().find(|part| part.shard == shard) {
+            Some(part) => part.places.push(place),
+            None => parts.push(Part { shard, places: vec![place] }),
+        }
+    }
+    parts
+}

@@ -1,0 +1,62 @@
+//! A group's request on its way to its coordinator. A commit first learns where its partitions end.
+
+use weir_group::{GroupReply, GroupRequest};
+use weir_types::{LogId, Moment, Ticket};
+
+use super::ShardMachine;
+use super::commits::{EndsRequest, Waiting};
+use crate::interface::message::Body;
+use crate::{Refusal, Reply, ShardEvent};
+
+impl ShardMachine {
+    pub(super) fn group(&mut self, now: Moment, ticket: Ticket, request: GroupRequest) {
+        if let Err(refusal) = request.check() {
+            return self.around.out.reply(ticket, Reply::Group(Ok(GroupReply::Refused(refusal))));
+        }
+        let led = self.placement.replica.as_ref().filter(|it| it.leading_since().is_some());
+        match (request, led) {
+            (GroupRequest::Commit(commit), Some(replica)) => {
+                let catalog = &self.around.view.catalog;
+                if let Some(commit) =
+                    self.commits.arrive(now, ticket, commit, catalog, replica.shard())
+                {
+                    self.coordinate(now, ticket, GroupRequest::Commit(commit));
+                }
+            }
+            (request, _) => self.coordinate(now, ticket, request),
+        }
+    }
+
+    pub(super) fn poll_commits(&mut self, now: Moment) {
+        if now < self.commits.next_wake() {
+            return;
+        }
+        let own = self.placement.replica.as_ref().map(|replica| replica.shard());
+        let (ready, requests) = self.commits.poll(now, &self.around.view.catalog, own);
+        for Waiting { ticket, commit, .. } in ready {
+            self.coordinate(now, ticket, GroupRequest::Commit(commit));
+        }
+        requests.into_iter().for_each(|request| self.ask_for_ends(request));
+    }
+
+    /// A request that finds no leader is dropped, and made again later. A replica on this broker is
+    /// asked too, since what it has applied is often enough, also while its shard has no leader.
+    fn ask_for_ends(&mut self, request: EndsRequest) {
+        let (view, out, shard) = (&self.around.view, &mut self.around.out, request.id.shard);
+        let Some(info) = view.catalog.shards().get(&shard) else { return };
+        if shard != self.id && info.replicas.contains(&self.around.config.me) {
+            out.tell_shard(shard, ShardEvent::AskApplied(request.clone()));
+        }
+        if let Some(leader) = view.leader(shard) {
+            out.send(leader.broker, Body::AskEnds(LogId::Shard(shard, info.incarnation), request));
+        }
+    }
+
+    fn coordinate(&mut self, now: Moment, ticket: Ticket, request: GroupRequest) {
+        let turn = &mut self.around.turn(now);
+        match &mut self.placement.replica {
+            Some(replica) => replica.group(turn, ticket, request),
+            None => turn.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
+        }
+    }
+}

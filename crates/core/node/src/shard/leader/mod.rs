@@ -1,0 +1,249 @@
+//! What a broker does for a shard only while it leads it. Besides the tail, that is:
+//!
+//! | module | its job |
+//! |---|---|
+//! | `read_index` | holds readers until a quorum has confirmed the leader |
+//! | `assignment_proposer` | copies the catalog's assignments into the log |
+//! | `sealing` | sees the ranges into the bucket |
+//! | `coordination` | coordinates the groups |
+//! | `eviction` | keeps the number of producers within a bound |
+//! | `mover` | sees partitions off to other shards |
+//! | `traffic` | measures the load, for the planner |
+//!
+//! A `ShardLeader` begins when the first entry of its term is applied, and ends with that term.
+//! None of it needs to outlive it.
+
+mod assignment_proposer;
+mod coordination;
+mod eviction;
+mod mover;
+mod read_index;
+pub(crate) mod sealing;
+pub(crate) mod traffic;
+
+use std::time::Duration;
+
+use weir_group::GroupRequest;
+use weir_raft::Replica;
+use weir_shard::{Applied, Room, Shard, Tail};
+use weir_types::{Incarnation, LogId, Moment, ShardId, Term, Ticket};
+
+use self::assignment_proposer::AssignmentProposer;
+use self::coordination::Coordination;
+use self::eviction::Eviction;
+use self::mover::Mover;
+use self::read_index::ReadIndexQueue;
+pub(crate) use self::read_index::Reader;
+use self::sealing::Sealing;
+use self::traffic::TrafficGauge;
+use crate::interface::job::{BlockingJob, ForLeader};
+use crate::interface::message::Body;
+use crate::shard::reads::query::Source;
+use crate::shard::reads::{Reads, WORK_IN_A_TURN};
+use crate::shard::turn::Turn;
+use crate::{Refusal, Reply};
+
+pub(crate) struct ShardLeader {
+    pub term: Term,
+    pub since: Moment,
+    pub tail: Tail,
+    pub read_index: ReadIndexQueue,
+    pub reads: Reads,
+    pub mover: Mover,
+    pub gauge: TrafficGauge,
+    pub coordination: Coordination,
+    id: ShardId,
+    incarnation: Incarnation,
+    assignment_proposer: AssignmentProposer,
+    sealing: Sealing,
+    eviction: Eviction,
+}
+
+impl ShardLeader {
+    pub fn new(
+        turn: &Turn,
+        id: ShardId,
+        incarnation: Incarnation,
+        term: Term,
+        shard: &Shard,
+    ) -> Self {
+        let now = turn.now;
+        Self {
+            term,
+            since: now,
+            tail: Tail::new(turn.config.seal.size / 2),
+            read_index: ReadIndexQueue::new(),
+            reads: Reads::new(turn.config.fetch_pace),
+            mover: Mover::new(now, id, term, shard),
+            gauge: TrafficGauge::new(now, shard),
+            id,
+            incarnation,
+            assignment_proposer: AssignmentProposer::new(shard),
+            sealing: Sealing::new(turn, term, shard),
+            eviction: Eviction::default(),
+            coordination: Coordination::new(turn, term, shard),
+        }
+    }
+
+    /// A read waits to be confirmed first (I4). A change is confirmed by its own commit.
+    pub fn group(
+        &mut self,
+        turn: &Turn,
+        is_busy: bool,
+        shard: &Shard,
+        ticket: Ticket,
+        request: GroupRequest,
+    ) {
+        if request.is_read() {
+            self.read_index.wait(turn.now, is_busy, Reader::Group(ticket, Box::new(request)));
+        } else {
+            self.coordination.request(turn.now, turn.catalog, shard, ticket, request);
+        }
+    }
+
+    pub fn applied(&mut self, now: Moment, shard: &Shard, applied: Applied) {
+        match applied {
+            Applied::Cut(to) => {
+                self.tail.cut(now, shard, to);
+                self.sealing.sealer.cut_applied(now, shard, to);
+            }
+            Applied::Group(outcome) => self.coordination.applied(now, shard, outcome),
+            Applied::Sealed(range) => {
+                self.sealing.sealer.sealed(range.to.index);
+                self.mover.sealed(range.to.index);
+            }
+            Applied::Evicted => self.eviction.applied(),
+            Applied::Nothing => {}
+        }
+    }
+
+    pub fn finished(&mut self, now: Moment, finished: ForLeader) {
+        match finished {
+            ForLeader::ReadBack { to, contents } => self.tail.read_back(now, to, contents.ok()),
+            ForLeader::Slab(slab) => self.tail.add_slab(slab),
+            ForLeader::Uploaded(uploaded) => self.sealing.uploaded(now, *uploaded),
+        }
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn, shard: &Shard, replica: &mut Replica) {
+        self.admit_confirmed_readers(turn, shard, replica);
+        self.mover.poll(turn, shard, replica, &mut self.reads);
+        self.gauge.poll(turn.now, shard);
+
+        // The catalog's copy here may be too old to know this incarnation, and then has no say.
+        let (id, incarnation) = (self.id, self.incarnation);
+        if turn.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation) {
+            self.follow_the_catalog(turn, shard, replica);
+            self.coordination.split(turn, id, incarnation, shard);
+            self.sealing.upload_and_record(turn, id, incarnation, shard, &mut self.tail);
+        }
+        // After the assignment, so that whoever leads next knows every topic that has a commit.
+        let is_assigned = self.assignment_proposer.withheld_bytes().is_none()
+            && !self.assignment_proposer.is_giving_back();
+        self.coordination.poll(turn, is_assigned, shard, replica);
+        self.eviction.poll(turn.config, shard, replica);
+        self.sealing.cut_if_due(
+            turn.now,
+            self.assignment_proposer.withheld_bytes().is_some(),
+            shard,
+            replica,
+        );
+        self.supply_the_tail(turn, shard);
+    }
+
+    /// Looks at the fetches and lookups that are due.
+    pub fn answer_reads(&mut self, turn: &mut Turn, shard: &Shard) {
+        let Self { id, term, tail, reads, .. } = self;
+        let Turn { now, catalog, out, .. } = turn;
+        let work_left = WORK_IN_A_TURN;
+        reads.poll(&mut Source {
+            now: *now,
+            id: *id,
+            term: *term,
+            catalog,
+            shard,
+            tail,
+            out,
+            work_left,
+        });
+    }
+
+    pub fn next_wake(&self, replica: &Replica) -> Moment {
+        if self.read_index.has_confirmed(replica) {
+            return Moment::START;
+        }
+        self.read_index.ask_at().min(self.coordination.next_wake()).min(self.reads.next_wake())
+    }
+
+    /// The age of the oldest unsealed record.
+    pub fn unsealed_for(&self, now: Moment) -> Duration {
+        self.sealing.unsealed_for(now)
+    }
+
+    pub fn trouble(&self, shard: &Shard, fullness: f64) -> Option<String> {
+        let effect = (fullness > Room::SLOW_FROM).then(|| {
+            format!("its log is {:.0}% full, so producers are held back", fullness * 100.0)
+        });
+        match (self.sealing.failure(shard), effect) {
+            (Some(error), Some(effect)) => Some(format!("cannot seal, and {effect}: {error}")),
+            (Some(error), None) => Some(format!("cannot seal: {error}")),
+            (None, Some(effect)) => Some(format!("sealing is behind, and {effect}")),
+            (None, None) => self.assignment_proposer.withheld_bytes().map(|bytes| {
+                format!("its log has no room for a brief of {bytes} bytes; raise log.capacity")
+            }),
+        }
+    }
+
+    /// Answers everyone who was waiting for this leader.
+    pub fn abdicate(self, turn: &mut Turn) {
+        self.coordination.abdicate(turn.out);
+        for reader in self.read_index.abdicate() {
+            match reader {
+                Reader::Records(_) | Reader::Ends(..) => {}
+                Reader::Group(ticket, _) => {
+                    turn.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)))
+                }
+            }
+        }
+        turn.out.refuse(self.mover.abdicate(), Refusal::NotLeader);
+        self.reads.abdicate(turn.out);
+    }
+
+    fn admit_confirmed_readers(&mut self, turn: &mut Turn, shard: &Shard, replica: &Replica) {
+        for reader in self.read_index.take_confirmed(replica) {
+            match reader {
+                Reader::Records(ticket) => self.reads.confirmed(turn.now, ticket),
+                Reader::Ends(requester, request) => {
+                    turn.out.send(requester, Body::Ends(request.answer(shard, turn.catalog)));
+                }
+                // Without the names of its newest topics, their offsets would read as "none".
+                Reader::Group(ticket, _) if turn.catalog.version() < shard.adopted() => {
+                    turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
+                }
+                Reader::Group(ticket, request) => {
+                    self.coordination.request(turn.now, turn.catalog, shard, ticket, *request);
+                }
+            }
+        }
+    }
+
+    fn follow_the_catalog(&mut self, turn: &mut Turn, shard: &Shard, replica: &mut Replica) {
+        if self.assignment_proposer.give_back_lost_changes(turn, shard)
+            && replica.takes_proposals()
+            && let Some(assignment) = self.assignment_proposer.due(turn.now, turn.catalog, self.id)
+        {
+            self.assignment_proposer.offer(turn.now, assignment, replica);
+        }
+    }
+
+    /// Starts the jobs that bring it a range from the log, and fresh memory.
+    fn supply_the_tail(&mut self, turn: &mut Turn, shard: &Shard) {
+        let (log, term) = (LogId::Shard(self.id, self.incarnation), self.term);
+        if let Some(range) = self.tail.poll(turn.now, shard) {
+            turn.out.start(BlockingJob::ReadBack { log, term, range });
+        }
+        if let Some(order) = self.tail.order_slab() {
+            turn.out.start(BlockingJob::TouchSlab { log, term, order });
+        }
+    }
+}

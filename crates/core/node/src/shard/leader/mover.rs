@@ -1,0 +1,169 @@
+//! A shard leader's part in moving partitions: it sees them off, and tells the catalog of arrivals.
+//!
+//! A partition is frozen for as long as one range takes to seal. To keep that range small, all
+//! before it is sealed first. The mover keeps nothing that matters: the shard's log and the catalog
+//! say how far each move has come, so a new leader carries on from there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_catalog::{Command as CatalogCommand, HandOver, Move};
+use weir_raft::Replica;
+use weir_shard::{MoveStage, Room, Shard, ShardCommand};
+use weir_types::{LogIndex, Moment, PartitionId, ShardId, Term};
+
+use crate::Refusal;
+use crate::catalog_copy::proposals::Purpose;
+use crate::interface::outbox::ReplySlot;
+use crate::shard::reads::Reads;
+use crate::shard::turn::Turn;
+
+/// If sealing takes longer than this, the producers get their partition back for a while.
+const LONGEST_FREEZE: Duration = Duration::from_secs(2);
+const FREEZE_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// A refusal waits for the move to end, so that it can name the new leader, and so that a client
+/// with few retries does not spend them all on one pause.
+const HOLD_REFUSALS_FOR: Duration = Duration::from_millis(700);
+const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub(crate) struct Mover {
+    here: ShardId,
+    term: Term,
+    stage: Stage,
+    /// When the catalog may be told of each partition again.
+    tell_at: BTreeMap<PartitionId, Moment>,
+    held: Vec<HeldRefusal>,
+}
+
+struct HeldRefusal {
+    until: Moment,
+    partition: PartitionId,
+    slot: ReplySlot,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    /// No move is begun before `until`.
+    Idle { until: Moment },
+    /// All up to `cut` is being sealed, while the partitions still take records.
+    Clearing { cut: LogIndex },
+    /// That is done, which shows that the bucket works.
+    Cleared,
+    /// The partitions take no records, and their last range, up to `cut`, is being sealed.
+    Frozen { cut: LogIndex, thaw_at: Moment },
+}
+
+impl Mover {
+    pub fn new(now: Moment, here: ShardId, term: Term, shard: &Shard) -> Self {
+        let frozen = shard.outgoing_moves().stages().find_map(|stage| match stage {
+            MoveStage::Frozen(cut) => Some(Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE }),
+            MoveStage::Open | MoveStage::Final => None,
+        });
+        let stage = frozen.unwrap_or(Stage::Idle { until: now });
+        Self { here, term, stage, tell_at: BTreeMap::new(), held: Vec::new() }
+    }
+
+    /// The batch was refused because its partition is leaving, or has left.
+    pub fn hold(&mut self, now: Moment, partition: PartitionId, slot: ReplySlot) {
+        self.held.push(HeldRefusal { until: now + HOLD_REFUSALS_FOR, partition, slot });
+    }
+
+    pub fn abdicate(self) -> impl Iterator<Item = ReplySlot> {
+        self.held.into_iter().map(|held| held.slot)
+    }
+
+    pub fn sealed(&mut self, through: LogIndex) {
+        if matches!(self.stage, Stage::Clearing { cut } if cut <= through) {
+            self.stage = Stage::Cleared;
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        turn: &mut Turn,
+        shard: &Shard,
+        replica: &mut Replica,
+        reads: &mut Reads,
+    ) {
+        self.advance(turn.now, shard, replica);
+        self.tell_the_catalog(turn, shard, reads);
+        self.send_held_refusals(turn, shard);
+    }
+
+    /// Those whose partition has left or thawed, or that have waited for long enough.
+    fn send_held_refusals(&mut self, turn: &mut Turn, shard: &Shard) {
+        let (now, catalog) = (turn.now, turn.catalog);
+        let is_over = |held: &mut HeldRefusal| {
+            let is_here = catalog.shard_of(held.partition) == Some(self.here);
+            now >= held.until || !is_here || shard.takes_records_of(held.partition)
+        };
+        let slots = self.held.extract_if(.., is_over).map(|held| held.slot);
+        turn.out.refuse(slots, Refusal::NotLeader);
+    }
+
+    fn advance(&mut self, now: Moment, shard: &Shard, replica: &mut Replica) {
+        // A log that is filling has a slow bucket, and no room for cuts that it does not need.
+        let may_go = shard.outgoing_moves().stages().any(|stage| stage == MoveStage::Open)
+            && replica.fullness() < Room::SLOW_FROM;
+        let is_any_frozen =
+            shard.outgoing_moves().stages().any(|it| matches!(it, MoveStage::Frozen(_)));
+        let mut propose =
+            |command: ShardCommand| Some(replica.propose(command.encode()).ok()?.index);
+        let next = match self.stage {
+            Stage::Idle { until } if may_go && now >= until => {
+                propose(ShardCommand::Cut { age: Duration::ZERO })
+                    .map(|cut| Stage::Clearing { cut })
+            }
+            Stage::Cleared if may_go => propose(ShardCommand::Freeze)
+                .map(|cut| Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE }),
+            Stage::Cleared => Some(Stage::Idle { until: now }),
+            // Only an assignment ends a freeze, and it may come well after the range was dropped.
+            Stage::Frozen { cut, .. } if shard.last_cut() >= cut && !is_any_frozen => {
+                Some(Stage::Idle { until: now })
+            }
+            Stage::Frozen { thaw_at, .. } if now >= thaw_at => {
+                propose(ShardCommand::Thaw).map(|_| Stage::Idle { until: now + FREEZE_AGAIN_AFTER })
+            }
+            Stage::Idle { .. } | Stage::Clearing { .. } | Stage::Frozen { .. } => None,
+        };
+        self.stage = next.unwrap_or(self.stage);
+    }
+
+    fn tell_the_catalog(&mut self, turn: &mut Turn, shard: &Shard, reads: &mut Reads) {
+        let (now, catalog, here, term) = (turn.now, turn.catalog, self.here, self.term);
+        self.tell_at.retain(|partition, at| now < *at && catalog.moves().contains_key(partition));
+        for (&partition, &Move { id, from, to, ref producers, .. }) in catalog.moves() {
+            let is_handed_over = producers.is_some();
+            if from == here && is_handed_over {
+                // Whoever waits here for its records should look for them elsewhere.
+                reads.wake_watchers(partition);
+                continue;
+            }
+            if (from != here && to != here) || self.tell_at.contains_key(&partition) {
+                continue;
+            }
+            let outgoing = shard.outgoing_moves().get(partition).filter(|&(known, _)| known == id);
+            let command = match outgoing {
+                Some((_, MoveStage::Final)) => {
+                    shard.to_hand_over(partition).map(|(end, producers)| {
+                        CatalogCommand::HandOver(HandOver { partition, id, end, term, producers })
+                    })
+                }
+                Some((_, MoveStage::Open)) if !shard.can_move(partition) => {
+                    tracing::warn!(%partition, "cannot move a partition with so many producers");
+                    Some(CatalogCommand::CancelMove { partition, id })
+                }
+                None if is_handed_over
+                    && shard.placement_epoch(partition) == catalog.placement_epoch(partition) =>
+                {
+                    Some(CatalogCommand::Arrived { partition, id })
+                }
+                Some(_) | None => None,
+            };
+            if let Some(command) = command {
+                self.tell_at.insert(partition, now + TELL_AGAIN_AFTER);
+                turn.out.propose(command, Purpose::Unwatched);
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Carries out what a shard's sealer decides: its cuts go to the log, its uploads to the bucket, and
+//! its seals to the catalog.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_catalog::{Catalog, Command as CatalogCommand};
+use weir_index::{Attempt, BucketError, RangeName, Upload};
+use weir_raft::Replica;
+use weir_shard::{SealStep, Sealer, Shard, Tail};
+use weir_types::{Incarnation, LogIndex, Moment, ShardId, Term};
+
+use crate::catalog_copy::proposals::Purpose;
+use crate::interface::job::{BucketJob, Uploaded};
+use crate::shard::turn::Turn;
+
+pub(crate) struct Sealing {
+    pub sealer: Sealer,
+    term: Term,
+    /// How many uploads this term has begun.
+    uploads: u64,
+    /// Those that have failed and can go on, by the cut that ends the range.
+    unfinished: BTreeMap<LogIndex, Upload>,
+    /// Why the last upload failed, and the cut that ends its range.
+    failure: Option<(LogIndex, BucketError)>,
+}
+
+impl Sealing {
+    pub fn new(turn: &Turn, term: Term, shard: &Shard) -> Self {
+        let sealer = Sealer::new(turn.now, turn.config.seal, shard);
+        Self { sealer, term, uploads: 0, unfinished: BTreeMap::new(), failure: None }
+    }
+
+    pub fn cut_if_due(
+        &mut self,
+        now: Moment,
+        an_assignment_waits: bool,
+        shard: &Shard,
+        replica: &mut Replica,
+    ) {
+        // No disk can give these records back, so this leader's memory has the only copy.
+        if replica.damage_to_outlive().is_some_and(|index| index > shard.last_cut()) {
+            self.sealer.cut_soon();
+        }
+        if replica.takes_proposals()
+            && let Some(cut) =
+                self.sealer.cut_if_due(now, shard, replica.quota_for_ranges(), an_assignment_waits)
+            && replica.propose(cut.encode()).is_err()
+        {
+            self.sealer.cut_refused();
+        }
+    }
+
+    pub fn upload_and_record(
+        &mut self,
+        turn: &mut Turn,
+        id: ShardId,
+        incarnation: Incarnation,
+        shard: &Shard,
+        tail: &mut Tail,
+    ) {
+        // The other brokers could not read what this one put into another bucket (I13).
+        if !turn.view.own.is_bucket_confirmed {
+            return;
+        }
+        let Some(oldest) = shard.unsealed().front() else { return };
+        // A catalog that lags behind the shard's own assignment would hold up the next record.
+        let recorded = turn.catalog.recorded_end(id).max(oldest.from);
+        self.unfinished.retain(|&to, _| to > recorded);
+        let class = |topic| turn.catalog.retention_class(topic);
+        while let Some(step) = self.sealer.poll(turn.now, shard, tail, recorded, class) {
+            match step {
+                SealStep::Upload { range, runs, checkpoint, pace } => {
+                    let to = range.to.index;
+                    let name = range_name(turn.catalog, id, incarnation, range.from, to);
+                    turn.out.transfer(BucketJob::Upload {
+                        term: self.term,
+                        upload: self.upload_of(name, range.to.term),
+                        runs,
+                        age: range.age,
+                        since_cut: self.sealer.cut_at(to).map(|cut| turn.now - cut),
+                        checkpoint,
+                        pace,
+                        version: turn.out.version,
+                    });
+                }
+                SealStep::Hurry => turn.out.transfer(BucketJob::HurryUpload(id)),
+                SealStep::Record(seal) => {
+                    turn.out.propose(CatalogCommand::Seal(seal), Purpose::Unwatched);
+                }
+            }
+        }
+    }
+
+    pub fn uploaded(&mut self, now: Moment, Uploaded { upload, seal }: Uploaded) {
+        let to = upload.range.to;
+        if !matches!(seal, Ok(_) | Err(BucketError::AlreadyExists)) {
+            self.unfinished.insert(to, upload);
+        }
+        self.failure = seal.as_ref().err().map(|error| (to, error.clone()));
+        self.sealer.uploaded(now, to, seal.ok());
+    }
+
+    /// Why the last upload failed, if that still matters. An earlier leader's upload may have sealed
+    /// the range, and then no retry would clear the error.
+    pub fn failure(&self, shard: &Shard) -> Option<&BucketError> {
+        let (to, error) = self.failure.as_ref()?;
+        shard.range(*to).map(|_| error)
+    }
+
+    pub fn unsealed_for(&self, now: Moment) -> Duration {
+        self.sealer.unsealed_since().map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// An upload that failed goes on under the same names, so that what has landed counts.
+    fn upload_of(&mut self, range: RangeName, last_term: Term) -> Upload {
+        let unfinished = self.unfinished.remove(&range.to);
+        unfinished.unwrap_or_else(|| Upload::new(range, last_term, self.next_attempt()))
+    }
+
+    /// A term has one leader, so no one else can ever use this attempt's names.
+    fn next_attempt(&mut self) -> Attempt {
+        self.uploads += 1;
+        Attempt::of_leader(self.term, self.uploads)
+    }
+}
+
+pub(crate) fn range_name(
+    catalog: &Catalog,
+    shard: ShardId,
+    incarnation: Incarnation,
+    from: LogIndex,
+    to: LogIndex,
+) -> RangeName {
+    RangeName {
+        cluster: catalog.cluster(),
+        generation: catalog.generation(),
+        shard,
+        incarnation,
+        from,
+        to,
+    }
+}

@@ -1,0 +1,254 @@
+//! Answers a fetch or a lookup from a shard that this broker leads, or says what it waits for.
+
+use std::time::Duration;
+
+use weir_catalog::Catalog;
+use weir_shard::{Bounds, Loading, Shard, Slices, Tail};
+use weir_types::{LeaderEpoch, Limit, Moment, Offset, PartitionId, ShardId, Term, Ticket};
+
+use super::fetch_pace::FetchTick;
+use crate::output::Output;
+use crate::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply};
+
+/// A consumer that is this far behind is catching up, and is never paced.
+const PLENTY: usize = 256 << 10;
+/// The unit of work is a look at one partition. Reading this many bytes is as much, and so is a
+/// search by time, which walks the headers of a chunk or two, this many times over.
+const BYTES_PER_LOOK: usize = 1 << 10;
+const LOOKS_PER_SEARCH: usize = 256;
+const LONGEST_FETCH_WAIT: Duration = Duration::from_secs(30);
+const LONGEST_LOOKUP_WAIT: Duration = Duration::from_secs(5);
+
+/// One shard's part of a client's request.
+pub enum Query {
+    Fetch(Fetch, FetchTick),
+    Lookup(Vec<Search>),
+}
+
+/// Searches may need different ranges in turn, so each keeps its answer once it has one.
+pub struct Search {
+    partition: PartitionId,
+    lookup: Lookup,
+    found: Option<Result<Found, Refusal>>,
+}
+
+pub(crate) enum Wait {
+    Records,
+    Loading,
+    /// It has more to do, but has had the thread for long enough.
+    NextTurn,
+}
+
+/// The shard that reads look at, for one turn.
+pub(crate) struct Source<'a> {
+    pub now: Moment,
+    pub id: ShardId,
+    pub term: Term,
+    pub catalog: &'a Catalog,
+    pub shard: &'a Shard,
+    pub tail: &'a mut Tail,
+    pub out: &'a mut Output,
+    /// What is left of this turn, in looks at a partition.
+    pub work_left: usize,
+}
+
+struct Led<'a> {
+    shard: &'a Shard,
+    tail: &'a mut Tail,
+    epoch: LeaderEpoch,
+    bounds: Bounds,
+}
+
+impl Query {
+    /// `tick` is that of the whole fetch, if this is a part of one.
+    pub(crate) fn fetch(fetch: Fetch, tick: Option<FetchTick>) -> Self {
+        let tick = tick.unwrap_or_else(|| FetchTick::of(&fetch));
+        Self::Fetch(fetch, tick)
+    }
+
+    pub(crate) fn tick(&self) -> FetchTick {
+        match self {
+            Self::Fetch(_, tick) => *tick,
+            Self::Lookup(_) => FetchTick::default(),
+        }
+    }
+
+    pub(crate) fn end_wait(&mut self) {
+        if let Self::Fetch(fetch, _) = self {
+            fetch.max_wait = Duration::ZERO;
+        }
+    }
+
+    /// This broker does not lead the shard.
+    pub(crate) fn refuse(self, ticket: Ticket, out: &mut Output) {
+        let why = Refusal::NotLeader;
+        let reply = match self {
+            Self::Fetch(fetch, _) => {
+                fetch.partitions.iter().for_each(|_| out.metrics.refused(why));
+                Reply::Fetched(vec![Err(why); fetch.partitions.len()])
+            }
+            Self::Lookup(searches) => Reply::Found(vec![Err(why); searches.len()]),
+        };
+        out.reply(ticket, reply);
+    }
+
+    pub(crate) fn lookup(lookups: impl Iterator<Item = (PartitionId, Lookup)>) -> Self {
+        let search = |(partition, lookup)| Search { partition, lookup, found: None };
+        Self::Lookup(lookups.map(search).collect())
+    }
+
+    pub(crate) fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        let (fetched, looked_up) = match self {
+            Self::Fetch(fetch, _) => (&fetch.partitions[..], &[][..]),
+            Self::Lookup(lookups) => (&[][..], &lookups[..]),
+        };
+        fetched
+            .iter()
+            .map(|wanted| wanted.partition)
+            .chain(looked_up.iter().map(|search| search.partition))
+    }
+
+    pub(crate) fn max_wait(&self) -> Duration {
+        match self {
+            Self::Fetch(fetch, _) => fetch.max_wait.min(LONGEST_FETCH_WAIT),
+            Self::Lookup(_) => LONGEST_LOOKUP_WAIT,
+        }
+    }
+
+    /// Whether it will be held until its fetch tick, whatever has come since it was last answered.
+    pub(crate) fn keeps_up(&self) -> bool {
+        matches!(self, Self::Fetch(fetch, _) if fetch.keeps_up && fetch.min_bytes > 0 && !fetch.max_wait.is_zero())
+    }
+
+    /// While `paced`, a fetch that would get only a few records waits for a few more.
+    pub(crate) fn answer(
+        &mut self,
+        source: &mut Source,
+        waited: Duration,
+        paced: bool,
+    ) -> Result<Reply, Wait> {
+        let may_wait = waited < self.max_wait();
+        match self {
+            Self::Fetch(fetch, _) => {
+                source.spend(fetch.partitions.len());
+                if may_wait && fetch.min_bytes > 0 {
+                    source.has_enough(fetch, paced)?;
+                }
+                Ok(Reply::Fetched(source.fetch(fetch)))
+            }
+            Self::Lookup(searches) => {
+                for search in searches.iter_mut().filter(|search| search.found.is_none()) {
+                    if source.work_left == 0 {
+                        return Err(Wait::NextTurn);
+                    }
+                    search.found = source.look_up(search.partition, search.lookup).transpose();
+                    // One that waits for a range is tried again each turn, and must not use it all up.
+                    if search.found.is_some() {
+                        source.spend(if search.lookup == Lookup::Bounds {
+                            1
+                        } else {
+                            LOOKS_PER_SEARCH
+                        });
+                    }
+                }
+                if may_wait && searches.iter().any(|search| search.found.is_none()) {
+                    return Err(Wait::Loading);
+                }
+                let found = searches.drain(..).map(|s| s.found.unwrap_or(Err(Refusal::CatchingUp)));
+                Ok(Reply::Found(found.collect()))
+            }
+        }
+    }
+}
+
+impl Source<'_> {
+    fn spend(&mut self, looks: usize) {
+        self.work_left = self.work_left.saturating_sub(looks);
+    }
+
+    fn has_enough(&mut self, fetch: &Fetch, paced: bool) -> Result<(), Wait> {
+        let plenty = fetch.min_bytes.max(PLENTY.min(fetch.max_bytes));
+        let mut enough = if paced { plenty } else { fetch.min_bytes };
+        let (now, mut bytes, mut wait) = (self.now, 0, Wait::Records);
+        for wanted in &fetch.partitions {
+            // A refusal is news that should not wait.
+            let Ok(led) = self.led_at(wanted) else { return Ok(()) };
+            if wanted.offset >= led.bounds.end {
+                continue;
+            }
+            match led.tail.bytes_from(now, led.shard, wanted.partition, wanted.offset, plenty) {
+                Ok(ready) if ready >= wanted.max_bytes => {
+                    (bytes, enough) = (bytes + ready, fetch.min_bytes);
+                }
+                Ok(ready) => bytes += ready,
+                Err(Loading) => wait = Wait::Loading,
+            }
+            if bytes >= enough {
+                return Ok(());
+            }
+        }
+        Err(wait)
+    }
+
+    fn fetch(&mut self, fetch: &Fetch) -> Vec<Result<Fetched, Refusal>> {
+        let (now, mut taken) = (self.now, 0);
+        let fetch_one = |wanted: &FetchPartition| {
+            let Led { shard, tail, bounds: Bounds { start, end }, .. } = match self.led_at(wanted) {
+                Ok(led) => led,
+                Err(why) => {
+                    self.out.metrics.refused(why);
+                    return Err(why);
+                }
+            };
+            let bytes = wanted.max_bytes.min(fetch.max_bytes.saturating_sub(taken));
+            let limit = Limit { bytes, at_least_one: taken == 0 };
+            let records = (wanted.offset < end)
+                .then(|| tail.read(now, shard, wanted.partition, wanted.offset, limit).ok())
+                .flatten()
+                .unwrap_or(Records::Tail(Slices::new()));
+            if let Records::Tail(slices) = &records {
+                taken += slices.iter().map(|slice| slice.len()).sum::<usize>();
+            }
+            Ok(Fetched { start, end, records })
+        };
+        let fetched = fetch.partitions.iter().map(fetch_one).collect();
+        self.out.metrics.tail_bytes += taken as u64;
+        self.spend(taken / BYTES_PER_LOOK);
+        fetched
+    }
+
+    /// `None` while a range is loading.
+    fn look_up(&mut self, id: PartitionId, lookup: Lookup) -> Result<Option<Found>, Refusal> {
+        let now = self.now;
+        let Led { shard, tail, epoch, bounds: Bounds { start, end } } = self.led(id)?;
+        let batches = match lookup {
+            Lookup::Bounds => Ok(Vec::new()),
+            Lookup::Time(time) => tail.batches_since(now, shard, id, start, time),
+            Lookup::Newest => tail.newest_batches(now, shard, id, start),
+        };
+        let sealed_end = shard.sealed_end(id).max(start);
+        Ok(batches.ok().map(|batches| Found { start, sealed_end, end, epoch, batches }))
+    }
+
+    fn led_at(&mut self, wanted: &FetchPartition) -> Result<Led<'_>, Refusal> {
+        let led = self.led(wanted.partition)?;
+        // After a restore, a consumer may be past the end because it read records that are now
+        // lost. Its offset is about to fall in a hole, so it must wait rather than be reset.
+        let end = if led.shard.is_writable() { led.bounds.end } else { Offset(u64::MAX) };
+        (led.bounds.start..=end).contains(&wanted.offset).then_some(led).ok_or(Refusal::OutOfRange)
+    }
+
+    fn led(&mut self, partition: PartitionId) -> Result<Led<'_>, Refusal> {
+        if self.catalog.shard_of(partition).ok_or(Refusal::UnknownPartition)? != self.id {
+            return Err(Refusal::NotLeader);
+        }
+        let shard = self.shard;
+        // Unless the ledger and the catalog agree, one of them has yet to hear of a move.
+        let placement_epoch = shard
+            .placement_epoch(partition)
+            .filter(|&it| Some(it) == self.catalog.placement_epoch(partition));
+        let (placement_epoch, bounds) =
+            placement_epoch.zip(shard.bounds(partition)).ok_or(Refusal::NotLeader)?;
+        Ok(Led { shard, tail: self.tail, epoch: placement_epoch.shift.epoch(self.term), bounds })
+    }
+}

@@ -1,0 +1,149 @@
+//! A batch's way out of a shard's log: its committed entry is applied, and its producer answered.
+//!
+//! Invariant (P1, P5): a batch is acknowledged, and becomes visible, in the one step that applies
+//! its committed entry.
+
+use bytes::Bytes;
+use weir_log::{Entry, EntryKind};
+use weir_shard::{AppendOutcome, Applied, Shard};
+use weir_types::{PartitionId, Position, Term};
+
+use super::ShardReplica;
+use crate::Refusal;
+use crate::interface::job::BlockingJob;
+use crate::interface::outbox::ReplySlot;
+use crate::output::Committed;
+use crate::shard::leader::ShardLeader;
+use crate::shard::turn::Turn;
+
+impl ShardReplica {
+    pub(super) fn apply_committed(&mut self, turn: &mut Turn) {
+        let log = self.log();
+        for committed in turn.out.poll_replica(turn.now, log, self.incarnation, &mut self.raft) {
+            match committed {
+                Committed::Apply(entry) => self.apply(turn, &entry),
+                Committed::Restore(checkpoint) => {
+                    self.step_down(turn);
+                    self.in_flight.lose_track(turn);
+                    self.shard = Shard::restore(checkpoint.position.index, checkpoint.state)
+                        .unwrap_or_else(|error| panic!("the checkpoint of {log} is {error}"));
+                }
+            }
+        }
+        // A peer had truncated its log there, so the range is sealed, though no assignment says so
+        // yet.
+        if let Some(range) = self.raft.take_checkpoint_wanted().and_then(|to| self.shard.range(to))
+        {
+            self.truncate(range.to, range.after.clone());
+        }
+        if self.leader.as_ref().is_some_and(|leader| self.raft.leading() != Some(leader.term)) {
+            self.step_down(turn);
+        }
+    }
+
+    fn apply(&mut self, turn: &mut Turn, entry: &Entry) {
+        let (log, position) = (self.log(), entry.position);
+        assert!(position.index > self.shard.last_cut(), "an entry is applied once");
+        if self.leader.as_ref().is_some_and(|leader| leader.term != position.term) {
+            self.step_down(turn);
+        }
+        let mut slots = self.in_flight.committed(turn, position).into_iter();
+        let is_own = slots.len() > 0;
+
+        let topics = self.shard.topic_count();
+        let applied = self.shard.apply(entry, |partition, batch, outcome| {
+            if let Some(leader) = &mut self.leader {
+                leader.tail.keep(partition, batch, outcome, position.term);
+                leader.reads.wake_watchers(partition);
+            }
+            if is_own {
+                let slot = slots.next().expect("an entry has one reply slot for each batch");
+                answer(turn, self.leader.as_mut(), slot, partition, outcome);
+            }
+        });
+        let applied =
+            applied.unwrap_or_else(|e| panic!("entry {} of {log} is {e}", position.index));
+        assert_eq!(slots.len(), 0, "an entry has one batch for each reply slot");
+        // A deleted topic's name is held back until the catalog's leader hears of this.
+        self.has_news |= self.leader.is_some() && self.shard.topic_count() < topics;
+
+        self.keep_checkpoints(turn, &applied);
+        let opens_a_term = entry.kind == EntryKind::Command && entry.data.is_empty();
+        if let Some(leader) = &mut self.leader {
+            leader.applied(turn.now, &self.shard, applied);
+        } else if opens_a_term && self.raft.leading() == Some(position.term) {
+            self.begin_leading(turn, position.term);
+        }
+    }
+
+    /// On every replica, a cut's checkpoint is encoded, and replaces its range once that is sealed.
+    pub(super) fn keep_checkpoints(&mut self, turn: &mut Turn, applied: &Applied) {
+        let log = self.log();
+        match applied {
+            Applied::Cut(to) => {
+                let at = self.shard.range(*to).expect("it was just cut").to;
+                let ledger = self.shard.copy_ledger();
+                turn.out.start(BlockingJob::EncodeCheckpoint { log, at, ledger });
+            }
+            Applied::Sealed(range) => {
+                self.truncate(range.to, range.after.clone());
+                self.has_news |= self.leader.is_some() && self.unsealed_bytes() == 0;
+            }
+            Applied::Group(_) | Applied::Evicted | Applied::Nothing => {}
+        }
+    }
+
+    pub fn checkpoint_encoded(&mut self, at: Position, state: Bytes) {
+        self.shard.checkpoint_encoded(at.index, &state);
+        // Not at an earlier cut, which would displace a later truncation that waits for room.
+        if at.index == self.truncate_at {
+            self.raft.truncate(at, state);
+        }
+    }
+
+    /// A replica that is catching up may learn that a range is sealed before it has the checkpoint.
+    fn truncate(&mut self, at: Position, checkpoint: Option<Bytes>) {
+        self.truncate_at = self.truncate_at.max(at.index);
+        if let Some(state) = checkpoint {
+            self.raft.truncate(at, state);
+        }
+    }
+
+    /// Only now has this broker applied all that earlier leaders committed.
+    fn begin_leading(&mut self, turn: &mut Turn, term: Term) {
+        tracing::info!(log = %self.log(), %term, "has applied its log, and serves clients");
+        turn.out.metrics.elections += 1;
+        self.proposal_queue.forget_refusals();
+        let leader = self.leader.insert(ShardLeader::new(
+            turn,
+            self.id,
+            self.incarnation,
+            term,
+            &self.shard,
+        ));
+        leader.coordination.follow_quota(&self.raft);
+        self.has_news = true;
+    }
+}
+
+/// Tells a producer what became of its batch. There is no `leader` if this broker has been deposed
+/// since it proposed the batch.
+#[inline]
+fn answer(
+    turn: &mut Turn,
+    leader: Option<&mut ShardLeader>,
+    slot: ReplySlot,
+    partition: PartitionId,
+    outcome: AppendOutcome,
+) {
+    match (outcome, leader) {
+        (AppendOutcome::Appended(at, _) | AppendOutcome::Duplicate(at), _) => {
+            turn.out.answer(slot, Ok(at))
+        }
+        // The ledger says this only of a partition that is moving.
+        (AppendOutcome::Refused(Refusal::NotLeader), Some(leader)) => {
+            leader.mover.hold(turn.now, partition, slot)
+        }
+        (AppendOutcome::Refused(refusal), _) => turn.out.answer(slot, Err(refusal)),
+    }
+}

@@ -1,0 +1,109 @@
+//! Empties a log that can commit nothing, because a replica that its majority needs has no room.
+//!
+//! Invariant (I11): a shard with a majority and a bucket drains. Nothing on the way from a closed
+//! range to a truncated log needs another entry in that log:
+//!
+//! 1. The range's cut is committed, so any replica that has applied it may seal it. Usually the
+//!    shard's `ShardLeader` does. There is none until a leader has committed its first entry, and then a
+//!    replica that waits for room does it, here.
+//! 2. Each replica drops the range once its own copy of the catalog says that it is sealed.
+//! 3. One that never had the range gets the leader's checkpoint.
+
+use std::time::Duration;
+
+use weir_shard::{Applied, Tail};
+use weir_types::{Moment, Term};
+
+use super::ShardReplica;
+use crate::interface::job::{BlockingJob, ForLeader};
+use crate::shard::leader::sealing::Sealing;
+use crate::shard::turn::Turn;
+
+/// Longer than an election, after which the new leader would upload the same ranges.
+const WAIT_FOR_A_LEADER: Duration = Duration::from_secs(2);
+
+pub(super) enum Draining {
+    NotNeeded,
+    NeededSince(Moment),
+    UnderWay(Box<Drain>),
+}
+
+pub(super) struct Drain {
+    /// Names its jobs and its objects, as a leader's term does. No election reaches it.
+    term: Term,
+    tail: Tail,
+    sealing: Sealing,
+}
+
+impl ShardReplica {
+    pub(super) fn drop_sealed_ranges(&mut self, turn: &mut Turn) {
+        let Some(sealed) = turn.catalog.sealed_through(self.id, self.incarnation) else { return };
+        let released = self.shard.release(sealed);
+        if let Applied::Sealed(range) = &released {
+            if let Draining::UnderWay(drain) = &mut self.draining {
+                drain.sealing.sealer.sealed(range.to.index);
+            }
+            self.keep_checkpoints(turn, &released);
+            if let Some(leader) = &mut self.leader {
+                leader.applied(turn.now, &self.shard, released);
+            }
+        }
+    }
+
+    pub(super) fn seal_if_nobody_leads(&mut self, turn: &mut Turn) {
+        let (log, shard) = (self.log(), &self.shard);
+        let is_needed = self.leader.is_none()
+            && (self.raft.is_full() || self.raft.leading().is_some())
+            && turn.view.leader_of(log).is_none()
+            && turn
+                .catalog
+                .shards()
+                .get(&self.id)
+                .is_some_and(|it| it.incarnation == self.incarnation);
+        match &mut self.draining {
+            _ if !is_needed => self.draining = Draining::NotNeeded,
+            Draining::NotNeeded => self.draining = Draining::NeededSince(turn.now),
+            Draining::NeededSince(since) if turn.now - *since < WAIT_FOR_A_LEADER => {}
+            Draining::NeededSince(_) => {
+                tracing::warn!(%log, "the log waits for room, so this replica seals what it holds");
+                self.draining = Draining::UnderWay(Box::new(Drain::new(turn, shard)));
+            }
+            Draining::UnderWay(drain) => {
+                let Drain { term, tail, sealing } = &mut **drain;
+                sealing.upload_and_record(turn, self.id, self.incarnation, shard, tail);
+                if let Some(range) = tail.poll(turn.now, shard) {
+                    turn.out.start(BlockingJob::ReadBack { log, term: *term, range });
+                }
+            }
+        }
+    }
+}
+
+impl Drain {
+    fn new(turn: &Turn, shard: &weir_shard::Shard) -> Self {
+        // An object's key has 32 bits for the term. Several replicas may drain at once, and one
+        // many times, so 31 of them are drawn from this boot and moment.
+        let seed = turn.config.boot_id.0 ^ (turn.now - Moment::START).as_nanos() as u64;
+        let term = Term(1 << 31 | u64::from(weir_types::crc32c(&seed.to_le_bytes()) >> 1));
+        Self {
+            term,
+            tail: Tail::new(turn.config.seal.size / 2),
+            sealing: Sealing::new(turn, term, shard),
+        }
+    }
+}
+
+impl Draining {
+    pub fn finished(&mut self, now: Moment, term: Term, finished: ForLeader) {
+        match (self, finished) {
+            (Self::UnderWay(drain), _) if drain.term != term => {}
+            (Self::UnderWay(drain), ForLeader::ReadBack { to, contents }) => {
+                drain.tail.read_back(now, to, contents.ok());
+            }
+            (Self::UnderWay(drain), ForLeader::Uploaded(uploaded)) => {
+                drain.sealing.uploaded(now, *uploaded);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! The entries of batches that this broker has proposed, and whose fate it has yet to learn.
+//!
+//! Invariant (I2): a batch that was proposed is refused outright only once the log shows that its
+//! entry can never commit.
+
+use std::collections::VecDeque;
+
+use weir_types::{Moment, Position};
+
+use crate::Refusal;
+use crate::interface::outbox::ReplySlot;
+use crate::metrics::totals::Proposed;
+use crate::shard::turn::Turn;
+
+/// In the log's order.
+#[derive(Default)]
+pub(crate) struct InFlight(VecDeque<OwnEntry>);
+
+pub(crate) struct OwnEntry {
+    pub position: Position,
+    pub bytes: u64,
+    /// One for each of its batches.
+    pub slots: Vec<ReplySlot>,
+    pub proposed: Proposed,
+}
+
+impl InFlight {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(|own| own.bytes).sum()
+    }
+
+    /// When its oldest batch arrived.
+    pub fn waits_since(&self) -> Option<Moment> {
+        self.0.front().map(|own| own.proposed.since)
+    }
+
+    pub fn push(&mut self, own: OwnEntry) {
+        assert!(
+            self.0.back().is_none_or(|last| last.position < own.position),
+            "in the log's order"
+        );
+        self.0.push_back(own);
+    }
+
+    /// Those who wait for the entry at `position`: nobody, unless it is one of ours.
+    pub fn committed(&mut self, turn: &mut Turn, position: Position) -> Vec<ReplySlot> {
+        // Terms only rise along a log, so whatever this entry has overtaken can never commit.
+        while let Some(lost) = self.0.pop_front_if(|own| own.position < position) {
+            turn.out.refuse(lost.slots, Refusal::NotLeader);
+        }
+        let Some(own) = self.0.pop_front_if(|own| own.position == position) else {
+            return Vec::new();
+        };
+        turn.out.metrics.committed(turn.now, own.proposed, own.slots.len(), own.bytes);
+        turn.out.activity.committed(turn.now - own.proposed.since, own.bytes);
+        own.slots
+    }
+
+    pub fn lose_track(&mut self, turn: &mut Turn) {
+        let slots = self.0.drain(..).flat_map(|own| own.slots);
+        turn.out.refuse(slots, Refusal::FateUnknown);
+    }
+}

@@ -1,0 +1,88 @@
+//! Takes a shard's checkpoint from the bucket, in place of a damaged one, or of damaged entries that
+//! are sealed. The replica asks its peers meanwhile, but theirs may be damaged or gone.
+//!
+//! Invariant (I6): it takes only a checkpoint that is sealed, at an entry that the replica is
+//! sure to hold. So the log drops nothing that an assignment would not have it drop.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_catalog::Catalog;
+use weir_index::{ObjectRef, ReadFailure};
+use weir_shard::Shard;
+use weir_types::{Moment, Position};
+
+use super::ShardReplica;
+use crate::interface::job::BucketJob;
+use crate::shard::turn::Turn;
+
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct CheckpointDownload {
+    due: Moment,
+    pub failure: Option<ReadFailure>,
+}
+
+/// Which checkpoint it is.
+#[derive(Clone, Copy)]
+pub struct Source {
+    at: Position,
+    /// It is an earlier incarnation's, from which this one began.
+    pub is_seed: bool,
+}
+
+impl ShardReplica {
+    pub(super) fn download_checkpoint_if_damaged(&mut self, turn: &mut Turn) {
+        if self.raft.damage().is_empty() || turn.now < self.download.due {
+            return;
+        }
+        self.download.due = turn.now + TRY_AGAIN_AFTER;
+        let Some((source, checkpoint)) = self.checkpoint_in_the_bucket(turn.catalog) else {
+            return;
+        };
+        let is_archived =
+            turn.catalog.sealed_through(self.id, self.incarnation) >= Some(source.at.index);
+        if !source.is_seed && !is_archived {
+            return;
+        }
+        let Some(checkpoint) = checkpoint else {
+            return self.checkpoint_downloaded(turn.now, source, Ok(Shard::first_checkpoint()));
+        };
+        self.download.due = Moment::NEVER;
+        turn.out.transfer(BucketJob::DownloadCheckpoint { log: self.log(), checkpoint, source });
+    }
+
+    /// The newest, if it would mend some damage. The first seed of all has no object.
+    pub fn checkpoint_in_the_bucket(
+        &self,
+        catalog: &Catalog,
+    ) -> Option<(Source, Option<ObjectRef>)> {
+        let info =
+            catalog.shards().get(&self.id).filter(|it| it.incarnation == self.incarnation)?;
+        let history = catalog.history();
+        let (source, object) = match history.last_recorded(self.id) {
+            Some(at) if at.index > info.seed.index => {
+                (Source { at, is_seed: false }, history.checkpoint(self.id))
+            }
+            _ => {
+                let at = Position { term: self.incarnation.first_term(), index: info.seed.index };
+                (Source { at, is_seed: true }, info.seed.checkpoint)
+            }
+        };
+        self.raft.may_replace_checkpoint(source.at).then_some((source, object))
+    }
+
+    pub fn checkpoint_downloaded(
+        &mut self,
+        now: Moment,
+        source: Source,
+        state: Result<Bytes, ReadFailure>,
+    ) {
+        self.download = CheckpointDownload { due: now + TRY_AGAIN_AFTER, failure: None };
+        match state {
+            Ok(state) => self.raft.replace_checkpoint(source.at, state),
+            Err(failure) => self.download.failure = Some(failure),
+        }
+    }
+}

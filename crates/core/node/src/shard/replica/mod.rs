@@ -1,0 +1,245 @@
+//! This broker's replica of a shard: its Raft state, its ledger, and the batches on their way through it.
+//!
+//! A batch goes into the log in `proposing`, and comes out of it in `applying`. What only the
+//! shard's leader needs is kept apart, in a [`ShardLeader`].
+
+mod applying;
+mod draining;
+mod in_flight;
+pub(crate) mod lost_checkpoint;
+mod proposing;
+
+use std::time::Duration;
+
+use weir_group::GroupRequest;
+use weir_log::{Damage, ReadError};
+use weir_raft::{DamagedPart, Replica, Trouble};
+use weir_shard::{ProposalQueue, Shard};
+use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
+
+use self::draining::Draining;
+use self::in_flight::InFlight;
+use self::lost_checkpoint::CheckpointDownload;
+use crate::interface::job::{ForLeader, ReadBackError};
+use crate::interface::outbox::ReplySlot;
+use crate::shard::commits::EndsRequest;
+use crate::shard::leader::{Reader, ShardLeader};
+use crate::shard::reads::query::Query;
+use crate::shard::turn::Turn;
+use crate::{Holding, LogReport, NodeConfig, Refusal, Reply};
+
+/// A shard is busy for this long after its pace has allowed the next entry.
+const BUSY_FOR: Duration = Duration::from_millis(2);
+
+pub(crate) struct ShardReplica {
+    pub id: ShardId,
+    pub incarnation: Incarnation,
+    pub raft: Replica,
+    /// Something changed that the other brokers should hear of at once.
+    pub has_news: bool,
+    shard: Shard,
+    leader: Option<ShardLeader>,
+    draining: Draining,
+    proposal_queue: ProposalQueue<ReplySlot>,
+    in_flight: InFlight,
+    /// When `entry_pace` allows the next entry.
+    next_entry_at: Moment,
+    stepped_down_at: Moment,
+    /// A term that it won with a log that ends before the shard's recorded history.
+    outdated_in: Option<Term>,
+    download: CheckpointDownload,
+    /// The last cut that is sealed. The log is truncated there once its checkpoint is encoded.
+    truncate_at: LogIndex,
+}
+
+impl ShardReplica {
+    pub fn new(id: ShardId, incarnation: Incarnation, raft: Replica) -> Self {
+        Self {
+            id,
+            incarnation,
+            raft,
+            has_news: false,
+            // A stand-in: the replica hands over its checkpoint before its first entry.
+            shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
+            leader: None,
+            draining: Draining::NotNeeded,
+            proposal_queue: ProposalQueue::default(),
+            in_flight: InFlight::default(),
+            next_entry_at: Moment::START,
+            stepped_down_at: Moment::START,
+            outdated_in: None,
+            download: CheckpointDownload::default(),
+            truncate_at: LogIndex(0),
+        }
+    }
+
+    pub fn log(&self) -> LogId {
+        LogId::Shard(self.id, self.incarnation)
+    }
+
+    /// As far as this replica has applied its log.
+    pub fn shard(&self) -> &Shard {
+        &self.shard
+    }
+
+    pub fn leading_since(&self) -> Option<Moment> {
+        self.leader.as_ref().map(|leader| leader.since)
+    }
+
+    /// The read waits for a quorum to confirm this leader (I4), and then perhaps for records.
+    pub fn read(&mut self, turn: &mut Turn, ticket: Ticket, query: Query) {
+        // One that would be held until its fetch tick anyway is in no hurry.
+        let may_wait = query.keeps_up() || self.is_busy(turn.now);
+        let Some(leader) = &mut self.leader else { return query.refuse(ticket, turn.out) };
+        leader.read_index.wait(turn.now, may_wait, Reader::Records(ticket));
+        leader.reads.arrive(turn.now, ticket, query);
+    }
+
+    pub fn end_wait(&mut self, now: Moment, ticket: Ticket) {
+        if let Some(leader) = &mut self.leader {
+            leader.reads.end_wait(now, ticket);
+        }
+    }
+
+    pub fn group(&mut self, turn: &mut Turn, ticket: Ticket, request: GroupRequest) {
+        let is_busy = self.is_busy(turn.now);
+        match &mut self.leader {
+            Some(leader) => leader.group(turn, is_busy, &self.shard, ticket, request),
+            None => turn.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
+        }
+    }
+
+    /// Answers once a quorum has confirmed this leader. A broker that does not lead says nothing.
+    pub fn tell_ends(&mut self, now: Moment, requester: BrokerId, request: EndsRequest) {
+        let is_busy = self.is_busy(now);
+        if let Some(leader) = &mut self.leader {
+            leader.read_index.wait(now, is_busy, Reader::Ends(requester, Box::new(request)));
+        }
+    }
+
+    /// Apart from [`Self::trouble`], since the shard itself is well.
+    pub fn trouble_with_groups(&self) -> Option<String> {
+        let trouble = self.leader.as_ref()?.coordination.trouble(&self.shard)?;
+        Some(format!("on shard {}, {trouble}", self.id))
+    }
+
+    pub fn finished(&mut self, now: Moment, term: Term, finished: ForLeader) {
+        if let ForLeader::ReadBack { contents: Err(ReadBackError::Log(error)), .. } = finished
+            && let ReadError::Damaged { first, last } = error
+        {
+            self.raft.report_damage(now, Damage::of_entries(first, last));
+        }
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
+            leader.finished(now, finished);
+        } else {
+            self.draining.finished(now, term, finished);
+        }
+    }
+
+    /// Applies twice, because polling the replica is also what sends the entries just proposed.
+    pub fn poll(&mut self, turn: &mut Turn) {
+        self.download_checkpoint_if_damaged(turn);
+        self.apply_committed(turn);
+        self.step_down_if_outdated(turn);
+        self.drop_sealed_ranges(turn);
+        self.seal_if_nobody_leads(turn);
+        if let Some(leader) = &mut self.leader {
+            // Before any batch, so that a partition exists by the time that its first one applies.
+            leader.poll(turn, &self.shard, &mut self.raft);
+            self.propose_batches(turn);
+            self.apply_committed(turn);
+        }
+        self.refuse_the_overdue(turn);
+        self.in_flight.waits_since().inspect(|&since| turn.out.activity.waited(turn.now - since));
+    }
+
+    /// Once in a turn, after `poll`.
+    pub fn answer_reads(&mut self, turn: &mut Turn) {
+        if let Some(leader) = &mut self.leader {
+            leader.answer_reads(turn, &self.shard);
+        }
+    }
+
+    pub fn next_wake(&self, now: Moment) -> Moment {
+        let leader =
+            self.leader.as_ref().map_or(Moment::NEVER, |leader| leader.next_wake(&self.raft));
+        self.raft.next_wake().min(leader).min(self.next_entry_wake(now))
+    }
+
+    /// What to announce, if this broker leads.
+    pub fn report(&self, now: Moment, config: &NodeConfig) -> Option<LogReport> {
+        let leader = self.leader.as_ref()?;
+        Some(LogReport {
+            adopted: self.shard.adopted(),
+            unsealed_bytes: self.unsealed_bytes(),
+            unsealed_ms: leader.unsealed_for(now).as_millis() as u64,
+            traffic: leader.gauge.traffic.clone(),
+            ..LogReport::of(now, config.me, leader.term, &self.raft)
+        })
+    }
+
+    pub fn holding(&self) -> Holding {
+        let mut remains = self.raft.remains();
+        // The bucket has a copy of that.
+        remains.is_beyond_repair &= !self.raft.damage().checkpoint;
+        remains.is_beyond_repair |= self.is_outdated();
+        Holding { remains, unsealed_bytes: self.shard.unsealed_bytes() }
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        if self.is_outdated() {
+            let why = "its log ends before what the bucket holds, so its disks are old copies";
+            return Some(format!("{why}; put the newer ones back, or else revive the shard"));
+        }
+        match self.raft.trouble() {
+            Some(Trouble::NoGoodCopy { part: part @ DamagedPart::Checkpoint(_), .. }) => {
+                let why = self.download.failure.as_ref().map(|failure| format!(": {failure}"));
+                let why = why.unwrap_or_default();
+                Some(format!(
+                    "its log is damaged in {part}, and it waits for the bucket's copy{why}"
+                ))
+            }
+            Some(trouble) => Some(trouble.to_string()),
+            None => self.leader.as_ref()?.trouble(&self.shard, self.raft.fullness()),
+        }
+    }
+
+    /// This broker no longer holds the replica.
+    pub fn close(mut self, turn: &mut Turn) {
+        self.step_down(turn);
+        self.in_flight.lose_track(turn);
+        turn.out.refuse(self.proposal_queue.expire(turn.now, Duration::ZERO), Refusal::NotLeader);
+        turn.out.disown_writes(self.log());
+    }
+
+    /// A true leader has applied every cut that was recorded. One that has not was deposed, or was
+    /// elected by disks that all went back in time, and would hand out sealed offsets again (P3).
+    fn step_down_if_outdated(&mut self, turn: &mut Turn) {
+        if self.leader.is_some() && turn.catalog.recorded_end(self.id) > self.shard.last_cut() {
+            tracing::warn!(log = %self.log(), "stops serving: its log ends before what is sealed");
+            self.outdated_in = self.raft.leading();
+            self.step_down(turn);
+        }
+    }
+
+    fn is_outdated(&self) -> bool {
+        self.outdated_in.is_some() && self.outdated_in == self.raft.leading()
+    }
+
+    fn step_down(&mut self, turn: &mut Turn) {
+        let Some(leader) = self.leader.take() else { return };
+        leader.abdicate(turn);
+        self.stepped_down_at = turn.now;
+        self.has_news = true;
+    }
+
+    /// Whether another entry is likely soon, whose commit would confirm a read at no cost.
+    fn is_busy(&self, now: Moment) -> bool {
+        now - self.next_entry_at < BUSY_FOR
+    }
+
+    /// Counts what is in flight too, so that the news travels ahead of the acknowledgement.
+    fn unsealed_bytes(&self) -> u64 {
+        self.shard.unsealed_bytes() + self.in_flight.bytes()
+    }
+}

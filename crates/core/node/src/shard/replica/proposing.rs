@@ -1,0 +1,127 @@
+//! A batch's way into a shard's log: it waits in the proposal queue, and is then proposed or refused.
+//!
+//! Invariant (I2): a batch that is refused while it is still in the proposal queue was never
+//! proposed.
+
+use std::time::Duration;
+
+use weir_shard::Packed;
+use weir_types::{Batch, Moment, PartitionId};
+
+use super::ShardReplica;
+use super::in_flight::OwnEntry;
+use crate::Refusal;
+use crate::interface::outbox::ReplySlot;
+use crate::metrics::totals::Proposed;
+use crate::shard::turn::Turn;
+
+/// Some clients retry only three times, 100 ms apart, so an instant refusal would exhaust them.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(3);
+/// Shorter, because this broker may be the one that is cut off, and the client should look around.
+const WAIT_FOR_A_LEADER: Duration = Duration::from_millis(700);
+/// How long a deposed leader watches the log for the fate of what it had proposed.
+const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
+/// At the usual pace these span 30 ms, so that a batch does not wait out one slow write or round
+/// trip before its own can begin.
+const ENTRIES_IN_FLIGHT: usize = 32;
+/// This keeps an overload in the proposal queue, and out of the disks' queues, where votes wait too.
+const BYTES_IN_FLIGHT: u64 = 4 << 20;
+
+impl ShardReplica {
+    /// Gives the reply slot back if the proposal queue is full.
+    #[inline]
+    pub fn produce(
+        &mut self,
+        now: Moment,
+        to: PartitionId,
+        batch: Batch,
+        slot: ReplySlot,
+    ) -> Result<(), ReplySlot> {
+        self.proposal_queue.push(now, to, batch, slot)
+    }
+
+    pub(super) fn propose_batches(&mut self, turn: &mut Turn) {
+        while self.may_propose(turn.now) {
+            let Some(leader) = &mut self.leader else { return };
+            let (fullness, quota) = (self.raft.fullness(), self.raft.smallest_quota());
+            // It would hold up every batch behind it, and its producer would send it for ever.
+            if let Some(slot) =
+                self.proposal_queue.drop_too_large(self.raft.smallest_wanted_quota())
+            {
+                turn.out.answer(slot, Err(Refusal::TooLarge));
+                continue;
+            }
+            // This one will fit once the disks have their space back.
+            if let Some(slot) = self.proposal_queue.refuse_too_large(turn.now, quota) {
+                turn.out.answer(slot, Err(Refusal::LogFull));
+                continue;
+            }
+            let disk_room = |at_least| self.raft.room_to_propose(at_least);
+            let Some(packed) = self.proposal_queue.pack(turn.now, fullness, quota, disk_room)
+            else {
+                break;
+            };
+            let Packed { data, slots, behind_refusals, since } = packed;
+            turn.out.refuse(behind_refusals, Refusal::LogFull);
+            if slots.is_empty() {
+                continue;
+            }
+            // The commit of this entry will confirm the leader to the readers who are waiting.
+            leader.read_index.ask(&mut self.raft);
+            // If everything was sealed until now, the other brokers must hear that it is not.
+            self.has_news |= self.unsealed_bytes() == 0;
+            // A producer that waits for each acknowledgement has nobody to share an entry with.
+            let is_shared = slots.len() > 1;
+            self.next_entry_at =
+                if is_shared { turn.now + turn.config.entry_pace } else { turn.now };
+
+            let bytes = data.len() as u64;
+            let proposed = Proposed { since, at: turn.now };
+            match self.raft.propose(data) {
+                Ok(position) => self.in_flight.push(OwnEntry { position, bytes, slots, proposed }),
+                Err(_) => turn.out.refuse(slots, Refusal::NotLeader),
+            }
+        }
+        // Those for whom no entry came in time get a round of heartbeats.
+        if let Some(leader) = &mut self.leader
+            && leader.read_index.ask_at() <= turn.now
+        {
+            leader.read_index.ask(&mut self.raft);
+        }
+    }
+
+    /// When the pace next lets the queue's batches go. If it already does, they wait for something
+    /// else, and that will come as an event.
+    pub(super) fn next_entry_wake(&self, now: Moment) -> Moment {
+        let at = self.next_entry_at.max(self.proposal_queue.slowed_until());
+        if self.proposal_queue.is_empty() || at <= now { Moment::NEVER } else { at }
+    }
+
+    fn may_propose(&self, now: Moment) -> bool {
+        !self.proposal_queue.is_empty()
+            && (now >= self.next_entry_at || self.proposal_queue.fills_an_entry())
+            && self.in_flight.len() < ENTRIES_IN_FLIGHT
+            && self.in_flight.bytes() < BYTES_IN_FLIGHT
+            && self.shard.is_writable()
+            && self.raft.takes_proposals()
+    }
+
+    pub(super) fn refuse_the_overdue(&mut self, turn: &mut Turn) {
+        if self.leader.is_none() && turn.now - self.stepped_down_at >= WAIT_FOR_FATE {
+            self.in_flight.lose_track(turn);
+        }
+        if self.proposal_queue.is_empty() {
+            return;
+        }
+        let has_successor = turn.view.leader_of(self.log()).is_some_and(|leader| {
+            leader.broker != turn.config.me && leader.term >= self.raft.term()
+        });
+        let (patience, refusal) = match &self.leader {
+            Some(_) if self.shard.is_writable() => (WAIT_FOR_ROOM, Refusal::LogFull),
+            Some(_) => (WAIT_FOR_ROOM, Refusal::ReadOnly),
+            None if has_successor => (Duration::ZERO, Refusal::NotLeader),
+            None => (WAIT_FOR_A_LEADER, Refusal::NoMajority),
+        };
+        turn.out.refuse(self.proposal_queue.expire(turn.now, patience), refusal);
+    }
+}

@@ -1,0 +1,291 @@
+//! Revives a shard from this broker's replica: it seals what that holds, and only then has the
+//! catalog begin the next incarnation from the bucket, past a hole.
+//!
+//! Invariant (P3): a range that every replica would cut alike is recorded as any leader would
+//! record it. What comes after the last such cut is recorded only by the `Revive` itself.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use weir_catalog::{Command, FinalSeals, Outcome, Rejection, UnarchivedTopics};
+use weir_index::{Attempt, BucketError, FinishedRun, Seal, Upload};
+use weir_shard::{Certainty, RangeEnd, Salvage, Salvaged};
+use weir_types::{Incarnation, LogId, LogIndex, Moment, ShardId};
+
+use super::placement::is_replaced;
+use crate::Refusal;
+use crate::catalog_copy::proposals::Purpose;
+use crate::catalog_copy::revival::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
+use crate::interface::job::{BlockingJob, BucketJob, ForRevival, ReadBackError, Uploaded};
+use crate::shard::leader::sealing::range_name;
+use crate::shard::replica::ShardReplica;
+use crate::shard::turn::Turn;
+
+/// No leader's term comes near this, so no leader's upload has the name of a survivor's.
+const SURVIVORS_ATTEMPT: u64 = 1 << 63;
+const WAITS_FOR_A_CHECKPOINT: &str =
+    "its log is damaged, and it waits for the shard's last checkpoint from the bucket";
+
+/// Those that the operator has asked for. One keeps nothing that matters: if the process ends halfway,
+/// the log is as it was. If the log finds a leader meanwhile, its revival is called off.
+#[derive(Default)]
+pub(super) struct Revivals {
+    by_log: BTreeMap<LogId, ShardRevival>,
+    /// Counts the polls, so that each job has a name of its own.
+    polls: u64,
+}
+
+#[derive(Default)]
+struct ShardRevival {
+    step: Step,
+    /// What it set out from: every entry up to here is recorded, or known to be committed.
+    known: LogIndex,
+    seals: FinalSeals,
+    /// As of the last assignment that has been read.
+    unarchived: UnarchivedTopics,
+    /// An upload that failed goes on with the objects that have not landed.
+    unfinished: Option<(Upload, Vec<FinishedRun>)>,
+    try_at: Moment,
+    failure: Option<String>,
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Begin,
+    Read(Rest),
+    Reading(Rest),
+    Upload(Rest, Salvaged),
+    Uploading(Rest, Salvaged),
+    Record(Rest, Seal),
+    Revive,
+}
+
+/// What is left to seal of the survivor's log.
+struct Rest {
+    from: LogIndex,
+    before: Bytes,
+    committed: LogIndex,
+    last: LogIndex,
+}
+
+impl Revivals {
+    pub fn ask(&mut self, log: LogId) {
+        self.by_log.entry(log).or_default();
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_log.is_empty()
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn, replica: Option<&ShardReplica>) {
+        let is_over = |log| turn.view.leader_of(log).is_some() || is_replaced(turn.catalog, &log);
+        self.by_log.retain(|&log, revival| revival.is_busy() || !is_over(log));
+        for (&log, revival) in &mut self.by_log {
+            self.polls += 1;
+            let name = turn.config.boot_id.0.wrapping_add(self.polls);
+            revival.poll(turn, log, replica.filter(|it| it.log() == log), name);
+        }
+    }
+
+    pub fn finished(&mut self, now: Moment, log: LogId, done: ForRevival) {
+        let revival = self.by_log.get_mut(&log).expect("a revival outlives its jobs");
+        match done {
+            ForRevival::Read(range) => revival.read(now, range),
+            ForRevival::Uploaded(uploaded) => revival.uploaded(now, *uploaded),
+            ForRevival::Catalog(_) => unreachable!("that job is the node's"),
+        }
+    }
+
+    /// A command that fails is proposed again. This only lets the operator see why it takes so long.
+    pub fn settled(&mut self, log: LogId, outcome: Result<Result<Outcome, Rejection>, Refusal>) {
+        let Some(revival) = self.by_log.get_mut(&log) else { return };
+        revival.failure = match outcome {
+            Ok(outcome) => outcome.err().map(|rejection| rejection.to_string()),
+            Err(_) => Some("the catalog does not answer".into()),
+        };
+    }
+
+    /// Each, with what holds it up if anything does.
+    pub fn under_way(&self) -> BTreeMap<LogId, Option<String>> {
+        self.by_log.iter().map(|(&log, it)| (log, it.failure.clone())).collect()
+    }
+}
+
+impl ShardRevival {
+    /// A job is running, whose result must not be taken for a later revival's.
+    pub fn is_busy(&self) -> bool {
+        matches!(self.step, Step::Reading(_) | Step::Uploading(..))
+    }
+
+    /// `name` is one that this broker has never used, nor any other.
+    pub fn poll(&mut self, turn: &mut Turn, log: LogId, replica: Option<&ShardReplica>, name: u64) {
+        let LogId::Shard(id, incarnation) = log else { return };
+        let recorded = turn.catalog.recorded_end(id);
+        // A lost leader's seal may arrive at any time. It replaces what has been uploaded for the
+        // `Revive`, and may prove more of the log to be committed.
+        let first = self.seals.committed.as_ref().or(self.seals.uncertain.as_ref());
+        let is_outdated = recorded > first.map_or(self.known, |seal| seal.range.from);
+        if is_outdated && !self.is_busy() {
+            *self = Self { known: recorded, ..Self::default() };
+        }
+        if let Step::Record(_, seal) = &self.step
+            && recorded >= seal.range.to
+        {
+            self.try_at = turn.now;
+        }
+        if turn.now < self.try_at {
+            return;
+        }
+        if let Some(lost) = turn.catalog.lost_change(&self.unarchived) {
+            return self.propose(turn, log, lost);
+        }
+        self.step = match std::mem::take(&mut self.step) {
+            // The entries after the damage can be kept, once that has been downloaded.
+            Step::Begin
+                if replica
+                    .is_some_and(|it| it.checkpoint_in_the_bucket(turn.catalog).is_some()) =>
+            {
+                self.failure = Some(WAITS_FOR_A_CHECKPOINT.into());
+                Step::Begin
+            }
+            Step::Begin => {
+                let rest = replica.and_then(|replica| rest_of(turn, replica));
+                self.known = rest.as_ref().map_or(recorded, |rest| rest.committed.max(recorded));
+                rest.map_or(Step::Revive, Step::Read)
+            }
+            // A log that lacks the last recorded entry is behind it, or was replaced from there on.
+            Step::Read(rest) if rest.from >= rest.last || recorded > rest.committed => Step::Revive,
+            Step::Read(rest) => {
+                turn.out.start(BlockingJob::Salvage { log, range: rest.next_range(incarnation) });
+                Step::Reading(rest)
+            }
+            Step::Upload(rest, range) if range.to.index <= recorded.max(rest.from) => {
+                Step::Read(rest.after(&range))
+            }
+            // The other brokers could not read what this one put into another bucket (I13).
+            waiting @ Step::Upload(..) if !turn.view.own.is_bucket_confirmed => {
+                self.failure = Some(UNSURE_OF_THE_BUCKET.into());
+                waiting
+            }
+            Step::Upload(rest, range) => {
+                let of = range_name(turn.catalog, id, incarnation, rest.from, range.to.index);
+                self.unfinished.take_if(|(upload, _)| upload.range != of);
+                let begin = || {
+                    let attempt = Attempt(name | SURVIVORS_ATTEMPT);
+                    let upload = Upload::new(of, range.to.term, attempt);
+                    (upload, range.contents.runs(|topic| turn.catalog.retention_class(topic)))
+                };
+                let (upload, runs) = self.unfinished.get_or_insert_with(begin).clone();
+                let (checkpoint, version) = (range.after.clone(), turn.out.version);
+                turn.out.transfer(BucketJob::UploadSalvaged { upload, runs, checkpoint, version });
+                Step::Uploading(rest, range)
+            }
+            Step::Record(rest, seal) if recorded >= seal.range.to => Step::Read(rest),
+            Step::Record(rest, seal) => {
+                self.propose(turn, log, Command::Seal(seal.clone()));
+                Step::Record(rest, seal)
+            }
+            Step::Revive => {
+                self.revive(turn, id, incarnation);
+                Step::Revive
+            }
+            busy @ (Step::Reading(_) | Step::Uploading(..)) => busy,
+        };
+    }
+
+    pub fn read(&mut self, now: Moment, range: Result<Salvaged, ReadBackError>) {
+        let Step::Reading(rest) = std::mem::take(&mut self.step) else {
+            unreachable!("a revival outlives its jobs")
+        };
+        match range {
+            Ok(range) => {
+                self.unarchived = range.unarchived.clone();
+                self.step = Step::Upload(rest, range);
+            }
+            // The log has changed under the salvage, which begins again.
+            Err(error) => {
+                *self = Self::default();
+                self.fail(now, &error);
+            }
+        }
+    }
+
+    pub fn uploaded(&mut self, now: Moment, Uploaded { upload, seal }: Uploaded) {
+        let Step::Uploading(rest, range) = std::mem::take(&mut self.step) else {
+            unreachable!("a revival outlives its jobs")
+        };
+        self.failure = None;
+        if matches!(seal, Ok(_) | Err(BucketError::AlreadyExists)) {
+            self.unfinished = None;
+        } else if let Some((unfinished, _)) = &mut self.unfinished {
+            *unfinished = upload;
+        }
+        self.step = match seal {
+            Err(error) => {
+                self.fail(now, &error);
+                Step::Upload(rest, range)
+            }
+            Ok(seal) if range.end == RangeEnd::Cut => Step::Record(rest.after(&range), seal),
+            Ok(seal) => {
+                match range.to.index <= rest.committed {
+                    true => self.seals.committed = Some(seal),
+                    false => self.seals.uncertain = Some(seal),
+                }
+                Step::Read(rest.after(&range))
+            }
+        };
+    }
+
+    fn revive(&mut self, turn: &mut Turn, shard: ShardId, incarnation: Incarnation) {
+        let brokers = turn.catalog.brokers().keys().copied();
+        let is_fit = |&it: &_| turn.view.is_ready(it) && !turn.catalog.is_draining(it);
+        let (among, salvage) = (brokers.filter(is_fit).collect(), Box::new(self.seals.clone()));
+        let log = LogId::Shard(shard, incarnation);
+        self.propose(turn, log, Command::Revive { shard, incarnation, among, salvage });
+    }
+
+    fn propose(&mut self, turn: &mut Turn, log: LogId, command: Command) {
+        self.try_at = turn.now + TRY_AGAIN_AFTER;
+        turn.out.propose(command, Purpose::Revival(log));
+    }
+
+    fn fail(&mut self, now: Moment, error: &dyn std::error::Error) {
+        self.try_at = now + TRY_AGAIN_AFTER;
+        self.failure = Some(error.to_string());
+    }
+}
+
+impl Rest {
+    fn next_range(&self, incarnation: Incarnation) -> Salvage {
+        let (through, certainty) = match self.from < self.committed {
+            true => (self.committed, Certainty::Committed),
+            false => (self.last, Certainty::Uncertain(incarnation.next().first_term())),
+        };
+        Salvage { from: self.from, before: self.before.clone(), through, certainty }
+    }
+
+    fn after(self, range: &Salvaged) -> Self {
+        let last = if range.end == RangeEnd::Damage { range.to.index } else { self.last };
+        Self { from: range.to.index, before: range.after.clone(), last, ..self }
+    }
+}
+
+/// A replica hears of a commit after it has the entry, so others may know of more than it does.
+fn rest_of(turn: &Turn, replica: &ShardReplica) -> Option<Rest> {
+    let (log, raft) = (replica.log(), &replica.raft);
+    let (checkpoint, own) = (raft.checkpoint()?, raft.remains());
+    let last = own.last?;
+    let holdings = turn.view.brokers.values().filter_map(|report| report.holdings.get(&log));
+    let recorded = turn.catalog.history().last_recorded(replica.id);
+    let commits = holdings.map(|it| it.remains.committed).chain(recorded);
+    let held = commits.filter(|&it| raft.holds(it)).map(|it| it.index);
+
+    // A log that ends in a leader's term, or a later one, agrees with all that the leader had
+    // committed (Raft §5.4).
+    let report = turn.view.logs.get(&log).filter(|report| report.term <= last.term);
+    let proven = held.chain(report.map(|report| report.applied));
+    let committed = proven.fold(own.committed.index, Ord::max).min(last.index);
+    let before = checkpoint.state.clone();
+    Some(Rest { from: checkpoint.position.index, before, committed, last: last.index })
+}

@@ -1,0 +1,154 @@
+//! The task that turns one machine, the node or a shard: take the events, poll, do what the outbox
+//! says, sleep. It keeps the rules of [`Machine`], and decides nothing.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::sleep_until;
+use weir_bucket::Bucket;
+use weir_jobs::{BucketJobs, run_blocking};
+use weir_node::{Address, Flush, Machine, Outbox, ShardMachine, View};
+use weir_wal::LogReader;
+
+use crate::clock;
+use crate::node_handle::{Inbox, Input, NodeHandle};
+use crate::peers::Links;
+use crate::shard_threads::{BusyTime, ShardThreads};
+
+/// A machine with nothing to do wakes `NEVER`, which no real clock can hold.
+const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+
+/// Where the contents of the outboxes go.
+pub(crate) struct Outlets {
+    pub node: NodeHandle,
+    pub links: Links,
+    pub views: watch::Sender<Arc<View>>,
+    pub threads: Arc<ShardThreads>,
+    pub reader: LogReader,
+    pub bucket: Arc<dyn Bucket>,
+    pub bucket_jobs: BucketJobs,
+    pub background: Handle,
+}
+
+pub(crate) struct Driver<M: Machine> {
+    machine: M,
+    inbox: Inbox<M::Event>,
+    views: watch::Receiver<Arc<View>>,
+    outlets: Arc<Outlets>,
+    /// The log's thread ends once every machine has dropped its sender.
+    log: mpsc::Sender<(Address, Flush)>,
+    busy: Arc<BusyTime>,
+}
+
+impl<M: Machine<Event: Send> + Send + 'static> Driver<M> {
+    pub fn new(
+        machine: M,
+        inbox: Inbox<M::Event>,
+        outlets: Arc<Outlets>,
+        log: mpsc::Sender<(Address, Flush)>,
+        busy: Arc<BusyTime>,
+    ) -> Self {
+        let mut views = outlets.node.views.clone();
+        views.mark_changed();
+        Self { machine, inbox, views, outlets, log, busy }
+    }
+
+    pub fn run_on(self, thread: &Handle) {
+        thread.spawn(self.run());
+    }
+
+    async fn run(mut self) {
+        let (clock, mut inputs) = (self.outlets.node.clock, Vec::new());
+        let mut timer = std::pin::pin!(sleep_until(clock.instant(clock.now()).into()));
+        loop {
+            self.inbox.take(&mut inputs);
+            let now = clock.now();
+            if self.views.has_changed().unwrap_or(false) {
+                self.machine.see(self.views.borrow_and_update().clone());
+            }
+            let (mut samplers, mut next_thread) = (Vec::new(), None);
+            for input in inputs.drain(..) {
+                match input {
+                    Input::Event(event) => self.machine.handle(now, event),
+                    Input::NewView => {}
+                    Input::Sample(sampler) => samplers.push(sampler),
+                    Input::MoveTo(thread) => next_thread = Some(thread),
+                    Input::Halt => return self.halt().await,
+                }
+            }
+            let address = self.machine.address();
+            self.outlets.carry_out(address, self.machine.poll(now), &self.log);
+            samplers.into_iter().for_each(|it| drop(it.send(self.machine.sample())));
+            self.busy.add(clock.now() - now);
+            if let Some(thread) = next_thread {
+                return self.run_on(&thread);
+            }
+
+            let wake = self.machine.next_wake(now);
+            // The thread's other tasks and sockets are served only while this task waits.
+            if wake <= now || !self.inbox.is_empty() {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            timer.as_mut().reset(clock.instant(wake.min(now + LONGEST_SLEEP)).into());
+            tokio::select! {
+                biased;
+                () = self.inbox.arrival() => {}
+                () = &mut timer => {}
+            }
+        }
+    }
+
+    /// The node passes this on, since only it knows that no more shards will start.
+    async fn halt(self) {
+        if self.machine.address() == Address::Node {
+            self.outlets.node.post_to_every_shard(|| Input::Halt);
+        }
+        drop(self.log);
+        // The rest is kept, since the other threads count on the machines to outlive them.
+        std::future::pending().await
+    }
+}
+
+impl Outlets {
+    fn carry_out(
+        self: &Arc<Self>,
+        from: Address,
+        outbox: &mut Outbox,
+        log: &mpsc::Sender<(Address, Flush)>,
+    ) {
+        if let Some(flush) = outbox.flush.take() {
+            log.send((from, flush)).expect("the log's thread outlives its senders");
+        }
+        for (to, message) in outbox.messages.drain(..) {
+            self.links.send(to, message);
+        }
+        for shard in outbox.new_shards.drain(..) {
+            self.start(shard, log);
+        }
+        if let Some(view) = outbox.view.take() {
+            self.views.send_replace(view);
+            self.node.post_to_every_shard(|| Input::NewView);
+        }
+        outbox.mail.drain(..).for_each(|envelope| self.node.post(envelope));
+        outbox.answers.drain(..).for_each(|(router, answers)| self.node.answer(router, answers));
+        for job in outbox.blocking_jobs.drain(..) {
+            let (node, reader) = (self.node.clone(), self.reader.clone());
+            self.background
+                .spawn_blocking(move || node.post(from.done(run_blocking(job, &reader))));
+        }
+        for job in outbox.bucket_jobs.drain(..).filter_map(|job| self.bucket_jobs.admit(job)) {
+            let (node, bucket, wall) = (self.node.clone(), self.bucket.clone(), clock::wall());
+            self.background
+                .spawn(async move { node.post(from.done(job.run(&*bucket, wall).await)) });
+        }
+    }
+
+    /// It begins on the node's thread, so it has no turn before the view that names it is published.
+    fn start(self: &Arc<Self>, shard: ShardMachine, log: &mpsc::Sender<(Address, Flush)>) {
+        let (inbox, busy) = (self.node.add_shard(shard.id()), self.threads.add_shard(shard.id()));
+        Driver::new(shard, inbox, self.clone(), log.clone(), busy).run_on(self.threads.first());
+    }
+}

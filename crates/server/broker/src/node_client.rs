@@ -1,0 +1,175 @@
+//! One client thread's way to the shards, the node and the cold reader.
+//!
+//! A wake-up across threads costs more than all the work on a small produce. So the thread's router
+//! gathers the requests of all its connections, and each machine is posted to once for all of them.
+//! Answers come back the same way.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use tokio::sync::oneshot::error::TryRecvError;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::task::spawn_local;
+use weir_cold::{ColdReader, ConsumerId, UserId};
+use weir_index::History;
+use weir_kafka::{Backend, ConnectionId};
+use weir_node::{Answers, Reply, Request, RequestKey, Router, View};
+use weir_types::{Offset, PartitionId, RecordTime, Timestamp};
+
+use crate::mailbox::Mailbox;
+use crate::node_handle::NodeHandle;
+use crate::{clock, poll_coalescing};
+
+pub(crate) struct NodeClient {
+    shared: Rc<Shared>,
+    view: RefCell<OwnView>,
+    cold: ColdReader,
+}
+
+/// A copy for this thread alone, so that threads do not fight over one reference count.
+struct OwnView {
+    published: watch::Receiver<Arc<View>>,
+    copy: Arc<View>,
+}
+
+struct Shared {
+    node: NodeHandle,
+    router: RefCell<Router<oneshot::Sender<Reply>>>,
+    has_mail: Notify,
+    /// `has_mail` has been notified since the last post.
+    is_due: Cell<bool>,
+}
+
+pub(crate) struct Answer {
+    shared: Rc<Shared>,
+    key: RequestKey,
+    reply: oneshot::Receiver<Reply>,
+}
+
+impl NodeClient {
+    pub fn open(node: NodeHandle, cold: ColdReader) -> Self {
+        let view = RefCell::new(OwnView { published: node.views.clone(), copy: node.view() });
+        let (router, answers) = node.add_router();
+        let (has_mail, is_due) = Default::default();
+        let shared = Rc::new(Shared { node, router: RefCell::new(router), has_mail, is_due });
+        spawn_local(post_mail(shared.clone()));
+        spawn_local(take_answers(shared.clone(), answers));
+        Self { shared, view, cold }
+    }
+
+    fn history(&self) -> Arc<History> {
+        self.view().catalog.history().clone()
+    }
+}
+
+impl Shared {
+    /// Does something with the router, and then whatever that has left to be done.
+    fn with_router<T>(&self, act: impl FnOnce(&mut Router<oneshot::Sender<Reply>>) -> T) -> T {
+        let mut router = self.router.borrow_mut();
+        let result = act(&mut router);
+        router.take_replies().for_each(|(sender, reply)| drop(sender.send(reply)));
+        if router.has_mail() && !self.is_due.replace(true) {
+            self.has_mail.notify_one();
+        }
+        result
+    }
+}
+
+/// Runs after every connection that was ready in the same turn, since it was woken after them.
+async fn post_mail(shared: Rc<Shared>) {
+    loop {
+        shared.has_mail.notified().await;
+        shared.router.borrow_mut().take_mail().for_each(|envelope| shared.node.post(envelope));
+        shared.is_due.set(false);
+    }
+}
+
+async fn take_answers(shared: Rc<Shared>, mailbox: Arc<Mailbox<Answers>>) {
+    let mut arrived = Vec::new();
+    loop {
+        mailbox.arrival().await;
+        mailbox.take(&mut arrived);
+        let now = shared.node.clock.now();
+        shared.with_router(|router| arrived.drain(..).for_each(|it| router.receive(now, it)));
+    }
+}
+
+impl Backend for NodeClient {
+    type Answer = Answer;
+
+    fn view(&self) -> Arc<View> {
+        let OwnView { published, copy } = &mut *self.view.borrow_mut();
+        if published.has_changed().unwrap_or(false) {
+            *copy = Arc::new(View::clone(&published.borrow_and_update()));
+        }
+        copy.clone()
+    }
+
+    fn ask(&self, request: Request) -> Answer {
+        poll_coalescing::count_request();
+        let (now, view, (sender, reply)) =
+            (self.shared.node.clock.now(), self.view(), oneshot::channel());
+        let key =
+            self.shared.with_router(|router| router.route(now, &view.catalog, request, sender));
+        Answer { shared: self.shared.clone(), key, reply }
+    }
+
+    fn wall(&self) -> Timestamp {
+        clock::wall()
+    }
+
+    fn read_cold(
+        &self,
+        connection: ConnectionId,
+        partition: PartitionId,
+        offset: Offset,
+        max_bytes: usize,
+    ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
+        let read =
+            self.cold.read(self.history(), ConsumerId(connection.0), partition, offset, max_bytes);
+        async { read.await.ok() }
+    }
+
+    fn find_time_cold(
+        &self,
+        user: &str,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+        time: Timestamp,
+    ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
+        let search =
+            self.cold.find_time(self.history(), UserId::of(user), partition, offsets, time);
+        async { search.await.ok() }
+    }
+
+    fn newest_cold(
+        &self,
+        user: &str,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+    ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
+        let search = self.cold.newest(self.history(), UserId::of(user), partition, offsets);
+        async { search.await.ok() }
+    }
+}
+
+impl Future for Answer {
+    type Output = Reply;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Reply> {
+        Pin::new(&mut self.reply).poll(context).map(|it| it.expect("every request is answered"))
+    }
+}
+
+impl Drop for Answer {
+    fn drop(&mut self) {
+        if matches!(self.reply.try_recv(), Err(TryRecvError::Empty)) {
+            self.shared.with_router(|router| router.abandon(self.key));
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! How any thread reaches the node and the shards: through their mailboxes, and the node's view.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use tokio::runtime::Handle;
+use tokio::sync::{oneshot, watch};
+use weir_node::{
+    Answers, Envelope, Event, Reply, Request, Router, RouterId, Sample, ShardEvent, View,
+};
+use weir_types::{BrokerId, ShardId};
+
+use crate::clock::Clock;
+use crate::mailbox::Mailbox;
+
+#[derive(Clone)]
+pub(crate) struct NodeHandle {
+    pub me: BrokerId,
+    pub clock: Clock,
+    pub views: watch::Receiver<Arc<View>>,
+    mailboxes: Arc<Mailboxes>,
+}
+
+/// A machine's mailbox. `E` is its kind of event.
+pub(crate) type Inbox<E> = Arc<Mailbox<Input<E>>>;
+
+pub(crate) enum Input<E> {
+    Event(E),
+    /// Only wakes the machine, which looks for a new view in every turn.
+    NewView,
+    Sample(oneshot::Sender<Sample>),
+    /// The machine is to go on on this thread.
+    MoveTo(Handle),
+    /// The machine is never polled again.
+    Halt,
+}
+
+#[derive(Default)]
+struct Mailboxes {
+    node: Inbox<Event>,
+    shards: RwLock<BTreeMap<ShardId, Inbox<ShardEvent>>>,
+    /// By their ids.
+    routers: RwLock<Vec<Arc<Mailbox<Answers>>>>,
+    /// From the threads that have no router of their own.
+    rare_requests: Mailbox<(Request, oneshot::Sender<Reply>)>,
+}
+
+impl NodeHandle {
+    pub fn new(me: BrokerId, clock: Clock, views: watch::Receiver<Arc<View>>) -> Self {
+        Self { me, clock, views, mailboxes: Arc::default() }
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.views.borrow().clone()
+    }
+
+    pub async fn wait_for(&self, mut holds: impl FnMut(&View) -> bool) -> Arc<View> {
+        let mut views = self.views.clone();
+        let view = views.wait_for(|view| holds(view)).await;
+        view.expect("the node outlives the other threads").clone()
+    }
+
+    pub fn inbox(&self) -> &Inbox<Event> {
+        &self.mailboxes.node
+    }
+
+    pub fn tell(&self, event: Event) {
+        self.inbox().post([Input::Event(event)]);
+    }
+
+    pub fn post(&self, envelope: Envelope) {
+        match envelope {
+            Envelope::Node(event) => self.tell(event),
+            Envelope::Shard(shard, event) => self.post_to_shard(shard, Input::Event(event)),
+        }
+    }
+
+    pub fn post_to_shard(&self, shard: ShardId, input: Input<ShardEvent>) {
+        if let Some(inbox) = read(&self.mailboxes.shards).get(&shard) {
+            inbox.post([input]);
+        }
+    }
+
+    pub fn post_to_every_shard(&self, mut input: impl FnMut() -> Input<ShardEvent>) {
+        read(&self.mailboxes.shards).values().for_each(|inbox| inbox.post([input()]));
+    }
+
+    pub fn answer(&self, router: RouterId, answers: Answers) {
+        read(&self.mailboxes.routers)[usize::from(router.0)].post([answers]);
+    }
+
+    pub fn add_shard(&self, shard: ShardId) -> Inbox<ShardEvent> {
+        write(&self.mailboxes.shards).entry(shard).or_default().clone()
+    }
+
+    /// A new router, and the mailbox that its answers come to.
+    pub fn add_router<T>(&self) -> (Router<T>, Arc<Mailbox<Answers>>) {
+        let (mut routers, mailbox) = (write(&self.mailboxes.routers), Arc::default());
+        routers.push(Arc::clone(&mailbox));
+        (Router::new(RouterId(routers.len() as u16 - 1)), mailbox)
+    }
+
+    /// For a rare request, such as the operator's.
+    pub async fn ask(&self, request: Request) -> Reply {
+        let (sender, reply) = oneshot::channel();
+        self.mailboxes.rare_requests.post([(request, sender)]);
+        reply.await.expect("every request is answered")
+    }
+
+    /// Serves `ask`, and never returns.
+    pub async fn route_rare_requests(self) {
+        let (mut router, mailbox) = self.add_router::<oneshot::Sender<Reply>>();
+        let (mut requests, mut answers) = (Vec::new(), Vec::new());
+        loop {
+            tokio::select! {
+                () = self.mailboxes.rare_requests.arrival() => {}
+                () = mailbox.arrival() => {}
+            }
+            self.mailboxes.rare_requests.take(&mut requests);
+            mailbox.take(&mut answers);
+            let (now, view) = (self.clock.now(), self.view());
+            for (request, sender) in requests.drain(..) {
+                router.route(now, &view.catalog, request, sender);
+            }
+            answers.drain(..).for_each(|answers| router.receive(now, answers));
+            router.take_mail().for_each(|envelope| self.post(envelope));
+            router.take_replies().for_each(|(sender, reply)| drop(sender.send(reply)));
+        }
+    }
+
+    pub async fn sample(&self) -> Sample {
+        let mut of_shards = Vec::new();
+        self.post_to_every_shard(|| {
+            let (sender, sample) = oneshot::channel();
+            of_shards.push(sample);
+            Input::Sample(sender)
+        });
+        let mut sample = self.sample_the_node().await;
+        for shard in of_shards {
+            sample.add_shard(shard.await.expect("a shard outlives the other threads"));
+        }
+        sample
+    }
+
+    /// A view that shows all that the shards had told the node when this was called. So it never
+    /// says that nothing is unsealed after this broker has acknowledged a record.
+    pub async fn fresh_view(&self) -> Arc<View> {
+        self.sample_the_node().await;
+        self.view()
+    }
+
+    async fn sample_the_node(&self) -> Sample {
+        let (sender, sample) = oneshot::channel();
+        self.inbox().post([Input::Sample(sender)]);
+        sample.await.expect("the node outlives the other threads")
+    }
+}
+
+fn read<T>(lock: &RwLock<T>) -> RwLockReadGuard<'_, T> {
+    lock.read().expect("a panic ends the process")
+}
+
+fn write<T>(lock: &RwLock<T>) -> RwLockWriteGuard<'_, T> {
+    lock.write().expect("a panic ends the process")
+}
