@@ -126,6 +126,8 @@ pub struct Recovered {
     /// The entries after the checkpoint, a few at a time: the last index of each few, and the sum
     /// of their footprints.
     pub footprints: Vec<(LogIndex, u64)>,
+    /// The last entries, as many as there was memory for, so that they need not be read again.
+    pub newest_entries: Vec<Entry>,
     /// The highest of any `Dismiss`.
     pub dismissed_at: Position,
     /// If this proof can be claimed, an `Unproven` log is current.

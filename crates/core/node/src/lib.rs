@@ -34,6 +34,7 @@ mod format;
 mod health;
 mod interface;
 mod lockstep;
+mod memory;
 mod metrics;
 mod node;
 mod output;
@@ -59,6 +60,7 @@ pub use interface::request::{Fetch, FetchPartition, Fetched, Found, Lookup, Repl
 pub use interface::shard_event::{ShardEvent, ShardNews};
 pub use interface::view::{BrokerReport, Leader, LogReport, OwnState, View};
 pub use lockstep::{Lockstep, Round};
+pub use memory::ShardMemory;
 pub use metrics::sample::{LedShard, Sample};
 pub use metrics::totals::{Histogram, NodeMetrics};
 pub use node::Node;

@@ -19,9 +19,11 @@ use std::collections::BTreeMap;
 
 use weir_catalog::Catalog;
 use weir_log::{Space, footprint, quota_pool};
-use weir_raft::{Quota, Replica, Usage};
+use weir_raft::{Memory, Quota, Replica, Usage};
 use weir_shard::SealRules;
 use weir_types::{BrokerId, ShardId};
+
+use crate::ShardMemory;
 
 /// The catalog is written afresh after a quarter of this at most, and can itself take twice as much.
 const LARGEST_CATALOG_QUOTA: u64 = 1 << 30;
@@ -62,6 +64,7 @@ fn shards_share(pool: u64) -> u64 {
 
 pub(crate) struct Quotas {
     log_capacity: u64,
+    memory: ShardMemory,
     /// What the log last said. Until it has, there is no room.
     pub space: Space,
     /// What the log was last told to own at all times.
@@ -114,9 +117,17 @@ struct Totals {
 }
 
 impl Quotas {
-    pub fn new(log_capacity: u64) -> Self {
+    pub fn new(log_capacity: u64, memory: ShardMemory) -> Self {
         let space = Space { pool: quota_pool(log_capacity), ..Space::default() };
-        Self { log_capacity, space, room_kept: 0, shares: 1, accounts: BTreeMap::new(), lacked: 0 }
+        Self {
+            log_capacity,
+            memory,
+            space,
+            room_kept: 0,
+            shares: 1,
+            accounts: BTreeMap::new(),
+            lacked: 0,
+        }
     }
 
     pub fn set_shares(&mut self, replicas: usize) {
@@ -130,6 +141,7 @@ impl Quotas {
         let quota = Quota {
             configured: for_catalog(self.log_capacity),
             available: catalogs,
+            memory: Memory::small(for_catalog(self.log_capacity)),
             ..self.common_quota()
         };
         let limit = usage.used + room.max(least_room(quota));
@@ -177,6 +189,7 @@ impl Quotas {
         let quota = Quota {
             configured: for_shard(self.log_capacity, self.shares as usize),
             available: available.max(even / 4),
+            memory: self.memory.share(self.shares as usize),
             ..self.common_quota()
         };
         Grant { quota, ceiling, room_for_entries: self.space.room_for_entries }

@@ -14,6 +14,24 @@ pub struct ReplicaConfig {
     pub timing: Timing,
     /// Its share of `log.capacity`, until the node sets a [`Quota`].
     pub quota: u64,
+    /// Likewise.
+    pub memory: Memory,
+}
+
+/// A replica's share of its broker's memory, in bytes (I5).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Memory {
+    /// For the newest entries, while its state machine or a follower has yet to get them.
+    pub entries: u64,
+    /// For what its state machine keeps of the entries that it has applied.
+    pub applied: u64,
+}
+
+impl Memory {
+    /// For a log that grows slowly, and is quick to read.
+    pub fn small(quota: u64) -> Self {
+        Self { entries: (quota / 8).min(32 * MIB), applied: 0 }
+    }
 }
 
 /// How much a replica's entries may take, as `weir_log::footprint` counts (I11).
@@ -31,6 +49,7 @@ pub struct Quota {
     pub largest_checkpoint: u64,
     /// What a checkpoint that has grown must leave free, beside the room for its successor.
     pub left_to_others: u64,
+    pub memory: Memory,
 }
 
 impl Quota {
@@ -42,6 +61,7 @@ impl Quota {
             limit: bytes,
             largest_checkpoint: u64::MAX,
             left_to_others: 0,
+            memory: Memory::small(bytes),
         }
     }
 }
@@ -146,13 +166,9 @@ impl ReplicaConfig {
         (self.quota / 64).clamp(1, MIB / 2) as usize
     }
 
-    /// Entries stay in memory up to this while someone is still waiting for them.
-    pub(crate) fn cache_bytes(&self) -> u64 {
-        (self.quota / 8).min(32 * MIB)
-    }
-
-    /// And up to this regardless, so that a new leader has what its followers lack.
+    /// So many entries stay in memory though nobody waits for them, so that a new leader has what its
+    /// followers lack.
     pub(crate) fn idle_cache_bytes(&self) -> u64 {
-        (self.quota / 32).min(2 * MIB)
+        (self.memory.entries / 4).min(2 * MIB)
     }
 }

@@ -44,7 +44,7 @@ mod replica;
 mod snapshot;
 mod trouble;
 
-pub use config::{Quota, ReplicaConfig, Timing, Usage};
+pub use config::{Memory, Quota, ReplicaConfig, Timing, Usage};
 pub use effect::{Effect, ReadId, WriteId};
 pub use leader::NotLeader;
 pub use message::{Lane, Message, ReadRound};

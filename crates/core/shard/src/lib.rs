@@ -43,5 +43,6 @@ pub use sealer::{SealRules, SealStep, Sealer};
 pub use shard::{Applied, Range, Shard};
 pub use tail::contents::Contents;
 pub use tail::read_back::ReadBack;
+pub use tail::recent::RecentEntries;
 pub use tail::stock::{Slab, SlabOrder};
 pub use tail::{Loading, Tail};

@@ -6,6 +6,10 @@
 //!
 //! Only the newest range goes up at a [`Pace`], and only if the sealer cut it itself. So a backlog
 //! drains as fast as the bucket allows, and a partition that is moving never waits for a pace.
+//!
+//! Ranges are recorded in order, but need not be uploaded so. While the oldest is being read back,
+//! any that is in memory goes up. Otherwise a new range would leave memory while it waited its turn,
+//! and a backlog that the disk gave back no faster than it grew would last for ever.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +24,8 @@ use crate::{Range, Shard, ShardCommand, Tail};
 const UPLOADS_AT_ONCE: usize = 8;
 /// A small range takes as long as a large one, the slowest of its PUTs, so more must go at once.
 const LEAST_UPLOAD_MEMORY: u64 = 4 << 20;
+/// The seals that wait for earlier ones are kept in memory.
+const MOST_UPLOADED_AHEAD: usize = 1024;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// In bytes a second. So little harms nobody, and a slower upload would only put off the seal.
 const SLOWEST_UPLOAD: f64 = 16e6;
@@ -56,8 +62,9 @@ pub struct Sealer {
     cut_at: BTreeMap<LogIndex, Moment>,
     /// The open range is not to wait until it is large or old.
     is_urgent: bool,
-    /// How far each range has come, by the cut that ends it.
-    stages: BTreeMap<LogIndex, Stage>,
+    /// By the cut that ends the range, like the next.
+    uploading: BTreeMap<LogIndex, Uploading>,
+    uploaded: BTreeMap<LogIndex, Uploaded>,
     pacing: Pacing,
     /// A cut has come while an upload was keeping to its pace.
     must_hurry: bool,
@@ -72,10 +79,16 @@ enum Pacing {
     Begun,
 }
 
-enum Stage {
-    Uploading(Vec<FinishedRun>),
-    UploadFailed { runs: Vec<FinishedRun>, retry_at: Moment },
-    Uploaded { seal: Seal, record_at: Moment },
+struct Uploading {
+    runs: Vec<FinishedRun>,
+    bytes: u64,
+    /// `NEVER` unless the last attempt has failed.
+    retry_at: Moment,
+}
+
+struct Uploaded {
+    seal: Seal,
+    record_at: Moment,
 }
 
 pub enum SealStep<'a> {
@@ -101,7 +114,8 @@ impl Sealer {
             cut_proposed: None,
             cut_at: BTreeMap::new(),
             is_urgent: false,
-            stages: BTreeMap::new(),
+            uploading: BTreeMap::new(),
+            uploaded: BTreeMap::new(),
             pacing: Pacing::None,
             must_hurry: false,
         }
@@ -155,7 +169,8 @@ impl Sealer {
     pub fn sealed(&mut self, through: LogIndex) {
         self.unsealed_since.retain(|&to, _| to > through);
         self.cut_at.retain(|&to, _| to > through);
-        self.stages.retain(|&to, _| to > through);
+        self.uploading.retain(|&to, _| to > through);
+        self.uploaded.retain(|&to, _| to > through);
     }
 
     /// A time by which the shard had acknowledged nothing beyond this cut.
@@ -181,37 +196,38 @@ impl Sealer {
         if std::mem::take(&mut self.must_hurry) {
             return Some(SealStep::Hurry);
         }
-        let mut memory = 0;
-        let unrecorded = shard.unsealed().iter().filter(|range| range.to.index > recorded);
-        for range in unrecorded.take(UPLOADS_AT_ONCE) {
-            let (to, checkpoint) = (range.to.index, range.after.as_ref()?);
-            let runs = match self.stages.get_mut(&to) {
-                Some(Stage::Uploaded { seal, record_at }) => {
-                    if range.from == recorded && now >= *record_at {
-                        *record_at = now + RETRY_AFTER;
-                        return Some(SealStep::Record(seal.clone()));
-                    }
-                    continue;
-                }
-                Some(Stage::UploadFailed { runs, retry_at }) if now >= *retry_at => {
-                    std::mem::take(runs)
-                }
-                Some(Stage::Uploading(_) | Stage::UploadFailed { .. }) => {
-                    memory += range.record_bytes;
-                    continue;
-                }
-                None if memory > LEAST_UPLOAD_MEMORY.max(self.rules.size * 3 / 2) => return None,
-                None => {
-                    let contents = tail.contents_to_upload(now, to).ok()?;
-                    contents.assert_is(range);
-                    contents.runs(&retention_class)
-                }
-            };
-            self.stages.insert(to, Stage::Uploading(runs.clone()));
-            let pace = if to == shard.last_cut() { self.take_pace() } else { None };
-            return Some(SealStep::Upload { range, runs, checkpoint: checkpoint.clone(), pace });
+        let unsealed = shard.unsealed();
+        let unrecorded = unsealed.range(unsealed.partition_point(|it| it.to.index <= recorded)..);
+        if let Some(oldest) = unrecorded.clone().next().filter(|range| range.from == recorded)
+            && let Some(Uploaded { seal, record_at }) = self.uploaded.get_mut(&oldest.to.index)
+            && now >= *record_at
+        {
+            *record_at = now + RETRY_AFTER;
+            return Some(SealStep::Record(seal.clone()));
         }
-        None
+
+        self.uploading.retain(|&to, _| to > recorded);
+        let mut first_few = unrecorded.take(UPLOADS_AT_ONCE).map(|range| range.to.index);
+        let next = first_few.find(|&to| !self.has_begun(to));
+        tail.hold(self.uploading.keys().copied(), next);
+        let failed = self.uploading.iter().find(|(_, upload)| now >= upload.retry_at);
+        let to = failed.map(|(&to, _)| to).or_else(|| self.next_to_begin(tail, next?))?;
+
+        let range = shard.range(to).expect("what is not recorded is not sealed");
+        let checkpoint = range.after.clone()?;
+        let upload = self.uploading.entry(to).or_insert_with(|| {
+            let contents = tail.contents_to_upload(to);
+            contents.assert_is(range);
+            Uploading {
+                runs: contents.runs(retention_class),
+                bytes: contents.memory(),
+                retry_at: now,
+            }
+        });
+        upload.retry_at = Moment::NEVER;
+        let runs = upload.runs.clone();
+        let pace = if to == shard.last_cut() { self.take_pace() } else { None };
+        Some(SealStep::Upload { range, runs, checkpoint, pace })
     }
 
     /// Only an upload's first run has one. A second is late already.
@@ -223,12 +239,27 @@ impl Sealer {
 
     /// `seal` is `None` if the upload failed.
     pub fn uploaded(&mut self, now: Moment, to: LogIndex, seal: Option<Seal>) {
-        let Some(stage) = self.stages.get_mut(&to) else { return };
-        let Stage::Uploading(runs) = stage else { return };
-        *stage = match seal {
-            Some(seal) => Stage::Uploaded { seal, record_at: now },
-            None => Stage::UploadFailed { runs: std::mem::take(runs), retry_at: now + RETRY_AFTER },
-        };
+        let Some(upload) = self.uploading.get_mut(&to) else { return };
+        upload.retry_at = now + RETRY_AFTER;
+        if let Some(seal) = seal {
+            self.uploading.remove(&to);
+            self.uploaded.insert(to, Uploaded { seal, record_at: now });
+        }
+    }
+
+    fn has_begun(&self, to: LogIndex) -> bool {
+        self.uploading.contains_key(&to) || self.uploaded.contains_key(&to)
+    }
+
+    /// The `oldest` that has not begun, if it is in memory. A later one goes only while the bucket has
+    /// nothing else to do, since it frees no room in the log.
+    fn next_to_begin(&self, tail: &Tail, oldest: LogIndex) -> Option<LogIndex> {
+        let most =
+            LEAST_UPLOAD_MEMORY.max(self.rules.size * 3 / 2).min(tail.largest_range() * 3 / 2);
+        let has_room = self.uploading.values().map(|upload| upload.bytes).sum::<u64>() <= most;
+        let may_skip = self.uploading.is_empty() && self.uploaded.len() < MOST_UPLOADED_AHEAD;
+        let ready = tail.in_memory().filter(|&to| to >= oldest && !self.has_begun(to));
+        ready.min().filter(|&to| if to == oldest { has_room } else { may_skip })
     }
 }
 
@@ -272,7 +303,7 @@ mod tests {
         sealer.pacing = Pacing::Planned(RULES.pace(256 << 20, Duration::from_secs(8)));
         assert!(sealer.take_pace().is_some());
         sealer.cut_applied(Moment::START, &shard, LogIndex(1));
-        let tail = &mut Tail::new(0);
+        let tail = &mut Tail::new(0, 0, crate::RecentEntries::default());
         let mut poll = || sealer.poll(Moment::START, &shard, tail, LogIndex(0), |_| 0);
         assert!(matches!((poll(), poll()), (Some(SealStep::Hurry), None)));
     }

@@ -319,7 +319,12 @@ impl Shard {
     }
 
     pub fn range(&self, to: LogIndex) -> Option<&Range> {
-        self.unsealed.iter().find(|range| range.to.index == to)
+        self.unsealed.get(self.unsealed.binary_search_by_key(&to, |range| range.to.index).ok()?)
+    }
+
+    /// Where the oldest unsealed range begins.
+    pub fn sealed_through(&self) -> LogIndex {
+        self.unsealed.front().map_or(self.open.from, |oldest| oldest.from)
     }
 
     pub fn unsealed_bytes(&self) -> u64 {

@@ -305,7 +305,7 @@ fn maintenance_config(settings: &Settings) -> MaintenanceConfig {
 
 fn cold_config(settings: &Settings) -> ColdConfig {
     let bytes_per_s = settings.cold.bandwidth.map(|size| size.0);
-    ColdConfig { bytes_per_s, ..ColdConfig::for_process_within(settings.cold.memory.0) }
+    ColdConfig { bytes_per_s, ..ColdConfig::for_process_within(settings.cold_memory()) }
 }
 
 fn wire_config(settings: &Settings) -> WireConfig {

@@ -78,6 +78,7 @@ pub(crate) fn open_log(
         capacity: settings.log.capacity.0,
         boot_id,
         knows: settings.newest_version(),
+        memory: settings.log_memory(),
     };
     Ok(Log::open(Arc::new(disk), config)?)
 }

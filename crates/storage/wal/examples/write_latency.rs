@@ -31,6 +31,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             capacity: 4 << 30,
             boot_id: BootId(1),
             knows: ClusterVersion::NEWEST,
+            memory: weir_wal::LogMemory::default(),
         };
         Log::open(Arc::new(disk), config).map(|(log, _)| (log, mark))
     };

@@ -10,4 +10,14 @@ pub struct LogConfig {
     pub boot_id: BootId,
     /// The newest cluster version whose disks this build can read.
     pub knows: ClusterVersion,
+    pub memory: LogMemory,
+}
+
+/// In bytes. With none of either, the log is only slower to read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogMemory {
+    /// For the shards' newest entries, which recovery hands over.
+    pub newest_entries: u64,
+    /// For knowing just where each replica's bytes lie.
+    pub segment_map: u64,
 }

@@ -43,8 +43,8 @@ mod space;
 mod volume;
 mod writer;
 
-pub use config::LogConfig;
-pub use disk::{Disk, DiskFile, DiskImage, FileDisk, MemoryDisk};
+pub use config::{LogConfig, LogMemory};
+pub use disk::{BlockRead, Disk, DiskFile, DiskImage, FileDisk, MemoryDisk};
 pub use error::LogError;
 pub use log::Log;
 pub use reader::LogReader;

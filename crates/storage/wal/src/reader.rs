@@ -1,4 +1,6 @@
 //! Reads a replica's entries back, from any thread, and checks them.
+//!
+//! Invariant: reading a log piece by piece takes each of its bytes from the disk once, and little else.
 
 use std::ops::Range;
 
@@ -7,11 +9,7 @@ use weir_types::{LogId, LogIndex};
 
 use crate::format::entry::{self, Parsed, Parser, ParserInput};
 use crate::format::live_range::{LiveRange, SparseIndexEntry};
-use crate::volume::Volume;
-
-/// A busy stream lies in small fragments among the others'. To read this much of theirs takes less
-/// time than to ask a busy disk again, which made a replica read no faster than its log grew.
-const WIDEST_GAP: u32 = 384 << 10;
+use crate::volume::{Reader, Volume};
 
 #[derive(Clone)]
 pub struct LogReader {
@@ -31,8 +29,8 @@ impl LogReader {
         Self { volume }
     }
 
-    /// Durable entries from `from` on: at least one, and then as many up to `through` as keep their
-    /// data within `max_bytes`. It stops short of damage, which the next read reports.
+    /// Durable entries from `from` on: at least one, and then about as many up to `through` as keep
+    /// their data within `max_bytes`. It stops short of damage, which the next read reports.
     pub fn read(
         &self,
         log: LogId,
@@ -41,12 +39,12 @@ impl LogReader {
         max_bytes: usize,
     ) -> Result<Vec<Entry>, ReadError> {
         let mut entries = Entries { read: Vec::new(), bytes: 0, max_bytes };
-        let mut route = self.route(log, from, through).ok_or(ReadError::Gone)?;
+        let mut route = self.route(log, from, through, max_bytes).ok_or(ReadError::Gone)?;
         while let Err(error) = self.follow(&route, from, &mut entries)
             && entries.read.is_empty()
         {
             // The log may have been truncated or overwritten under the read.
-            let now = self.route(log, from, through).ok_or(ReadError::Gone)?;
+            let now = self.route(log, from, through, max_bytes).ok_or(ReadError::Gone)?;
             if (now.live_range.stream, now.start) == (route.live_range.stream, route.start) {
                 return Err(error);
             }
@@ -69,7 +67,13 @@ impl LogReader {
 
     /// A read keeps to one stream, so that it cannot join entries from before and after an
     /// overwrite.
-    fn route(&self, log: LogId, from: LogIndex, through: LogIndex) -> Option<ReadRoute> {
+    fn route(
+        &self,
+        log: LogId,
+        from: LogIndex,
+        through: LogIndex,
+        max_bytes: usize,
+    ) -> Option<ReadRoute> {
         let segment_map = self.volume.segment_map();
         let live_range = segment_map
             .replicas
@@ -81,6 +85,13 @@ impl LogReader {
         let start = segment_map.index_entry_before(stream, from).unwrap_or(live_range.start());
         let beyond = segment_map.index_entry_after(stream, last);
         let end = beyond.map_or(live_range.offsets.end, |index_entry| index_entry.offset);
+        // The next read must begin at an index entry, so this one stops at one if it can.
+        let reach = start.offset.saturating_add(max_bytes as u64);
+        let stop = segment_map.index_entry_at(stream, reach).filter(|it| it.index > from);
+        let (last, end) = match stop.filter(|_| reach < end) {
+            Some(stop) => (LogIndex(stop.index.0 - 1), stop.offset),
+            None => (last, end),
+        };
         Some(ReadRoute { live_range, start, last, end })
     }
 
@@ -145,7 +156,7 @@ impl LogReader {
         let from = parser.fed();
         let ahead = end.checked_sub(from).filter(|&ahead| ahead > 0);
         let wanted = parser.lacks().max(ahead.unwrap_or(self.volume.index_interval()) as usize);
-        let read = self.volume.read_input(live_range.stream, from, wanted, WIDEST_GAP);
+        let read = self.volume.read_input(live_range.stream, from, wanted, Reader::Entries);
         read.inspect_err(|error| tracing::warn!(%error, "a read of the log failed")).ok()
     }
 }

@@ -10,20 +10,18 @@ use std::sync::Arc;
 use weir_types::{LogId, LogIndex};
 
 use crate::DiskFile;
-use crate::disk::LARGEST_READ;
+use crate::disk::{LARGEST_READ, SMALL_READ};
 use crate::format::frame::{Frame, HEADER, SegmentId, StreamId};
 use crate::format::live_range::SparseIndexEntry;
 use crate::format::manifest::ReplicaMetadata;
 
-/// A fragment takes about 55 bytes. Beyond this many, a stream gets about one for each MiB of the
-/// log.
+const FRAGMENT_BYTES: u64 = 55;
+/// However little memory the map is given.
 const MANY_FRAGMENTS: usize = 750_000;
 /// Reading over a gap this small is cheaper than a second read.
 const SMALL_GAP: u32 = 8 << 10;
 /// Until there are many, no fragment grows over more of its segment than this.
-const SMALL_SPAN: u32 = 256 << 10;
-/// A stream that is sparser than this is read a fragment at a time, to spare the disk.
-const MOST_READ_PER_BYTE: usize = 4;
+const SMALL_SPAN: u32 = SMALL_READ as u32;
 
 #[derive(Default)]
 pub struct SegmentMap {
@@ -34,6 +32,9 @@ pub struct SegmentMap {
     empty: BTreeSet<SegmentId>,
     streams: BTreeMap<StreamId, Stream>,
     fragment_count: usize,
+    /// Once the fragments take this much, a stream gets about one for each MiB of the log, and is read
+    /// together with all that lies between its frames.
+    pub memory: u64,
 }
 
 #[derive(Default)]
@@ -78,6 +79,12 @@ impl Fragment {
     pub fn payload(&self) -> Range<usize> {
         let start = (self.at + self.skipped) as usize + HEADER;
         start..start + self.len as usize
+    }
+
+    /// What has to be read of its segment. The places of several frames are known only from their
+    /// headers.
+    pub fn to_read(self) -> Range<usize> {
+        if self.several_frames { self.place() } else { self.payload() }
     }
 
     /// The part within `kept`, of a fragment that begins at `offset`.
@@ -177,7 +184,8 @@ impl SegmentMap {
         self.forget(frame.stream, start..end);
 
         let fragments = &mut self.streams.get_mut(&frame.stream).expect("it is live").fragments;
-        let crowded = self.fragment_count >= MANY_FRAGMENTS;
+        let crowded =
+            self.fragment_count >= MANY_FRAGMENTS.max((self.memory / FRAGMENT_BYTES) as usize);
         let absorbed = fragments.range_mut(..start).next_back().is_some_and(|(offset, before)| {
             offset + u64::from(before.len) == start && before.absorb(fragment, crowded)
         });
@@ -245,30 +253,30 @@ impl SegmentMap {
         })
     }
 
-    /// The fragment at `from`, and those that continue it less than `gap` further on in its
-    /// segment, until they hold `wanted` bytes or fill one read.
-    pub fn neighbours(&self, id: StreamId, from: u64, wanted: usize, gap: u32) -> Vec<Fragment> {
-        let mut found: Vec<Fragment> = Vec::new();
-        let mut next = from;
+    /// The fragment at `from`, and those that continue it in the same segment, until they hold
+    /// `wanted` bytes or fill one read. The last is cut short, if that lets less be read.
+    pub fn next_fragments(&self, id: StreamId, from: u64, wanted: usize) -> Vec<Fragment> {
+        let (mut found, mut next, mut to_read) = (Vec::<Fragment>::new(), from, 0);
+        let end = from + wanted.clamp(1, LARGEST_READ) as u64;
         for (offset, fragment) in self.fragments(id, from..u64::MAX) {
-            let len = (next - from) as usize;
-            let is_near = found.first().zip(found.last()).is_none_or(|(first, last)| {
-                let close_behind = last.place().end..last.place().end + gap as usize;
-                fragment.segment == last.segment
-                    && close_behind.contains(&fragment.place().start)
-                    && fragment.place().start - first.place().start <= MOST_READ_PER_BYTE * len
-                    && fragment.place().end - first.place().start <= LARGEST_READ
-            });
-            if offset != next || !is_near {
+            let is_elsewhere = found.first().is_some_and(|it| it.segment != fragment.segment);
+            if offset != next || next >= end || to_read >= LARGEST_READ || is_elsewhere {
                 break;
             }
-            found.push(fragment);
+            let most = if fragment.several_frames { u32::MAX } else { (end - next) as u32 };
+            let fragment = Fragment { len: fragment.len.min(most), ..fragment };
             next += u64::from(fragment.len);
-            if next - from >= wanted as u64 {
-                break;
-            }
+            to_read += fragment.to_read().len();
+            found.push(fragment);
         }
         found
+    }
+
+    /// The last index entry at or before an offset.
+    pub fn index_entry_at(&self, id: StreamId, offset: u64) -> Option<SparseIndexEntry> {
+        let sparse_index = &self.streams.get(&id)?.sparse_index;
+        let after = sparse_index.partition_point(|index_entry| index_entry.offset <= offset);
+        sparse_index.get(after.checked_sub(1)?).copied()
     }
 
     pub fn add_index_entry(&mut self, id: StreamId, index_entry: SparseIndexEntry) {

@@ -5,17 +5,16 @@
 //! over during a read, which then starts again.
 
 use std::io;
-use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 
-use crate::disk::{self, LARGEST_READ};
+use crate::disk;
 use crate::format::entry::ParserInput;
 use crate::format::frame::{self, Framing, SegmentId, StreamId};
 use crate::format::identity::DiskIdentity;
 use crate::segment_map::{Fragment, Segment, SegmentMap};
-use crate::{DiskFile, space};
+use crate::space;
 
 /// A handle: its clones share one segment map.
 #[derive(Clone)]
@@ -23,6 +22,18 @@ pub struct Volume {
     pub identity: DiskIdentity,
     pub block: usize,
     segment_map: Arc<Mutex<SegmentMap>>,
+}
+
+/// Whom a read is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reader {
+    /// The thread that writes. It gets one fragment, at once.
+    Writer,
+    /// It gets one fragment, behind the writes.
+    Scrubber,
+    /// A [`LogReader`](crate::LogReader). It gets many fragments, behind the writes. Each is read by
+    /// itself, since twice as much of other streams lies between them.
+    Entries,
 }
 
 impl Volume {
@@ -50,21 +61,46 @@ impl Volume {
         space::index_interval(self.segment_size())
     }
 
-    /// Some unchecked bytes of a stream, about `wanted` or fewer, and all from one fragment. `None`
-    /// if it has none at `from`.
-    pub fn read(&self, id: StreamId, from: u64, wanted: usize) -> io::Result<Option<Bytes>> {
-        self.read_across(id, from, wanted, 0)
+    /// Some unchecked bytes of a stream, about `wanted` or fewer. `None` if it has none at `from`.
+    pub fn read(
+        &self,
+        id: StreamId,
+        from: u64,
+        wanted: usize,
+        reader: Reader,
+    ) -> io::Result<Option<Bytes>> {
+        loop {
+            let segment_map = self.segment_map();
+            let mut fragments = segment_map.next_fragments(id, from, wanted);
+            let Some(&first) = fragments.first() else { return Ok(None) };
+            let Some(Segment { file: Some(file), reuses, .. }) = segment_map.segment(first.segment)
+            else {
+                return Ok(None);
+            };
+            let (file, reuses) = (file.clone(), *reuses);
+            drop(segment_map);
+            fragments.truncate(if reader == Reader::Entries { usize::MAX } else { 1 });
+            let places: Vec<_> = fragments.iter().map(|fragment| fragment.to_read()).collect();
+            let read = match reader {
+                Reader::Writer => vec![disk::read(&*file, self.block, first.to_read())?],
+                _ => disk::read_behind_writes(&*file, self.block, &places)?,
+            };
+            // If the segment was written over during the read, look the bytes up again.
+            if self.segment_map().segment(first.segment).is_some_and(|now| now.reuses == reuses) {
+                return Ok(Some(self.join(id, from, &fragments, &read)));
+            }
+        }
     }
 
-    /// Like `read_across`, but for a parser, which can go on past bytes that are missing.
+    /// Like `read`, but for a parser, which can go on past bytes that are missing.
     pub fn read_input(
         &self,
         id: StreamId,
         from: u64,
         wanted: usize,
-        gap: u32,
+        reader: Reader,
     ) -> io::Result<ParserInput> {
-        Ok(match self.read_across(id, from, wanted, gap)? {
+        Ok(match self.read(id, from, wanted, reader)? {
             Some(bytes) => ParserInput::Bytes(bytes),
             None => {
                 let next = self.segment_map().fragments(id, from..u64::MAX).next();
@@ -77,7 +113,8 @@ impl Volume {
     /// missing. Also says about how much it read for that.
     pub fn read_strictly(&self, id: StreamId, from: u64, wanted: usize) -> (ParserInput, usize) {
         let segment_map = self.segment_map();
-        let fragment = segment_map.neighbours(id, from, wanted, 0).pop();
+        let fragment = segment_map.fragments(id, from..u64::MAX).next();
+        let fragment = fragment.filter(|&(offset, _)| offset == from).map(|(_, it)| it);
         let segment = fragment.and_then(|it| segment_map.segment(it.segment));
         let file = segment.and_then(|segment| Some((segment.file.clone()?, segment.reuses)));
         drop(segment_map);
@@ -96,7 +133,7 @@ impl Volume {
                         .is_none_or(|it| it.reuses != reuses);
             }
         }
-        let input = match self.read_input(id, from, wanted, 0) {
+        let input = match self.read_input(id, from, wanted, Reader::Scrubber) {
             Ok(input) if is_framed => input,
             _ => ParserInput::Missing(fragment.map_or(1, |it| it.len.into())),
         };
@@ -108,62 +145,19 @@ impl Volume {
         (input, read + 2 * self.block)
     }
 
-    /// Like `read`, but its one read of the disk goes on across gaps that are narrower than `gap`.
-    fn read_across(
-        &self,
-        id: StreamId,
-        from: u64,
-        wanted: usize,
-        gap: u32,
-    ) -> io::Result<Option<Bytes>> {
-        loop {
-            let segment_map = self.segment_map();
-            let fragments = segment_map.neighbours(id, from, wanted, gap);
-            let Some(&first) = fragments.first() else { return Ok(None) };
-            let Some(Segment { file: Some(file), reuses, .. }) = segment_map.segment(first.segment)
-            else {
-                return Ok(None);
-            };
-            let (file, reuses) = (file.clone(), *reuses);
-            drop(segment_map);
-            let bytes = if fragments.len() == 1 && !first.several_frames {
-                let at = first.payload().start;
-                let len = wanted.clamp(1, LARGEST_READ).min(first.len as usize);
-                disk::read(&*file, self.block, at..at + len)?
-            } else {
-                self.gather(&*file, id, from, &fragments)?
-            };
-            // If the segment was written over during the read, look the bytes up again.
-            if self.segment_map().segment(first.segment).is_some_and(|now| now.reuses == reuses) {
-                return Ok(Some(bytes));
-            }
-        }
-    }
-
-    /// Reads all that lies from the first fragment to the last, and picks out the stream's bytes.
-    fn gather(
-        &self,
-        file: &dyn DiskFile,
-        id: StreamId,
-        from: u64,
-        fragments: &[Fragment],
-    ) -> io::Result<Bytes> {
-        let place = fragments[0].place().start..fragments[fragments.len() - 1].place().end;
-        let all = disk::read(file, self.block, place.clone())?;
-        let part = |of: Range<usize>| &all[of.start - place.start..of.end - place.start];
-        let mut gathered =
-            Vec::with_capacity(fragments.iter().map(|fragment| fragment.len as usize).sum());
-        for fragment in fragments {
+    /// The stream's bytes, out of what was read for each of its fragments.
+    fn join(&self, id: StreamId, from: u64, fragments: &[Fragment], read: &[Bytes]) -> Bytes {
+        let mut joined = Vec::with_capacity(fragments.iter().map(|it| it.len as usize).sum());
+        for (fragment, bytes) in fragments.iter().zip(read) {
             if fragment.several_frames {
-                let done = gathered.len();
-                gathered.resize(done + fragment.len as usize, 0);
-                let (offset, into) = (from + done as u64, &mut gathered[done..]);
-                self.copy_frames(id, offset, fragment, part(fragment.place()), into);
+                let done = joined.len();
+                joined.resize(done + fragment.len as usize, 0);
+                self.copy_frames(id, from + done as u64, fragment, bytes, &mut joined[done..]);
             } else {
-                gathered.extend_from_slice(part(fragment.payload()));
+                joined.extend_from_slice(bytes);
             }
         }
-        Ok(gathered.into())
+        joined.into()
     }
 
     /// The bytes of a frame that cannot be found stay zero, and its entries fail their checksums.

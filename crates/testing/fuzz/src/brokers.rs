@@ -118,7 +118,13 @@ impl Brokers {
 fn start(me: BrokerId, boot_id: BootId, founding: Option<Founding>) -> (Lockstep<Ticket>, Log) {
     let (disk, config) = (
         MemoryDisk::new(0),
-        LogConfig { broker: me, capacity: CAPACITY, boot_id, knows: ClusterVersion::NEWEST },
+        LogConfig {
+            broker: me,
+            capacity: CAPACITY,
+            boot_id,
+            knows: ClusterVersion::NEWEST,
+            memory: weir_wal::LogMemory::default(),
+        },
     );
     let open = || Log::open(Arc::new(disk.clone()), config).expect("the disk is perfect");
     if let Some(founding) = founding.filter(|_| me == BrokerId(0)) {
@@ -138,6 +144,7 @@ fn start(me: BrokerId, boot_id: BootId, founding: Option<Founding>) -> (Lockstep
         entry_pace: Duration::ZERO,
         fetch_pace: Duration::ZERO,
         max_producers: 100,
+        memory: weir_node::ShardMemory(1 << 20),
         scrub_rate: 0,
     };
     (Lockstep::new(Moment::START, config, recovered), log)

@@ -79,7 +79,13 @@ impl Machine {
             (world.plan.log_capacity_of(self.id), BootId(world.dice.number()));
         Log::open(
             Arc::new(self.disk.clone()),
-            LogConfig { broker: self.id, capacity, boot_id, knows: ClusterVersion::NEWEST },
+            LogConfig {
+                broker: self.id,
+                capacity,
+                boot_id,
+                knows: ClusterVersion::NEWEST,
+                memory: world.plan.log_memory(),
+            },
         )
     }
 

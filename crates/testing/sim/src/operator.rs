@@ -110,6 +110,7 @@ fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<Position
         capacity,
         boot_id: BootId(0),
         knows: ClusterVersion::NEWEST,
+        memory: weir_wal::LogMemory::default(),
     };
     let (opened, mut found) = Log::open(Arc::new(disk), config).expect("a sound disk opens");
     let Some(found) = found.remove(&log) else { return held };

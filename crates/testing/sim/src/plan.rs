@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
-use weir_node::{ExpiryRules, PlanRules, SealRules};
+use weir_node::{ExpiryRules, PlanRules, SealRules, ShardMemory};
 use weir_types::BrokerId;
+use weir_wal::LogMemory;
 
 use crate::dice::Dice;
 use crate::{Fate, Fault, Illness, Limp};
@@ -31,6 +32,8 @@ pub struct Plan {
     pub log_capacity: u64,
     /// All but broker 2 have this many times as much.
     pub larger_logs: u64,
+    /// Of each broker. The least leaves a replica room for a few small ranges.
+    pub memory: ShardMemory,
     /// A pass takes some 16 MiB of it, since the logs here are small.
     pub scrub_rate: u64,
     /// The size of each disk, in percent of its broker's `log.capacity`.
@@ -147,6 +150,7 @@ impl Plan {
             max_producers: dice.chance(0.4).then_some(128),
             more_stock_producers: 0,
             scrub_rate: dice.pick(&[0, 2 << 20, 16 << 20]),
+            memory: ShardMemory(dice.pick(&[256 << 10, 1 << 20, 1 << 30])),
         }
     }
 
@@ -216,6 +220,10 @@ impl Plan {
             self.acts.extend([Act::LoseTheCatalog(dice.pick(&Fate::ALL)), storm]);
         }
         self
+    }
+
+    pub(crate) fn log_memory(&self) -> LogMemory {
+        LogMemory { newest_entries: self.memory.for_entries(), ..LogMemory::default() }
     }
 
     pub(crate) fn disk_size_of(&self, broker: BrokerId) -> u64 {

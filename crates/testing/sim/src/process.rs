@@ -86,6 +86,7 @@ impl Process {
             info,
             boot_id: BootId(world.dice.number()),
             log_capacity,
+            memory: world.plan.memory,
             scrub_rate: world.plan.scrub_rate,
             seal: world.plan.seal,
             timing: Timing::default(),

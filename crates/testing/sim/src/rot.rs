@@ -157,6 +157,7 @@ fn inspect(world: &World, machine: &Machine, has_mark: bool) -> (Log, Logs) {
         capacity,
         boot_id: BootId(0),
         knows: ClusterVersion::NEWEST,
+        memory: weir_wal::LogMemory::default(),
     };
     Log::open(Arc::new(disk), config).expect("damage does not keep a log from opening")
 }

@@ -75,6 +75,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
 /// The first thing that a replica with no log says.
 fn replica_message() -> weir_raft::Message {
     let config = ReplicaConfig {
+        memory: weir_raft::Memory::default(),
         me: BrokerId(1),
         boot_id: BootId(9),
         timing: Timing::default(),

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use weir_catalog::BrokerInfo;
 use weir_group::ExpiryRules;
-use weir_raft::{ReplicaConfig, Timing};
+use weir_raft::{Memory, ReplicaConfig, Timing};
 use weir_shard::SealRules;
 use weir_types::{BootId, BrokerId};
 
-use crate::PlanRules;
+use crate::{PlanRules, ShardMemory};
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -17,6 +17,7 @@ pub struct NodeConfig {
     /// Also the seed of everything that the node draws at random.
     pub boot_id: BootId,
     pub log_capacity: u64,
+    pub memory: ShardMemory,
     /// How many bytes of the log are read each second in search of damage.
     pub scrub_rate: u64,
     pub seal: SealRules,
@@ -35,6 +36,12 @@ pub struct NodeConfig {
 
 impl NodeConfig {
     pub(crate) fn replica(&self, boot_id: BootId, quota: u64) -> ReplicaConfig {
-        ReplicaConfig { me: self.me, boot_id, timing: self.timing, quota }
+        ReplicaConfig {
+            me: self.me,
+            boot_id,
+            timing: self.timing,
+            quota,
+            memory: Memory::small(quota),
+        }
     }
 }

@@ -142,7 +142,7 @@ pub enum ForRevival {
 
 /// A range is named by its cut, `to`.
 pub enum ForLeader {
-    ReadBack { to: LogIndex, contents: Result<Contents, ReadBackError> },
+    ReadBack { to: LogIndex, contents: Result<Option<Contents>, ReadBackError> },
     Slab(Slab),
     Uploaded(Box<Uploaded>),
 }

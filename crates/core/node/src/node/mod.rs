@@ -85,7 +85,7 @@ impl Node {
             copy: CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog)),
             shards: BTreeMap::new(),
             own_state: OwnState::default(),
-            quotas: Quotas::new(config.log_capacity),
+            quotas: Quotas::new(config.log_capacity, config.memory),
             peer_table: PeerTable::default(),
             health: HealthMonitor::new(now, &config),
             bucket_check: BucketCheck::new(config.me, config.boot_id),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use weir_catalog::{Catalog, Outcome, Rejection, ShardInfo};
 use weir_log::{Membership, Recovered};
-use weir_raft::{Replica, ReplicaConfig, TransferReason};
+use weir_raft::{Quota, Replica, ReplicaConfig, TransferReason};
 use weir_types::{BootId, BrokerId, Incarnation, LogId, ShardId};
 
 use super::replica::ShardReplica;
@@ -172,7 +172,8 @@ impl Placement {
         self.replicas_started += 1;
         let own = u64::from(self.id.0) << 48 | self.replicas_started << 32;
         let boot_id = BootId(turn.config.boot_id.0.wrapping_add(own));
-        let mut raft = raft(turn.config.replica(boot_id, turn.grant.quota.configured));
+        let Quota { configured, memory, .. } = turn.grant.quota;
+        let mut raft = raft(ReplicaConfig { memory, ..turn.config.replica(boot_id, configured) });
         raft.limit_room(turn.grant.room(turn.out.appended_bytes));
         self.has_started_a_replica = true;
         self.replica.insert(ShardReplica::new(self.id, incarnation, raft))

@@ -144,6 +144,7 @@ impl ShardRevival {
             // The entries after the damage can be kept, once that has been downloaded.
             Step::Begin
                 if replica
+                    .filter(|it| !it.raft.damage().is_empty())
                     .is_some_and(|it| it.checkpoint_in_the_bucket(turn.catalog).is_some()) =>
             {
                 self.failure = Some(WAITS_FOR_A_CHECKPOINT.into());

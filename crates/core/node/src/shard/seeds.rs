@@ -174,6 +174,7 @@ impl Seeds {
             last: position,
             damage: Damage::default(),
             footprints: Vec::new(),
+            newest_entries: Vec::new(),
             dismissed_at: Position::default(),
             clean_stop: None,
             own_disk: OwnDisk::default(),

@@ -44,7 +44,13 @@ pub struct Broker {
 pub fn open(disk: &MemoryDisk, boot_id: BootId) -> (Log, BTreeMap<LogId, weir_log::Recovered>) {
     Log::open(
         Arc::new(disk.clone()),
-        LogConfig { broker: ME, capacity: CAPACITY, boot_id, knows: ClusterVersion::NEWEST },
+        LogConfig {
+            broker: ME,
+            capacity: CAPACITY,
+            boot_id,
+            knows: ClusterVersion::NEWEST,
+            memory: weir_wal::LogMemory::default(),
+        },
     )
     .unwrap()
 }
@@ -97,6 +103,7 @@ impl Broker {
             info: BrokerInfo { knows, ..BrokerInfo::default() },
             boot_id,
             log_capacity: CAPACITY,
+            memory: ShardMemory(64 << 20),
             seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
             timing: Timing::default(),
             tolerated_delay: Duration::from_millis(10),

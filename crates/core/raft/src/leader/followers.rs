@@ -79,10 +79,10 @@ impl Followers {
         is_quorum(raft, self.voters(raft).filter(|(_, it)| it.round >= round).count())
     }
 
-    /// How far every live follower has the log.
+    /// How far every follower has the log. A silent one counts: it is most likely being restarted, and
+    /// will want all that it has missed.
     pub fn replicated_everywhere(&self, raft: &RaftCore) -> Option<LogIndex> {
-        let live = self.0.keys().filter(|&&peer| self.is_live(raft, peer));
-        live.map(|&peer| raft.raft_rs.matched(peer)).min()
+        self.0.keys().map(|&peer| raft.raft_rs.matched(peer)).min()
     }
 }
 

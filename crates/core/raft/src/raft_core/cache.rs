@@ -2,8 +2,13 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use weir_log::Entry;
 use weir_types::LogIndex;
+
+/// An entry that came from a peer keeps its socket's whole buffer alive, with other logs' entries in
+/// it. A quiet log holds its small entries for long, and would hold many times what it counts.
+const COPIED_BELOW: usize = 8 << 10;
 
 #[derive(Default)]
 pub(crate) struct EntryCache {
@@ -27,7 +32,10 @@ impl EntryCache {
         Some(self.entries.range(self.place_of(from)?..).take_while(fits).cloned().collect())
     }
 
-    pub fn push(&mut self, entry: Entry) {
+    pub fn push(&mut self, mut entry: Entry) {
+        if entry.data.len() < COPIED_BELOW {
+            entry.data = Bytes::copy_from_slice(&entry.data);
+        }
         self.bytes += entry.footprint();
         self.entries.push_back(entry);
     }

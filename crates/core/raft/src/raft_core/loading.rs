@@ -10,6 +10,9 @@ use weir_types::{LogIndex, Moment};
 use super::{RaftCore, ReadFor, store};
 use crate::{Effect, RaftEvent, ReadId};
 
+/// The most that is applied at one go. After a restart there are hundreds of MB.
+const APPLIED_AT_ONCE: u64 = 4 << 20;
+
 impl RaftCore {
     /// The next piece of the log if it is in memory. Otherwise `Replica::read_done` will bring it.
     pub fn load(
@@ -49,7 +52,7 @@ impl RaftCore {
         let persisted = self.writes.persisted();
         let cache = &mut self.raft_rs.store_mut().cache;
         cache.shrink(self.config.idle_cache_bytes(), replicated.min(self.applied).min(persisted));
-        cache.shrink(self.config.cache_bytes(), persisted);
+        cache.shrink(self.config.memory.entries, persisted);
     }
 
     pub fn applied(&self) -> LogIndex {
@@ -62,7 +65,8 @@ impl RaftCore {
 
     /// As after a restart. If it were elected now, it could serve nobody until it had finished.
     pub fn is_applying_from_disk(&self) -> bool {
-        self.applied < self.store().commit && self.store().cache.get(self.applied.next()).is_none()
+        let is_on_disk = || self.store().cache.get(self.applied.next()).is_none();
+        self.applied < self.store().commit && (self.has_more_to_apply || is_on_disk())
     }
 
     /// Starts the state machine again from the checkpoint.
@@ -75,12 +79,19 @@ impl RaftCore {
 
     /// A committed entry is durable on a majority, so this does not wait for the local disk.
     pub fn apply_committed(&mut self) {
+        let mut bytes = 0;
+        self.has_more_to_apply = false;
         while self.applied < self.store().commit && !self.store().damage.checkpoint {
+            if bytes >= APPLIED_AT_ONCE {
+                self.has_more_to_apply = true;
+                return;
+            }
             let next = self.applied.next();
             let Some(entry) = self.store().cache.get(next).cloned() else {
                 self.load(ReadFor::StateMachine, next..=self.store().commit, u64::MAX);
                 return;
             };
+            bytes += entry.footprint();
             self.apply_if_next(entry);
         }
     }

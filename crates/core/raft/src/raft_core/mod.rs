@@ -70,6 +70,8 @@ pub(crate) struct RaftCore {
     pub clean_stop: Option<CleanStop>,
     /// A voter has spoken to this boot, and so has told it if its disk is superseded.
     pub has_met_a_voter: bool,
+    /// Committed entries wait in memory for the next poll.
+    pub has_more_to_apply: bool,
 
     boots: Boots,
     offers: Offers,
@@ -105,6 +107,7 @@ impl RaftCore {
             disks: Disks::new(config.me, OwnDisk::default(), Registry::default()),
             clean_stop: None,
             has_met_a_voter: false,
+            has_more_to_apply: false,
             boots: Boots::new(config.boot_id, config.timing.round_trip()),
             offers: Offers::default(),
             parts: None,

@@ -10,7 +10,7 @@ use crate::Quota;
 
 impl RaftCore {
     pub fn set_quota(&mut self, quota: Quota) {
-        self.config.quota = quota.configured;
+        (self.config.quota, self.config.memory) = (quota.configured, quota.memory);
         self.raft_rs.store_mut().space.quota = quota;
     }
 

@@ -63,6 +63,11 @@ impl LogStore {
 
     pub fn recover(quota: u64, recovered: Recovered) -> Self {
         let memberships = recovered.membership_entries.iter();
+        let mut cache = EntryCache::default();
+        if let Some(newest) = recovered.newest_entries.last() {
+            assert_eq!(newest.position, recovered.last, "the cache ends where the log does");
+        }
+        recovered.newest_entries.into_iter().for_each(|entry| cache.push(entry));
         Self {
             last: recovered.last,
             commit: recovered
@@ -75,7 +80,7 @@ impl LogStore {
             memberships: memberships
                 .filter_map(|entry| Some((entry.position.index, membership_in(entry)?)))
                 .collect(),
-            cache: EntryCache::default(),
+            cache,
             space: QuotaUse::new(quota, recovered.footprints),
             on_offer: None,
         }

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use weir_types::BootId;
 
 use super::*;
+use crate::Memory;
 use crate::Timing;
 use crate::message::{Nonce, RecoveryResponse, Rpc};
 
@@ -35,8 +36,13 @@ fn checkpoint(position: Position) -> Checkpoint {
 
 /// A follower with a checkpoint at 1, and then these entries, all on its disk.
 fn follower(entries: Vec<Entry>, commit: u64) -> RaftCore {
-    let config =
-        ReplicaConfig { me: ME, boot_id: BootId(7), timing: Timing::default(), quota: 1 << 20 };
+    let config = ReplicaConfig {
+        me: ME,
+        boot_id: BootId(7),
+        timing: Timing::default(),
+        quota: 1 << 20,
+        memory: Memory::small(1 << 20),
+    };
     let mut raft =
         RaftCore::new(config, LogStore::empty(config.quota), Vote::default(), Moment::START);
     raft.take_checkpoint(checkpoint(at(1, 1)));

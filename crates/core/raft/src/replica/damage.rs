@@ -58,13 +58,19 @@ impl Replica {
     }
 
     /// Whether a state that has been found elsewhere, as of this committed entry, would take the
-    /// place of something damaged: its checkpoint, or an entry up to there.
+    /// place of something damaged: its checkpoint, or an entry up to there. Or else it would spare
+    /// reading entries from the disk only to apply them.
     pub fn may_replace_checkpoint(&self, position: Position) -> bool {
         let store = self.raft.store();
         let covers_an_entry = store.damage.first_entry().is_some_and(|it| it <= position.index);
         // A leader's state machine must not be replaced under it.
         let is_free = self.as_leader().is_none() || position.index <= self.applied();
-        (store.damage.checkpoint || (covers_an_entry && is_free)) && store.holds(position)
+        let to_apply = self.applied().next()..=store.commit;
+        let skips_entries = store.damage.is_empty()
+            && self.is_applying_from_disk()
+            && to_apply.contains(&position.index);
+        (store.damage.checkpoint || ((covers_an_entry || skips_entries) && is_free))
+            && store.holds(position)
     }
 
     /// Nothing happens if a peer was quicker.

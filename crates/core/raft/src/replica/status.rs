@@ -4,7 +4,7 @@ use weir_log::Membership;
 use weir_types::{BrokerId, LogIndex, Moment, Position, Term};
 
 use super::{Replica, Role};
-use crate::{ReadRound, Trouble, Usage};
+use crate::{Memory, ReadRound, Trouble, Usage};
 
 impl Replica {
     pub fn term(&self) -> Term {
@@ -63,6 +63,15 @@ impl Replica {
 
     pub fn applied(&self) -> LogIndex {
         self.raft.applied()
+    }
+
+    /// It has much to apply, as after a restart.
+    pub fn is_applying_from_disk(&self) -> bool {
+        self.raft.is_applying_from_disk()
+    }
+
+    pub fn memory(&self) -> Memory {
+        self.raft.config.memory
     }
 
     /// The membership as of the last entry applied.

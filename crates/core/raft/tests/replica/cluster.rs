@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use weir_log::{Change, Checkpoint, Membership};
 use weir_raft::{
-    Effect, Lane, Message, ReadId, ReadRound, Replica, ReplicaConfig, Timing, WriteId,
+    Effect, Lane, Memory, Message, ReadId, ReadRound, Replica, ReplicaConfig, Timing, WriteId,
 };
 use weir_types::{BootId, BrokerId, LogIndex, Moment, Position, Term, crc32c};
 
@@ -373,7 +373,8 @@ impl Cluster {
 
     fn config(&mut self, broker: usize) -> ReplicaConfig {
         let (boot_id, quota) = (BootId(self.rng.random()), self.brokers[broker].quota);
-        ReplicaConfig { me: id(broker), boot_id, timing: Timing::default(), quota }
+        let memory = Memory::small(quota);
+        ReplicaConfig { me: id(broker), boot_id, timing: Timing::default(), quota, memory }
     }
 
     fn install(&mut self, broker: usize, mut replica: Replica) {

@@ -131,6 +131,7 @@ impl Disk {
             footprints: (self.entries.chunks(3))
                 .map(|run| (run[run.len() - 1].position.index, used(run)))
                 .collect(),
+            newest_entries: Vec::new(),
             damage: self.damage.clone(),
             checkpoint,
             dismissed_at: self.dismissed_at,

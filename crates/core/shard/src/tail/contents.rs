@@ -12,6 +12,8 @@ use crate::{AppendOutcome, Range};
 pub struct Contents {
     runs: FxHashMap<PartitionId, Run>,
     bytes: u64,
+    /// What the runs have been given for those.
+    memory: u64,
     pub(crate) stock: Stock,
 }
 
@@ -27,8 +29,17 @@ impl Contents {
     ) {
         if let AppendOutcome::Appended(appended, shift) = outcome {
             let run = self.runs.entry(id).or_default();
-            run.append(batch, appended.base, shift.epoch(term), &mut self.stock);
+            self.memory += run.append(batch, appended.base, shift.epoch(term), &mut self.stock);
             self.bytes += batch.header.size() as u64;
+        }
+    }
+
+    /// Drops the partition's run if this batch would not continue it, as after a hole or a move.
+    pub(crate) fn start_over_at_a_gap(&mut self, id: PartitionId, outcome: AppendOutcome) {
+        if let AppendOutcome::Appended(appended, _) = outcome
+            && self.run(id).is_some_and(|run| run.end() != appended.base)
+        {
+            self.runs.remove(&id);
         }
     }
 
@@ -51,8 +62,8 @@ impl Contents {
         }
     }
 
-    pub(crate) fn bytes(&self) -> u64 {
-        self.bytes
+    pub(crate) fn memory(&self) -> u64 {
+        self.memory
     }
 
     /// A finished range, as the tier uploads it. The records are shared, not copied.

@@ -1,15 +1,19 @@
-//! The records that a leader has in memory: the open range, the one that is next to be sealed, and a
-//! few that were lately cut or read back from the log.
+//! The records that a leader has in memory: the open range, and as many closed ones as its budget allows.
 //!
 //! Invariant (I9): an offset that exists is served, sent to the bucket or waited for. It is never
 //! skipped, and never called out of range.
 
+mod closed;
 pub(crate) mod contents;
 pub(crate) mod read_back;
+pub(crate) mod recent;
 mod run;
 pub(crate) mod stock;
+#[cfg(test)]
+mod tests;
+mod wanted;
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,51 +21,42 @@ use weir_types::{
     BatchView, Limit, LogIndex, Moment, Offset, PartitionId, Stripped, Term, Timestamp,
 };
 
+use self::closed::{ClosedRanges, Need};
 use self::run::{Run, Scraps};
-use crate::{AppendOutcome, Contents, ReadBack, Records, Shard, Slab, SlabOrder};
+use self::wanted::Wanted;
+use crate::{AppendOutcome, Contents, ReadBack, RecentEntries, Records, Shard, Slab, SlabOrder};
 
-/// A closed range is dropped once nobody has read it for this long. Until then, consumers that
-/// were a little behind at the cut need not go to the disk or the bucket.
-const IDLE_STAY: Duration = Duration::from_secs(1);
-/// Readers of a long backlog take turns. Each range stays for long enough to have been worth it,
-/// and no longer: small ranges come many to a second.
-const STAY_PER_MIB: Duration = Duration::from_millis(1);
-/// Long enough for whoever asked for the range to look again.
-const LEAST_STAY: Duration = Duration::from_millis(15);
+/// The open one, two that are being uploaded, the next to be, and one for readers.
+const RANGES_IN_A_BUDGET: u64 = 5;
+/// In multiples of `seal.size`. Holding more would save little, whatever the budget.
+const MOST_HELD: u64 = 12;
+/// Ample for consumers to find a new leader.
+const INHERITANCE_LASTS: Duration = Duration::from_secs(10);
 const READ_BACK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 pub struct Tail {
+    /// The most memory that all its records may take.
+    pub budget: u64,
+    seal_size: u64,
     open: Contents,
-    /// In order of arrival.
-    closed: VecDeque<Closed>,
-    /// No range is read back for a reader while closed ones that could be dropped take this much.
-    budget: u64,
-    /// The ranges to read back, by their cuts.
-    wanted: VecDeque<LogIndex>,
-    /// The range that the sealer last asked for.
-    to_upload: Option<LogIndex>,
+    closed: ClosedRanges,
+    inherited: Inherited,
+    wanted: Wanted,
     /// `NEVER` while a range is being read back.
     read_back_at: Moment,
+    /// What that range will take.
+    reserved: u64,
+    /// Tells a read-back that this tail is still there.
+    alive: Arc<()>,
     scraps: Scraps,
 }
 
-struct Closed {
-    to: LogIndex,
-    contents: Contents,
-    arrived: Moment,
-    last_read: Moment,
-}
-
-impl Closed {
-    /// Its upload holds the same buffers for seconds. Dropping it would free nothing, and its next
-    /// reader would wait for a second copy from the log.
-    fn is_next_to_seal(&self, shard: &Shard) -> bool {
-        shard.unsealed().front().is_some_and(|oldest| oldest.to.index == self.to)
-    }
-
-    fn has_had_its_turn(&self, now: Moment) -> bool {
-        now - self.arrived >= LEAST_STAY + STAY_PER_MIB * (self.contents.bytes() >> 20) as u32
-    }
+/// The last records of earlier leaders. They are no whole range, so they only serve readers.
+enum Inherited {
+    Packed(RecentEntries),
+    Unpacking,
+    Ready { contents: Contents, until: Moment },
+    Gone,
 }
 
 /// The range is being read back from the log. Ask again when it has arrived.
@@ -69,9 +64,35 @@ impl Closed {
 pub struct Loading;
 
 impl Tail {
-    pub fn new(budget: u64) -> Self {
-        let (open, closed, wanted, to_upload, scraps) = Default::default();
-        Self { open, closed, budget, wanted, to_upload, read_back_at: Moment::START, scraps }
+    pub fn new(budget: u64, seal_size: u64, recent: RecentEntries) -> Self {
+        let inherited = if recent.is_empty() { Inherited::Gone } else { Inherited::Packed(recent) };
+        let (open, closed, wanted, reserved, alive, scraps) = Default::default();
+        let read_back_at = Moment::START;
+        Self {
+            budget,
+            seal_size,
+            open,
+            closed,
+            inherited,
+            wanted,
+            read_back_at,
+            reserved,
+            alive,
+            scraps,
+        }
+    }
+
+    /// The most memory that one range should take.
+    pub fn largest_range(&self) -> u64 {
+        self.budget / RANGES_IN_A_BUDGET
+    }
+
+    pub fn is_open_range_full(&self) -> bool {
+        self.open.memory() >= self.largest_range().max(1)
+    }
+
+    pub fn memory(&self) -> u64 {
+        self.closed.memory() + self.memory_beside_closed()
     }
 
     #[inline]
@@ -85,39 +106,37 @@ impl Tail {
         self.open.keep(partition, batch, outcome, term);
     }
 
-    pub fn cut(&mut self, now: Moment, shard: &Shard, to: LogIndex) {
-        self.make_room(shard, |_| true);
+    pub fn cut(&mut self, now: Moment, to: LogIndex) {
         let mut contents = std::mem::take(&mut self.open).finish();
         self.open.stock = std::mem::take(&mut contents.stock);
-        self.closed.push_back(Closed { to, contents, arrived: now, last_read: now });
+        self.closed.add(now, to, contents, true);
     }
 
     /// An order, if a [`Slab`] should be made now and given to `add_slab`.
     pub fn order_slab(&mut self) -> Option<SlabOrder> {
-        let closed: u64 = self.closed.iter().map(|range| range.contents.bytes()).sum();
         // Slabs would be most of a small tail's memory, and it soon stops growing anyway.
-        self.open.stock.order((self.open.bytes() + closed).min(self.budget / 8))
+        let most = self.largest_range().min(self.seal_size) / 16;
+        self.open.stock.order((self.open.memory() + self.closed.memory()).min(most))
     }
 
     pub fn add_slab(&mut self, slab: Slab) {
         self.open.stock.deliver(slab);
     }
 
-    /// Drops what nobody reads, and names the next range to read back, if there is room for one.
+    /// Keeps within the budget, and names the next range to read back.
     pub fn poll(&mut self, now: Moment, shard: &Shard) -> Option<ReadBack> {
-        self.closed
-            .retain(|range| now - range.last_read < IDLE_STAY || range.is_next_to_seal(shard));
+        if matches!(self.inherited, Inherited::Ready { until, .. } if now >= until) {
+            self.inherited = Inherited::Gone;
+        }
+        self.closed.drop_sealed(now, shard.sealed_through());
+        let room = self.budget.saturating_sub(self.memory_beside_closed());
+        let room = room.min(self.seal_size.saturating_mul(MOST_HELD));
+        self.closed.shrink_to(now, room, Need::Other);
         if now < self.read_back_at {
             return None;
         }
-        self.wanted.retain(|&to| shard.range(to).is_some());
-        let range = shard.range(*self.wanted.front()?)?;
-        let read_back = ReadBack::of(range)?;
-        let has_room = self.make_room(shard, |range| range.has_had_its_turn(now));
-        // The sealer has a bound of its own, and an upload shares the range's buffers.
-        if !has_room && self.to_upload != Some(range.to.index) {
-            return None;
-        }
+        let read_back =
+            self.unpack_inherited().or_else(|| self.next_read_back(now, shard, room))?;
         self.read_back_at = Moment::NEVER;
         Some(read_back)
     }
@@ -125,32 +144,38 @@ impl Tail {
     /// `contents` is `None` if the log could not be read. Whoever still wants it will ask again.
     pub fn read_back(&mut self, now: Moment, to: LogIndex, contents: Option<Contents>) {
         self.read_back_at = if contents.is_some() { now } else { now + READ_BACK_AGAIN_AFTER };
-        self.wanted.retain(|&wanted| wanted != to);
-        let closed = |contents| Closed { to, contents, arrived: now, last_read: now };
-        self.closed.extend(contents.map(closed));
-    }
-
-    /// For the sealer, who goes first. Otherwise the more readers a backlog had, the slower it
-    /// would drain.
-    pub fn contents_to_upload(&mut self, now: Moment, to: LogIndex) -> Result<&Contents, Loading> {
-        if !self.closed.iter().any(|range| range.to == to) && self.wanted.front() != Some(&to) {
-            self.wanted.retain(|&wanted| wanted != to);
-            self.wanted.push_front(to);
+        self.reserved = 0;
+        if let Inherited::Unpacking = self.inherited {
+            let ready = |contents| Inherited::Ready { contents, until: now + INHERITANCE_LASTS };
+            self.inherited = contents.map_or(Inherited::Gone, ready);
+        } else if let Some(contents) = contents {
+            self.closed.add(now, to, contents, self.wanted.has_reader(to));
+        } else {
+            self.wanted.retain(now, |wanted| wanted != to);
         }
-        self.to_upload = Some(to);
-        self.contents(now, to)
     }
 
-    /// The records of the closed range that ends at `to`.
-    fn contents(&mut self, now: Moment, to: LogIndex) -> Result<&Contents, Loading> {
-        let Some(range) = self.closed.iter_mut().find(|range| range.to == to) else {
-            if !self.wanted.contains(&to) {
-                self.wanted.push_back(to);
-            }
-            return Err(Loading);
-        };
-        range.last_read = now;
-        Ok(&range.contents)
+    /// Keeps the ranges that the sealer is uploading, and gets the `next` ready.
+    pub(crate) fn hold(
+        &mut self,
+        uploading: impl Iterator<Item = LogIndex>,
+        next: Option<LogIndex>,
+    ) {
+        self.closed.held.clear();
+        self.closed.held.extend(uploading.chain(next));
+        self.wanted.by_sealer = next;
+    }
+
+    /// The closed ranges that are in memory, in no order.
+    pub(crate) fn in_memory(&self) -> impl Iterator<Item = LogIndex> {
+        self.closed.iter().map(|range| range.to)
+    }
+
+    /// The range must be in memory.
+    pub(crate) fn contents_to_upload(&mut self, to: LogIndex) -> &Contents {
+        let range = self.closed.get_mut(to).expect("only a range in memory is uploaded");
+        range.is_uploaded = true;
+        &range.contents
     }
 
     /// About how many bytes wait for a reader at `offset`, which must exist. Whoever is behind the
@@ -246,6 +271,9 @@ impl Tail {
         if holds(&self.open) {
             return Ok(self.open.run(partition));
         }
+        if self.inherited().is_some_and(holds) {
+            return Ok(self.inherited().and_then(|contents| contents.run(partition)));
+        }
         let in_memory = self.closed.iter().find(|range| holds(&range.contents)).map(|r| r.to);
         let in_log = || shard.spans(partition).find(|(_, s)| (s.base..s.end).contains(&offset))?.0;
         match in_memory.or_else(in_log) {
@@ -266,17 +294,43 @@ impl Tail {
         })
     }
 
-    /// Drops ranges in order of arrival until the rest fit the budget. False if one may not go yet.
-    fn make_room(&mut self, shard: &Shard, may_go: impl Fn(&Closed) -> bool) -> bool {
-        loop {
-            let mut counted =
-                self.closed.iter().enumerate().filter(|(_, range)| !range.is_next_to_seal(shard));
-            let bytes: u64 = counted.clone().map(|(_, range)| range.contents.bytes()).sum();
-            match counted.next().filter(|_| bytes > self.budget) {
-                Some((place, range)) if may_go(range) => self.closed.remove(place),
-                Some(_) => return false,
-                None => return true,
-            };
+    /// The records of the closed range that ends at `to`.
+    fn contents(&mut self, now: Moment, to: LogIndex) -> Result<&Contents, Loading> {
+        let Some(range) = self.closed.get_mut(to) else {
+            self.wanted.add_reader(now, to);
+            return Err(Loading);
+        };
+        range.last_read = Some(now);
+        Ok(&range.contents)
+    }
+
+    fn inherited(&self) -> Option<&Contents> {
+        match &self.inherited {
+            Inherited::Ready { contents, .. } => Some(contents),
+            _ => None,
         }
+    }
+
+    fn memory_beside_closed(&self) -> u64 {
+        self.open.memory() + self.reserved + self.inherited().map_or(0, Contents::memory)
+    }
+
+    fn unpack_inherited(&mut self) -> Option<ReadBack> {
+        let Inherited::Packed(recent) = &mut self.inherited else { return None };
+        let read_back = ReadBack::of_recent(std::mem::take(recent), &self.alive);
+        self.inherited = Inherited::Unpacking;
+        Some(read_back)
+    }
+
+    /// The closed ranges may take `room`.
+    fn next_read_back(&mut self, now: Moment, shard: &Shard, room: u64) -> Option<ReadBack> {
+        let Self { wanted, closed, .. } = self;
+        wanted.retain(now, |to| shard.range(to).is_some() && closed.get(to).is_none());
+        let size = |to| shard.range(to).map_or(0, |range| range.record_bytes);
+        let to = wanted
+            .take_turn(|to| closed.shrink_to(now, room.saturating_sub(size(to)), Need::Reader))?;
+        let read_back = ReadBack::of(shard.range(to)?, &self.alive)?;
+        self.reserved = size(to);
+        Some(read_back)
     }
 }

@@ -32,6 +32,7 @@ pub(crate) struct Run {
 }
 
 impl Run {
+    /// Returns how much memory it took from the stock.
     #[inline]
     pub fn append(
         &mut self,
@@ -39,25 +40,27 @@ impl Run {
         base: Offset,
         epoch: LeaderEpoch,
         stock: &mut Stock,
-    ) {
+    ) -> u64 {
         assert!(
             base >= self.offsets.end,
             "offsets only rise (P3): {base} after {:?}",
             self.offsets
         );
-        let size = batch.header.size();
+        let (size, mut taken) = (batch.header.size(), 0);
         if self.growing.capacity() - self.growing.len() < size {
             self.finish_chunk();
             self.offsets.start = self.full.first().map_or(base, |chunk| chunk.base);
             let wanted = (self.full_bytes / 2).clamp(*CHUNK_SIZES.start(), *CHUNK_SIZES.end());
             // A multiple of this batch's size wastes least if the next ones are like it.
-            self.growing = stock.take((wanted / size).max(1) * size);
+            taken = (wanted / size).max(1) * size;
+            self.growing = stock.take(taken);
         }
         let at = self.growing.len();
         batch.write(&mut self.growing, base, epoch);
         self.offsets.end = base + batch.header.record_count.into();
         self.rows.push((self.offsets.end, at));
         self.newest = self.newest.max(Some(batch.header.max_timestamp));
+        taken as u64
     }
 
     pub fn finish_chunk(&mut self) {

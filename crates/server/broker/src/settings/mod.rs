@@ -1,5 +1,6 @@
 //! Everything that an operator can set, with its default.
 
+mod memory;
 mod overrides;
 mod reference;
 mod security;
@@ -28,6 +29,9 @@ pub struct Settings {
     pub id: u16,
     /// Where the log is kept.
     pub data_dir: PathBuf,
+    /// The most memory for records, entries and cold reads. Much of it is used only behind a backlog.
+    /// By default 8GiB, or twice `cold.memory` if that is more.
+    pub memory: Option<ByteSize>,
     /// Replicas of a shard are spread over racks.
     pub rack: Option<String>,
     /// The peer address of any other broker, or of several.
@@ -81,18 +85,19 @@ pub struct LogSettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Seal {
-    /// A range is cut at this size, or sooner if the replica's quota is small.
+    /// A range is cut at this size, or sooner if the replica's share of the log or of `memory` is small.
     pub size: ByteSize,
     /// A range is cut at this age.
     #[serde(with = "humantime_serde")]
     pub interval: Duration,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Cold {
-    /// All the memory of cold reads, cache included. Below 128MB the process may grow by up to 35 MB more.
-    pub memory: ByteSize,
+    /// The part of `memory` that is for cold reads, cache included. By default an eighth. Below 128MB
+    /// the process may grow by up to 35 MB more.
+    pub memory: Option<ByteSize>,
     /// The most that cold reads may download in a second.
     pub bandwidth: Option<ByteSize>,
 }
@@ -187,12 +192,6 @@ impl Default for Seal {
     }
 }
 
-impl Default for Cold {
-    fn default() -> Self {
-        Self { memory: ByteSize::gib(1), bandwidth: None }
-    }
-}
-
 impl Default for RepairSettings {
     fn default() -> Self {
         Self { after: PlanRules::default().repair_after }
@@ -251,7 +250,6 @@ impl Settings {
         ensure!(self.log.capacity >= ByteSize::mib(16), "set log.capacity to 16MiB or more");
         ensure!(self.seal.size >= ByteSize::kib(64), "set seal.size to 64KiB or more");
         ensure!(self.seal.size <= ByteSize::gib(2), "set seal.size to 2GiB or less");
-        ensure!(self.cold.memory >= ByteSize::mib(16), "set cold.memory to 16MiB or more");
         ensure!(self.topics.partitions > 0, "set topics.partitions to 1 or more");
         ensure!(
             (1..=64).contains(&self.tuning.client_threads),
@@ -265,6 +263,7 @@ impl Settings {
             self.groups.retention.is_none_or(|retention| retention >= Duration::from_secs(1)),
             "set groups.retention to 1s or more, or leave it out"
         );
+        self.check_memory()?;
         self.check_security()?;
         self.info().map(drop)
     }
@@ -280,6 +279,7 @@ impl Settings {
             info: self.info()?,
             boot_id,
             log_capacity: self.log.capacity.0,
+            memory: self.shard_memory(),
             scrub_rate: self.log.scrub_rate.0,
             seal: SealRules { size: self.seal.size.0, interval: self.seal.interval },
             timing: Timing::default(),

@@ -14,6 +14,7 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 use weir_types::{BrokerId, crc32c};
 
+use super::read_queue::{QueuedFile, ReadQueue};
 use crate::{Disk, DiskFile, LogError};
 
 /// Many disks that offer 512-byte sectors rewrite 4 KiB to change one, and a power cut could then
@@ -29,6 +30,7 @@ pub struct FileDisk {
     /// Tells its mark from that of a broker with the same id and path in another container.
     cluster: String,
     mark: OnceLock<Option<File>>,
+    reads: Arc<ReadQueue>,
 }
 
 #[derive(Clone)]
@@ -67,8 +69,8 @@ impl FileDisk {
         }
         let mark_dir = mark_dir.unwrap_or(Path::new("/dev/shm")).to_owned();
         let folder = DataDir { path, directory: directory.into() };
-        let (foreseen, cluster, mark) = Default::default();
-        Ok(Self { folder, location, foreseen, mark_dir, cluster, mark })
+        let (foreseen, cluster, mark, reads) = Default::default();
+        Ok(Self { folder, location, foreseen, mark_dir, cluster, mark, reads })
     }
 
     /// `cluster` is any text that no other cluster on this machine has.
@@ -97,6 +99,10 @@ impl FileDisk {
                 .ok()
         };
         self.mark.get_or_init(open).as_ref()
+    }
+
+    fn opened(&self, file: File) -> Arc<dyn DiskFile> {
+        Arc::new(QueuedFile { file, queue: self.reads.clone() })
     }
 
     /// Waits for the foreseen file, if there is one.
@@ -189,11 +195,11 @@ impl Disk for FileDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(self.folder.open_file(name, false)?))
+        Ok(self.opened(self.folder.open_file(name, false)?))
     }
 
     fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(match self.take_foreseen() {
+        Ok(self.opened(match self.take_foreseen() {
             Some((foreseen, its_size, file)) if foreseen == name && its_size == size => file,
             _ => self.folder.allocate(name, size)?,
         }))

@@ -2,6 +2,7 @@
 
 mod file;
 mod memory;
+mod read_queue;
 
 use std::io;
 use std::ops::Range;
@@ -44,12 +45,53 @@ pub trait DiskFile: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Whatever lies past the end of the file reads as zeros.
     fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// For reads that must not hold up a write. Each is of [`SMALL_READ`] at most.
+    fn read_behind_writes(&self, reads: Vec<BlockRead>) -> io::Result<()> {
+        reads.into_iter().try_for_each(|BlockRead { at, buffer }| self.read_at(at, buffer))
+    }
     /// The bytes are durable on return.
     fn write_at(&self, at: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes durable whatever an earlier process left half written.
     fn sync(&self) -> io::Result<()>;
     /// Has the next reads come from the disk itself, if they do not anyway.
     fn forget_cached(&self) {}
+}
+
+/// Some whole blocks of a file, and where they are to go.
+pub struct BlockRead<'a> {
+    pub at: u64,
+    pub buffer: &'a mut [u8],
+}
+
+/// Like [`read`] for each of the ranges, but it gives way to writes.
+pub fn read_behind_writes(
+    file: &dyn DiskFile,
+    block: usize,
+    ranges: &[Range<usize>],
+) -> io::Result<Vec<Bytes>> {
+    let blocks =
+        |range: &Range<usize>| range.start / block * block..range.end.next_multiple_of(block);
+    let len = ranges.iter().map(|range| blocks(range).len()).sum::<usize>();
+    let mut memory = vec![0; len + block];
+    let aligned = memory.as_ptr().align_offset(block);
+    let (mut free, mut reads) = (&mut memory[aligned..], Vec::new());
+    for blocks in ranges.iter().map(blocks) {
+        let parts =
+            free.split_off_mut(..blocks.len()).expect("just counted").chunks_mut(SMALL_READ);
+        let places = (blocks.start as u64..).step_by(SMALL_READ);
+        reads.extend(places.zip(parts).map(|(at, buffer)| BlockRead { at, buffer }));
+    }
+    match file.read_behind_writes(reads) {
+        Err(error) if is_bad_sector(&error) => {
+            return ranges.iter().map(|range| read(file, block, range.clone())).collect();
+        }
+        outcome => outcome?,
+    }
+    let mut memory = Bytes::from(memory).slice(aligned..);
+    let wanted = |range: &Range<usize>| {
+        memory.split_to(blocks(range).len()).slice(range.start % block..).split_to(range.len())
+    };
+    Ok(ranges.iter().map(wanted).collect())
 }
 
 /// Reads any range of a file, by way of the whole blocks that cover it. A block that the disk
@@ -112,3 +154,4 @@ pub fn is_bad_sector(error: &io::Error) -> bool {
 }
 
 pub const LARGEST_READ: usize = 1 << 20;
+pub const SMALL_READ: usize = 64 << 10;

@@ -10,6 +10,7 @@ use std::ops::Range;
 use crate::LogError;
 use crate::format::frame::{SegmentId, StreamId};
 use crate::segment_map::Segment;
+use crate::volume::Reader;
 use crate::writer::SegmentWriter;
 
 /// In segments. With less than this free, an append waits while room is made.
@@ -161,7 +162,7 @@ impl Evacuation {
                 left.remove();
                 continue;
             };
-            let read = writer.volume.read(stream, offset, STEP_BYTES);
+            let read = writer.volume.read(stream, offset, STEP_BYTES, Reader::Writer);
             let bytes = read.map_err(|source| writer.io_error("read a segment", source))?;
             let bytes = bytes.expect("only this thread changes the segment map");
             left.get_mut().start = offset + bytes.len() as u64;

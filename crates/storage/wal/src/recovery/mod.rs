@@ -39,6 +39,7 @@ pub struct Recovery {
 pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError> {
     let unreadable = |source| LogError::io("read the log", disk.location(), source);
     let volume = Volume::new(DiskIdentity::establish(disk, config)?, disk.block_size());
+    volume.segment_map().memory = config.memory.segment_map;
     let full_size = open_segments(disk, config.broker, &volume)?;
     let written = WrittenSegment::all(&volume).map_err(unreadable)?;
     let (newest, broken) = scan::newest(disk, &volume, &written)?;
@@ -73,7 +74,8 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
         newest.manifest.replicas.values_mut().for_each(|metadata| metadata.complete = false);
     }
 
-    let mut surveys = survey(&volume, &written, &newest).map_err(unreadable)?;
+    let mut surveys =
+        survey(&volume, &written, &newest, config.memory.newest_entries).map_err(unreadable)?;
     let version = newest.manifest.cluster_version;
     newest.manifest.replicas.retain(|&log, metadata| {
         let Some(found) = describe(log, metadata, version, &mut surveys) else {
@@ -171,18 +173,23 @@ fn survey(
     volume: &Volume,
     written: &[WrittenSegment],
     newest: &NewestWrite,
+    memory: u64,
 ) -> io::Result<Surveys> {
-    let mut surveys = Surveys::new();
-    for metadata in newest.manifest.replicas.values() {
-        let first = metadata.base.index.next();
-        let log = metadata
-            .live_ranges
-            .iter()
-            .map(|live_range| Survey::of_entries(volume, live_range, first));
-        let all = metadata.checkpoint.iter().map(|it| Survey::of_checkpoint(volume, it)).chain(log);
-        for (live_range, survey) in metadata.all_live_ranges().zip(all) {
+    let (mut surveys, replicas) = (Surveys::new(), &newest.manifest.replicas);
+    let shards = replicas.keys().filter(|&&log| log != LogId::Catalog).count() as u64;
+    for (&log, metadata) in replicas {
+        for live_range in metadata.all_live_ranges() {
             volume.segment_map().add_stream(live_range.stream, live_range.offsets.clone());
+        }
+        if let Some(checkpoint) = &metadata.checkpoint {
+            surveys.insert(checkpoint.stream, Survey::of_checkpoint(volume, checkpoint));
+        }
+        let mut to_keep = if log == LogId::Catalog { 0 } else { memory / shards };
+        for live_range in metadata.live_ranges.iter().rev() {
+            let survey =
+                Survey::of_entries(volume, live_range, metadata.base.index.next(), to_keep);
             surveys.insert(live_range.stream, survey);
+            to_keep = to_keep.saturating_sub(live_range.bytes());
         }
     }
     let mut doubtful = Vec::new();
@@ -220,20 +227,22 @@ fn describe(
     let live_range = metadata.checkpoint.as_ref()?;
     // An empty state, such as a tombstone's, cannot be lost.
     let empty = (live_range.offsets.end == entry::HEADER as u64).then(Bytes::new);
-    let state = surveys.remove(&live_range.stream)?.data.or(empty);
+    let state = surveys.remove(&live_range.stream)?.kept.pop().map(|entry| entry.data).or(empty);
     let mut damage = Damage { checkpoint: state.is_none(), entries: Vec::new() };
     let membership = decode(&metadata.outline.first_membership).ok()?;
     let checkpoint =
         Checkpoint { position: metadata.base, membership, state: state.unwrap_or_default() };
 
-    let mut footprints = Vec::new();
+    let (mut footprints, mut newest_entries) = (Vec::new(), Vec::new());
     for survey in
         metadata.live_ranges.iter().filter_map(|live_range| surveys.remove(&live_range.stream))
     {
         survey.damage.entries.iter().for_each(|run| damage.add(*run.start(), *run.end()));
         footprints.extend(survey.footprints);
+        newest_entries.extend(survey.kept);
     }
     if !damage.is_empty() {
+        newest_entries.clear();
         let (entries, first) = (damage.entry_count(), damage.first_entry().map(|it| it.0));
         tracing::warn!(%log, checkpoint = damage.checkpoint, entries, first, "the log is damaged");
     }
@@ -253,6 +262,7 @@ fn describe(
         last,
         damage,
         footprints,
+        newest_entries,
         dismissed_at,
         clean_stop: metadata.clean_stop,
         own_disk: metadata.own_disk,

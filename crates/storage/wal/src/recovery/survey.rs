@@ -10,7 +10,7 @@ use crate::disk::LARGEST_READ;
 use crate::format::entry::{self, Parsed, Parser, ParserInput};
 use crate::format::frame::Frame;
 use crate::format::live_range::{LiveRange, SparseIndexEntry};
-use crate::volume::Volume;
+use crate::volume::{Reader, Volume};
 
 pub struct Survey {
     live_range: LiveRange,
@@ -22,13 +22,19 @@ pub struct Survey {
     last_indexed: u64,
     pub damage: Damage,
     pub footprints: Vec<(LogIndex, u64)>,
-    /// Only a checkpoint's entry is kept.
-    keeps_data: bool,
-    pub data: Option<Bytes>,
+    /// The entries from this offset on are kept.
+    keeps_from: u64,
+    pub kept: Vec<Entry>,
 }
 
 impl Survey {
-    pub fn of_entries(volume: &Volume, live_range: &LiveRange, from: LogIndex) -> Self {
+    /// It keeps the entries that lie in the last `to_keep` bytes.
+    pub fn of_entries(
+        volume: &Volume,
+        live_range: &LiveRange,
+        from: LogIndex,
+        to_keep: u64,
+    ) -> Self {
         Self {
             live_range: live_range.clone(),
             from,
@@ -37,13 +43,13 @@ impl Survey {
             last_indexed: live_range.offsets.start,
             damage: Damage::default(),
             footprints: Vec::new(),
-            keeps_data: false,
-            data: None,
+            keeps_from: live_range.offsets.end.saturating_sub(to_keep),
+            kept: Vec::new(),
         }
     }
 
     pub fn of_checkpoint(volume: &Volume, live_range: &LiveRange) -> Self {
-        Self { keeps_data: true, ..Self::of_entries(volume, live_range, live_range.first) }
+        Self::of_entries(volume, live_range, live_range.first, u64::MAX)
     }
 
     /// Frames mostly come in the order of their stream, and then nothing has to be read twice.
@@ -89,7 +95,7 @@ impl Survey {
                         self.live_range.stream,
                         from,
                         LARGEST_READ,
-                        0,
+                        Reader::Writer,
                     )?);
                 }
             }
@@ -115,8 +121,8 @@ impl Survey {
             }
             _ => self.footprints.push((index, bytes)),
         }
-        if self.keeps_data {
-            self.data = Some(entry.data);
+        if offset >= self.keeps_from {
+            self.kept.push(entry);
         }
     }
 }

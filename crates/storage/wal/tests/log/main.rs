@@ -34,6 +34,7 @@ fn config(capacity: u64) -> LogConfig {
         capacity,
         boot_id: BootId(BOOTS.fetch_add(1, Ordering::Relaxed)),
         knows: ClusterVersion::NEWEST,
+        memory: weir_wal::LogMemory::default(),
     }
 }
 

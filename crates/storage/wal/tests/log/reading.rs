@@ -196,3 +196,29 @@ fn entries_that_are_dropped_under_a_read_are_gone_or_replaced_and_not_damaged() 
         }
     }
 }
+
+/// Three replicas share each write, with entries of about the size that a busy broker has.
+#[test]
+fn a_replica_is_read_back_without_the_bytes_of_those_that_it_shares_the_disk_with() {
+    const ENTRIES: u64 = 300;
+    let disk = MemoryDisk::new(0);
+    let (mut log, _) = Log::open(Arc::new(disk.clone()), config(2 << 30)).unwrap();
+    let ids = [1, 2, 3].map(|shard| LogId::Shard(ShardId(shard), Incarnation(0)));
+    log.write(&ids.map(|id| (id, Change::Reset(checkpoint(0, 10))))).unwrap();
+    for index in 1..=ENTRIES {
+        let size = 25_000 + index as usize * 7919 % 20_000;
+        log.write(&ids.map(|id| (id, Change::Append(entries(id, 1, index..=index, size)))))
+            .unwrap();
+    }
+    // As for a follower that is behind, and for a range.
+    for piece in [256 << 10, 4 << 20] {
+        let (before, mut read) = (disk.bytes_read(), Vec::new());
+        while read.len() < ENTRIES as usize {
+            let from = LogIndex(read.len() as u64 + 1);
+            read.extend(log.reader().read(ids[1], from, LogIndex(ENTRIES), piece).unwrap());
+        }
+        let needed: usize = read.iter().map(|entry| entry.data.len()).sum();
+        let ratio = (disk.bytes_read() - before) as f64 / needed as f64;
+        assert!(ratio < 1.05, "{ratio} bytes were read for each, in pieces of {piece}");
+    }
+}

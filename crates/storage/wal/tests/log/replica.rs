@@ -110,21 +110,6 @@ fn an_append_that_leaves_a_gap_is_refused() {
 }
 
 #[test]
-fn entries_that_lie_among_another_replicas_are_read_many_at_a_time() {
-    let disk = MemoryDisk::new(0);
-    let (mut log, _) = Log::open(Arc::new(disk.clone()), config(256 << 20)).unwrap();
-    seed(&mut log);
-    for index in 1..=100 {
-        append(&mut log, A, 1, index..=index, 10_000);
-        append(&mut log, B, 1, index..=index, 20_000);
-    }
-    let before = disk.reads();
-    let read = log.reader().read(A, LogIndex(1), LogIndex(100), 2 << 20).unwrap();
-    assert_eq!(read, entries(A, 1, 1..=100, 10_000));
-    assert!(disk.reads() - before <= 5, "{} reads", disk.reads() - before);
-}
-
-#[test]
 fn terms_and_memberships_leave_the_log_with_their_entries_and_no_sooner() {
     let mut written = Vec::from_iter((1..=8).flat_map(|it| entries(A, it / 2 + 1, it..=it, 20)));
     written.iter_mut().for_each(|entry| entry.kind = EntryKind::Membership);

@@ -14,6 +14,7 @@ const CONFIG: LogConfig = LogConfig {
     capacity: 512 << 10,
     boot_id: BootId(9),
     knows: ClusterVersion::NEWEST,
+    memory: weir_wal::LogMemory { newest_entries: 4096, segment_map: 0 },
 };
 const SEGMENT: &str = "segment-00000";
 const BLOCK: usize = 512;

@@ -66,12 +66,13 @@ impl ShardLeader {
         incarnation: Incarnation,
         term: Term,
         shard: &Shard,
+        tail: Tail,
     ) -> Self {
         let now = turn.now;
         Self {
             term,
             since: now,
-            tail: Tail::new(turn.config.seal.size / 2),
+            tail,
             read_index: ReadIndexQueue::new(),
             reads: Reads::new(turn.config.fetch_pace),
             mover: Mover::new(now, id, term, shard),
@@ -104,7 +105,7 @@ impl ShardLeader {
     pub fn applied(&mut self, now: Moment, shard: &Shard, applied: Applied) {
         match applied {
             Applied::Cut(to) => {
-                self.tail.cut(now, shard, to);
+                self.tail.cut(now, to);
                 self.sealing.sealer.cut_applied(now, shard, to);
             }
             Applied::Group(outcome) => self.coordination.applied(now, shard, outcome),
@@ -119,13 +120,16 @@ impl ShardLeader {
 
     pub fn finished(&mut self, now: Moment, finished: ForLeader) {
         match finished {
-            ForLeader::ReadBack { to, contents } => self.tail.read_back(now, to, contents.ok()),
+            ForLeader::ReadBack { to, contents } => {
+                self.tail.read_back(now, to, contents.ok().flatten())
+            }
             ForLeader::Slab(slab) => self.tail.add_slab(slab),
             ForLeader::Uploaded(uploaded) => self.sealing.uploaded(now, *uploaded),
         }
     }
 
     pub fn poll(&mut self, turn: &mut Turn, shard: &Shard, replica: &mut Replica) {
+        self.tail.budget = replica.memory().applied;
         self.admit_confirmed_readers(turn, shard, replica);
         self.mover.poll(turn, shard, replica, &mut self.reads);
         self.gauge.poll(turn.now, shard);
@@ -142,6 +146,9 @@ impl ShardLeader {
             && !self.assignment_proposer.is_giving_back();
         self.coordination.poll(turn, is_assigned, shard, replica);
         self.eviction.poll(turn.config, shard, replica);
+        if self.tail.is_open_range_full() {
+            self.sealing.sealer.cut_soon();
+        }
         self.sealing.cut_if_due(
             turn.now,
             self.assignment_proposer.withheld_bytes().is_some(),

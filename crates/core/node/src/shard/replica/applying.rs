@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use weir_log::{Entry, EntryKind};
-use weir_shard::{AppendOutcome, Applied, Shard};
+use weir_shard::{AppendOutcome, Applied, Shard, Tail};
 use weir_types::{PartitionId, Position, Term};
 
 use super::ShardReplica;
@@ -55,6 +55,8 @@ impl ShardReplica {
             if let Some(leader) = &mut self.leader {
                 leader.tail.keep(partition, batch, outcome, position.term);
                 leader.reads.wake_watchers(partition);
+            } else {
+                self.recent.note(outcome);
             }
             if is_own {
                 let slot = slots.next().expect("an entry has one reply slot for each batch");
@@ -67,6 +69,7 @@ impl ShardReplica {
         // A deleted topic's name is held back until the catalog's leader hears of this.
         self.has_news |= self.leader.is_some() && self.shard.topic_count() < topics;
 
+        self.recent.push(entry, turn.config.seal.size, self.raft.memory().applied);
         self.keep_checkpoints(turn, &applied);
         let opens_a_term = entry.kind == EntryKind::Command && entry.data.is_empty();
         if let Some(leader) = &mut self.leader {
@@ -114,13 +117,10 @@ impl ShardReplica {
         tracing::info!(log = %self.log(), %term, "has applied its log, and serves clients");
         turn.out.metrics.elections += 1;
         self.proposal_queue.forget_refusals();
-        let leader = self.leader.insert(ShardLeader::new(
-            turn,
-            self.id,
-            self.incarnation,
-            term,
-            &self.shard,
-        ));
+        let recent = std::mem::take(&mut self.recent);
+        let tail = Tail::new(self.raft.memory().applied, turn.config.seal.size, recent);
+        let leader = ShardLeader::new(turn, self.id, self.incarnation, term, &self.shard, tail);
+        let leader = self.leader.insert(leader);
         leader.coordination.follow_quota(&self.raft);
         self.has_news = true;
     }

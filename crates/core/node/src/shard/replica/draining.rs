@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use weir_shard::{Applied, Tail};
+use weir_shard::{Applied, RecentEntries, Shard, Tail};
 use weir_types::{Moment, Term};
 
 use super::ShardReplica;
@@ -66,7 +66,11 @@ impl ShardReplica {
             Draining::NeededSince(since) if turn.now - *since < WAIT_FOR_A_LEADER => {}
             Draining::NeededSince(_) => {
                 tracing::warn!(%log, "the log waits for room, so this replica seals what it holds");
-                self.draining = Draining::UnderWay(Box::new(Drain::new(turn, shard)));
+                self.draining = Draining::UnderWay(Box::new(Drain::new(
+                    turn,
+                    shard,
+                    self.raft.memory().applied,
+                )));
             }
             Draining::UnderWay(drain) => {
                 let Drain { term, tail, sealing } = &mut **drain;
@@ -80,14 +84,14 @@ impl ShardReplica {
 }
 
 impl Drain {
-    fn new(turn: &Turn, shard: &weir_shard::Shard) -> Self {
+    fn new(turn: &Turn, shard: &Shard, memory: u64) -> Self {
         // An object's key has 32 bits for the term. Several replicas may drain at once, and one
         // many times, so 31 of them are drawn from this boot and moment.
         let seed = turn.config.boot_id.0 ^ (turn.now - Moment::START).as_nanos() as u64;
         let term = Term(1 << 31 | u64::from(weir_types::crc32c(&seed.to_le_bytes()) >> 1));
         Self {
             term,
-            tail: Tail::new(turn.config.seal.size / 2),
+            tail: Tail::new(memory, turn.config.seal.size, RecentEntries::default()),
             sealing: Sealing::new(turn, term, shard),
         }
     }
@@ -98,7 +102,7 @@ impl Draining {
         match (self, finished) {
             (Self::UnderWay(drain), _) if drain.term != term => {}
             (Self::UnderWay(drain), ForLeader::ReadBack { to, contents }) => {
-                drain.tail.read_back(now, to, contents.ok());
+                drain.tail.read_back(now, to, contents.ok().flatten());
             }
             (Self::UnderWay(drain), ForLeader::Uploaded(uploaded)) => {
                 drain.sealing.uploaded(now, *uploaded);

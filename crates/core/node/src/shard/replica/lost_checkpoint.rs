@@ -1,6 +1,9 @@
 //! Takes a shard's checkpoint from the bucket, in place of a damaged one, or of damaged entries that
 //! are sealed. The replica asks its peers meanwhile, but theirs may be damaged or gone.
 //!
+//! A replica that applies its log from the disk takes it too, and so skips what has been sealed. The disk
+//! may give entries back more slowly than they come, and it would then never catch up.
+//!
 //! Invariant (I6): it takes only a checkpoint that is sealed, at an entry that the replica is
 //! sure to hold. So the log drops nothing that an assignment would not have it drop.
 
@@ -33,8 +36,9 @@ pub struct Source {
 }
 
 impl ShardReplica {
-    pub(super) fn download_checkpoint_if_damaged(&mut self, turn: &mut Turn) {
-        if self.raft.damage().is_empty() || turn.now < self.download.due {
+    pub(super) fn download_checkpoint_if_it_helps(&mut self, turn: &mut Turn) {
+        let is_well = self.raft.damage().is_empty() && !self.raft.is_applying_from_disk();
+        if is_well || turn.now < self.download.due {
             return;
         }
         self.download.due = turn.now + TRY_AGAIN_AFTER;
@@ -53,7 +57,7 @@ impl ShardReplica {
         turn.out.transfer(BucketJob::DownloadCheckpoint { log: self.log(), checkpoint, source });
     }
 
-    /// The newest, if it would mend some damage. The first seed of all has no object.
+    /// The newest, if it would mend some damage or spare some reading. The first seed of all has no object.
     pub fn checkpoint_in_the_bucket(
         &self,
         catalog: &Catalog,

@@ -14,7 +14,7 @@ use std::time::Duration;
 use weir_group::GroupRequest;
 use weir_log::{Damage, ReadError};
 use weir_raft::{DamagedPart, Replica, Trouble};
-use weir_shard::{ProposalQueue, Shard};
+use weir_shard::{ProposalQueue, RecentEntries, Shard};
 use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
 
 use self::draining::Draining;
@@ -38,6 +38,7 @@ pub(crate) struct ShardReplica {
     /// Something changed that the other brokers should hear of at once.
     pub has_news: bool,
     shard: Shard,
+    recent: RecentEntries,
     leader: Option<ShardLeader>,
     draining: Draining,
     proposal_queue: ProposalQueue<ReplySlot>,
@@ -61,6 +62,7 @@ impl ShardReplica {
             has_news: false,
             // A stand-in: the replica hands over its checkpoint before its first entry.
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
+            recent: RecentEntries::default(),
             leader: None,
             draining: Draining::NotNeeded,
             proposal_queue: ProposalQueue::default(),
@@ -138,7 +140,7 @@ impl ShardReplica {
 
     /// Applies twice, because polling the replica is also what sends the entries just proposed.
     pub fn poll(&mut self, turn: &mut Turn) {
-        self.download_checkpoint_if_damaged(turn);
+        self.download_checkpoint_if_it_helps(turn);
         self.apply_committed(turn);
         self.step_down_if_outdated(turn);
         self.drop_sealed_ranges(turn);

@@ -48,6 +48,7 @@ fn checkpoint(position: Position) -> Checkpoint {
 /// known to be committed.
 fn disk(voters: &[u16]) -> Recovered {
     Recovered {
+        newest_entries: Vec::new(),
         cluster_version: ClusterVersion::NEWEST,
         standing: Standing::Current,
         vote: Vote { term: Term(2), voted_for: None },
@@ -98,7 +99,8 @@ fn acknowledgement(term: u64, through: u64) -> Rpc {
 }
 
 fn config() -> ReplicaConfig {
-    ReplicaConfig { me: BrokerId(0), boot_id: BootId(7), timing: Timing::default(), quota: 1 << 20 }
+    let (quota, memory) = (1 << 20, crate::Memory::small(1 << 20));
+    ReplicaConfig { me: BrokerId(0), boot_id: BootId(7), timing: Timing::default(), quota, memory }
 }
 
 /// Broker 0's replica, with its disk and all that it has done.

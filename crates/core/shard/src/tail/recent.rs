@@ -1,0 +1,73 @@
+//! The entries that a follower has applied last, with what became of their batches.
+//!
+//! Consumers are nearly always a few milliseconds behind. If this replica is elected, it serves them from
+//! these. Otherwise they would wait for a whole range to be read back, since only a checkpoint says which
+//! offsets the batches after it got.
+//!
+//! Invariant (I9): a run that is made of them has no gap, whatever entries are missing here.
+
+use std::collections::VecDeque;
+
+use weir_log::Entry;
+use weir_types::format::Undecodable;
+
+use super::RANGES_IN_A_BUDGET;
+use crate::command::{self, Decoded};
+use crate::packing::Unpacker;
+use crate::{AppendOutcome, Contents};
+
+#[derive(Debug, Default)]
+pub struct RecentEntries {
+    entries: VecDeque<(Entry, Vec<AppendOutcome>)>,
+    bytes: u64,
+    /// Of the entry that is being applied.
+    outcomes: Vec<AppendOutcome>,
+}
+
+impl RecentEntries {
+    #[inline]
+    pub fn note(&mut self, outcome: AppendOutcome) {
+        self.outcomes.push(outcome);
+    }
+
+    /// Call once the outcome of each of its batches has been noted. It keeps an eighth of a
+    /// range, which on a busy shard is most of a second.
+    pub fn push(&mut self, entry: &Entry, seal_size: u64, tail_budget: u64) {
+        if self.outcomes.is_empty() {
+            return;
+        }
+        let applied = (entry.clone(), self.outcomes.clone());
+        self.outcomes.clear();
+        self.bytes += weight(&applied);
+        self.entries.push_back(applied);
+        while self.bytes > seal_size.min(tail_budget / RANGES_IN_A_BUDGET) / 8
+            && let Some(oldest) = self.entries.pop_front()
+        {
+            self.bytes -= weight(&oldest);
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub(super) fn into_contents(self) -> Result<Contents, Undecodable> {
+        let mut contents = Contents::default();
+        for (entry, outcomes) in self.entries {
+            let Decoded::Batches(body) = command::decode(&entry.data)? else {
+                unreachable!("only batches have outcomes")
+            };
+            let mut unpacker = Unpacker::new(body)?;
+            for outcome in outcomes {
+                let (partition, batch) = unpacker.next().ok_or(Undecodable::Malformed)?;
+                contents.start_over_at_a_gap(partition, outcome);
+                contents.keep(partition, &batch, outcome, entry.position.term);
+            }
+        }
+        Ok(contents.finish())
+    }
+}
+
+fn weight((entry, outcomes): &(Entry, Vec<AppendOutcome>)) -> u64 {
+    entry.footprint() + size_of_val(&outcomes[..]) as u64
+}

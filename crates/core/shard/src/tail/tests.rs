@@ -1,0 +1,246 @@
+//! A leader's tail and sealer behind a backlog, with a disk and a bucket of limited speed. Time is in
+//! ticks, and in each the log grows by one entry.
+
+use std::collections::VecDeque;
+
+use weir_catalog::{PartitionAssignment, ShardAssignment};
+use weir_index::{Attempt, Kind, ObjectKey, ObjectRef, Place, RangeName, Seal, Table};
+use weir_log::{Entry, EntryKind};
+use weir_types::format::Undecodable;
+use weir_types::{BatchBuilder, CatalogVersion, Position, TopicId, batches};
+
+use super::*;
+use crate::command::BATCHES;
+use crate::packing::Packer;
+use crate::{Applied, Range, SealRules, SealStep, Sealer, ShardCommand};
+
+const SCANS: PartitionId = PartitionId::new(TopicId(0), 0);
+const TICK: Duration = Duration::from_millis(100);
+const BUDGET: u64 = 2 << 20;
+/// About as many entries as make a range.
+const RANGE: u64 = 40;
+
+struct Leader {
+    now: Moment,
+    log: Vec<Entry>,
+    shard: Shard,
+    tail: Tail,
+    sealer: Sealer,
+    /// Each with when it ends.
+    reading: Option<(Moment, ReadBack)>,
+    uploads: VecDeque<(Moment, Range)>,
+    /// How many entries the disk gives back in a tick, and the bucket takes.
+    disk_speed: f64,
+    bucket_speed: f64,
+    entries_read: u64,
+}
+
+impl Leader {
+    fn new(disk_speed: f64) -> Self {
+        let shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
+        let rules = SealRules { size: 1 << 30, interval: Duration::from_secs(3600) };
+        let mut leader = Self {
+            now: Moment::START,
+            log: Vec::new(),
+            tail: Tail::new(BUDGET, u64::MAX, RecentEntries::default()),
+            sealer: Sealer::new(Moment::START, rules, &shard),
+            shard,
+            reading: None,
+            uploads: VecDeque::new(),
+            disk_speed,
+            bucket_speed: 0.0,
+            entries_read: 0,
+        };
+        leader.apply(assignment(1, Offset(0)));
+        leader
+    }
+
+    fn apply(&mut self, data: Bytes) {
+        let entry = entry(self.log.len() as u64 + 1, data);
+        let keep = |id, batch: &Stripped, outcome| self.tail.keep(id, batch, outcome, Term(1));
+        if let Applied::Cut(to) = self.shard.apply(&entry, keep).unwrap() {
+            self.shard.checkpoint_encoded(to, &self.shard.copy_ledger().encode());
+            self.tail.cut(self.now, to);
+            self.sealer.cut_applied(self.now, &self.shard, to);
+        }
+        self.log.push(entry);
+    }
+
+    fn run(&mut self, ticks: u64) {
+        for _ in 0..ticks {
+            self.now = self.now + TICK;
+            self.apply(one_record());
+            if self.tail.is_open_range_full() {
+                self.apply(ShardCommand::Cut { age: Duration::ZERO }.encode());
+            }
+            self.seal();
+            self.read_back();
+            assert!(self.tail.memory() < BUDGET * 5 / 4, "it takes {} bytes", self.tail.memory());
+        }
+    }
+
+    /// The bucket takes one range at a time. While it is down, an upload hangs.
+    fn seal(&mut self) {
+        let now = self.now;
+        if let Some((began, range)) = self.uploads.front()
+            && (now - *began).div_duration_f64(TICK) * self.bucket_speed >= RANGE as f64
+        {
+            self.sealer.uploaded(now, range.to.index, Some(seal_of(range)));
+            self.uploads.pop_front();
+            self.uploads.iter_mut().for_each(|(began, _)| *began = now);
+        }
+        loop {
+            let recorded = self.shard.sealed_through();
+            match self.sealer.poll(now, &self.shard, &mut self.tail, recorded, |_| 0) {
+                Some(SealStep::Upload { range, .. }) => {
+                    self.uploads.push_back((now, range.clone()))
+                }
+                Some(SealStep::Record(seal)) => {
+                    self.shard.release(seal.range.to);
+                    self.sealer.sealed(seal.range.to);
+                }
+                Some(SealStep::Hurry) => {}
+                None => return,
+            }
+        }
+    }
+
+    fn read_back(&mut self) {
+        if let Some((_, range)) = self.reading.take_if(|(ends, _)| self.now >= *ends) {
+            let (to, read) = (range.to, |index: LogIndex| {
+                self.entries_read += 1;
+                Ok::<_, Undecodable>(vec![self.log[index.0 as usize - 1].clone()])
+            });
+            let contents = range.run(read).unwrap();
+            self.tail.read_back(self.now, to, contents);
+        }
+        if let Some(range) = self.tail.poll(self.now, &self.shard) {
+            self.reading = Some((self.now + TICK.mul_f64(RANGE as f64 / self.disk_speed), range));
+        }
+    }
+
+    /// In entries.
+    fn backlog(&self) -> u64 {
+        self.log.len() as u64 - self.shard.sealed_through().0
+    }
+
+    fn is_served(&mut self, offset: u64) -> bool {
+        self.tail.read(self.now, &self.shard, SCANS, Offset(offset), EVERYTHING).is_ok()
+    }
+}
+
+const EVERYTHING: Limit = Limit { bytes: usize::MAX, at_least_one: true };
+
+fn entry(index: u64, data: Bytes) -> Entry {
+    let position = Position { term: Term(1), index: LogIndex(index) };
+    Entry { position, kind: EntryKind::Command, data }
+}
+
+fn assignment(version: u64, floor: Offset) -> Bytes {
+    let (start, placement_epoch) = Default::default();
+    let partitions = vec![PartitionAssignment { id: SCANS, start, floor, placement_epoch }];
+    let version = CatalogVersion(version);
+    ShardCommand::Adopt(ShardAssignment {
+        version,
+        writable: true,
+        partitions,
+        ..Default::default()
+    })
+    .encode()
+}
+
+fn one_record() -> Bytes {
+    let mut packer = Packer::new(BATCHES, 0);
+    packer.push(SCANS, &BatchBuilder::default().record(Timestamp(1), &[0; 10_000]).build());
+    packer.finish().into()
+}
+
+fn seal_of(range: &Range) -> Seal {
+    let (cluster, generation, shard, incarnation) = Default::default();
+    let (from, to) = (range.from, range.to.index);
+    let range = RangeName { cluster, generation, shard, incarnation, from, to };
+    let key = ObjectKey { range, attempt: Attempt(1), kind: Kind::Checkpoint };
+    let checkpoint = ObjectRef { key, contents: Place { position: 0, length: 0, checksum: 0 } };
+    let table = Table::new(Vec::new(), Vec::new()).unwrap().into();
+    Seal { range, last_term: Term(1), checkpoint, cut_at: None, table }
+}
+
+#[test]
+fn an_outage_that_fits_in_memory_costs_no_read_of_the_log() {
+    let mut leader = Leader::new(1.0);
+    leader.run(4 * RANGE);
+    leader.bucket_speed = 10.0;
+    leader.run(4 * RANGE);
+    assert!(leader.backlog() < 2 * RANGE);
+    assert_eq!(leader.entries_read, 0);
+}
+
+#[test]
+fn a_backlog_drains_on_a_disk_that_gives_it_back_more_slowly_than_the_log_grows() {
+    let mut leader = Leader::new(0.5);
+    leader.run(20 * RANGE);
+    let backlog = leader.backlog();
+    leader.bucket_speed = 10.0;
+    leader.run(2 * backlog);
+    assert!(leader.backlog() < 2 * RANGE, "{} entries are left", leader.backlog());
+    assert!(leader.entries_read < backlog, "{} entries were read", leader.entries_read);
+}
+
+#[test]
+fn all_of_a_slow_bucket_goes_to_the_ranges_that_free_the_log() {
+    let mut leader = Leader::new(2.0);
+    leader.run(20 * RANGE);
+    leader.bucket_speed = 0.5;
+    leader.run(20 * RANGE);
+    assert!(leader.shard.sealed_through().0 >= 9 * RANGE);
+}
+
+#[test]
+fn a_reader_in_the_backlog_neither_waits_for_it_to_drain_nor_stops_it() {
+    let mut leader = Leader::new(2.0);
+    leader.run(30 * RANGE);
+    leader.bucket_speed = 10.0;
+    for range in [20, 25, 15, 22, 17] {
+        let ticks = (0..).take_while(|_| {
+            !leader.is_served(range * RANGE) && {
+                leader.run(1);
+                true
+            }
+        });
+        assert!(ticks.count() as u64 <= RANGE + 1, "it waited for more than two ranges");
+    }
+    assert!(leader.shard.sealed_through().0 >= 6 * RANGE);
+}
+
+#[test]
+fn a_read_back_ends_when_its_leader_does() {
+    let mut leader = Leader::new(0.001);
+    leader.run(10 * RANGE);
+    assert!(!leader.is_served(5 * RANGE));
+    leader.run(1);
+    let (_, range) = leader.reading.take().unwrap();
+    drop(leader);
+    assert!(range.run(|_| Err(Undecodable::Malformed)).is_ok_and(|it| it.is_none()));
+}
+
+#[test]
+fn a_new_leader_serves_the_last_records_without_the_log_and_steps_over_no_hole() {
+    let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
+    let (mut recent, record) = (RecentEntries::default(), one_record);
+    let cut = ShardCommand::Cut { age: Duration::ZERO }.encode();
+    let before = [assignment(1, Offset(0)), record(), cut, assignment(2, Offset(100))];
+    for (index, data) in (1..).zip(before.into_iter().chain([record(), record(), Bytes::new()])) {
+        let entry = entry(index, data);
+        shard.apply(&entry, |_, _, outcome| recent.note(outcome)).unwrap();
+        recent.push(&entry, u64::MAX, BUDGET);
+    }
+
+    let (now, mut tail) = (Moment::START, Tail::new(BUDGET, u64::MAX, recent));
+    let unpacking = tail.poll(now, &shard).unwrap();
+    tail.read_back(now, unpacking.to, unpacking.run(|_| Err(Undecodable::Malformed)).unwrap());
+    let mut read = |offset| tail.read(now, &shard, SCANS, Offset(offset), EVERYTHING);
+    let Ok(Records::Tail(slices)) = read(100) else { panic!("it is not in memory") };
+    let bases = slices.iter().flat_map(|slice| batches(slice)).map(|batch| batch.base_offset().0);
+    assert!(bases.eq([100, 101]));
+    assert_eq!(read(0), Err(Loading));
+}

@@ -1,0 +1,47 @@
+//! How the setting `memory` is divided.
+//!
+//! | share | for |
+//! |---|---|
+//! | an eighth, or `cold.memory` | cold reads |
+//! | a sixteenth | the log's segment map |
+//! | a sixteenth | what has bounds of its own: connections, queues, ledgers and the catalog |
+//! | the rest | the shards' entries and tails |
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use weir_node::ShardMemory;
+use weir_wal::LogMemory;
+
+use crate::Settings;
+
+const DEFAULT: ByteSize = ByteSize::gib(8);
+
+impl Settings {
+    fn memory(&self) -> u64 {
+        let for_cold = self.cold.memory.map_or(0, |size| size.0.saturating_mul(2));
+        self.memory.map_or(DEFAULT.0.max(for_cold), |size| size.0)
+    }
+
+    pub(crate) fn cold_memory(&self) -> u64 {
+        self.cold.memory.map_or(self.memory() / 8, |size| size.0)
+    }
+
+    pub(crate) fn log_memory(&self) -> LogMemory {
+        let newest_entries = self.shard_memory().for_entries();
+        LogMemory { newest_entries, segment_map: self.memory() / 16 }
+    }
+
+    pub(super) fn shard_memory(&self) -> ShardMemory {
+        ShardMemory(self.memory() - self.memory() / 8 - self.cold_memory())
+    }
+
+    pub(super) fn check_memory(&self) -> Result<()> {
+        ensure!(self.memory() >= ByteSize::mib(128).0, "set memory to 128MiB or more");
+        ensure!(self.cold_memory() >= ByteSize::mib(16).0, "set cold.memory to 16MiB or more");
+        ensure!(
+            self.cold_memory() <= self.memory() / 2,
+            "cold.memory comes out of memory, so set memory to twice as much or more"
+        );
+        Ok(())
+    }
+}
