@@ -137,5 +137,9 @@ fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<Position
             shard.apply(&entry, keep).expect("a sound entry applies");
         }
     }
+    // A log that ends before the seal has only what is sealed, or what a later leader replaced. A
+    // retry of such a batch may have been given the same offset, in entries that are lost.
+    let is_overtaken = sealed.is_some_and(|sealed| sealed.index > found.last.index);
+    held.retain(|it| it.is_committed || !is_overtaken);
     held
 }

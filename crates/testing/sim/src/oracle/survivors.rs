@@ -10,7 +10,7 @@ pub struct Held {
     pub(super) id: BatchId,
     pub(super) base: Offset,
     /// The survivor knows that, so the batch must stay at its offset. If not, it may go past the hole.
-    pub(super) is_committed: bool,
+    pub is_committed: bool,
 }
 
 impl Held {
