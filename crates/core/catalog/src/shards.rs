@@ -49,7 +49,7 @@ impl Catalog {
     /// Places every shard of a cluster that has just been founded or restored.
     pub(crate) fn place_first_shards(&mut self) {
         let (shards, replicas) = (self.progress.len(), self.founding.replicas.into());
-        let placed = placement::place(&self.brokers, [], shards, replicas);
+        let placed = placement::place(&self.brokers, [], 0..shards, replicas, self.cluster_version);
         for (id, replicas) in (0..=u16::MAX).zip(placed) {
             self.start_incarnation(ShardId(id), replicas);
         }
@@ -70,8 +70,8 @@ impl Catalog {
             return Err(Rejection::TooManyShards);
         }
         let held = self.shards.values().flat_map(|info| info.replicas.iter().copied());
-        let (added, replicas) = (usize::from(total) - first, self.founding.replicas.into());
-        let placed = placement::place(&candidates, held, added, replicas);
+        let (added, replicas) = (first..total.into(), self.founding.replicas.into());
+        let placed = placement::place(&candidates, held, added, replicas, self.cluster_version);
 
         // Like a revived shard, a new one is not seeded before the archive knows of it.
         // Its epochs start no lower than the others': it may get a partition that a restore lost.

@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_catalog::{Catalog, Command, Outcome, Rejection};
-use weir_types::{BrokerId, Incarnation};
+use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection};
+use weir_types::{BrokerId, ClusterVersion, Incarnation};
 
 use crate::commands::{SHARD, create, founding, register};
 
@@ -43,6 +43,48 @@ fn replicas_and_leaders_are_even_and_no_rack_holds_two_replicas_of_a_shard() {
             }
         }
     }
+}
+
+/// The followers of the shards that the broker leads, once for each shard.
+fn heirs(catalog: &Catalog, broker: u16) -> Vec<BrokerId> {
+    let led = catalog.shards().values().filter(|it| it.replicas[0] == BrokerId(broker));
+    led.flat_map(|it| it.replicas[1..].to_vec()).collect()
+}
+
+/// The pairs of brokers whose loss together stops a shard.
+fn fatal_pairs(catalog: &Catalog) -> usize {
+    let shards = catalog.shards().values().map(|it| &it.replicas);
+    let pairs = shards.flat_map(|it| it.iter().flat_map(move |a| it.iter().map(move |b| (a, b))));
+    pairs.filter(|(a, b)| a < b).collect::<BTreeSet<_>>().len()
+}
+
+#[test]
+fn no_survivor_can_inherit_two_of_a_lost_brokers_three_shards() {
+    for (brokers, racks) in [(9, 1), (9, 3), (15, 3), (90, 3)] {
+        let mut grown = placed(brokers, racks, brokers);
+        let among = grown.brokers().keys().copied().collect();
+        grown.apply(Command::AddShards { total: brokers * 3, among }).unwrap();
+        for catalog in [placed(brokers, racks, brokers * 3), grown] {
+            for broker in 0..brokers {
+                assert_eq!(BTreeSet::from_iter(heirs(&catalog, broker)).len(), 6);
+            }
+        }
+    }
+}
+
+#[test]
+fn placement_is_no_wider_than_the_shards_can_make_use_of() {
+    let pairs = [9, 18, 27, 90].map(|shards| fatal_pairs(&placed(9, 3, shards)));
+    assert_eq!(pairs, [9, 18, 27, 27]);
+    assert_eq!(fatal_pairs(&placed(90, 3, 900)), 270);
+}
+
+#[test]
+fn cluster_version_1_keeps_to_its_closed_triples() {
+    let version = ClusterVersion::FIRST;
+    let mut catalog = Catalog::found(Founding { version, ..founding(1, 9, 27) });
+    (0..9).for_each(|broker| drop(catalog.apply(register(broker, None))));
+    assert_eq!(fatal_pairs(&catalog), 9);
 }
 
 #[test]
