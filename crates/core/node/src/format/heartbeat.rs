@@ -100,12 +100,13 @@ impl Format for Traffic {
     type Proto = proto::Traffic;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { rate, busiest } = self;
+        let Self { rate, busiest, ack_wait } = self;
         proto::Traffic {
             bytes_per_second: *rate,
             busiest_topics: busiest.iter().map(|(id, _)| id.topic.to_proto()).collect(),
             busiest_indexes: busiest.iter().map(|(id, _)| id.index).collect(),
             busiest_bytes_per_second: busiest.iter().map(|&(_, rate)| rate).collect(),
+            ack_wait_ms: ack_wait.as_millis() as u64,
         }
     }
 
@@ -117,7 +118,12 @@ impl Format for Traffic {
         }
         let row = |((topic, index), rate)| Ok((PartitionId::new(live(topic)?, index), rate));
         let busiest = topics.into_iter().zip(indexes).zip(rates).map(row);
-        Ok(Self { rate: proto.bytes_per_second, busiest: busiest.collect::<Decoded<_>>()? })
+        let ack_wait = std::time::Duration::from_millis(proto.ack_wait_ms);
+        Ok(Self {
+            rate: proto.bytes_per_second,
+            busiest: busiest.collect::<Decoded<_>>()?,
+            ack_wait,
+        })
     }
 }
 

@@ -66,7 +66,11 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         unsealed_bytes: 5000,
         unsealed_ms: 1200,
         fullness: 0.25,
-        traffic: Some(Traffic { rate: 9000, busiest: vec![(PARTITION, 8000)] }),
+        traffic: Some(Traffic {
+            rate: 9000,
+            busiest: vec![(PARTITION, 8000)],
+            ack_wait: std::time::Duration::from_millis(12),
+        }),
     };
     let (leading, awaited) = ([(LOG, report)].into(), vec![(LOG, BrokerId(2))]);
     BrokerHeartbeat { broker, incarnation: Incarnation(1), leading, awaited }

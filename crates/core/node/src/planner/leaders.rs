@@ -10,15 +10,27 @@ use weir_types::{BrokerId, ShardId};
 
 use crate::View;
 
-/// One chain, if any makes the counts more even.
-pub(super) fn even_out(view: &View, fit: &BTreeSet<BrokerId>) -> Vec<Command> {
+/// One chain, if any that is allowed makes the counts more even.
+pub(super) fn even_out(
+    view: &View,
+    fit: &BTreeSet<BrokerId>,
+    is_allowed: impl Fn(&[Command]) -> bool,
+) -> Vec<Command> {
     let mut leads: BTreeMap<_, Vec<ShardId>> = fit.iter().map(|&it| (it, Vec::new())).collect();
     for (&shard, info) in view.catalog.shards() {
         leads.entry(info.replicas[0]).and_modify(|shards| shards.push(shard));
     }
     let fewest = leads.values().map(Vec::len).min().unwrap_or(0);
     let mut givers = leads.keys().filter(|giver| leads[giver].len() > fewest + 1);
-    givers.find_map(|&giver| chain_from(view, &leads, giver)).unwrap_or_default()
+    givers.find_map(|&giver| chain_from(view, &leads, giver, &is_allowed)).unwrap_or_default()
+}
+
+/// Makes one of the shard's replicas its preferred leader.
+pub(super) fn prefer(view: &View, shard: ShardId, leader: BrokerId) -> Command {
+    let mut replicas = view.replicas(shard).to_vec();
+    let place = replicas.iter().position(|&it| it == leader).expect("it is one of the replicas");
+    replicas.swap(0, place);
+    Command::Place { shard, replicas }
 }
 
 /// The shortest chain to a broker that leads at least two fewer than `giver`.
@@ -26,20 +38,19 @@ fn chain_from(
     view: &View,
     leads: &BTreeMap<BrokerId, Vec<ShardId>>,
     giver: BrokerId,
+    is_allowed: impl Fn(&[Command]) -> bool,
 ) -> Option<Vec<Command>> {
     let mut reached = BTreeSet::from([giver]);
     let mut queue = VecDeque::from([(giver, Vec::new())]);
     while let Some((broker, chain)) = queue.pop_front() {
-        if leads[&broker].len() + 1 < leads[&giver].len() {
+        if leads[&broker].len() + 1 < leads[&giver].len() && is_allowed(&chain) {
             return Some(chain);
         }
         for &shard in &leads[&broker] {
-            for (place, taker) in view.replicas(shard).iter().enumerate() {
+            for taker in view.replicas(shard) {
                 let can_lead = leads.contains_key(taker) && view.in_sync(shard).contains(taker);
                 if can_lead && reached.insert(*taker) {
-                    let mut replicas = view.replicas(shard).to_vec();
-                    replicas.swap(0, place);
-                    let step = Command::Place { shard, replicas };
+                    let step = prefer(view, shard, *taker);
                     queue.push_back((*taker, [&chain[..], &[step]].concat()));
                 }
             }

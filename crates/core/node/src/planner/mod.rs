@@ -104,15 +104,19 @@ impl Planner {
         if !health.is_unsteady {
             layout.spread();
         }
-        let is_calm = !health.is_unsteady && layout.is_at_rest();
-        let mut steps = layout.steps;
-        if is_calm {
-            steps.extend(leaders::even_out(view, &health.fit));
+        self.balancer.note_rates(view);
+        if !layout.is_at_rest() {
+            return layout.steps;
         }
-        if is_calm && steps.is_empty() && self.rules.moves_partitions {
-            steps.extend(self.balancer.plan(now, view, &self.rules));
+        let is_allowed = |steps: &[_]| !self.balancer.would_overload(view, &self.rules, steps);
+        if !health.is_unsteady
+            && let chain = leaders::even_out(view, &health.fit, is_allowed)
+            && !chain.is_empty()
+        {
+            return chain;
         }
-        steps
+        // Also while a broker is away, since that is when its survivors need it.
+        self.balancer.plan(now, view, &health.fit, &self.rules)
     }
 
     fn health(&mut self, now: Moment, view: &View) -> BrokerStates {

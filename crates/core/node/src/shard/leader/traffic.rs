@@ -1,4 +1,4 @@
-//! How much is produced to a shard, and to its busiest partitions, for the planner to even out.
+//! How much is produced to a shard and its busiest partitions, and how long it waits, for the planner.
 //!
 //! A batch costs one addition to its partition's count. The rest is done once in a window.
 
@@ -8,15 +8,28 @@ use rustc_hash::FxHashMap;
 use weir_shard::Shard;
 use weir_types::{Moment, PartitionId};
 
-pub(crate) const WINDOW: Duration = Duration::from_secs(3);
+pub(crate) const WINDOW: Duration = Duration::from_secs(2);
 /// Every broker is told of this many, five times a second, at about seven bytes each.
 const BUSIEST: usize = 24;
+/// Of the mean acknowledgement. A slow disk or a far zone stays well below it, and a queue does not.
+const BEHIND_FROM: Duration = Duration::from_millis(150);
 
 /// In bytes a second, over the last window.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Traffic {
     pub rate: u64,
     pub busiest: Vec<(PartitionId, u64)>,
+    /// The mean time from an entry's oldest batch's arrival to its commit, weighted by bytes.
+    pub ack_wait: Duration,
+}
+
+impl Traffic {
+    /// Whether the broker that leads these shards keeps its producers waiting. They count by their
+    /// bytes, so that one slow batch in an idle shard counts for nothing.
+    pub(crate) fn is_behind<'a>(shards: impl Iterator<Item = &'a Self>) -> bool {
+        let excess = |it: &Self| it.ack_wait.as_secs_f64() - BEHIND_FROM.as_secs_f64();
+        shards.map(|it| excess(it) * it.rate as f64).sum::<f64>() > 0.0
+    }
 }
 
 pub(crate) struct TrafficGauge {
@@ -24,11 +37,20 @@ pub(crate) struct TrafficGauge {
     pub traffic: Option<Traffic>,
     since: Moment,
     counts: FxHashMap<PartitionId, u64>,
+    committed_bytes: u64,
+    /// Each entry's wait, times its bytes.
+    byte_seconds: f64,
 }
 
 impl TrafficGauge {
     pub fn new(now: Moment, shard: &Shard) -> Self {
-        Self { traffic: None, since: now, counts: shard.bytes_taken().collect() }
+        let counts = shard.bytes_taken().collect();
+        Self { traffic: None, since: now, counts, committed_bytes: 0, byte_seconds: 0.0 }
+    }
+
+    pub fn committed(&mut self, bytes: u64, waited: Duration) {
+        self.committed_bytes += bytes;
+        self.byte_seconds += waited.as_secs_f64() * bytes as f64;
     }
 
     pub fn poll(&mut self, now: Moment, shard: &Shard) {
@@ -36,6 +58,8 @@ impl TrafficGauge {
         if window < WINDOW {
             return;
         }
+        let ack_wait =
+            Duration::from_secs_f64(self.byte_seconds / self.committed_bytes.max(1) as f64);
         let before = std::mem::replace(self, Self::new(now, shard)).counts;
         let rate = |(&partition, count): (&PartitionId, &u64)| {
             let bytes = count.saturating_sub(before.get(&partition).copied().unwrap_or(0));
@@ -45,6 +69,6 @@ impl TrafficGauge {
         let rate = busiest.iter().map(|(_, rate)| rate).sum();
         busiest.sort_unstable_by_key(|&(partition, rate)| (std::cmp::Reverse(rate), partition));
         busiest.truncate(BUSIEST);
-        self.traffic = Some(Traffic { rate, busiest });
+        self.traffic = Some(Traffic { rate, busiest, ack_wait });
     }
 }

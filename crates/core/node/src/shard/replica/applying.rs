@@ -47,7 +47,8 @@ impl ShardReplica {
         if self.leader.as_ref().is_some_and(|leader| leader.term != position.term) {
             self.step_down(turn);
         }
-        let mut slots = self.in_flight.committed(turn, position).into_iter();
+        let gauge = self.leader.as_mut().map(|leader| &mut leader.gauge);
+        let mut slots = self.in_flight.committed(turn, position, gauge).into_iter();
         let is_own = slots.len() > 0;
 
         let topics = self.shard.topic_count();

@@ -5,11 +5,12 @@
 
 use std::collections::VecDeque;
 
-use weir_types::{Moment, Position};
+use weir_types::{ClusterVersion, Moment, Position};
 
 use crate::Refusal;
 use crate::interface::outbox::ReplySlot;
 use crate::metrics::totals::Proposed;
+use crate::shard::leader::traffic::TrafficGauge;
 use crate::shard::turn::Turn;
 
 /// In the log's order.
@@ -47,7 +48,12 @@ impl InFlight {
     }
 
     /// Those who wait for the entry at `position`: nobody, unless it is one of ours.
-    pub fn committed(&mut self, turn: &mut Turn, position: Position) -> Vec<ReplySlot> {
+    pub fn committed(
+        &mut self,
+        turn: &mut Turn,
+        position: Position,
+        gauge: Option<&mut TrafficGauge>,
+    ) -> Vec<ReplySlot> {
         // Terms only rise along a log, so whatever this entry has overtaken can never commit.
         while let Some(lost) = self.0.pop_front_if(|own| own.position < position) {
             turn.out.refuse(lost.slots, Refusal::NotLeader);
@@ -57,6 +63,9 @@ impl InFlight {
         };
         turn.out.metrics.committed(turn.now, own.proposed, own.slots.len(), own.bytes);
         turn.out.activity.committed(turn.now - own.proposed.since, own.bytes);
+        if let Some(gauge) = gauge.filter(|_| turn.out.version >= ClusterVersion::SECOND) {
+            gauge.committed(own.bytes, turn.now - own.proposed.since);
+        }
         own.slots
     }
 

@@ -1,3 +1,5 @@
+mod load;
+
 use weir_catalog::{BrokerInfo, Catalog, Founding};
 use weir_health::{Condition, Symptom};
 use weir_types::{ClusterId, ClusterVersion, LogId, PartitionId, ShardId, TopicId};
@@ -17,6 +19,8 @@ struct Stage {
     /// Up, and heard by everyone but the planner.
     unheard: BTreeSet<u16>,
     health: Health,
+    /// Their producers wait for long.
+    behind: BTreeSet<u16>,
     /// Each partition's shard and rate. Moves take effect here.
     partitions: Vec<(ShardId, u64)>,
 }
@@ -36,8 +40,8 @@ impl Stage {
             ..PlanRules::default()
         };
         let (catalog, planner) = (Catalog::found(founding), Planner::new(BrokerId(0), rules));
-        let (now, down, unheard, health, partitions) = Default::default();
-        let mut stage = Self { catalog, planner, now, down, unheard, health, partitions };
+        let (now, down, unheard, health, behind, partitions) = Default::default();
+        let mut stage = Self { catalog, planner, now, down, unheard, health, behind, partitions };
         (0..brokers).for_each(|broker| stage.join(broker, broker % racks));
         stage
     }
@@ -64,7 +68,10 @@ impl Stage {
             let rate = busiest.iter().map(|(_, rate)| rate).sum();
             busiest.sort_by_key(|&(_, rate)| std::cmp::Reverse(rate));
             busiest.truncate(24);
-            let report = self.report(&info.replicas, Some(Traffic { rate, busiest }));
+            let mut report = self.report(&info.replicas, None);
+            let is_behind = report.leader.is_some_and(|it| self.behind.contains(&it.0));
+            let ack_wait = Duration::from_millis(if is_behind { 900 } else { 5 });
+            report.traffic = Some(Traffic { rate, busiest, ack_wait });
             (LogId::Shard(id, info.incarnation), report)
         });
         let own = self.report(&Vec::from_iter(self.catalog.voters()), None);
@@ -125,8 +132,9 @@ impl Stage {
     /// The busiest broker's load, in hundredths of the mean.
     fn peak(&self) -> u64 {
         let mut loads = BTreeMap::<_, u64>::new();
+        let view = self.view();
         for (shard, rate) in &self.partitions {
-            *loads.entry(self.catalog.shards()[shard].replicas[0]).or_default() += rate;
+            *loads.entry(view.leader(*shard).unwrap().broker).or_default() += rate;
         }
         loads.values().max().unwrap() * 100 * loads.len() as u64 / loads.values().sum::<u64>()
     }
@@ -286,42 +294,4 @@ fn a_drained_broker_is_emptied_then_retired_and_can_be_taken_back() {
     stage.run(20);
     assert_eq!(stage.catalog.brokers().len(), 4);
     stage.assert_even(1);
-}
-
-#[test]
-fn lasting_uneven_traffic_is_evened_out_and_no_partition_moves_twice() {
-    let mut stage = Stage::new(9, 3, 10);
-    stage
-        .produce(4000, |index, shard| 20_000 + index * 7919 % 50_000 * (1 + u64::from(shard == 3)));
-    assert!(stage.peak() > 160);
-    assert!(stage.run(BALANCE_AFTER).is_empty());
-    let moved = stage.run(300).into_iter().flat_map(|step| match step {
-        Command::Move { partitions, .. } => partitions,
-        other => panic!("{other:?}"),
-    });
-    let moved: Vec<_> = moved.collect();
-    assert!(stage.peak() <= 125, "{}", stage.peak());
-    assert_eq!(BTreeSet::from_iter(&moved).len(), moved.len());
-    assert!(stage.run(1000).is_empty());
-}
-
-#[test]
-fn bursts_trivial_load_and_one_giant_partition_move_nothing() {
-    let mut stage = Stage::new(3, 1, 3);
-    for burst in 0..9 {
-        stage.produce(30, |_, shard| if shard == burst % 3 { 9_000_000 } else { 1_000_000 });
-        assert!(stage.run(BALANCE_AFTER - 10).is_empty());
-    }
-    stage.produce(30, |_, shard| if shard == 0 { 400_000 } else { 1 });
-    assert!(stage.run(5 * BALANCE_AFTER).is_empty());
-    stage.produce(30, |index, _| if index == 0 { 90_000_000 } else { 1000 });
-    assert!(stage.run(5 * BALANCE_AFTER).is_empty());
-}
-
-#[test]
-fn partitions_stay_where_they_are_if_the_operator_says_so() {
-    let mut stage = Stage::new(3, 1, 3);
-    stage.planner.rules.moves_partitions = false;
-    stage.produce(30, |_, shard| if shard == 0 { 9_000_000 } else { 1_000_000 });
-    assert!(stage.run(5 * BALANCE_AFTER).is_empty());
 }

@@ -1,0 +1,77 @@
+//! What each broker leads just now, and whether it keeps up. Load is bytes produced in a second.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_types::{BrokerId, ShardId};
+
+use crate::{Traffic, View};
+
+/// In hundredths of the mean. Evening out starts a little below the 130 that is promised, and goes
+/// on well past it, so that noise does not start it again.
+pub(super) const START_ABOVE: u64 = 125;
+pub(super) const STOP_BELOW: u64 = 112;
+
+pub(super) struct Loads<'a> {
+    /// Those that lead a shard, or are fit to.
+    pub brokers: BTreeMap<BrokerId, Load<'a>>,
+    pub mean_of_shards: u64,
+    /// Over the brokers that lead a shard.
+    mean: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Load<'a> {
+    pub rate: u64,
+    pub shards: Vec<(ShardId, &'a Traffic)>,
+    pub is_behind: bool,
+    /// It leads a shard that has a replica on a broker that is down or unfit.
+    pub stands_in: bool,
+    /// It is fit, is not behind, and has no shard of its own still to take back.
+    pub takes_more: bool,
+}
+
+impl<'a> Loads<'a> {
+    /// `None` while a new leader has yet to measure its shard.
+    pub fn of(view: &'a View, fit: &BTreeSet<BrokerId>) -> Option<Self> {
+        let mut brokers: BTreeMap<_, _> = fit.iter().map(|&it| (it, Load::default())).collect();
+        let mut owed = BTreeSet::new();
+        for (&shard, info) in view.catalog.shards() {
+            let Some(leader) = view.leader(shard).map(|it| it.broker) else { continue };
+            let traffic = view.shard(shard)?.traffic.as_ref()?;
+            let load = brokers.entry(leader).or_default();
+            load.rate += traffic.rate;
+            load.shards.push((shard, traffic));
+            load.stands_in |= info.replicas.iter().any(|it| !fit.contains(it));
+            if leader != info.replicas[0] {
+                owed.insert(info.replicas[0]);
+            }
+        }
+        for (broker, load) in &mut brokers {
+            load.is_behind = Traffic::is_behind(load.shards.iter().map(|&(_, traffic)| traffic));
+            load.takes_more = fit.contains(broker) && !load.is_behind && !owed.contains(broker);
+        }
+        let total: u64 = brokers.values().map(|load| load.rate).sum();
+        let leaders = brokers.values().filter(|load| !load.shards.is_empty()).count();
+        let mean_of = |count: usize| total / count.max(1) as u64;
+        let (mean, mean_of_shards) = (mean_of(leaders), mean_of(view.catalog.shards().len()));
+        Some(Self { brokers, mean_of_shards, mean })
+    }
+
+    /// That many hundredths of the mean broker's load.
+    pub fn share(&self, hundredths: u64) -> u64 {
+        self.mean * hundredths / 100
+    }
+
+    /// The cluster has more than it can take, and a move would only add its own cost.
+    pub fn are_mostly_behind(&self) -> bool {
+        let leaders = self.brokers.values().filter(|load| !load.shards.is_empty());
+        leaders.clone().filter(|load| load.is_behind).count() * 2 > leaders.count()
+    }
+
+    pub fn busiest_first(&self) -> impl Iterator<Item = BrokerId> {
+        let mut brokers = Vec::from_iter(self.brokers.keys().copied());
+        brokers.sort_by_key(|broker| Reverse(self.brokers[broker].rate));
+        brokers.into_iter()
+    }
+}

@@ -1,0 +1,169 @@
+//! Evens out the traffic that the brokers lead. The more a remedy costs, the longer it waits:
+//!
+//! | what has lasted | for | remedy |
+//! |---|---|---|
+//! | A broker carries too much. | 4 s | leadership transfers (`leads`) |
+//! | It carries more than most, and is behind. | 2 s | those, or else partition moves (`partitions`) |
+//! | It carries too much, as it stands in for another. | 20 s | partition moves |
+//! | It carries too much. | `balance.after` | partition moves |
+//! | A shard has far less than its share, as a new one does. | `balance.after` | moves from its leader's other shards |
+//!
+//! Invariant: nothing moves while most brokers are behind, or by rates that were measured before the
+//! last step. A step leaves its target with less than its source had, so steady traffic comes to rest.
+
+mod leads;
+mod loads;
+mod partitions;
+mod streaks;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use weir_catalog::Command;
+use weir_types::{BrokerId, Moment, ShardId};
+
+use self::loads::{Loads, START_ABOVE, STOP_BELOW};
+use self::streaks::Streaks;
+use super::PlanRules;
+use crate::View;
+use crate::shard::leader::traffic::WINDOW;
+
+/// Just long enough to have been measured in two windows, and in three.
+const BEHIND_FOR: Duration = Duration::from_millis(WINDOW.as_millis() as u64 + 250);
+const UNEVEN_FOR: Duration = Duration::from_millis(2 * WINDOW.as_millis() as u64 + 250);
+/// Longer than a restart takes.
+const STANDING_IN_FOR: Duration = Duration::from_secs(20);
+/// By then a whole window has been measured since the last step.
+const REST: Duration = Duration::from_secs(2 * WINDOW.as_secs() + 1);
+/// In hundredths of the mean shard's load.
+const FILL_FROM: u64 = 50;
+const FILL_TO: u64 = 85;
+
+#[derive(Default)]
+pub(super) struct Balancer {
+    /// Each shard's rate when it was last measured, which a new leader has yet to do.
+    rates: BTreeMap<ShardId, u64>,
+    symptoms: Symptoms,
+    look_at: Moment,
+    looked_at: Moment,
+}
+
+#[derive(Default)]
+struct Symptoms {
+    behind: Streaks<BrokerId>,
+    overloaded: Streaks<BrokerId>,
+    underused: Streaks<ShardId>,
+    /// Since when transfers have looked a gain at every look. Shards are measured at different
+    /// moments, so any change in the cluster's traffic makes some look one for a window.
+    transfers_help_since: Option<Moment>,
+}
+
+impl Balancer {
+    pub fn note_rates(&mut self, view: &View) {
+        let rate = |&shard| Some((shard, view.shard(shard)?.traffic.as_ref()?.rate));
+        self.rates.extend(view.catalog.shards().keys().filter_map(rate));
+    }
+
+    /// Whether these changes of preferred leader would undo what was done for the load's sake.
+    pub fn would_overload(&self, view: &View, rules: &PlanRules, steps: &[Command]) -> bool {
+        leads::would_overload(view, &self.rates, rules.balance_above, steps)
+    }
+
+    pub fn plan(
+        &mut self,
+        now: Moment,
+        view: &View,
+        fit: &BTreeSet<BrokerId>,
+        rules: &PlanRules,
+    ) -> Vec<Command> {
+        // What was not watched cannot be said to have lasted.
+        if now - std::mem::replace(&mut self.looked_at, now) > REST {
+            self.symptoms = Symptoms::default();
+        }
+        if !view.catalog.moves().is_empty() {
+            self.look_at = now + REST;
+        }
+        if now < self.look_at {
+            return Vec::new();
+        }
+        let Some(loads) = Loads::of(view, fit).filter(|loads| !loads.are_mostly_behind()) else {
+            self.symptoms = Symptoms::default();
+            return Vec::new();
+        };
+        self.symptoms.update(now, &loads, rules);
+        let steps = self.symptoms.remedy(now, view, &loads, rules);
+        if !steps.is_empty() {
+            self.look_at = now + REST;
+        }
+        steps
+    }
+}
+
+impl Symptoms {
+    fn update(&mut self, now: Moment, loads: &Loads, rules: &PlanRules) {
+        let busy = || loads.brokers.iter().filter(|(_, load)| load.rate > rules.balance_above);
+
+        let behind = busy().filter(|(_, it)| it.is_behind && it.rate > loads.share(STOP_BELOW));
+        self.behind.update(now, behind.map(|(&broker, _)| broker).collect());
+
+        let overloaded = busy().filter(|&(&broker, load)| {
+            let is_shedding = self.is_overloaded_for_long(now, broker, loads, rules);
+            load.rate > loads.share(if is_shedding { STOP_BELOW } else { START_ABOVE })
+        });
+        self.overloaded.update(now, overloaded.map(|(&broker, _)| broker).collect());
+
+        let underused = busy().flat_map(|(_, load)| &load.shards).filter(|&&(shard, traffic)| {
+            let is_filling = self.underused.has_lasted(now, shard, rules.balance_after);
+            traffic.rate * 100 < loads.mean_of_shards * if is_filling { FILL_TO } else { FILL_FROM }
+        });
+        self.underused.update(now, underused.map(|&(shard, _)| shard).collect());
+    }
+
+    fn remedy(
+        &mut self,
+        now: Moment,
+        view: &View,
+        loads: &Loads,
+        rules: &PlanRules,
+    ) -> Vec<Command> {
+        let needs_relief = |it| self.behind.contains(it) || self.overloaded.contains(it);
+        let transfers = leads::shed(view, loads, needs_relief);
+        let since = self.transfers_help_since.take().unwrap_or(now);
+        if transfers.is_empty() {
+            return if rules.moves_partitions {
+                self.moves(now, view, loads, rules)
+            } else {
+                Vec::new()
+            };
+        }
+        let is_urgent = self.behind.lasting(now, BEHIND_FOR).next().is_some();
+        if now - since >= if is_urgent { BEHIND_FOR } else { UNEVEN_FOR } {
+            return transfers;
+        }
+        self.transfers_help_since = Some(since);
+        Vec::new()
+    }
+
+    fn moves(&self, now: Moment, view: &View, loads: &Loads, rules: &PlanRules) -> Vec<Command> {
+        let is_behind = |broker| self.behind.has_lasted(now, broker, BEHIND_FOR);
+        let relieve = loads
+            .busiest_first()
+            .filter(|&it| is_behind(it) || self.is_overloaded_for_long(now, it, loads, rules))
+            .map(|source| partitions::relieve(view, loads, source));
+        let underused = self.underused.lasting(now, rules.balance_after);
+        let fill = underused.map(|shard| partitions::fill(view, loads, shard));
+        relieve.chain(fill).find(|moves| !moves.is_empty()).unwrap_or_default()
+    }
+
+    fn is_overloaded_for_long(
+        &self,
+        now: Moment,
+        broker: BrokerId,
+        loads: &Loads,
+        rules: &PlanRules,
+    ) -> bool {
+        let has_lasted = |long| self.overloaded.has_lasted(now, broker, long);
+        has_lasted(rules.balance_after)
+            || (loads.brokers[&broker].stands_in && has_lasted(STANDING_IN_FOR))
+    }
+}

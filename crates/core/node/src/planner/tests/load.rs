@@ -1,0 +1,148 @@
+use super::*;
+
+#[test]
+fn lasting_uneven_traffic_is_evened_out_and_no_partition_moves_twice() {
+    let mut stage = Stage::new(9, 3, 10);
+    stage
+        .produce(4000, |index, shard| 20_000 + index * 7919 % 50_000 * (1 + u64::from(shard == 3)));
+    assert!(stage.peak() > 160);
+    assert!(stage.run(BALANCE_AFTER).is_empty());
+    let moved = stage.run(300).into_iter().flat_map(|step| match step {
+        Command::Move { partitions, .. } => partitions,
+        other => panic!("{other:?}"),
+    });
+    let moved: Vec<_> = moved.collect();
+    assert!(stage.peak() <= 125, "{}", stage.peak());
+    assert_eq!(BTreeSet::from_iter(&moved).len(), moved.len());
+    assert!(stage.run(1000).is_empty());
+}
+
+#[test]
+fn bursts_trivial_load_and_one_giant_partition_move_nothing() {
+    let mut stage = Stage::new(3, 1, 3);
+    for burst in 0..9 {
+        stage.produce(30, |_, shard| if shard == burst % 3 { 9_000_000 } else { 1_000_000 });
+        assert!(stage.run(BALANCE_AFTER - 10).is_empty());
+    }
+    stage.produce(30, |_, shard| if shard == 0 { 400_000 } else { 1 });
+    assert!(stage.run(5 * BALANCE_AFTER).is_empty());
+    stage.produce(30, |index, _| if index == 0 { 90_000_000 } else { 1000 });
+    assert!(stage.run(5 * BALANCE_AFTER).is_empty());
+}
+
+#[test]
+fn partitions_stay_where_they_are_if_the_operator_says_so() {
+    let mut stage = Stage::new(3, 1, 3);
+    stage.planner.rules.moves_partitions = false;
+    stage.produce(30, |_, shard| if shard == 0 { 9_000_000 } else { 1_000_000 });
+    assert!(stage.run(5 * BALANCE_AFTER).is_empty());
+}
+
+/// Nine brokers under 300 MB/s, skewed over the partitions by Zipf 0.8.
+fn at_peak(shards: u16, shuffle: u64) -> Stage {
+    let mut stage = Stage::new(9, 3, shards);
+    let rank = |index| (index * 7919 + shuffle * 613) % 4000 + 1;
+    stage.produce(4000, |index, _| (13_800_000.0 / (rank(index) as f64).powf(0.8)) as u64);
+    stage
+}
+
+fn are_all_transfers(steps: &[Command]) -> bool {
+    steps.iter().all(|step| matches!(step, Command::Place { .. }))
+}
+
+#[test]
+fn transfers_spread_a_lost_brokers_three_shards_in_seconds_and_all_is_even_once_it_is_back() {
+    for (shuffle, lost) in (0..3).flat_map(|shuffle| (1..9).map(move |lost| (shuffle, lost))) {
+        let mut stage = at_peak(27, shuffle);
+        stage.run(20);
+        stage.down.insert(lost);
+        assert!(are_all_transfers(&stage.run(12)));
+        assert!(stage.peak() <= 135, "{} without broker {lost}", stage.peak());
+
+        stage.down.clear();
+        assert!(are_all_transfers(&stage.run(30)));
+        assert!(stage.peak() <= 135, "{} with broker {lost} back", stage.peak());
+        assert!(stage.run(30).is_empty());
+    }
+}
+
+#[test]
+fn a_stand_in_with_twice_its_share_sheds_partitions_but_not_for_a_mere_restart() {
+    let mut stage = Stage::new(9, 3, 9);
+    stage.produce(360, |_, _| 1_000_000);
+    stage.run(10);
+    stage.down.insert(4);
+    assert!(stage.run(20).is_empty());
+    assert!(stage.peak() > 175);
+    stage.run(10);
+    assert!(stage.peak() <= 112, "{}", stage.peak());
+    stage.down.clear();
+    assert!(stage.run(5 * BALANCE_AFTER).is_empty());
+}
+
+#[test]
+fn a_broker_that_is_behind_sheds_partitions_in_seconds_to_those_that_keep_up() {
+    let mut stage = Stage::new(9, 3, 9);
+    stage.produce(180, |_, shard| if shard == 3 { 3_000_000 } else { 1_000_000 });
+    assert!(stage.run(20).is_empty(), "it keeps up");
+    let leader = |shard| stage.catalog.shards()[&ShardId(shard)].replicas[0].0;
+    stage.behind = [leader(3), leader(4)].into();
+    let steps = stage.run(4);
+    assert!(steps.iter().all(|it| matches!(it, Command::Move { to, .. } if *to != ShardId(4))));
+    assert!(stage.peak() <= 120, "{}", stage.peak());
+}
+
+#[test]
+fn a_hot_shards_leader_gives_its_other_shards_away_until_it_has_cooled() {
+    let mut stage = Stage::new(9, 3, 27);
+    stage.produce(270, |_, shard| if shard == 3 { 3_000_000 } else { 1_000_000 });
+    assert!(are_all_transfers(&stage.run(10)));
+    assert!(stage.peak() <= 125, "{}", stage.peak());
+    assert!(stage.run(BALANCE_AFTER).is_empty(), "evening out the counts would undo it");
+
+    stage.produce(270, |_, _| 1_000_000);
+    stage.run(20);
+    stage.assert_even(3);
+}
+
+#[test]
+fn nothing_moves_while_most_brokers_are_behind() {
+    for shards in [9, 27] {
+        let mut stage = Stage::new(9, 3, shards);
+        stage.produce(270, |_, shard| if shard == 3 { 9_000_000 } else { 1_000_000 });
+        let hot = stage.catalog.shards()[&ShardId(3)].replicas[0].0;
+        stage.behind = (hot..hot + 5).map(|broker| broker % 9).collect();
+        assert!(stage.run(5 * BALANCE_AFTER).is_empty());
+    }
+}
+
+#[test]
+fn a_gain_that_shows_for_one_window_moves_no_lead() {
+    let mut stage = Stage::new(9, 3, 27);
+    let leaders = Vec::from_iter(stage.catalog.shards().values().map(|info| info.replicas[0]));
+    let rates = |quiet: Vec<BrokerId>| {
+        let leaders = leaders.clone();
+        move |_, shard| match leaders[usize::from(shard)] {
+            BrokerId(0) => 1_300_000,
+            leader if quiet.contains(&leader) => 100_000,
+            _ => 1_000_000,
+        }
+    };
+    stage.produce(270, rates(Vec::new()));
+    assert!(stage.run(30).is_empty() && stage.peak() >= 125);
+    stage.produce(270, rates(vec![BrokerId(1), BrokerId(2)]));
+    assert!(stage.run(2).is_empty());
+    assert!(!stage.run(4).is_empty(), "now it has lasted");
+}
+
+#[test]
+fn shards_that_are_added_fill_up_and_then_spread_a_lost_brokers_load() {
+    let mut stage = at_peak(9, 0);
+    let among = stage.catalog.brokers().keys().copied().collect();
+    stage.catalog.apply(Command::AddShards { total: 27, among }).unwrap();
+    stage.run(BALANCE_AFTER + 600);
+    assert!(stage.run(2 * BALANCE_AFTER).is_empty());
+    stage.down.insert(4);
+    assert!(are_all_transfers(&stage.run(12)));
+    assert!(stage.peak() <= 135, "{}", stage.peak());
+}
