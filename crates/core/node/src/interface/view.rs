@@ -161,6 +161,12 @@ impl View {
         self.brokers.get(&broker).is_some_and(|report| report.ready)
     }
 
+    /// The producers of the shards that it leads wait in a queue.
+    pub(crate) fn is_behind(&self, broker: BrokerId) -> bool {
+        let led = self.logs.values().filter(|report| report.leader == Some(broker));
+        Traffic::is_behind(led.filter_map(|report| report.traffic.as_ref()))
+    }
+
     pub(crate) fn reaches_catalog(&self, broker: BrokerId) -> bool {
         self.brokers.get(&broker).is_some_and(|report| report.reaches_catalog)
     }

@@ -219,8 +219,12 @@ fn transfer_leadership_if_unfit(turn: &Turn, replica: &mut ShardReplica) {
 /// For a broker that is out of touch with the catalog. Here the log would fill for good, so even
 /// a voter with a short disk is better. It cannot hand back, since this broker avoids leading.
 fn transfer_to_better_connected(turn: &Turn, raft: &mut Replica) {
+    let (me, view) = (turn.config.me, turn.view);
     let is_better = |&voter: &BrokerId| {
-        voter != turn.config.me && turn.view.is_ready(voter) && turn.view.reaches_catalog(voter)
+        // Under overload the catalog's entries wait in the same queues as the shards', so each
+        // broker in turn seems out of touch.
+        let is_overload = view.is_behind(me) && view.is_behind(voter);
+        voter != me && view.is_ready(voter) && view.reaches_catalog(voter) && !is_overload
     };
     let better = raft.in_sync(turn.now).into_iter().filter(is_better);
     if let Some(voter) = better.max_by_key(|&it| raft.is_fit_to_lead(it, turn.now)) {
