@@ -15,7 +15,6 @@ pub(super) const STOP_BELOW: u64 = 112;
 pub(super) struct Loads<'a> {
     /// Those that lead a shard, or are fit to.
     pub brokers: BTreeMap<BrokerId, Load<'a>>,
-    pub mean_of_shards: u64,
     /// Over the brokers that lead a shard.
     mean: u64,
 }
@@ -29,6 +28,12 @@ pub(super) struct Load<'a> {
     pub stands_in: bool,
     /// It is fit, is not behind, and has no shard of its own still to take back.
     pub takes_more: bool,
+}
+
+impl Load<'_> {
+    pub fn mean_of_shards(&self) -> u64 {
+        self.rate / self.shards.len().max(1) as u64
+    }
 }
 
 impl<'a> Loads<'a> {
@@ -53,9 +58,7 @@ impl<'a> Loads<'a> {
         }
         let total: u64 = brokers.values().map(|load| load.rate).sum();
         let leaders = brokers.values().filter(|load| !load.shards.is_empty()).count();
-        let mean_of = |count: usize| total / count.max(1) as u64;
-        let (mean, mean_of_shards) = (mean_of(leaders), mean_of(view.catalog.shards().len()));
-        Some(Self { brokers, mean_of_shards, mean })
+        Some(Self { brokers, mean: total / leaders.max(1) as u64 })
     }
 
     /// That many hundredths of the mean broker's load.

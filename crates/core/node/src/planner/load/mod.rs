@@ -35,8 +35,8 @@ const UNEVEN_FOR: Duration = Duration::from_millis(2 * WINDOW.as_millis() as u64
 const STANDING_IN_FOR: Duration = Duration::from_secs(20);
 /// By then a whole window has been measured since the last step.
 const REST: Duration = Duration::from_secs(2 * WINDOW.as_secs() + 1);
-/// In hundredths of the mean shard's load.
-const FILL_FROM: u64 = 50;
+/// In hundredths of the mean of its leader's shards. Relieving a broker leaves no shard so empty.
+const FILL_FROM: u64 = 25;
 const FILL_TO: u64 = 85;
 
 #[derive(Default)]
@@ -112,11 +112,13 @@ impl Symptoms {
         });
         self.overloaded.update(now, overloaded.map(|(&broker, _)| broker).collect());
 
-        let underused = busy().flat_map(|(_, load)| &load.shards).filter(|&&(shard, traffic)| {
+        let shards = busy().flat_map(|(_, load)| load.shards.iter().map(move |it| (load, it)));
+        let underused = shards.filter(|&(load, &(shard, traffic))| {
             let is_filling = self.underused.has_lasted(now, shard, rules.balance_after);
-            traffic.rate * 100 < loads.mean_of_shards * if is_filling { FILL_TO } else { FILL_FROM }
+            traffic.rate * 100
+                < load.mean_of_shards() * if is_filling { FILL_TO } else { FILL_FROM }
         });
-        self.underused.update(now, underused.map(|&(shard, _)| shard).collect());
+        self.underused.update(now, underused.map(|(_, &(shard, _))| shard).collect());
     }
 
     fn remedy(

@@ -39,7 +39,7 @@ pub(super) fn fill(view: &View, loads: &Loads, shard: ShardId) -> Vec<Command> {
     let &(_, own) = load.shards.iter().find(|(it, _)| *it == shard).expect("it leads the shard");
     let &busiest = load.shards.iter().max_by_key(|(_, it)| it.rate).expect("it leads the shard");
     let target = Target { shard, rate: own.rate, partitions: Vec::new() };
-    deal(view, &[busiest], vec![target], load.rate / load.shards.len() as u64)
+    deal(view, &[busiest], vec![target], load.mean_of_shards())
 }
 
 /// Each partition goes to the target that has least, until the sources together are down to `mean`.
