@@ -140,8 +140,10 @@ impl CatalogCopy {
             }
         }
         for (purpose, why) in self.proposals.expire(now) {
-            // A checkpoint also ends proposals, and that is no silence.
-            self.contact.is_unanswered = self.applied == applied_before;
+            // A checkpoint also ends proposals, and that is no silence. Nor is a seal that the leader
+            // leaves until the archive has caught up: it would leave any other broker's too.
+            self.contact.is_unanswered =
+                self.applied == applied_before && self.catalog.unarchived_bytes() == 0;
             settled.push((purpose, Err(why)));
         }
 
