@@ -75,6 +75,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Draining without a commit](draining-without-a-commit.md): emptying a log whose majority needs a voter that has no room.
 - [Copying a large catalog](copying-a-large-catalog.md): gigabytes in parts, beside the acknowledgements.
 - [Placement](placement.md): repair, joining, draining and even load.
+- [Spreading a lost broker's load](spreading-a-lost-brokers-load.md): more shards and wider placement, against moving partitions.
 - [Moving partitions](moving-partitions.md): seal first, then hand over.
 - [Scale](scale.md): floods, a thousand consumers, ninety brokers, and the limits at ten times Quillmark.
 - [The read side](the-read-side.md): fetches on a beat, and what a replay spent its time on.

@@ -62,5 +62,6 @@ ends well below where its source began, so one giant partition is not passed aro
 test, nine brokers with ten shards and 4,000 partitions start above 1.6 times the mean and are under
 1.25 within five minutes of the first move, with no partition moved twice. These thresholds were
 chosen by reasoning, not tuned against traffic whose hot spots move. [Scale](scale.md) later tried them on it.
+[Spreading a lost broker's load](spreading-a-lost-brokers-load.md) added quicker remedies.
 
 Consumer groups stay on the shards that the cluster was founded with. Moving them is not built.
