@@ -12,7 +12,7 @@ use weir_index::{Extent, ObjectKey, ReadFailure};
 
 use crate::budget::Reservation;
 use crate::cache::{Outcome, weight};
-use crate::retry::{TRIES, back_off, within_timeout};
+use crate::retry::{TIMEOUT, TRIES, back_off, within_timeout};
 use crate::shared::Shared;
 
 /// `extents` lie end to end in one object.
@@ -26,7 +26,11 @@ pub(crate) async fn download(
     let mut tries = 1;
     loop {
         let is_last = tries == TRIES;
-        match get_hedged(shared, object, &range).await {
+        let started = Instant::now();
+        let fetched = get_hedged(shared, object, &range).await;
+        let took = started.elapsed();
+        shared.throttle().note_duration(took);
+        match fetched {
             Ok(block) => {
                 let parts: Vec<_> =
                     extents.iter().map(|it| it.batches_in(&block, range.start)).collect();
@@ -34,7 +38,8 @@ pub(crate) async fn download(
                     return cover(reservation, block, extents, parts);
                 }
             }
-            Err(failure) if is_last => return vec![Err(failure); extents.len()],
+            // One that ran out of time goes back in line, since there may be room for fewer now.
+            Err(failure) if is_last || took >= TIMEOUT => return vec![Err(failure); extents.len()],
             Err(_) => {}
         }
         back_off(tries).await;

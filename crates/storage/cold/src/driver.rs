@@ -74,6 +74,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
 fn next_grant(shared: &Shared, running: usize, now: Instant) -> Option<Grant> {
     let downloads = shared.config.downloads;
     let most = if shared.is_sealing_behind() { downloads / 8 } else { downloads }.max(1);
+    let most = most.min(shared.throttle().window());
     if running >= most || shared.throttle().opens_at() > now {
         return None;
     }

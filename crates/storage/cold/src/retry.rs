@@ -9,7 +9,7 @@ use weir_index::{BucketError, ObjectKey, ReadFailure};
 pub(crate) const TRIES: u32 = 4;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 /// A GET that hangs would otherwise keep its memory and its consumers.
-const TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) async fn back_off(failures: u32) {
     sleep(FIRST_PAUSE * 4u32.pow(failures - 1)).await;

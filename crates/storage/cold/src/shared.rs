@@ -48,7 +48,7 @@ impl Shared {
         Self {
             pages: Pages::new(bucket.clone(), config.page_bytes(), work.clone()),
             schedule: Mutex::new(Schedule::new(config, Cache::new(budget.clone()), searches)),
-            throttle: Mutex::new(Throttle::new(config.bytes_per_s, now)),
+            throttle: Mutex::new(Throttle::new(&config, now)),
             metrics: ColdMetrics::default(),
             is_sealing_behind: AtomicBool::new(false),
             is_jammed: AtomicBool::new(false),

@@ -1,8 +1,11 @@
-//! How fast GETs may start, and when a slow one deserves a second.
+//! How fast GETs may start, how many may run, and when a slow one deserves a second.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
+
+use crate::ColdConfig;
+use crate::retry::TIMEOUT;
 
 /// Bandwidth that went unused is kept this long, so that a late timer loses none.
 const BURST: Duration = Duration::from_millis(50);
@@ -10,6 +13,8 @@ const BURST: Duration = Duration::from_millis(50);
 const SLOW_SHARE: f64 = 0.05;
 const MOST_HEDGE_CREDIT: f64 = (16 << 20) as f64;
 const LEAST_PATIENCE: Duration = Duration::from_millis(20);
+/// A bucket that is slow for another reason is still asked this much at once.
+const NARROWEST_WINDOW: usize = 8;
 
 pub(crate) struct Throttle {
     bytes_per_s: Option<u64>,
@@ -18,11 +23,32 @@ pub(crate) struct Throttle {
     /// Follows the latency that `SLOW_SHARE` of GETs exceed.
     patience: Duration,
     hedge_credit: f64,
+    /// How many blocks may be fetched at once, and the most that it grows to.
+    window: usize,
+    widest_window: usize,
 }
 
 impl Throttle {
-    pub fn new(bytes_per_s: Option<u64>, now: Instant) -> Self {
-        Self { bytes_per_s, paid_at: now, patience: Duration::from_millis(150), hedge_credit: 0.0 }
+    pub fn new(config: &ColdConfig, now: Instant) -> Self {
+        Self {
+            bytes_per_s: config.bytes_per_s,
+            paid_at: now,
+            patience: Duration::from_millis(150),
+            hedge_credit: 0.0,
+            window: config.downloads,
+            widest_window: config.downloads,
+        }
+    }
+
+    pub fn window(&self) -> usize {
+        self.window
+    }
+
+    /// GETs share the link, so the more there are, the longer each takes. Left alone on a slow one they
+    /// would all run out of time together, and so would their retries.
+    pub fn note_duration(&mut self, took: Duration) {
+        let window = if took > TIMEOUT / 4 { self.window * 7 / 8 } else { self.window + 1 };
+        self.window = window.max(NARROWEST_WINDOW).min(self.widest_window);
     }
 
     /// No new GET starts before this.

@@ -6,4 +6,5 @@ mod replays;
 mod sealed;
 mod searches;
 mod sharing;
+mod slow_link;
 mod stage;
