@@ -36,7 +36,7 @@ struct WatchedPeer {
     large: Prober,
     /// From its latest answer.
     vitals: Vitals,
-    /// In this tick, and lately.
+    /// What it is blamed for in this tick.
     delay: Duration,
     peak: Peak,
     breakdown: Breakdown,
@@ -60,7 +60,7 @@ impl Detector {
     ) -> Vec<(BrokerId, Probe)> {
         self.gauge.tick(now, activity);
         self.peers.retain(|id, _| watched.contains(id));
-        self.peers.values_mut().for_each(|peer| peer.measure(now));
+        self.peers.values_mut().for_each(|peer| peer.measure(now, &self.gauge));
         self.judge();
 
         self.ticks += 1;
@@ -130,10 +130,11 @@ impl WatchedPeer {
         }
     }
 
-    fn measure(&mut self, now: Moment) {
+    fn measure(&mut self, now: Moment, own: &VitalsGauge) {
         let (small, large) = (self.small.take_delay(now), self.large.take_delay(now));
-        self.delay = small.max(large) + self.vitals.write;
-        self.peak.note(self.delay);
+        self.peak.note(small.max(large) + self.vitals.write);
+        let round_trip = if own.is_matched_by(self.vitals) { small } else { small.max(large) };
+        self.delay = round_trip + self.vitals.write;
         self.breakdown.note(small, large, self.vitals);
     }
 }

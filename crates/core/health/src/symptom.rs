@@ -4,7 +4,6 @@ use std::fmt;
 use std::time::Duration;
 
 use crate::Vitals;
-use crate::peak::Peak;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Symptom {
@@ -15,33 +14,33 @@ pub enum Symptom {
     Pauses,
 }
 
-/// The parts of one peer's recent delays.
+/// The parts of one peer's delay, each a mean over the last second or two.
 #[derive(Default)]
 pub(crate) struct Breakdown {
-    small: Peak,
-    large: Peak,
-    write: Peak,
-    pause: Peak,
+    small: Duration,
+    large: Duration,
+    write: Duration,
+    pause: Duration,
 }
 
 impl Breakdown {
     /// Call once in each tick, with the round trips of each size.
     pub fn note(&mut self, small: Duration, large: Duration, vitals: Vitals) {
-        self.small.note(small);
-        self.large.note(large);
-        self.write.note(vitals.write);
-        self.pause.note(vitals.pause);
+        let parts = [&mut self.small, &mut self.large, &mut self.write, &mut self.pause];
+        for (mean, part) in parts.into_iter().zip([small, large, vitals.write, vitals.pause]) {
+            *mean = (*mean * 31 + part) / 32;
+        }
     }
 
     pub fn symptom(&self) -> Symptom {
-        let (small, large) = (self.small.get(), self.large.get());
-        let (round_trip, write) = (small.max(large), self.write.get());
+        let Self { small, large, write, pause } = *self;
+        let round_trip = small.max(large);
         // A pause holds up the writes and the probes too, so it comes first.
-        if self.pause.get() * 3 > round_trip.max(write) {
+        if pause * 2 > round_trip.max(write) {
             Symptom::Pauses
         } else if write > round_trip {
             Symptom::SlowDisk
-        } else if large > small * 4 {
+        } else if large > small * 6 {
             Symptom::SlowLargeMessages
         } else {
             Symptom::SlowAnswers

@@ -115,6 +115,12 @@ impl VitalsGauge {
     pub fn is_outworked_by(&self, peer: Vitals) -> bool {
         is_clearly_more(peer.surge, self.rate)
     }
+
+    /// Whether that peer has yet to cope with its load, and does about as much as this broker all the
+    /// same. Then a queue of entries says only that the cluster is near its limit, and it got there first.
+    pub fn is_matched_by(&self, peer: Vitals) -> bool {
+        peer.surge > 0 && !is_clearly_more(self.rate, peer.surge)
+    }
 }
 
 fn is_clearly_more(rate: u64, than: u64) -> bool {

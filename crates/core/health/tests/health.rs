@@ -17,6 +17,8 @@ struct Machine {
     /// One message in this many waits 40 ms to be sent again.
     loses_one_in: u64,
     drops_large: bool,
+    /// Added to its large messages.
+    queue: u64,
     /// It is stopped for this much of every 100 ms.
     stops: u64,
     write: u64,
@@ -28,6 +30,7 @@ const WELL: Machine = Machine {
     delay: 0,
     loses_one_in: u64::MAX,
     drops_large: false,
+    queue: 0,
     stops: 0,
     write: 1,
     ack: 3,
@@ -80,6 +83,7 @@ impl Cluster {
         let is_lost =
             (self.sent[from].wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) % machine.loses_one_in == 1;
         let takes = machine.delay + 40 * u64::from(is_lost) + 100 * u64::from(is_on_bad_link);
+        let takes = takes + machine.queue * u64::from(size == ProbeSize::Large);
         if !(machine.drops_large && size == ProbeSize::Large) {
             self.network.push((self.millis + takes, from, to, message));
         }
@@ -199,6 +203,16 @@ fn a_broker_that_is_slow_for_its_greater_load_does_not_limp() {
     let mut cluster = Cluster::settled();
     cluster.machines[1] = Machine { delay: 60, ack: 900, mb_per_s: 60, ..WELL };
     assert_eq!(cluster.first_verdict(20_000), None);
+}
+
+#[test]
+fn the_first_to_reach_its_limit_as_the_load_rises_does_not_limp_unless_it_does_less() {
+    for (mb_per_s, limps) in [(40, false), (15, true)] {
+        let mut cluster = Cluster::settled();
+        cluster.machines = [Machine { mb_per_s: 40, ..WELL }; 3];
+        cluster.machines[1] = Machine { queue: 80, ack: 900, mb_per_s, ..WELL };
+        assert_eq!(cluster.first_verdict(20_000).is_some(), limps);
+    }
 }
 
 #[test]

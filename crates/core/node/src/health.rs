@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use weir_catalog::Catalog;
 use weir_health::{Condition, Detector, Quarantines, Suspects, TICK, limping_among};
+use weir_raft::Replica;
 use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
 
 use crate::NodeConfig;
@@ -56,8 +57,9 @@ impl Health {
         self.limps(broker).then(|| now - self.unfit[&broker].since)
     }
 
-    pub(crate) fn limping_in(&self, log: LogId) -> BTreeSet<BrokerId> {
-        self.limping.get(&log).cloned().unwrap_or_default()
+    pub(crate) fn inform(&self, log: LogId, replica: &mut Replica) {
+        replica.set_limping(self.limping.get(&log).cloned().unwrap_or_default());
+        replica.set_quarantined(self.unfit.keys().copied().collect());
     }
 }
 

@@ -91,6 +91,7 @@ pub(crate) struct NodeOrders {
     /// Any other voter should lead in its place.
     pub avoids_leading: bool,
     pub limping: BTreeSet<BrokerId>,
+    pub quarantined: BTreeSet<BrokerId>,
 }
 
 /// These only decide when something is tried. No setting of them is unsafe.

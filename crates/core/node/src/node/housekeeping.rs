@@ -47,7 +47,7 @@ impl Node {
         }
         self.health.probe(now, &self.copy.catalog, &self.peer_table, &mut self.out);
         let health = self.health.judge(now, &self.copy.catalog, &self.peer_table);
-        self.copy.replica.set_limping(health.limping_in(LogId::Catalog));
+        health.inform(LogId::Catalog, &mut self.copy.replica);
         self.peer_table.has_news |= health != self.peer_table.health;
         self.peer_table.health = health;
     }

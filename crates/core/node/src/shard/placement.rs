@@ -70,7 +70,7 @@ impl Placement {
             self.reconcile(turn, info);
         }
         if let Some(replica) = &mut self.replica {
-            replica.raft.set_limping(turn.view.health.limping_in(replica.log()));
+            turn.view.health.inform(replica.log(), &mut replica.raft);
             transfer_leadership_if_unfit(turn, replica);
         }
     }

@@ -96,6 +96,7 @@ impl Election {
         let ahead = raft.store().voters().range(..me).filter(|&&voter| voter != leader).count();
         // One that could not serve at once lets all the others go first.
         let delay = if raft.is_applying_from_disk() { LATE_TURNS } else { 0 };
+        let delay = delay + if raft.orders.quarantined.contains(&me) { LATE_TURNS / 2 } else { 0 };
         self.timer.suspect(raft.now, leader, ahead as u32 + delay);
     }
 

@@ -23,7 +23,8 @@ impl LeadershipTransfer {
             followers.transferees(raft).filter(|&(voter, _)| to.is_none_or(|to| to == voter));
         let (transferee, _) = transferees.max_by_key(|&(voter, follower)| {
             let is_wanted = raft.orders.wanted.voters.contains(&voter);
-            (follower.is_ready(), is_wanted, raft.raft_rs.matched(voter))
+            let is_well = !raft.orders.quarantined.contains(&voter);
+            (follower.is_ready(), is_wanted, is_well, raft.raft_rs.matched(voter))
         })?;
         let deadline = raft.now + raft.config.timing.election_min;
         Some(Self { transferee, call_at: raft.now, deadline })

@@ -90,6 +90,11 @@ impl Replica {
         self.raft.orders.limping = voters;
     }
 
+    /// The brokers that have limped lately. Any other voter comes first when a new leader is needed.
+    pub fn set_quarantined(&mut self, brokers: BTreeSet<BrokerId>) {
+        self.raft.orders.quarantined = brokers;
+    }
+
     /// The operator says that this mute replica's disk is current. It starts without the answers
     /// that are missing, but still takes a better log from a voter that does answer.
     ///

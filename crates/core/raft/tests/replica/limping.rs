@@ -76,3 +76,18 @@ fn a_follower_that_limps_lets_the_other_lead() {
         cluster.run_until(100, |cluster| cluster.leader() == Some(C));
     }
 }
+
+#[test]
+fn a_voter_that_has_limped_lately_is_the_last_to_take_over() {
+    for (seed, [quarantined, well]) in (0..20).zip([[B, C], [C, B]].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, 3, &[A, B, C]);
+        cluster.run(100);
+        for broker in [A, B, C] {
+            cluster.replica(broker).set_quarantined([id(quarantined)].into());
+        }
+        // By a transfer, and by an election.
+        say_it_limps(&mut cluster, A, if seed < 10 { &[A] } else { &[B, C] });
+        cluster.run_until(250, has_new_leader);
+        assert_eq!(cluster.leader(), Some(well));
+    }
+}
