@@ -23,6 +23,7 @@ mod command;
 mod format;
 mod ledger;
 mod packing;
+mod prefetch;
 mod proposal_queue;
 mod refused;
 mod room;

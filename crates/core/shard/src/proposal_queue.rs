@@ -13,10 +13,13 @@ use weir_types::{Batch, Moment, PartitionId};
 use crate::Room;
 use crate::command::BATCHES;
 use crate::packing::Packer;
+use crate::prefetch::prefetch;
 use crate::refused::Refused;
 
 const QUEUE_BYTES: usize = 128 << 20;
 const ENTRY_BYTES: usize = 1 << 20;
+/// In batches.
+const PREFETCH_AHEAD: usize = 6;
 
 /// A log that is all sealed still holds a few small entries.
 const NEARLY_EMPTY: f64 = 0.03;
@@ -119,6 +122,7 @@ impl<T> ProposalQueue<T> {
         let (mut size, mut behind_refusals) = (0, Vec::new());
         while let Some(next) = self.queue.pop_front_if(|next| size + next.size() <= most) {
             size += next.size();
+            self.queue.get(PREFETCH_AHEAD).inspect(|later| prefetch(later.batch.bytes()));
             if self.refused.holds_back(next.since, next.partition, &next.batch) {
                 behind_refusals.push(next.slot);
             } else {

@@ -36,8 +36,6 @@ pub(crate) mod attribute {
     pub const CONTROL: u16 = 1 << 5;
 }
 
-const LARGEST_GATHERED: usize = 4096;
-
 /// A batch that has passed [`Batch::validate`], so that every consumer can read it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch(pub(crate) Bytes);
@@ -49,21 +47,6 @@ impl Batch {
 
     pub fn bytes(&self) -> &Bytes {
         &self.0
-    }
-
-    /// Copies the small batches of a list into one allocation, so that the thread that packs
-    /// them into an entry does not miss the cache for each.
-    pub fn gather<T>(batches: &mut [(T, Self)]) {
-        let is_small = |batch: &Self| batch.0.len() <= LARGEST_GATHERED;
-        let small = || batches.iter().map(|(_, batch)| batch).filter(|batch| is_small(batch));
-        let mut gathered = Vec::with_capacity(small().map(|batch| batch.0.len()).sum());
-        for batch in small() {
-            gathered.extend_from_slice(&batch.0);
-        }
-        let mut gathered = Bytes::from(gathered);
-        for (_, batch) in batches.iter_mut().filter(|(_, batch)| is_small(batch)) {
-            batch.0 = gathered.split_to(batch.0.len());
-        }
     }
 }
 

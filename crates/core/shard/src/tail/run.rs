@@ -12,6 +12,7 @@ use weir_types::{BatchView, LeaderEpoch, Limit, Offset, Stripped, Timestamp, bat
 
 use super::stock::Stock;
 use crate::Slices;
+use crate::prefetch::prefetch;
 
 /// Chunks start small, for the many quiet partitions, and grow with the run.
 const CHUNK_SIZES: RangeInclusive<usize> = (4 << 10)..=(128 << 10);
@@ -59,6 +60,9 @@ impl Run {
         batch.write(&mut self.growing, base, epoch);
         self.offsets.end = base + batch.header.record_count.into();
         self.rows.push((self.offsets.end, at));
+        // For the next batch, which is likely to be of about this size.
+        let spare = self.growing.spare_capacity_mut();
+        prefetch(&spare[..spare.len().min(size + size / 2)]);
         self.newest = self.newest.max(Some(batch.header.max_timestamp));
         taken as u64
     }
