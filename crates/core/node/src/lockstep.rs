@@ -55,7 +55,7 @@ impl<T> Lockstep<T> {
         self.post_routers_mail(now);
     }
 
-    /// The node has its turn first, and then each shard.
+    /// Each shard has a turn. The node has one before them, and one after to hear their news.
     pub fn round(&mut self, now: Moment) -> Round<T> {
         let (changes, flushed, messages, replies, blocking_jobs, bucket_jobs) = Default::default();
         let mut round = Round { changes, flushed, messages, replies, blocking_jobs, bucket_jobs };
@@ -65,6 +65,8 @@ impl<T> Lockstep<T> {
             let outbox = std::mem::take(self.shards.get_mut(&id).expect("none ends").poll(now));
             self.carry_out(now, Address::Shard(id), outbox, &mut round);
         }
+        let outbox = std::mem::take(self.node.poll(now));
+        self.carry_out(now, Address::Node, outbox, &mut round);
         round.replies.extend(self.router.take_replies());
         round
     }
