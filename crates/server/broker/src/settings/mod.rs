@@ -151,7 +151,7 @@ pub struct Logging {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// Threads for producers, and as many for consumers. By default a quarter of the cores, at most 4.
+    /// Threads for producers, and as many for consumers. By default a quarter of the cores, at most 8.
     pub client_threads: u8,
     /// The most threads that the shards spread over. A small load uses only the first. By default half
     /// of the cores, at most 8.
@@ -215,7 +215,7 @@ impl Default for Tuning {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
-            client_threads: (cores / 4).clamp(1, 4) as u8,
+            client_threads: (cores / 4).clamp(1, 8) as u8,
             shard_threads: (cores / 2).clamp(1, 8) as u8,
             client_nap: Duration::from_micros(500),
             entry_pace: Duration::from_micros(900),

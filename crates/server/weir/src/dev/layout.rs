@@ -137,7 +137,7 @@ impl Layout {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         // The brokers share this machine with each other, the bucket and the clients.
         let cores_each = cores / usize::from(self.brokers);
-        let client_threads = if cores_each < 3 { 1 } else { cores_each.div_ceil(6).clamp(2, 4) };
+        let client_threads = if cores_each < 3 { 1 } else { cores_each.div_ceil(6).clamp(2, 8) };
         let mut defaults = Overrides::default();
         defaults.set("log.capacity", "4GB")?;
         defaults.set("seal.interval", "5s")?;
