@@ -294,3 +294,56 @@ impl Grant {
 fn least_room(quota: Quota) -> u64 {
     (ROOM_FOR_ELECTIONS * footprint(0)).min(quota.largest_checkpoint)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROOM: u64 = 90 << 20;
+
+    fn three_shards() -> Quotas {
+        let mut quotas = Quotas::new(1 << 30, ShardMemory(1 << 30));
+        (quotas.space.usable, quotas.space.room_for_entries) = (ROOM, ROOM);
+        quotas.set_shares(3);
+        quotas
+    }
+
+    /// For a busy shard that has written all that it has `appended`. Returns its new ceiling.
+    fn renew(quotas: &mut Quotas, shard: u16, appended: u64, has_replica: bool) -> u64 {
+        let request = SpaceRequest { appended, is_busy: true, has_replica, ..Default::default() };
+        quotas.grant(ShardId(shard), request, Usage::default()).ceiling
+    }
+
+    #[test]
+    fn a_shard_that_renews_often_cannot_take_what_a_stalled_one_was_granted() {
+        let mut quotas = three_shards();
+        let (stalled, mut appended) = (renew(&mut quotas, 0, 0, true), 0);
+        for _ in 0..100 {
+            appended = renew(&mut quotas, 1, appended, true);
+            assert!(stalled + appended <= ROOM);
+            quotas.space.room_for_entries = ROOM - appended;
+        }
+        assert!(appended > ROOM / 2);
+    }
+
+    #[test]
+    fn a_lowered_credit_counts_until_its_shard_asks_again() {
+        let mut quotas = three_shards();
+        let before = renew(&mut quotas, 0, 0, true);
+        quotas.space.room_for_entries = before;
+        assert!(renew(&mut quotas, 0, 0, true) < before);
+        assert_eq!(renew(&mut quotas, 1, 0, true), 0);
+        renew(&mut quotas, 0, 0, true);
+        assert!(renew(&mut quotas, 1, 0, true) > 0);
+    }
+
+    #[test]
+    fn a_shard_that_has_left_keeps_no_credit() {
+        let mut quotas = three_shards();
+        let share = renew(&mut quotas, 0, 0, true);
+        for shard in 1..10 {
+            assert_eq!(renew(&mut quotas, shard, 0, true), share);
+            renew(&mut quotas, shard, 0, false);
+        }
+    }
+}

@@ -33,7 +33,7 @@ pub enum Reply {
     ProducerId(Result<ProducerId, Refusal>),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Fetch {
     pub partitions: Vec<FetchPartition>,
     pub min_bytes: usize,

@@ -1,5 +1,5 @@
 //! The node: all that a broker decides once, and not for each shard. It routes each event to the part
-//! that it concerns, and polls the parts in order. No acknowledgement or fetch waits for it.
+//! that it concerns, and polls the parts in order. No produce or fetch passes through it.
 
 mod housekeeping;
 mod identity;

@@ -7,6 +7,8 @@
 //! which they were routed. A request's key is free again only when every part has been answered.
 
 mod split_fetch;
+#[cfg(test)]
+mod tests;
 
 use slab::Slab;
 use weir_catalog::Catalog;

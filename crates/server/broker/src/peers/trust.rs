@@ -4,7 +4,7 @@
 //! two brokers can neither read nor add a byte.
 //!
 //! Invariant: where there is a secret, an unauthenticated caller on the peer port never reaches the
-//! node's thread.
+//! shards' threads.
 
 use std::io;
 use std::sync::{Arc, Mutex};
